@@ -1,0 +1,221 @@
+package api
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple CallID Caller Change Attr LookupRequest InodeRequest OpenRequest ExtentsRequest ExtentsReply
+//msgp:vartuple ListRequest ListReply Listed MakeRequest MakeReply LinkRequest RemoveRequest RenameRequest Affected
+//msgp:vartuple SetAttrRequest PublishRequest Write
+
+// Each of these calls goes to the leader of the partition of the first inode in
+// its request. A vanished inode gives ESTALE, and a missing name ENOENT.
+var (
+	Lookup  = fileMethod[LookupRequest, Attr](400, "Lookup")
+	GetAttr = fileMethod[InodeRequest, Attr](401, "GetAttr")
+	Open    = fileMethod[OpenRequest, ExtentsReply](402, "Open")
+	Extents = fileMethod[ExtentsRequest, ExtentsReply](403, "Extents")
+	List    = fileMethod[ListRequest, ListReply](404, "List")
+
+	Make    = fileMethod[MakeRequest, MakeReply](420, "Make")
+	Link    = fileMethod[LinkRequest, Attr](421, "Link")
+	Remove  = fileMethod[RemoveRequest, Affected](422, "Remove")
+	Rename  = fileMethod[RenameRequest, Affected](423, "Rename")
+	SetAttr = fileMethod[SetAttrRequest, Attr](424, "SetAttr")
+	Publish = fileMethod[PublishRequest, Attr](425, "Publish")
+)
+
+func fileMethod[Request, Reply any](id uint16, name string) wire.Method[Request, Reply] {
+	return wire.Method[Request, Reply]{ID: id, Name: name, Roles: paddock.AnyRole}
+}
+
+// A CallID makes a change take effect once, however often it is sent. An epoch
+// has one call under way in each slot, and a slot's sequence only rises.
+type CallID struct {
+	Epoch    paddock.Epoch
+	Slot     uint16
+	Sequence uint64
+	// Retry is set once an attempt has gone unanswered. That attempt may still
+	// arrive, so from then on even a refusal must be recorded.
+	Retry bool
+}
+
+// MaxSlots bounds the changes that one epoch has under way, and so its receipts.
+const MaxSlots = 128
+
+// A Caller is the process on whose behalf a call is made.
+type Caller struct {
+	UID, GID uint32
+	// Groups are costly to find, so they are sent only after ErrNeedGroups.
+	Groups    []uint32
+	HasGroups bool
+}
+
+// A Change begins every request that changes something.
+type Change struct {
+	ID     CallID
+	Caller Caller
+}
+
+// An Attr is what stat(2) says of an inode.
+type Attr struct {
+	Inode               paddock.Inode
+	Mode, UID, GID      uint32
+	Links, Rdev         uint32
+	Size, Allocated     uint64
+	Atime, Mtime, Ctime int64
+	// Version rises whenever the file's bytes change.
+	Version uint64
+	Target  string // of a symbolic link
+}
+
+// A LookupRequest asks what a name refers to.
+type LookupRequest struct {
+	Dir    paddock.Inode
+	Name   string
+	Caller Caller
+}
+
+// An InodeRequest names an inode.
+type InodeRequest struct{ Inode paddock.Inode }
+
+// An OpenRequest asks to use a file. The mount counts it as open before it asks.
+type OpenRequest struct {
+	Inode paddock.Inode
+	// Want is R_OK, W_OK and X_OK bits.
+	Want   uint32
+	Caller Caller
+	// Held says that the mount has it open already, so it cannot be on its way to being freed.
+	Held bool
+}
+
+// An ExtentsRequest asks where a file's bytes are, from an offset on.
+type ExtentsRequest struct {
+	Inode paddock.Inode
+	From  uint64
+}
+
+// An ExtentsReply has every extent between the offset asked for and Through, as of Attr.Version.
+type ExtentsReply struct {
+	Attr    Attr
+	Extents []schema.Extent
+	Through uint64
+	// Placements are hints, which spare the mount a Locate.
+	Placements []Placement
+}
+
+// A ListRequest asks for the entries whose names follow After.
+type ListRequest struct {
+	Dir   paddock.Inode
+	After string
+}
+
+// A ListReply has entries in the order of their names.
+type ListReply struct {
+	Entries []Listed
+	More    bool
+	Parent  paddock.Inode
+}
+
+// A Listed is one entry of a directory.
+type Listed struct {
+	Name  string
+	Inode paddock.Inode
+	Type  uint32
+}
+
+// A MakeRequest makes a node of the type in Mode.
+type MakeRequest struct {
+	Change
+	Dir        paddock.Inode
+	Name       string
+	Mode, Rdev uint32
+	Target     string
+	// OrFind returns the existing node in place of EEXIST, as open(2) needs without O_EXCL.
+	OrFind bool
+}
+
+// A MakeReply describes the node.
+type MakeReply struct {
+	Attr  Attr
+	Found bool
+}
+
+// A LinkRequest gives an inode another name.
+type LinkRequest struct {
+	Change
+	Dir   paddock.Inode
+	Name  string
+	Inode paddock.Inode
+}
+
+// A RemoveRequest is unlink(2), or rmdir(2) if IsDir is set.
+type RemoveRequest struct {
+	Change
+	Dir   paddock.Inode
+	Name  string
+	IsDir bool
+}
+
+// A RenameRequest is renameat2(2).
+type RenameRequest struct {
+	Change
+	FromDir  paddock.Inode
+	FromName string
+	ToDir    paddock.Inode
+	ToName   string
+	Flags    uint32
+}
+
+// Affected lists the inodes that lost or changed a name.
+type Affected struct{ Inodes []paddock.Inode }
+
+// A Field is a part of a SetAttrRequest.
+type Field uint16
+
+// The fields.
+const (
+	SetMode Field = 1 << iota
+	SetUID
+	SetGID
+	SetSize
+	SetAtime
+	SetMtime
+	SetAtimeNow
+	SetMtimeNow
+	// ThroughOpenFile says that the caller has the file open for writing, and so may set its size.
+	ThroughOpenFile
+)
+
+// A SetAttrRequest is chmod(2), chown(2), truncate(2) or utimensat(2).
+type SetAttrRequest struct {
+	Change
+	Inode          paddock.Inode
+	Set            Field
+	Mode, UID, GID uint32
+	Size           uint64
+	Atime, Mtime   int64
+}
+
+// MaxWrites bounds one publication. It is more than the longest write(2) needs.
+const MaxWrites = 4096
+
+// A PublishRequest makes writes visible, in order, all together or not at all.
+type PublishRequest struct {
+	Change
+	Inode  paddock.Inode
+	Writes []Write
+}
+
+// A Write is a piece that is synced on every copy, and where it belongs in the file.
+type Write struct {
+	Start uint64
+	// Append ignores Start, and puts the piece at the end of the file.
+	Append bool
+	Token  paddock.Token
+	Piece  schema.Piece
+}

@@ -1,0 +1,84 @@
+// Package api is the protocol between mounts and metadata servers. Fields travel
+// by position: add new ones at the end of a message, and never remove one.
+package api
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:1048576
+//msgp:vartuple JoinRequest JoinReply RenewRequest RenewReply LeaveRequest FenceRequest FenceReply EpochsReply EpochStatus CensusRequest CensusReply
+
+// These calls go to the leader of the control partition. All are safe to repeat.
+var (
+	// Join takes a new epoch, and revokes any earlier one of the same name.
+	Join = wire.Method[JoinRequest, JoinReply]{ID: 300, Name: "Join", Roles: paddock.AnyRole}
+	// Renew extends a lease, or fails with ErrFenced.
+	Renew = wire.Method[RenewRequest, RenewReply]{ID: 301, Name: "Renew", Roles: paddock.AnyRole}
+	// Leave ends the caller's own epoch, and returns once its fence is recorded.
+	Leave = wire.Method[LeaveRequest, wire.Empty]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
+	// Fence ends a mount's epoch, and returns once the fence is recorded.
+	Fence = wire.Method[FenceRequest, FenceReply]{ID: 303, Name: "Fence", Roles: paddock.RoleAdmin}
+	// Epochs lists every live or fencing epoch, and those that were fenced lately.
+	Epochs = wire.Method[wire.Empty, EpochsReply]{ID: 304, Name: "Epochs", Roles: paddock.RoleAdmin | paddock.RoleServer}
+	// Census says which inodes are open anywhere. It returns once every epoch has
+	// either reported what it holds, later than this call began, or been fenced.
+	Census = wire.Method[CensusRequest, CensusReply]{ID: 305, Name: "Census", Roles: paddock.RoleAdmin | paddock.RoleServer}
+)
+
+// A JoinRequest asks for an epoch.
+type JoinRequest struct {
+	Name    string
+	Nonce   uint64
+	Purpose schema.Purpose
+}
+
+// A JoinReply grants one.
+type JoinReply struct {
+	Epoch      paddock.Epoch
+	Lease      time.Duration
+	Partitions int
+}
+
+// A RenewRequest keeps an epoch alive, and reports what it holds open.
+type RenewRequest struct {
+	Epoch paddock.Epoch
+	// Roll repeats the last reply's. Open was listed after that reply arrived.
+	Roll uint64
+	Open []paddock.Inode
+}
+
+// A RenewReply carries a number that dates the next report.
+type RenewReply struct{ Roll uint64 }
+
+// A LeaveRequest gives an epoch back.
+type LeaveRequest struct{ Epoch paddock.Epoch }
+
+// A FenceRequest names the epoch to fence. Naming the mount would let a repeated request hit its next epoch.
+type FenceRequest struct{ Epoch paddock.Epoch }
+
+// A FenceReply confirms a fence.
+type FenceReply struct{}
+
+// An EpochsReply lists epochs in rising order.
+type EpochsReply struct{ Epochs []EpochStatus }
+
+// An EpochStatus describes one epoch.
+type EpochStatus struct {
+	Epoch   paddock.Epoch
+	Name    string
+	Purpose schema.Purpose
+	State   string // live, fencing or fenced
+	Reason  string
+}
+
+// A CensusRequest asks about one partition's inodes.
+type CensusRequest struct{ Partition paddock.Partition }
+
+// A CensusReply lists those that are open.
+type CensusReply struct{ Open []paddock.Inode }

@@ -1,0 +1,169 @@
+// Package route finds the leader of a partition, and keeps calling until one answers.
+package route
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// A call that has waited for patience starts asking whether its leader was deposed.
+	patience = 200 * time.Millisecond
+	// refreshPause is the least time between two rounds of asking for the map.
+	refreshPause = 40 * time.Millisecond
+	// A round asks this many servers, in rotation.
+	refreshFanout  = 3
+	refreshTimeout = 3 * time.Second
+	maxRetryPause  = 100 * time.Millisecond
+)
+
+// A Router remembers who leads each partition.
+type Router struct {
+	pool *wire.Pool
+
+	mu          sync.Mutex
+	servers     []string
+	leads       []Lead
+	changed     chan struct{} // closed, and replaced, when leads change
+	next        int           // the next of servers to ask
+	asking      map[string]bool
+	refreshedAt time.Time
+	lastErr     error // why a server last failed to give its map
+}
+
+// New returns a router that starts from the addresses of some metadata servers.
+func New(pool *wire.Pool, seeds []string) *Router {
+	return &Router{pool: pool, servers: slices.Clone(seeds), changed: make(chan struct{}), asking: map[string]bool{}}
+}
+
+// Call calls the method on p's leader. It tries again after transient failures
+// until ctx ends, so the request must be safe to repeat.
+func Call[Request, Reply any](ctx context.Context, r *Router, p paddock.Partition, m wire.Method[Request, Reply], request *Request) (reply *Reply, err error) {
+	err = r.Do(ctx, p, func(ctx context.Context, leader *wire.Client) (err error) {
+		reply, err = m.Call(ctx, leader, request)
+		return err
+	})
+	return reply, err
+}
+
+// Do runs attempt against p's leader until it gives an answer that is not
+// transient, or ctx ends. An attempt is cancelled if its leader is deposed.
+func (r *Router) Do(ctx context.Context, p paddock.Partition, attempt func(context.Context, *wire.Client) error) error {
+	for pause := time.Millisecond; ; pause = min(2*pause, maxRetryPause) {
+		addr, changed, err := r.leader(p)
+		if addr != "" {
+			if err = r.try(ctx, p, addr, attempt); !paddock.Transient(err) {
+				return err
+			}
+		}
+		r.refresh()
+		select {
+		case <-changed:
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("partition %d: %w (%v)", p, paddock.ErrUnavailable, err)
+		}
+	}
+}
+
+func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, attempt func(context.Context, *wire.Client) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(patience, func() {
+		defer cancel()
+		for ctx.Err() == nil {
+			leader, changed, _ := r.leader(p)
+			if leader != addr {
+				return
+			}
+			r.refresh()
+			select {
+			case <-changed:
+			case <-time.After(patience / 2):
+			case <-ctx.Done():
+			}
+		}
+	})
+	defer watchdog.Stop()
+	return attempt(ctx, r.pool.To(addr))
+}
+
+// Leader returns the address of p's last known leader, or "".
+func (r *Router) Leader(p paddock.Partition) string {
+	addr, _, _ := r.leader(p)
+	return addr
+}
+
+func (r *Router) leader(p paddock.Partition) (addr string, changed <-chan struct{}, whyNot error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if int(p) < len(r.leads) && r.leads[p].Addr != "" {
+		return r.leads[p].Addr, r.changed, nil
+	}
+	if r.lastErr != nil {
+		return "", r.changed, r.lastErr
+	}
+	return "", r.changed, paddock.ErrNotLeader
+}
+
+// refresh asks a few servers for their maps, in the background.
+func (r *Router) refresh() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.refreshedAt) < refreshPause {
+		return
+	}
+	r.refreshedAt = time.Now()
+	for range min(refreshFanout, len(r.servers)) {
+		r.next = (r.next + 1) % len(r.servers)
+		if addr := r.servers[r.next]; !r.asking[addr] {
+			r.asking[addr] = true
+			go r.ask(addr)
+		}
+	}
+}
+
+func (r *Router) ask(addr string) {
+	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
+	defer cancel()
+	m, err := GetMap.Call(ctx, r.pool.To(addr), &wire.Empty{})
+	if err == nil {
+		r.Learn(m)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.asking, addr)
+	r.lastErr = err
+}
+
+// Learn takes from m whatever is newer than what the router knows.
+func (r *Router) Learn(m *Map) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, addr := range m.Servers {
+		if !slices.Contains(r.servers, addr) {
+			r.servers = append(r.servers, addr)
+		}
+	}
+	for len(r.leads) < len(m.Leads) {
+		r.leads = append(r.leads, Lead{})
+	}
+	news := false
+	for p, lead := range m.Leads {
+		if lead.Addr != "" && lead.Term >= r.leads[p].Term && lead != r.leads[p] {
+			r.leads[p], news = lead, true
+		}
+	}
+	if news {
+		close(r.changed)
+		r.changed = make(chan struct{})
+	}
+}

@@ -1,0 +1,88 @@
+package schema
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// format is the first byte of every record.
+const format = 1
+
+// A Record is a pointer to one of this package's structs.
+type Record interface {
+	msgp.MarshalSizer
+	msgp.Unmarshaler
+}
+
+// Encode returns the stored form of r.
+func Encode(r Record) []byte {
+	value, err := r.MarshalMsg(append(make([]byte, 0, 1+r.Msgsize()), format))
+	if err != nil {
+		panic(err) // records hold only numbers, strings and slices
+	}
+	return value
+}
+
+// Decode is the inverse of Encode.
+func Decode(value []byte, r Record) error {
+	if len(value) == 0 || value[0] != format {
+		return fmt.Errorf("%T in an unknown format: %w", r, paddock.ErrCorrupt)
+	}
+	if rest, err := r.UnmarshalMsg(value[1:]); err != nil || len(rest) > 0 {
+		return fmt.Errorf("%T does not decode: %w", r, paddock.ErrCorrupt)
+	}
+	return nil
+}
+
+// Put stores r under k.
+func Put(tx store.Tx, k store.Key, r Record) { tx.Put(k, Encode(r)) }
+
+// Get returns the record under k, or nil. One that does not decode dooms the transaction.
+func Get[T any](tx store.Tx, k store.Key) *T {
+	value := tx.Get(k)
+	if value == nil {
+		return nil
+	}
+	return decodeIn[T](tx, k, value)
+}
+
+// A Row is a record with its key.
+type Row[T any] struct {
+	Key    store.Key
+	Record *T
+}
+
+// Scan returns the first records of r, limit at most. One that does not decode dooms the transaction.
+func Scan[T any](tx store.Tx, r store.Range, limit int) []Row[T] {
+	pairs := tx.Scan(r, limit)
+	rows := make([]Row[T], len(pairs))
+	for i, pair := range pairs {
+		if rows[i] = (Row[T]{pair.Key, decodeIn[T](tx, pair.Key, pair.Value)}); rows[i].Record == nil {
+			return nil
+		}
+	}
+	return rows
+}
+
+func decodeIn[T any](tx store.Tx, k store.Key, value []byte) *T {
+	record := new(T)
+	if err := Decode(value, any(record).(Record)); err != nil {
+		tx.Fail(fmt.Errorf("key %q: %w", k, err))
+		return nil
+	}
+	return record
+}
+
+// Read returns the counter's value in p.
+func (c Counter) Read(tx store.Tx, p paddock.Partition) int64 { return store.Counter(tx.Get(c.Key(p))) }
+
+// Next raises the counter in p by n, and returns its new value.
+func (c Counter) Next(tx store.Tx, p paddock.Partition, n int64) int64 {
+	next := c.Read(tx, p) + n
+	tx.Put(c.Key(p), store.CounterValue(next))
+	return next
+}

@@ -1,0 +1,205 @@
+// Package schema defines every key and record of the filesystem.
+//
+// A key is its partition (2 bytes), a table (1 byte) and its fields. Numbers are
+// big-endian, so they sort in order. Every partition has:
+//
+//	i inode            Inode     the node itself, and the names that it goes by
+//	e directory name   Entry     a name in a directory
+//	t directory        counter   when an entry last changed, raised by max
+//	n directory        counter   how many subdirectories it has, changed by add
+//	x inode end        Extent    file bytes up to the offset end
+//	a inode name       Xattr     an extended attribute
+//	u inode            Unlinked  an inode that has no name left, and may still be open
+//	p arena offset     Owner     the reverse map: which inode a piece belongs to
+//	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
+//	s epoch            Standing  the epoch's fence and seal, as installed here
+//	r epoch slot       Receipt   the answer to the slot's latest call
+//	c name             counter   see Counter
+//
+// An inode's entries, extents and reverse map live in the inode's partition.
+// The control partition also has:
+//
+//	E epoch            Epoch     a life of a mount, and how far its fence has come
+//	A arena            Arena     where its copies are, and who may append
+//	T epoch token      Tenure    a stretch of an arena that was lent to an epoch
+//	B name             BlockServer
+package schema
+
+import (
+	"encoding/binary"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// A Table is the keys of one kind.
+type Table byte
+
+// The tables, as described above.
+const (
+	Inodes         Table = 'i'
+	Entries        Table = 'e'
+	ChangeTimes    Table = 't'
+	Subdirectories Table = 'n'
+	Extents        Table = 'x'
+	Xattrs         Table = 'a'
+	UnlinkedInodes Table = 'u'
+	Owners         Table = 'p'
+	DeadPieces     Table = 'd'
+	Standings      Table = 's'
+	Receipts       Table = 'r'
+	Counters       Table = 'c'
+
+	Epochs       Table = 'E'
+	Arenas       Table = 'A'
+	Tenures      Table = 'T'
+	BlockServers Table = 'B'
+)
+
+const fieldsStart = 3
+
+func (t Table) key(p paddock.Partition, name string, numbers ...uint64) store.Key {
+	k := append(make([]byte, 0, 96), byte(p>>8), byte(p), byte(t))
+	for _, n := range numbers {
+		k = binary.BigEndian.AppendUint64(k, n)
+	}
+	return store.Key(append(k, name...))
+}
+
+// In returns the whole table in p.
+func (t Table) In(p paddock.Partition) store.Range { return store.Prefix(t.key(p, "")) }
+
+// Of returns the keys of the table that belong to the inode.
+func (t Table) Of(i paddock.Inode) store.Range {
+	return store.Prefix(t.key(i.Partition(), "", uint64(i)))
+}
+
+// TableOf returns the table that k belongs to.
+func TableOf(k store.Key) Table { return Table(k[2]) }
+
+// Number returns the key's nth number, counting from 0, or 0 if the key is too short.
+func Number[T ~uint64](k store.Key, n int) T {
+	start := fieldsStart + 8*n
+	if len(k) < start+8 {
+		return 0
+	}
+	return T(binary.BigEndian.Uint64([]byte(k[start : start+8])))
+}
+
+// Name returns the name that follows the inode in an entry's or an attribute's key.
+func Name(k store.Key) string { return string(k[min(len(k), fieldsStart+8):]) }
+
+// InodeKey names an Inode.
+func InodeKey(i paddock.Inode) store.Key { return Inodes.key(i.Partition(), "", uint64(i)) }
+
+// EntryKey names an Entry.
+func EntryKey(dir paddock.Inode, name string) store.Key {
+	return Entries.key(dir.Partition(), name, uint64(dir))
+}
+
+// ChangeTimeKey names the time at which dir's entries last changed. It is kept
+// apart from the Inode, which every create compares, so that creates do not conflict.
+func ChangeTimeKey(dir paddock.Inode) store.Key {
+	return ChangeTimes.key(dir.Partition(), "", uint64(dir))
+}
+
+// SubdirectoriesKey names the count of dir's subdirectories.
+func SubdirectoriesKey(dir paddock.Inode) store.Key {
+	return Subdirectories.key(dir.Partition(), "", uint64(dir))
+}
+
+// ExtentKey names an Extent by where it ends, so that a forward scan finds the one that covers an offset.
+func ExtentKey(i paddock.Inode, end uint64) store.Key {
+	return Extents.key(i.Partition(), "", uint64(i), end)
+}
+
+// ExtentsFrom returns the extents that hold bytes at or beyond offset.
+func ExtentsFrom(i paddock.Inode, offset uint64) store.Range {
+	return Extents.Of(i).After(ExtentKey(i, offset))
+}
+
+// XattrKey names an Xattr.
+func XattrKey(i paddock.Inode, name string) store.Key {
+	return Xattrs.key(i.Partition(), name, uint64(i))
+}
+
+// UnlinkedKey names an Unlinked.
+func UnlinkedKey(i paddock.Inode) store.Key {
+	return UnlinkedInodes.key(i.Partition(), "", uint64(i))
+}
+
+// OwnerKey names the Owner of a piece, in the partition of the inode that owns it.
+func OwnerKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) store.Key {
+	return Owners.key(p, "", uint64(arena), offset)
+}
+
+// OwnersIn returns p's share of the arena's reverse map.
+func OwnersIn(p paddock.Partition, arena paddock.ArenaID) store.Range {
+	return store.Prefix(Owners.key(p, "", uint64(arena)))
+}
+
+// DeadKey names a Dead.
+func DeadKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) store.Key {
+	return DeadPieces.key(p, "", uint64(arena), offset)
+}
+
+// StandingKey names the epoch's Standing in p.
+func StandingKey(p paddock.Partition, e paddock.Epoch) store.Key {
+	return Standings.key(p, "", uint64(e))
+}
+
+// ReceiptKey names a Receipt.
+func ReceiptKey(p paddock.Partition, e paddock.Epoch, slot uint16) store.Key {
+	return Receipts.key(p, "", uint64(e), uint64(slot))
+}
+
+// ReceiptsOf returns all of the epoch's receipts in p.
+func ReceiptsOf(p paddock.Partition, e paddock.Epoch) store.Range {
+	return store.Prefix(Receipts.key(p, "", uint64(e)))
+}
+
+// A Counter is a named number.
+type Counter string
+
+// The counters of every partition.
+const (
+	// LastSerial is the highest inode serial that has been set aside for use.
+	LastSerial Counter = "serial"
+	// InodeCount is how many Inode records there are.
+	InodeCount Counter = "inodes"
+	// OwnedBytes is the length of all pieces in the reverse map.
+	OwnedBytes Counter = "bytes"
+	// ClosedThrough is a time. An inode that was unlinked by then can no longer be opened.
+	ClosedThrough Counter = "closed"
+)
+
+// The counters of the control partition.
+const (
+	LastEpoch Counter = "epoch"
+	LastArena Counter = "arena"
+	LastToken Counter = "token"
+	// Checker is the epoch that has closed the filesystem to all others, if there is one.
+	Checker Counter = "checker"
+)
+
+// Key names the counter in p.
+func (c Counter) Key(p paddock.Partition) store.Key { return Counters.key(p, string(c)) }
+
+// EpochKey names an Epoch.
+func EpochKey(e paddock.Epoch) store.Key { return Epochs.key(paddock.Control, "", uint64(e)) }
+
+// ArenaKey names an Arena.
+func ArenaKey(a paddock.ArenaID) store.Key { return Arenas.key(paddock.Control, "", uint64(a)) }
+
+// TenureKey names a Tenure.
+func TenureKey(e paddock.Epoch, t paddock.Token) store.Key {
+	return Tenures.key(paddock.Control, "", uint64(e), uint64(t))
+}
+
+// TenuresOf returns the epoch's tenures, in the order of their tokens.
+func TenuresOf(e paddock.Epoch) store.Range {
+	return store.Prefix(Tenures.key(paddock.Control, "", uint64(e)))
+}
+
+// BlockServerKey names a BlockServer.
+func BlockServerKey(name string) store.Key { return BlockServers.key(paddock.Control, name) }

@@ -1,0 +1,30 @@
+package schema
+
+import (
+	"hash/crc32"
+	"slices"
+)
+
+const (
+	// MaxPieceBytes is the longest piece.
+	MaxPieceBytes = 1 << 20
+	// SumBytes is how much of a piece one checksum covers, and so the least that a read fetches.
+	SumBytes = 64 << 10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Sums returns the checksums of a piece's bytes, or of a part that starts at a multiple of SumBytes.
+func Sums(data []byte) []uint32 {
+	sums := make([]uint32, 0, SumCount(len(data)))
+	for chunk := range slices.Chunk(data, SumBytes) {
+		sums = append(sums, crc32.Checksum(chunk, castagnoli))
+	}
+	return sums
+}
+
+// SumCount returns how many checksums cover length bytes.
+func SumCount(length int) int { return (length + SumBytes - 1) / SumBytes }
+
+// End returns the arena offset that follows the piece.
+func (p *Piece) End() uint64 { return p.Offset + uint64(p.Length) }

@@ -1,0 +1,161 @@
+package schema
+
+import (
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple Inode Link Entry Piece Extent Xattr Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer
+
+// Fields are stored by position. Add new ones at the end of a record, and never
+// remove one. Times are nanoseconds since 1970.
+
+// An Inode is a file, directory, symbolic link or special node.
+type Inode struct {
+	Mode                uint32 // type and permissions, as in stat(2)
+	UID, GID            uint32
+	Size                uint64
+	Atime, Mtime, Ctime int64
+	// Version rises whenever the file's bytes change.
+	Version uint64
+	// Allocated is the length of all its extents.
+	Allocated uint64
+	Rdev      uint32
+	Target    string // of a symbolic link
+	// Links are exactly the entries that name this inode. A directory has one; the root has none.
+	Links []Link
+}
+
+// IsDir reports whether the inode is a directory.
+func (i *Inode) IsDir() bool { return i.Mode&syscall.S_IFMT == syscall.S_IFDIR }
+
+// A Link points back from an inode to an entry.
+type Link struct {
+	Dir  paddock.Inode
+	Name string
+}
+
+// An Entry is a name in a directory.
+type Entry struct {
+	Inode paddock.Inode
+	Type  uint32 // the S_IFMT bits of its mode
+}
+
+// A Piece is bytes that a writer put in an arena with one call. It never changes.
+type Piece struct {
+	Arena  paddock.ArenaID
+	Offset uint64
+	Length uint32
+	// Sums has the writer's checksum of each SumBytes of the piece.
+	Sums []uint32
+}
+
+// An Extent maps Length bytes of a file, from Start, to a piece, from Skip bytes
+// into it. A file's extents do not overlap or pass its size. Gaps read as zeros.
+type Extent struct {
+	Start        uint64
+	Skip, Length uint32
+	Piece        Piece
+}
+
+// End returns the file offset that follows the extent.
+func (e *Extent) End() uint64 { return e.Start + uint64(e.Length) }
+
+// An Xattr is the value of an extended attribute.
+type Xattr struct{ Value []byte }
+
+// An Unlinked lists an inode that has lost its last name.
+type Unlinked struct{ Time int64 }
+
+// An Owner says which inode a piece was published in. It exists for exactly as
+// long as some extent refers to the piece.
+type Owner struct {
+	Inode paddock.Inode
+	// Start is the file offset of the piece's first byte.
+	Start  uint64
+	Length uint32
+	// Live is the length of all the extents that refer to the piece.
+	Live uint32
+}
+
+// A Dead replaces the Owner of a piece when its last extent goes.
+type Dead struct{ Length uint32 }
+
+// A Standing is what one partition holds against an epoch. With no record, it holds nothing.
+type Standing struct {
+	// Fenced refuses every change by the epoch.
+	Fenced bool
+	// SealedThrough refuses the publication of whatever was written under this token or a lesser one.
+	SealedThrough paddock.Token
+}
+
+// A Receipt is the answer to a call, kept so that a retry gets the same one.
+type Receipt struct {
+	Sequence uint64
+	Errno    uint32
+	Reply    []byte
+}
+
+// An EpochState is a step in the life of an epoch. It only moves forward.
+type EpochState uint8
+
+// The steps.
+const (
+	Live    EpochState = iota // it holds a lease
+	Fencing                   // the lease is revoked, and the fence is being installed
+	Fenced                    // the fence is recorded
+)
+
+// A Purpose is what an epoch is taken for.
+type Purpose uint8
+
+// The purposes.
+const (
+	// ForMount is a mount's epoch.
+	ForMount Purpose = iota
+	// ForUpkeep is an epoch under which a server writes, as compaction does. It is not listed as a mount.
+	ForUpkeep
+	// ForCheck is the offline checker's. It is refused while a mount is live, and keeps mounts out until it ends.
+	ForCheck
+)
+
+// An Epoch is one life of a mount.
+type Epoch struct {
+	Name string
+	// Holder is the name in the credential that took the epoch. No other may use it.
+	Holder  string
+	Purpose Purpose
+	// Nonce tells a repeated request to join from a new one.
+	Nonce uint64
+	State EpochState
+	// Reason says why it ended, and Ended when.
+	Reason string
+	Ended  int64
+}
+
+// An Arena is an append-only stretch of file data.
+type Arena struct {
+	// Copies names the block servers that hold it.
+	Copies []string
+	// Owner may append under Token. It is zero if nobody may.
+	Owner paddock.Epoch
+	Token paddock.Token
+	// Sealed is the offset below which nothing more can be published.
+	Sealed uint64
+}
+
+// A Tenure is an epoch's right to append to an arena, from Start, under the token in its key.
+type Tenure struct {
+	Arena paddock.ArenaID
+	Start uint64
+}
+
+// A BlockServer is a member of the data plane.
+type BlockServer struct {
+	Addr string
+	// Domain is its failure domain. Copies of an arena go to different ones.
+	Domain string
+}

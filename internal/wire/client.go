@@ -1,0 +1,265 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// redialPause spares a peer that refused a connection. Calls fail at once meanwhile.
+	redialPause = 50 * time.Millisecond
+	// A connection that owes answers is pinged after one quiet pingInterval, and
+	// dropped after maxQuietIntervals. TCP alone would take minutes to notice a
+	// cut, and nearly as long to notice that it has healed.
+	pingInterval      = 500 * time.Millisecond
+	maxQuietIntervals = 6
+)
+
+var (
+	errClosed = errors.New("closed")
+	errSilent = errors.New("peer is silent")
+)
+
+// A Client calls one address. It connects when it is first used, and again after a failure.
+type Client struct {
+	network Network
+	addr    string
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+
+	mu      sync.Mutex
+	current *connection
+}
+
+// A connection is one attempt to reach the peer, and the calls that went over it.
+type connection struct {
+	ready chan struct{} // closed once link or err is set
+	link  *link
+	err   error
+
+	mu      sync.Mutex
+	number  uint32
+	waiting map[uint32]chan<- answer // nil once the link has closed
+	watched bool
+}
+
+type answer struct {
+	body []byte
+	err  error
+}
+
+// NewClient returns a client for addr.
+func NewClient(network Network, addr string) *Client {
+	c := &Client{network: network, addr: addr}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c
+}
+
+// Close fails every call, now and later.
+func (c *Client) Close() { c.cancel(errClosed) }
+
+func (c *Client) connection() *connection {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil {
+		c.current = &connection{ready: make(chan struct{}), waiting: map[uint32]chan<- answer{}}
+		go c.run(c.current)
+	}
+	return c.current
+}
+
+func (c *Client) run(conn *connection) {
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.current = nil
+	}()
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	socket, err := c.network.Dial(ctx, c.addr)
+	cancel()
+	if err != nil {
+		conn.err = unavailable(err)
+		close(conn.ready)
+		select {
+		case <-time.After(redialPause):
+		case <-c.ctx.Done():
+		}
+		return
+	}
+	conn.link = newLink(c.ctx, socket)
+	close(conn.ready)
+	conn.link.cancel(conn.readLoop())
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	for _, waiter := range conn.waiting {
+		waiter <- answer{err: conn.link.failure()}
+	}
+	conn.waiting = nil
+}
+
+func (c *Client) call(ctx context.Context, method uint16, request Message) ([]byte, error) {
+	conn := c.connection()
+	select {
+	case <-conn.ready:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil, unavailable(ctx.Err())
+	}
+	if conn.err != nil {
+		return nil, conn.err
+	}
+	answered := make(chan answer, 1)
+	number, ok := conn.expect(answered)
+	if !ok {
+		return nil, conn.link.failure()
+	}
+	if err := conn.link.send(ctx, header{kindCall, method, number}, request); err != nil {
+		conn.take(number)
+		return nil, err
+	}
+	select {
+	case a := <-answered:
+		return a.body, a.err
+	case <-ctx.Done():
+		conn.take(number)
+		return nil, unavailable(ctx.Err())
+	}
+}
+
+func (c *Client) notify(method uint16, request Message) bool {
+	conn := c.connection()
+	select {
+	case <-conn.ready:
+	default:
+		return false
+	}
+	if conn.err != nil || conn.link.ctx.Err() != nil {
+		return false
+	}
+	conn.mu.Lock()
+	conn.ensureWatched()
+	conn.mu.Unlock()
+	_, err := conn.link.trySend(header{kind: kindNotice, method: method}, request)
+	return err == nil
+}
+
+func (conn *connection) expect(waiter chan<- answer) (number uint32, ok bool) {
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	if conn.waiting == nil {
+		return 0, false
+	}
+	conn.number++
+	conn.waiting[conn.number] = waiter
+	conn.ensureWatched()
+	return conn.number, true
+}
+
+func (conn *connection) take(number uint32) chan<- answer {
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	waiter := conn.waiting[number]
+	delete(conn.waiting, number)
+	return waiter
+}
+
+func (conn *connection) readLoop() error {
+	for {
+		h, body, err := conn.link.receive()
+		if err != nil {
+			return err
+		}
+		a := answer{body: body}
+		switch h.kind {
+		case kindPong:
+			continue
+		case kindFailure:
+			f, err := decode[failure]("failure", body)
+			if err != nil {
+				return err
+			}
+			a = answer{err: f}
+		}
+		if waiter := conn.take(h.number); waiter != nil {
+			waiter <- a
+		}
+	}
+}
+
+func (conn *connection) ensureWatched() {
+	if !conn.watched {
+		conn.watched = true
+		conn.link.heard.Store(false)
+		go conn.watch()
+	}
+}
+
+// watch runs until the peer has been heard from and owes nothing, so an idle connection costs no timer.
+func (conn *connection) watch() {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for quiet := 0; quiet < maxQuietIntervals; {
+		select {
+		case <-ticker.C:
+		case <-conn.link.ctx.Done():
+			return
+		}
+		if !conn.link.heard.Swap(false) {
+			quiet++
+			conn.link.trySend(header{kind: kindPing}, &Empty{})
+			continue
+		}
+		quiet = 0
+		conn.mu.Lock()
+		idle := len(conn.waiting) == 0
+		conn.watched = !idle
+		conn.mu.Unlock()
+		if idle {
+			return
+		}
+	}
+	conn.link.cancel(errSilent)
+}
+
+// A Pool keeps one Client for each address.
+type Pool struct {
+	network Network
+
+	mu      sync.Mutex
+	clients map[string]*Client
+	closed  bool
+}
+
+// NewPool returns an empty pool.
+func NewPool(network Network) *Pool {
+	return &Pool{network: network, clients: map[string]*Client{}}
+}
+
+// To returns the client for addr.
+func (p *Pool) To(addr string) *Client {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.clients[addr]
+	if c == nil {
+		c = NewClient(p.network, addr)
+		p.clients[addr] = c
+		if p.closed {
+			c.Close()
+		}
+	}
+	return c
+}
+
+// Close closes every client, and those that are asked for later.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	for _, c := range p.clients {
+		c.Close()
+	}
+}

@@ -1,0 +1,209 @@
+package wire
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+)
+
+// A frame is a header and a body:
+//
+//	body length (4) | version (1) | kind (1) | method (2) | call number (4) | body
+const (
+	version    = 1
+	headerSize = 12
+
+	// MaxMessageBytes bounds one encoded message.
+	MaxMessageBytes = 16 << 20
+	// maxQueuedBytes is how far a peer may fall behind before senders wait.
+	maxQueuedBytes = 8 << 20
+	// maxIdleBufferBytes is the largest write buffer that a link always keeps.
+	maxIdleBufferBytes = 32 << 10
+	// trustedLength is the longest body that is allocated on a header's word alone.
+	trustedLength = 2 << 20
+)
+
+type kind uint8
+
+const (
+	kindCall kind = iota
+	kindReply
+	kindFailure
+	kindNotice
+	kindPing
+	kindPong
+)
+
+type header struct {
+	kind   kind
+	method uint16
+	number uint32
+}
+
+var errBehind = errors.New("peer is far behind")
+
+// A link is one end of a connection.
+type link struct {
+	conn   net.Conn
+	in     *bufio.Reader
+	heard  atomic.Bool // set whenever bytes arrive
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	wake   chan struct{}
+	head   [headerSize]byte
+
+	mu     sync.Mutex
+	queued []byte
+	room   chan struct{} // non-nil while senders wait; closed when queued is taken
+}
+
+// largeBuffers lends write buffers to links, so that idle ones hold none.
+var largeBuffers sync.Pool
+
+func newLink(ctx context.Context, conn net.Conn) *link {
+	l := &link{conn: conn, wake: make(chan struct{}, 1)}
+	l.in = bufio.NewReaderSize(l, 16<<10)
+	l.ctx, l.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(l.ctx, func() { conn.Close() })
+	go l.writeLoop()
+	return l
+}
+
+// Read notes that the peer is alive, even in the middle of a long frame.
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.conn.Read(p)
+	if n > 0 {
+		l.heard.Store(true)
+	}
+	return n, err
+}
+
+// failure says why the link closed. It hides any errno of the socket's, which
+// must not be mistaken for the answer to a call.
+func (l *link) failure() error { return unavailable(context.Cause(l.ctx)) }
+
+func unavailable(cause error) error {
+	if errors.Is(cause, paddock.ErrVersion) {
+		return cause
+	}
+	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, cause)
+}
+
+// send queues a frame, waiting for room if need be.
+func (l *link) send(ctx context.Context, h header, body Message) error {
+	for {
+		room, err := l.trySend(h, body)
+		if err != errBehind {
+			return err
+		}
+		select {
+		case <-room:
+		case <-l.ctx.Done():
+			return l.failure()
+		case <-ctx.Done():
+			return unavailable(ctx.Err())
+		}
+	}
+}
+
+// trySend queues a frame, or fails with errBehind and a channel to wait on.
+func (l *link) trySend(h header, body Message) (<-chan struct{}, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	start := len(l.queued)
+	if start >= maxQueuedBytes {
+		if l.room == nil {
+			l.room = make(chan struct{})
+		}
+		return l.room, errBehind
+	}
+	if sized, ok := body.(interface{ Msgsize() int }); ok && sized.Msgsize() > maxIdleBufferBytes && cap(l.queued) <= maxIdleBufferBytes {
+		if lent, ok := largeBuffers.Get().(*[]byte); ok {
+			l.queued = append((*lent)[:0], l.queued...)
+		}
+	}
+	frame, err := body.MarshalMsg(append(l.queued, make([]byte, headerSize)...))
+	if err != nil {
+		return nil, err
+	}
+	length := len(frame) - start - headerSize
+	if length > MaxMessageBytes {
+		return nil, fmt.Errorf("message of %d bytes: %w", length, syscall.EMSGSIZE)
+	}
+	head := frame[start:]
+	binary.LittleEndian.PutUint32(head, uint32(length))
+	head[4], head[5] = version, byte(h.kind)
+	binary.LittleEndian.PutUint16(head[6:], h.method)
+	binary.LittleEndian.PutUint32(head[8:], h.number)
+	l.queued = frame
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+	return nil, nil
+}
+
+func (l *link) writeLoop() {
+	var spare []byte
+	for {
+		select {
+		case <-l.wake:
+		case <-l.ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		batch := l.queued
+		l.queued = spare[:0]
+		if l.room != nil {
+			close(l.room)
+			l.room = nil
+		}
+		l.mu.Unlock()
+		if len(batch) > 0 {
+			if _, err := l.conn.Write(batch); err != nil {
+				l.cancel(err)
+				return
+			}
+		}
+		if spare = batch; cap(spare) > maxIdleBufferBytes {
+			lent := spare
+			largeBuffers.Put(&lent)
+			spare = nil
+		}
+	}
+}
+
+// receive reads the next frame. Its body is the caller's to keep.
+func (l *link) receive() (header, []byte, error) {
+	head := l.head[:]
+	if _, err := io.ReadFull(l.in, head); err != nil {
+		return header{}, nil, err
+	}
+	if head[4] != version {
+		return header{}, nil, fmt.Errorf("%w: peer speaks protocol %d, this program %d", paddock.ErrVersion, head[4], version)
+	}
+	length := int(binary.LittleEndian.Uint32(head))
+	if length > MaxMessageBytes {
+		return header{}, nil, fmt.Errorf("frame of %d bytes is too long", length)
+	}
+	h := header{kind(head[5]), binary.LittleEndian.Uint16(head[6:]), binary.LittleEndian.Uint32(head[8:])}
+	var body []byte
+	for have := 0; have < length; have = len(body) {
+		more := min(length-have, max(have, trustedLength))
+		body = slices.Grow(body, more)[:have+more]
+		if _, err := io.ReadFull(l.in, body[have:]); err != nil {
+			return h, nil, err
+		}
+	}
+	return h, body, nil
+}

@@ -1,0 +1,170 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// A connection with this much under way is told ErrBusy, so that one runaway peer cannot starve the rest.
+	maxCallsPerConnection = 2048
+	maxBytesPerConnection = 128 << 20
+	// Workers outlive their calls because growing a fresh goroutine's stack costs as much as a small call.
+	maxIdleWorkers = 256
+)
+
+type method struct {
+	name  string
+	roles paddock.Role
+	run   func(context.Context, []byte) (Message, error)
+}
+
+// A Server answers calls. Methods may be added while it runs; until then their callers are told ErrBusy.
+type Server struct {
+	network Network
+	// Observe, if set before Serve, is told of every finished call.
+	Observe func(method string, peer Peer, took time.Duration, err error)
+
+	registering sync.Mutex
+	methods     atomic.Pointer[map[uint16]method]
+	work        chan func()
+	idleWorkers atomic.Int32
+	running     sync.WaitGroup
+}
+
+// NewServer returns a server with no methods.
+func NewServer(network Network) *Server {
+	s := &Server{network: network, work: make(chan func())}
+	s.methods.Store(&map[uint16]method{})
+	return s
+}
+
+func (s *Server) register(id uint16, m method) {
+	s.registering.Lock()
+	defer s.registering.Unlock()
+	methods := maps.Clone(*s.methods.Load())
+	if other, taken := methods[id]; taken {
+		panic(fmt.Sprintf("wire: %s and %s share the id %d", other.name, m.name, id))
+	}
+	methods[id] = m
+	s.methods.Store(&methods)
+}
+
+// Serve answers connections until ctx ends. It closes the listener, and returns once every handler has.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	defer s.running.Wait()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.running.Go(func() { s.serveConnection(ctx, conn) })
+		case ctx.Err() != nil || errors.Is(err, net.ErrClosed):
+			return
+		default:
+			time.Sleep(redialPause) // out of descriptors, most likely
+		}
+	}
+}
+
+func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
+	handshake, cancel := context.WithTimeout(serving, handshakeTimeout)
+	peer, err := s.network.Identify(handshake, conn)
+	cancel()
+	if err != nil {
+		conn.Close()
+		return
+	}
+	l := newLink(context.WithValue(serving, peerKey{}, peer), conn)
+	var calls, bytes atomic.Int64
+	for {
+		h, body, err := l.receive()
+		if err != nil {
+			if errors.Is(err, paddock.ErrVersion) {
+				// Any frame shows the peer our version. It then hangs up.
+				l.trySend(header{kind: kindPong}, &Empty{})
+				conn.SetReadDeadline(time.Now().Add(time.Second))
+				l.in.Discard(MaxMessageBytes)
+			}
+			l.cancel(err)
+			return
+		}
+		switch {
+		case h.kind == kindPing:
+			l.trySend(header{kind: kindPong}, &Empty{})
+		case h.kind == kindNotice:
+			s.run(l.ctx, peer, h.method, body)
+		case calls.Load() >= maxCallsPerConnection || bytes.Load() >= maxBytesPerConnection:
+			reply(l, h, nil, paddock.ErrBusy)
+		default:
+			calls.Add(1)
+			bytes.Add(int64(len(body)))
+			s.spawn(serving, func() {
+				message, err := s.run(l.ctx, peer, h.method, body)
+				reply(l, h, message, err)
+				calls.Add(-1)
+				bytes.Add(-int64(len(body)))
+			})
+		}
+	}
+}
+
+func (s *Server) run(ctx context.Context, peer Peer, id uint16, body []byte) (_ Message, err error) {
+	m, ok := (*s.methods.Load())[id]
+	if !ok {
+		return nil, fmt.Errorf("method %d is not served here yet: %w", id, paddock.ErrBusy)
+	}
+	if s.Observe != nil {
+		defer func(start time.Time) { s.Observe(m.name, peer, time.Since(start), err) }(time.Now())
+	}
+	if m.roles&peer.Role == 0 {
+		return nil, fmt.Errorf("%s by %s: %w", m.name, peer.Name, paddock.ErrDenied)
+	}
+	return m.run(ctx, body)
+}
+
+func reply(l *link, call header, message Message, err error) {
+	if err == nil {
+		err = l.send(l.ctx, header{kindReply, call.method, call.number}, message)
+	}
+	if err != nil {
+		l.send(l.ctx, header{kindFailure, call.method, call.number}, failureOf(err))
+	}
+}
+
+// spawn runs task on an idle worker, or on a new one.
+func (s *Server) spawn(serving context.Context, task func()) {
+	select {
+	case s.work <- task:
+		return
+	default:
+	}
+	s.running.Go(func() {
+		for task != nil {
+			task()
+			task = s.awaitWork(serving)
+		}
+	})
+}
+
+func (s *Server) awaitWork(serving context.Context) func() {
+	defer s.idleWorkers.Add(-1)
+	if s.idleWorkers.Add(1) > maxIdleWorkers {
+		return nil
+	}
+	select {
+	case task := <-s.work:
+		return task
+	case <-serving.Done():
+		return nil
+	}
+}
