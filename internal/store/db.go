@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+
+	"github.com/paddockfs/paddock"
+)
+
+// A DB runs transactions. It is all that most code needs to know of the store.
+type DB interface {
+	// Update runs fn, and commits its changes atomically if all that it read still
+	// holds. Otherwise it runs fn again. The outcome is decided in home's log.
+	//
+	// If fn fails or changes nothing, Update returns its result once what it read is
+	// known to have held at one moment during the call. ErrUnavailable means that the
+	// outcome is unknown. Update works on any server, and is fastest on home's leader.
+	Update(ctx context.Context, home paddock.Partition, fn func(Tx) error) error
+	// View is Update for a function that only reads.
+	View(ctx context.Context, home paddock.Partition, fn func(Tx) error) error
+	// Partitions returns how many partitions there are.
+	Partitions() int
+}
+
+// A Gate is asked before keys change, on the leader of their partition. It is how
+// those who have cached a key come to hear of the change first.
+type Gate interface {
+	// Enter returns once the keys may change. The store calls leave when reads can
+	// no longer see their old values without waiting, or the change is known to have failed.
+	// Origin is whatever WithOrigin put in the context of the Update.
+	Enter(ctx context.Context, p paddock.Partition, keys []Key, origin uint64) (leave func(), err error)
+}
+
+type originKey struct{}
+
+// WithOrigin labels the transactions that are run under the returned context, for the Gate.
+func WithOrigin(ctx context.Context, origin uint64) context.Context {
+	return context.WithValue(ctx, originKey{}, origin)
+}
+
+func originOf(ctx context.Context) uint64 {
+	origin, _ := ctx.Value(originKey{}).(uint64)
+	return origin
+}
