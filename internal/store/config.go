@@ -1,0 +1,41 @@
+package store
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// A Member is a metadata server.
+type Member struct{ Name, Addr string }
+
+// Config describes one server of the store.
+type Config struct {
+	// Name is this server's. If it is not among the Founders, the server waits to be added.
+	Name string
+	// Filesystem is stamped on the data directory, so that another's is never mistaken for ours.
+	Filesystem string
+	// Founders, Partitions and Replicas are the same on every server, for good.
+	Founders   []Member
+	Partitions int
+	Replicas   int
+
+	Pool   *wire.Pool
+	Server *wire.Server
+	FS     vfs.FS
+	Dir    string
+	Seed   uint64
+	// MemoryBytes bounds the caches and write buffers. Zero means a few
+	// megabytes, which suits tests; a real server wants DefaultMemoryBytes or more.
+	MemoryBytes int64
+
+	Gate    Gate                  // may be nil
+	Log     *slog.Logger          // may be nil
+	Metrics prometheus.Registerer // may be nil
+}
+
+// DefaultMemoryBytes suits a server that shares a workstation with the rest of its cluster.
+const DefaultMemoryBytes = 1 << 30
