@@ -23,6 +23,7 @@
 //	A arena            Arena     where its copies are, and who may append
 //	T epoch token      Tenure    a stretch of an arena that was lent to an epoch
 //	B name             BlockServer
+//	W arena            counter   present while the arena may hold bytes that nothing refers to
 package schema
 
 import (
@@ -54,6 +55,7 @@ const (
 	Arenas       Table = 'A'
 	Tenures      Table = 'T'
 	BlockServers Table = 'B'
+	Sweeps       Table = 'W'
 )
 
 const fieldsStart = 3
@@ -203,3 +205,7 @@ func TenuresOf(e paddock.Epoch) store.Range {
 
 // BlockServerKey names a BlockServer.
 func BlockServerKey(name string) store.Key { return BlockServers.key(paddock.Control, name) }
+
+// SweepKey names the request to sweep an arena. Whoever may have left orphans in
+// it adds one, so that a sweep that is already under way cannot clear the request.
+func SweepKey(a paddock.ArenaID) store.Key { return Sweeps.key(paddock.Control, "", uint64(a)) }
