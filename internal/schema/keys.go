@@ -20,6 +20,7 @@
 // The control partition also has:
 //
 //	E epoch            Epoch     a life of a mount, and how far its fence has come
+//	L holder name      counter   the latest epoch of a mount
 //	A arena            Arena     where its copies are, and who may append
 //	T epoch token      Tenure    a stretch of an arena that was lent to an epoch
 //	B name             BlockServer
@@ -52,6 +53,7 @@ const (
 	Counters       Table = 'c'
 
 	Epochs       Table = 'E'
+	LatestEpochs Table = 'L'
 	Arenas       Table = 'A'
 	Tenures      Table = 'T'
 	BlockServers Table = 'B'
@@ -180,6 +182,8 @@ const (
 	LastEpoch Counter = "epoch"
 	LastArena Counter = "arena"
 	LastToken Counter = "token"
+	// LastKeeper counts the leaders that have kept the leases.
+	LastKeeper Counter = "keeper"
 	// Checker is the epoch that has closed the filesystem to all others, if there is one.
 	Checker Counter = "checker"
 )
@@ -189,6 +193,11 @@ func (c Counter) Key(p paddock.Partition) store.Key { return Counters.key(p, str
 
 // EpochKey names an Epoch.
 func EpochKey(e paddock.Epoch) store.Key { return Epochs.key(paddock.Control, "", uint64(e)) }
+
+// LatestEpochKey names the latest epoch that the holder of a credential took under a name.
+func LatestEpochKey(holder, name string) store.Key {
+	return LatestEpochs.key(paddock.Control, holder+"\x00"+name)
+}
 
 // ArenaKey names an Arena.
 func ArenaKey(a paddock.ArenaID) store.Key { return Arenas.key(paddock.Control, "", uint64(a)) }

@@ -109,6 +109,16 @@ const (
 	Fenced                    // the fence is recorded
 )
 
+func (s EpochState) String() string {
+	switch s {
+	case Live:
+		return "live"
+	case Fencing:
+		return "fencing"
+	}
+	return "fenced"
+}
+
 // A Purpose is what an epoch is taken for.
 type Purpose uint8
 

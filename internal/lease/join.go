@@ -1,0 +1,101 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const maxNameBytes = 1024
+
+func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinReply, error) {
+	peer := wire.PeerOf(ctx)
+	switch {
+	case request.Name == "" || len(request.Name) > maxNameBytes || request.Purpose > schema.ForCheck:
+		return nil, fmt.Errorf("malformed request to join: %w", syscall.EINVAL)
+	case request.Purpose != schema.ForMount && peer.Role == paddock.RoleMount:
+		return nil, fmt.Errorf("%s may only join as a mount: %w", peer.Name, paddock.ErrDenied)
+	}
+	epoch, displaced, err := t.admitInTurn(ctx, &schema.Epoch{
+		Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce,
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, old := range displaced {
+		fenced, err := t.startFence(ctx, old, reasonReplaced)
+		if err == nil && request.Purpose == schema.ForCheck {
+			err = t.await(ctx, fenced) // the checker must be alone
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions()}, nil
+}
+
+func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+	select {
+	case t.joining <- struct{}{}:
+		defer func() { <-t.joining }()
+	case <-ctx.Done():
+		return 0, nil, ctx.Err()
+	}
+	err = t.DB.Update(ctx, paddock.Control, func(tx store.Tx) (err error) {
+		epoch, displaced, err = admit(tx, record)
+		return err
+	})
+	return epoch, displaced, err
+}
+
+// admit stores a new epoch, and returns it with those that must end to make way for it.
+func admit(tx store.Tx, record *schema.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+	latestKey := schema.LatestEpochKey(record.Holder, record.Name)
+	latest := paddock.Epoch(store.Counter(tx.Get(latestKey)))
+	if old := schema.Get[schema.Epoch](tx, schema.EpochKey(latest)); old != nil && old.State == schema.Live {
+		if old.Nonce == record.Nonce {
+			epoch = latest // a repeated request
+		} else {
+			displaced = append(displaced, latest)
+		}
+	}
+	checker := paddock.Epoch(schema.Checker.Read(tx, paddock.Control))
+	if checker != 0 && (checker != latest || record.Purpose != schema.ForCheck) {
+		return 0, nil, paddock.ErrOffline
+	}
+	if record.Purpose == schema.ForCheck {
+		if displaced, err = othersThanMounts(tx, epoch); err != nil {
+			return 0, nil, err
+		}
+	}
+	if epoch != 0 {
+		return epoch, displaced, nil
+	}
+	epoch = paddock.Epoch(schema.LastEpoch.Next(tx, paddock.Control, 1))
+	schema.Put(tx, schema.EpochKey(epoch), record)
+	tx.Put(latestKey, store.CounterValue(int64(epoch)))
+	if record.Purpose == schema.ForCheck {
+		tx.Put(schema.Checker.Key(paddock.Control), store.CounterValue(int64(epoch)))
+	}
+	return epoch, displaced, nil
+}
+
+// othersThanMounts lists the unfenced epochs but for self, or fails with EBUSY if one is a mount's.
+func othersThanMounts(tx store.Tx, self paddock.Epoch) (others []paddock.Epoch, err error) {
+	eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
+		switch {
+		case e == self || record.State == schema.Fenced:
+		case record.Purpose == schema.ForMount:
+			err = fmt.Errorf("mount %s is %s: %w", record.Name, record.State, syscall.EBUSY)
+		default:
+			others = append(others, e)
+		}
+	})
+	return others, err
+}

@@ -1,0 +1,120 @@
+// Package lease gives out epochs, notices when their holders go quiet, and fences them.
+//
+// A Keeper runs on the control partition's leader. A Lease is the holder's side.
+// Timers only decide when a fence starts. What makes it safe is stored: the
+// Standing that every change compares, and the tokens that block servers check.
+package lease
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// Config is what a Keeper needs.
+type Config struct {
+	DB     store.DB
+	Server *wire.Server
+	// Length is how long an epoch may go without renewing.
+	Length time.Duration
+	// FenceArenas installs a fence on the block servers that are up.
+	FenceArenas func(context.Context, paddock.Epoch)
+	Log         *slog.Logger
+}
+
+// A Keeper answers the calls of api/lease.go while Lead runs.
+type Keeper struct {
+	Config
+	term atomic.Pointer[term]
+}
+
+// NewKeeper returns a keeper whose methods are on the server.
+func NewKeeper(cfg Config) *Keeper {
+	k := &Keeper{Config: cfg}
+	handle(k, api.Join, (*term).join)
+	handle(k, api.Renew, (*term).renew)
+	handle(k, api.Leave, (*term).leave)
+	handle(k, api.Fence, (*term).fenceOnRequest)
+	handle(k, api.Epochs, (*term).list)
+	handle(k, api.Census, (*term).census)
+	return k
+}
+
+func handle[Request, Reply any](k *Keeper, m wire.Method[Request, Reply], handler func(*term, context.Context, *Request) (*Reply, error)) {
+	m.Handle(k.Server, func(ctx context.Context, request *Request) (*Reply, error) {
+		t := k.term.Load()
+		if t == nil {
+			return nil, paddock.ErrNotLeader
+		}
+		return handler(t, ctx, request)
+	})
+}
+
+// Lead keeps the leases until ctx ends. Run it for each term of leading the control partition.
+func (k *Keeper) Lead(ctx context.Context) {
+	t := newTerm(ctx, k.Config)
+	defer t.close()
+	if !insist(ctx, t.open) {
+		return
+	}
+	k.term.Store(t)
+	defer k.term.CompareAndSwap(t, nil)
+	t.run()
+}
+
+// insist repeats step until it succeeds, and reports false if ctx ends first.
+func insist(ctx context.Context, step func() error) bool {
+	for step() != nil {
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// eachEpoch visits the stored epochs from the given one on.
+func eachEpoch(tx store.Tx, from paddock.Epoch, visit func(paddock.Epoch, *schema.Epoch)) {
+	const page = 1024
+	rest := store.Range{From: schema.EpochKey(from), To: schema.Epochs.In(paddock.Control).To}
+	for {
+		rows := schema.Scan[schema.Epoch](tx, rest, page)
+		for _, row := range rows {
+			visit(schema.Number[paddock.Epoch](row.Key, 0), row.Record)
+		}
+		if len(rows) < page {
+			return
+		}
+		rest = rest.After(rows[page-1].Key)
+	}
+}
+
+func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error) {
+	var reply api.EpochsReply
+	return &reply, t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+		reply.Epochs = nil
+		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
+			reply.Epochs = append(reply.Epochs, api.EpochStatus{
+				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
+			})
+		})
+		return nil
+	})
+}
+
+// checkHolder refuses a caller whose credential did not take the epoch.
+func checkHolder(ctx context.Context, e paddock.Epoch, holder string) error {
+	if peer := wire.PeerOf(ctx); peer.Name != holder {
+		return fmt.Errorf("%s does not hold epoch %d: %w", peer.Name, e, paddock.ErrDenied)
+	}
+	return nil
+}

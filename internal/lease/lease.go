@@ -1,0 +1,172 @@
+package lease
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	renewalsPerLease = 10
+	// offlinePause is how often a mount asks whether the checker has finished.
+	offlinePause = 500 * time.Millisecond
+)
+
+// A Request says who wants an epoch, and what for.
+type Request struct {
+	Name    string
+	Purpose schema.Purpose
+	// Open lists the inodes that must not be freed. It may be nil.
+	Open func() []paddock.Inode
+	Log  *slog.Logger
+}
+
+// A Lease is the holder's side of an epoch.
+//
+// It has no timer of its own. A holder that cannot reach the servers carries on,
+// and finds out from them whether its epoch still stands.
+type Lease struct {
+	request Request
+	router  *route.Router
+	granted api.JoinReply
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	stopped chan struct{}
+
+	turns    chan struct{} // holds a value for each slot in use
+	mu       sync.Mutex
+	free     []uint16 // a stack, so that few receipts are kept
+	sequence uint64
+}
+
+// Take joins under a new epoch, and renews it until it ends. A mount waits for the checker to finish.
+func Take(ctx context.Context, router *route.Router, request Request) (*Lease, error) {
+	// The nonce is not drawn from a seed, which a restarted process might repeat.
+	var nonce [8]byte
+	rand.Read(nonce[:])
+	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:])}
+	reply, err := route.Call(ctx, router, paddock.Control, api.Join, join)
+	for errors.Is(err, paddock.ErrOffline) && request.Purpose == schema.ForMount && ctx.Err() == nil {
+		select {
+		case <-time.After(offlinePause):
+			reply, err = route.Call(ctx, router, paddock.Control, api.Join, join)
+		case <-ctx.Done():
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	l := &Lease{request: request, router: router, granted: *reply,
+		stopped: make(chan struct{}), turns: make(chan struct{}, api.MaxSlots)}
+	for slot := api.MaxSlots - 1; slot >= 0; slot-- {
+		l.free = append(l.free, uint16(slot))
+	}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	go l.keepAlive()
+	return l, nil
+}
+
+// Epoch returns the epoch that the lease keeps alive.
+func (l *Lease) Epoch() paddock.Epoch { return l.granted.Epoch }
+
+// Partitions returns how many partitions the filesystem has.
+func (l *Lease) Partitions() int { return l.granted.Partitions }
+
+// Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
+func (l *Lease) Context() context.Context { return l.ctx }
+
+func (l *Lease) keepAlive() {
+	defer close(l.stopped)
+	ticker := time.NewTicker(l.granted.Lease / renewalsPerLease)
+	defer ticker.Stop()
+	request := &api.RenewRequest{Epoch: l.Epoch()}
+	for {
+		select {
+		case <-ticker.C:
+		case <-l.ctx.Done():
+			return
+		}
+		if l.request.Open != nil {
+			request.Open = l.request.Open()
+		}
+		reply, err := route.Call(l.ctx, l.router, paddock.Control, api.Renew, request)
+		if l.Notice(err) == nil {
+			request.Roll = reply.Roll
+		}
+	}
+}
+
+// Notice ends the lease if err says that its epoch is fenced. It returns err.
+func (l *Lease) Notice(err error) error {
+	if errors.Is(err, paddock.ErrFenced) && l.ctx.Err() == nil {
+		if l.request.Log != nil {
+			l.request.Log.Warn("this epoch was fenced", "epoch", l.Epoch())
+		}
+		l.cancel(err)
+	}
+	return err
+}
+
+// Abandon stops renewing, and leaves the epoch to expire.
+func (l *Lease) Abandon() {
+	l.cancel(fmt.Errorf("epoch %d was given up: %w", l.Epoch(), paddock.ErrFenced))
+	<-l.stopped
+}
+
+// Leave ends the epoch, and returns once its fence is recorded.
+func (l *Lease) Leave(ctx context.Context) error {
+	l.Abandon()
+	_, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
+	return err
+}
+
+// Change makes a call that must take effect at most once. It fills in *id, which
+// attempt must send, and repeats attempt against p's leader until it is answered.
+// If it fails with ErrFenced or ErrUnavailable, the call may have taken effect
+// only if id.Retry is set.
+func (l *Lease) Change(ctx context.Context, p paddock.Partition, id *api.CallID, attempt func(context.Context, *wire.Client) error) error {
+	*id = api.CallID{Epoch: l.Epoch()}
+	select {
+	case l.turns <- struct{}{}:
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+	}
+	id.Slot, id.Sequence = l.takeSlot()
+	defer l.returnSlot(id.Slot)
+	return l.Notice(l.router.Do(ctx, p, func(ctx context.Context, leader *wire.Client) error {
+		if l.ctx.Err() != nil {
+			return context.Cause(l.ctx)
+		}
+		err := attempt(ctx, leader)
+		if errors.Is(err, paddock.ErrUnavailable) {
+			id.Retry = true
+		}
+		return err
+	}))
+}
+
+func (l *Lease) takeSlot() (slot uint16, sequence uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	slot, l.free = l.free[len(l.free)-1], l.free[:len(l.free)-1]
+	l.sequence++
+	return slot, l.sequence
+}
+
+func (l *Lease) returnSlot(slot uint16) {
+	l.mu.Lock()
+	l.free = append(l.free, slot)
+	l.mu.Unlock()
+	<-l.turns
+}

@@ -1,0 +1,182 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// ticksPerLease is how finely silence is measured.
+const ticksPerLease = 40
+
+// A term is what one leader knows of the epochs that are not yet fenced.
+//
+// It measures silence in ticks, not by the clock, and a tick counts only if the
+// store answered during it. Time in which the leader was paused, or had no
+// majority, is thus held against nobody, and every new leader starts from zero.
+// Otherwise one outage would end every lease on the farm.
+type term struct {
+	Config
+	ctx     context.Context
+	joining chan struct{} // joins would all conflict on one counter, so they queue here
+
+	mu      sync.Mutex
+	tenants map[paddock.Epoch]*tenant
+	newest  paddock.Epoch // every unfenced epoch up to this one is in tenants
+	roll    uint64        // see census
+	ticked  chan struct{} // closed, and replaced, at each tick
+	closed  bool
+	fences  sync.WaitGroup
+}
+
+// A tenant is an epoch whose fence is not yet recorded.
+type tenant struct {
+	name, holder string
+	silentTicks  int
+	roll         uint64 // of the report that listed open
+	open         []paddock.Inode
+	ending       bool
+	fenced       chan struct{} // closed once the fence is recorded
+}
+
+func newTerm(ctx context.Context, cfg Config) *term {
+	return &term{Config: cfg, ctx: ctx, joining: make(chan struct{}, 1),
+		tenants: map[paddock.Epoch]*tenant{}, ticked: make(chan struct{})}
+}
+
+// open takes a range of roll numbers above any earlier leader's, and resumes unfinished fences.
+func (t *term) open() error {
+	err := t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
+		t.roll = uint64(schema.LastKeeper.Next(tx, paddock.Control, 1)) << 32
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return t.catchUp(t.ctx)
+}
+
+func (t *term) close() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	t.fences.Wait()
+}
+
+// catchUp learns of the epochs that were made since it last ran, by this leader or another.
+func (t *term) catchUp(ctx context.Context) error {
+	t.mu.Lock()
+	known := t.newest
+	t.mu.Unlock()
+	var newest paddock.Epoch
+	var found map[paddock.Epoch]*schema.Epoch
+	err := t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+		found = map[paddock.Epoch]*schema.Epoch{}
+		if newest = paddock.Epoch(schema.LastEpoch.Read(tx, paddock.Control)); newest > known {
+			eachEpoch(tx, known+1, func(e paddock.Epoch, record *schema.Epoch) { found[e] = record })
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for e, record := range found {
+		if e <= t.newest || record.State == schema.Fenced {
+			continue
+		}
+		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, fenced: make(chan struct{})}
+		if record.State == schema.Fencing {
+			t.end(e, record.Reason)
+		}
+	}
+	t.newest = max(t.newest, newest)
+	return nil
+}
+
+func (t *term) run() {
+	period := t.Length / ticksPerLease
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	forgetting := time.NewTicker(rememberFor / 4)
+	defer forgetting.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if t.catchUp(t.ctx) == nil && t.ctx.Err() == nil {
+				t.tick()
+			}
+		case <-forgetting.C:
+			t.forgetOldEpochs()
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *term) tick() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for e, tenant := range t.tenants {
+		if tenant.silentTicks++; tenant.silentTicks > ticksPerLease {
+			t.end(e, reasonExpired)
+		}
+	}
+	close(t.ticked)
+	t.ticked = make(chan struct{})
+}
+
+// find returns the epoch's tenant, or fails with ErrFenced.
+func (t *term) find(ctx context.Context, e paddock.Epoch) (*tenant, error) {
+	t.mu.Lock()
+	known := e <= t.newest
+	t.mu.Unlock()
+	if !known {
+		if err := t.catchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if tenant := t.tenants[e]; tenant != nil {
+		return tenant, nil
+	}
+	return nil, fmt.Errorf("epoch %d: %w", e, paddock.ErrFenced)
+}
+
+// renew touches neither the log nor any queue.
+func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.RenewReply, error) {
+	tenant, err := t.find(ctx, request.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkHolder(ctx, request.Epoch, tenant.holder); err != nil {
+		return nil, err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tenant.silentTicks = 0
+	if tenant.roll <= request.Roll && request.Roll <= t.roll {
+		tenant.roll, tenant.open = request.Roll, request.Open
+	}
+	return &api.RenewReply{Roll: t.roll}, nil
+}
+
+// await waits for done, as long as both the caller and the term last.
+func (t *term) await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-t.ctx.Done():
+		return paddock.ErrUnavailable
+	}
+}
