@@ -100,32 +100,47 @@ func (c *Client) run(conn *connection) {
 	conn.waiting = nil
 }
 
-func (c *Client) call(ctx context.Context, method uint16, request Message) ([]byte, error) {
+// A call is on its way, unless err is set.
+type call struct {
+	conn     *connection
+	number   uint32
+	answered chan answer
+	err      error
+}
+
+func (c *Client) start(ctx context.Context, method uint16, request Message) call {
 	conn := c.connection()
 	select {
 	case <-conn.ready:
 	case <-ctx.Done():
 	}
 	if ctx.Err() != nil {
-		return nil, unavailable(ctx.Err())
+		return call{err: unavailable(ctx.Err())}
 	}
 	if conn.err != nil {
-		return nil, conn.err
+		return call{err: conn.err}
 	}
 	answered := make(chan answer, 1)
 	number, ok := conn.expect(answered)
 	if !ok {
-		return nil, conn.link.failure()
+		return call{err: conn.link.failure()}
 	}
 	if err := conn.link.send(ctx, header{kindCall, method, number}, request); err != nil {
 		conn.take(number)
-		return nil, err
+		return call{err: err}
+	}
+	return call{conn: conn, number: number, answered: answered}
+}
+
+func (c call) wait(ctx context.Context) ([]byte, error) {
+	if c.err != nil {
+		return nil, c.err
 	}
 	select {
-	case a := <-answered:
+	case a := <-c.answered:
 		return a.body, a.err
 	case <-ctx.Done():
-		conn.take(number)
+		c.conn.take(c.number)
 		return nil, unavailable(ctx.Err())
 	}
 }

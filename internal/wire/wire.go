@@ -73,14 +73,30 @@ type Method[Request, Reply any] struct {
 	Roles paddock.Role
 }
 
-// Call sends the request and waits for its reply. The request is encoded before
-// Call first waits for the peer, and is not kept.
+// Call sends the request and waits for its reply.
 func (m Method[Request, Reply]) Call(ctx context.Context, c *Client, request *Request) (*Reply, error) {
-	body, err := c.call(ctx, m.ID, any(request).(Message))
+	return m.Start(ctx, c, request).Wait(ctx)
+}
+
+// Start sends the request, which is not kept, and leaves the caller free to make
+// other calls before it waits for this one. It may have to wait for a connection.
+func (m Method[Request, Reply]) Start(ctx context.Context, c *Client, request *Request) Pending[Reply] {
+	return Pending[Reply]{method: m.Name, call: c.start(ctx, m.ID, any(request).(Message))}
+}
+
+// A Pending is a call that has been started. Wait for it exactly once.
+type Pending[Reply any] struct {
+	method string
+	call   call
+}
+
+// Wait returns the reply.
+func (p Pending[Reply]) Wait(ctx context.Context) (*Reply, error) {
+	body, err := p.call.wait(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return decode[Reply](m.Name, body)
+	return decode[Reply](p.method, body)
 }
 
 // Notify queues the request and expects no reply. It never waits: the request is
