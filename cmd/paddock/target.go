@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// reachTimeout is how long a tool looks for a metadata server before it gives up.
+const reachTimeout = 3 * time.Second
+
+// A target is the filesystem that a command is about, as its flags name it.
+type target struct {
+	dir, config, credential string
+}
+
+// addPlaceFlags is for commands that call no server.
+func (t *target) addPlaceFlags(command *cobra.Command) {
+	command.Flags().StringVar(&t.dir, "dir", "", "the cluster's `DIR`ectory (default $PADDOCK_DIR)")
+	command.Flags().StringVar(&t.config, "config", "", "the cluster's description, if its `FILE` is not DIR/"+cluster.ConfigName)
+	command.MarkFlagDirname("dir")
+	command.MarkFlagFilename("config", "json")
+}
+
+func (t *target) addFlags(command *cobra.Command) {
+	t.addPlaceFlags(command)
+	command.Flags().StringVar(&t.credential, "credential", "", "the `FILE` to prove oneself with, if it is not the usual one in DIR/credentials")
+	command.MarkFlagFilename("credential", "pem")
+}
+
+// path returns where the cluster's description is, or is to be.
+func (t *target) path() (string, error) {
+	dir := cmp.Or(t.dir, os.Getenv("PADDOCK_DIR"))
+	switch {
+	case t.dir != "" && t.config != "":
+		return "", usagef("give --dir or --config, not both")
+	case t.config != "":
+		return filepath.Abs(t.config)
+	case dir != "":
+		return filepath.Abs(filepath.Join(dir, cluster.ConfigName))
+	}
+	return "", usagef("say which filesystem, with --dir DIR or --config FILE")
+}
+
+func (t *target) load() (*cluster.Config, error) {
+	path, err := t.path()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.Load(path)
+}
+
+// network returns a network that shows the credential in the flags, or else the named one.
+func (t *target) network(config *cluster.Config, name string) (*credential.Network, error) {
+	path := cmp.Or(t.credential, config.CredentialPath(name))
+	network, err := credential.NewNetwork(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no credential at %s; copy it there, or name one with --credential", path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	switch own := network.Credential(); {
+	case own.Filesystem != config.Filesystem:
+		return nil, fmt.Errorf("%s is for filesystem %q, but %s describes %q; use files that were made together", path, own.Filesystem, config.Path, config.Filesystem)
+	case time.Now().After(own.Expires):
+		return nil, fmt.Errorf("%s expired on %s; replace it with \"paddock credential renew\"", path, own.Expires.Format(time.DateOnly))
+	}
+	return network, nil
+}
+
+// A console is an administrator's connection to a filesystem.
+type console struct {
+	config  *cluster.Config
+	network *credential.Network
+	pool    *wire.Pool
+	router  *route.Router
+}
+
+// connect returns once some metadata server has answered. The caller closes the console.
+func (t *target) connect(ctx context.Context) (*console, error) {
+	config, err := t.load()
+	if err != nil {
+		return nil, err
+	}
+	network, err := t.network(config, cluster.AdminName)
+	if err != nil {
+		return nil, err
+	}
+	pool := wire.NewPool(network)
+	c := &console{config, network, pool, route.New(pool, config.MetaAddrs())}
+	view, err := reach(ctx, config, pool)
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	c.router.Learn(view)
+	return c, nil
+}
+
+func (c *console) close() { c.pool.Close() }
+
+// reach asks every metadata server for its map, and returns the first to come.
+func reach(ctx context.Context, config *cluster.Config, pool *wire.Pool) (*route.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	views, failures := make(chan *route.Map, len(config.Meta)), make(chan error, len(config.Meta))
+	for _, server := range config.Meta {
+		go func() {
+			if view, err := route.GetMap.Call(ctx, pool.To(server.Addr), &wire.Empty{}); err != nil {
+				failures <- fmt.Errorf("%s at %s: %w", server.Name, server.Addr, err)
+			} else {
+				views <- view
+			}
+		}()
+	}
+	var worst error
+	for range config.Meta {
+		select {
+		case view := <-views:
+			return view, nil
+		case err := <-failures:
+			if worst == nil || !paddock.Transient(err) {
+				worst = err
+			}
+		}
+	}
+	if !paddock.Transient(worst) {
+		return nil, worst
+	}
+	return nil, fmt.Errorf("no metadata server can be reached (%w); start them, or check the addresses in %s", worst, config.Path)
+}
