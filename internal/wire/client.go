@@ -140,8 +140,11 @@ func (c call) wait(ctx context.Context) ([]byte, error) {
 	case a := <-c.answered:
 		return a.body, a.err
 	case <-ctx.Done():
-		c.conn.take(c.number)
-		return nil, unavailable(ctx.Err())
+		if c.conn.take(c.number) != nil {
+			return nil, unavailable(ctx.Err())
+		}
+		a := <-c.answered // it came in time after all
+		return a.body, a.err
 	}
 }
 
