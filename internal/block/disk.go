@@ -1,0 +1,22 @@
+package block
+
+import "io"
+
+// A Disk is the storage of one block server. Its methods may be called concurrently.
+type Disk interface {
+	// ReadAt gives zeros for what was never written.
+	io.ReaderAt
+	// WriteAt fails with ENOSPC when there is no room.
+	io.WriterAt
+	// Sync makes every write that has returned survive a loss of power.
+	Sync() error
+
+	// Size is the offset that writes must stay below.
+	Size() int64
+	// Sparse reports whether only what is written takes up room, as in a file.
+	Sparse() bool
+	// Free returns how much more a sparse disk can take.
+	Free() (int64, error)
+	// Trim gives back the room of some whole pages of a sparse disk.
+	Trim(offset, length int64) error
+}

@@ -1,0 +1,209 @@
+package block
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:2097152
+//msgp:vartuple WriteRequest ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
+//msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
+//msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply
+//msgp:tuple Range
+
+// ArenaBytes is the length of every arena. Only what is written takes up room.
+const ArenaBytes = 256 << 20
+
+// The calls that move file data.
+var (
+	// Write appends a piece, and returns once it is synced. It fails with ErrBadToken
+	// outside the caller's tenure, and with ENOSPC on a full disk. It must not be repeated.
+	Write = wire.Method[WriteRequest, wire.Empty]{ID: 200, Name: "block.Write", Roles: paddock.AnyRole}
+	// Read returns all the bytes asked for, or fails with ErrGone.
+	Read = wire.Method[ReadRequest, ReadReply]{ID: 201, Name: "block.Read", Roles: paddock.AnyRole}
+)
+
+// The calls by which the cluster looks after its block servers. All are safe to repeat.
+var (
+	// Register goes from a block server to the leader of the control partition, at each start.
+	Register = upkeep[RegisterRequest, wire.Empty](210, "Register")
+	// Describe says how the server is. It never waits for the disk.
+	Describe = upkeep[wire.Empty, Description](211, "Describe")
+	// Open begins a tenure. It fails with ErrBadToken if the server has restarted or the token is closed.
+	Open = upkeep[OpenRequest, wire.Empty](212, "Open")
+	// Close refuses a token and every lesser one, and returns once the writes that they let in are synced.
+	Close = upkeep[CloseRequest, CloseReply](213, "Close")
+
+	// Discard durably makes ranges dead, whether or not they were ever written.
+	Discard = upkeep[DiscardRequest, DiscardReply](220, "Discard")
+	// Drop forgets the server's copy of an arena.
+	Drop = upkeep[DropRequest, wire.Empty](221, "Drop")
+	// List describes the server's copies, a page at a time.
+	List = upkeep[ListRequest, ListReply](222, "List")
+	// Survey says exactly which bytes of an arena the server holds.
+	Survey = upkeep[SurveyRequest, SurveyReply](223, "Survey")
+
+	// Fetch returns whatever the server holds of some ranges, which are MaxReadBytes long at most in all.
+	Fetch = upkeep[ArenaRanges, FetchReply](230, "Fetch")
+	// Merge brings the server's copy of an arena up to what others hold and have discarded.
+	Merge = upkeep[MergeRequest, MergeReply](231, "Merge")
+	// Verify checks pieces against their checksums, beside the data.
+	Verify = upkeep[VerifyRequest, VerifyReply](232, "Verify")
+	// Mend replaces a missing or damaged piece with a copy that matches its checksums.
+	// It fails with ErrCorrupt if no source has one, and with ErrGone if the piece is dead.
+	Mend = upkeep[MendRequest, MendReply](233, "Mend")
+)
+
+func upkeep[Request, Reply any](id uint16, name string) wire.Method[Request, Reply] {
+	return wire.Method[Request, Reply]{ID: id, Name: "block." + name, Roles: paddock.RoleServer | paddock.RoleAdmin}
+}
+
+// A Range is the bytes of an arena from From up to, but not including, To.
+type Range struct{ From, To uint64 }
+
+// A WriteRequest carries one piece. Pieces may arrive in any order, but must not overlap.
+type WriteRequest struct {
+	Arena  paddock.ArenaID
+	Token  paddock.Token
+	Offset uint64
+	Data   []byte `msg:",zerocopy"`
+	// Sums is schema.Sums(Data).
+	Sums []uint32
+}
+
+// MaxReadBytes bounds one read.
+const MaxReadBytes = schema.MaxPieceBytes
+
+// A ReadRequest asks for bytes.
+type ReadRequest struct {
+	Arena  paddock.ArenaID
+	Offset uint64
+	Length uint32
+}
+
+// A ReadReply has them, unchecked: only the reader knows their checksums.
+type ReadReply struct {
+	Data []byte `msg:",zerocopy"`
+}
+
+// A RegisterRequest introduces a server.
+type RegisterRequest struct{ Name, Addr, Domain string }
+
+// A Description is a server's account of itself.
+type Description struct {
+	Name string
+	// Boot is drawn at random at each start, and Disk when a disk is first used.
+	Boot, Disk           uint64
+	UsedBytes, FreeBytes uint64
+	// Tenures is how many are open.
+	Tenures int
+	// Stalled says that the disk has been busy with one sync for too long.
+	Stalled bool
+}
+
+// An OpenRequest lets the credential named Holder append from Start on.
+type OpenRequest struct {
+	Boot   uint64
+	Arena  paddock.ArenaID
+	Token  paddock.Token
+	Holder string
+	Start  uint64
+}
+
+// A CloseRequest ends a tenure, even one whose Open has yet to arrive.
+type CloseRequest struct {
+	Arena paddock.ArenaID
+	Token paddock.Token
+}
+
+// A CloseReply confirms that nothing more will be written under the token.
+type CloseReply struct {
+	// Length is the offset beyond which the copy is untouched.
+	Length uint64
+	// Witnessed says that the server has run since the tenure began. If it has not,
+	// its disk may be an old one, and Length proves nothing.
+	Witnessed bool
+}
+
+// ArenaRanges are some ranges of one arena.
+type ArenaRanges struct {
+	Arena  paddock.ArenaID
+	Ranges []Range
+}
+
+// A DiscardRequest names bytes that no file has or ever will have.
+type DiscardRequest struct{ Arenas []ArenaRanges }
+
+// A DiscardReply says how many of them the server held, and what is left of each arena that was named.
+type DiscardReply struct {
+	FreedBytes uint64
+	Copies     []Listed
+}
+
+// A DropRequest names an arena. If the arena's record is deleted, that is all it needs.
+type DropRequest struct {
+	Arena paddock.ArenaID
+	// If only this copy is to go, Version is that of a record which does not list it, read
+	// after Boot was learnt. The request is refused if the server may have been listed since.
+	Boot, Version uint64
+}
+
+// A ListRequest asks for the copies of arenas that follow After.
+type ListRequest struct{ After paddock.ArenaID }
+
+// A ListReply has copies in rising order.
+type ListReply struct {
+	Copies []Listed
+	More   bool
+}
+
+// A Listed describes one copy.
+type Listed struct {
+	Arena paddock.ArenaID
+	// Length is the offset that follows its last held byte.
+	Length uint64
+	// LiveBytes are held. AllocatedBytes is the room that they take, which compaction can lessen.
+	LiveBytes, AllocatedBytes uint64
+}
+
+// A SurveyRequest names an arena.
+type SurveyRequest struct{ Arena paddock.ArenaID }
+
+// A SurveyReply has ranges in order. Both lists are empty if the server has no copy.
+type SurveyReply struct{ Held, Dead []Range }
+
+// A FetchReply has the bytes of Ranges, end to end, and their checksums.
+type FetchReply struct {
+	Ranges []Range
+	Data   []byte `msg:",zerocopy"`
+	Sums   []uint32
+}
+
+// A MergeRequest names the addresses of other copies, the preferred one first. All must answer.
+type MergeRequest struct {
+	Arena paddock.ArenaID
+	// Version and Token are from the arena's record.
+	Version uint64
+	Token   paddock.Token
+	Sources []string
+}
+
+// A MergeReply says how much was missing.
+type MergeReply struct{ CopiedBytes uint64 }
+
+// A VerifyRequest has pieces, as extents record them.
+type VerifyRequest struct{ Pieces []schema.Piece }
+
+// A VerifyReply has the indexes of those that are not held, and of those that fail their checksums.
+type VerifyReply struct{ Missing, Corrupt []int }
+
+// A MendRequest names a piece, and the addresses of its other copies.
+type MendRequest struct {
+	Piece   schema.Piece
+	Sources []string
+}
+
+// A MendReply says whether the piece needed mending.
+type MendReply struct{ Mended bool }
