@@ -1,0 +1,113 @@
+package namespace
+
+import (
+	"iter"
+
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// extentsPerStep bounds the extents that one transaction drops to shorten a file or punch a hole.
+const extentsPerStep = 512
+
+// scanExtents returns the first extents that hold bytes between from and to, limit at most.
+func (n node) scanExtents(tx store.Tx, from, to uint64, limit int) []schema.Row[schema.Extent] {
+	if to = min(to, n.Size); n.Allocated == 0 || from >= to {
+		return nil
+	}
+	// The upper bound keeps the scan out of the tombstones that a truncation leaves.
+	r := schema.ExtentsFrom(n.id, from)
+	r.To = schema.ExtentKey(n.id, min(to+schema.MaxPieceBytes, n.Size)+1)
+	rows := schema.Scan[schema.Extent](tx, r, limit)
+	for len(rows) > 0 && rows[len(rows)-1].Record.Start >= to {
+		rows = rows[:len(rows)-1]
+	}
+	return rows
+}
+
+// extents yields every extent that holds bytes between from and to. The loop may change those that it has been given.
+func (n node) extents(tx store.Tx, from, to uint64) iter.Seq[*schema.Extent] {
+	return func(yield func(*schema.Extent) bool) {
+		for page := 2; ; page = min(4*page, extentsPerStep) {
+			rows := n.scanExtents(tx, from, to, page)
+			for _, row := range rows {
+				if from = schema.Number[uint64](row.Key, 1); !yield(row.Record) {
+					return
+				}
+			}
+			if len(rows) < page {
+				return
+			}
+		}
+	}
+}
+
+func (n node) putExtent(tx store.Tx, e *schema.Extent) {
+	schema.Put(tx, schema.ExtentKey(n.id, e.End()), e)
+}
+
+// insert maps a whole piece into a hole in the file, and enters it in the reverse map.
+func (n node) insert(tx store.Tx, start uint64, piece schema.Piece) {
+	p := n.id.Partition()
+	e := &schema.Extent{Start: start, Length: piece.Length, Piece: piece}
+	n.putExtent(tx, e)
+	owner := &schema.Owner{Inode: n.id, Start: start, Length: piece.Length, Live: piece.Length}
+	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), owner)
+	tx.Add(schema.OwnedBytes.Key(p), int64(piece.Length))
+	n.Allocated += uint64(piece.Length)
+	n.Size = max(n.Size, e.End())
+}
+
+// cut takes the bytes between from and to out of e, which holds some of them.
+func (n node) cut(tx store.Tx, e *schema.Extent, from, to uint64) {
+	from, to = max(from, e.Start), min(to, e.End())
+	if e.Start < from {
+		n.putExtent(tx, &schema.Extent{Start: e.Start, Skip: e.Skip, Length: uint32(from - e.Start), Piece: e.Piece})
+	}
+	if passed := uint32(to - e.Start); to < e.End() {
+		n.putExtent(tx, &schema.Extent{Start: to, Skip: e.Skip + passed, Length: e.Length - passed, Piece: e.Piece})
+	} else {
+		tx.Delete(schema.ExtentKey(n.id, e.End()))
+	}
+	n.Allocated -= min(to-from, n.Allocated)
+	n.release(tx, &e.Piece, uint32(to-from))
+}
+
+// release notes that length fewer bytes of the piece are in use. A piece that the
+// reverse map does not give to this file is damage, and not this file's to discard.
+func (n node) release(tx store.Tx, piece *schema.Piece, length uint32) {
+	key := schema.OwnerKey(n.id.Partition(), piece.Arena, piece.Offset)
+	switch owner := schema.Get[schema.Owner](tx, key); {
+	case owner == nil || owner.Inode != n.id:
+	case owner.Live > length:
+		owner.Live -= length
+		schema.Put(tx, key, owner)
+	default:
+		n.bury(tx, piece)
+		tx.Add(schema.OwnedBytes.Key(n.id.Partition()), -int64(piece.Length))
+	}
+}
+
+// bury replaces the piece's Owner with a Dead.
+func (n node) bury(tx store.Tx, piece *schema.Piece) {
+	p := n.id.Partition()
+	tx.Delete(schema.OwnerKey(p, piece.Arena, piece.Offset))
+	schema.Put(tx, schema.DeadKey(p, piece.Arena, piece.Offset), &schema.Dead{Length: piece.Length})
+}
+
+// resize takes one step towards the size, and reports whether it got there. A
+// step drops extents from the end, so the file is always a prefix of what it was.
+func (n node) resize(tx store.Tx, size uint64) bool {
+	end := size
+	rows := n.scanExtents(tx, end, n.Size, extentsPerStep+1)
+	for len(rows) > extentsPerStep {
+		// The store scans only forwards, so find a short enough tail by halving.
+		end += max((n.Size-end)/2, 1)
+		rows = n.scanExtents(tx, end, n.Size, extentsPerStep+1)
+	}
+	for _, row := range rows {
+		n.cut(tx, row.Record, end, n.Size)
+	}
+	n.Size = end
+	return end == size
+}

@@ -1,0 +1,90 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// Free takes one bounded step in freeing an inode that is listed as Unlinked, and
+// reports whether it is off the list. The caller must know that nobody has it open.
+// An inode that has names, or entries, is listed by mistake and is not freed.
+func Free(tx store.Tx, id paddock.Inode) (done bool) {
+	n, err := load(tx, id)
+	if err == nil && n.unlinked() && !n.hasEntries(tx) {
+		if !n.resize(tx, 0) {
+			n.Version++
+			n.save(tx)
+			return false
+		}
+		n.erase(tx)
+	}
+	tx.Delete(schema.UnlinkedKey(id))
+	return true
+}
+
+func (n node) erase(tx store.Tx) {
+	if n.IsDir() {
+		tx.Delete(schema.ChangeTimeKey(n.id))
+	}
+	tx.Delete(schema.InodeKey(n.id))
+	tx.Add(schema.InodeCount.Key(n.id.Partition()), -1)
+}
+
+// Relocate makes the extents of the piece at offset in arena refer to a copy of
+// it, which the epoch has stored, and marks the original dead. The file does not
+// change. It fails with ENOENT if p no longer uses the piece.
+func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint64, epoch paddock.Epoch, moved *api.Write) error {
+	standing := StandingOf(tx, p, epoch)
+	if standing.Fenced {
+		return paddock.ErrFenced
+	}
+	call := Call{Tx: tx, SealedThrough: standing.SealedThrough}
+	if err := call.checkPiece(p, moved); err != nil {
+		return err
+	}
+	owner := schema.Get[schema.Owner](tx, schema.OwnerKey(p, arena, offset))
+	if owner == nil {
+		return syscall.ENOENT
+	}
+	file, err := loadFile(tx, owner.Inode)
+	if err != nil {
+		return err
+	}
+	original := moved.Piece
+	original.Arena, original.Offset = arena, offset
+	if file.repoint(tx, owner, &original, &moved.Piece) != owner.Live {
+		return syscall.EINVAL // not a true copy, or the reverse map is wrong
+	}
+	file.bury(tx, &original)
+	schema.Put(tx, schema.OwnerKey(p, moved.Piece.Arena, moved.Piece.Offset), owner)
+	return nil
+}
+
+// repoint makes the extents of one piece refer to another, and returns their length.
+func (n node) repoint(tx store.Tx, owner *schema.Owner, from, to *schema.Piece) (length uint32) {
+	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
+		if samePiece(&e.Piece, from) {
+			e.Piece = *to
+			n.putExtent(tx, e)
+			length += e.Length
+		}
+	}
+	return length
+}
+
+func samePiece(a, b *schema.Piece) bool {
+	return a.Arena == b.Arena && a.Offset == b.Offset && a.Length == b.Length && slices.Equal(a.Sums, b.Sums)
+}
+
+// StandingOf returns what p holds against the epoch.
+func StandingOf(tx store.Tx, p paddock.Partition, epoch paddock.Epoch) schema.Standing {
+	if standing := schema.Get[schema.Standing](tx, schema.StandingKey(p, epoch)); standing != nil {
+		return *standing
+	}
+	return schema.Standing{}
+}
