@@ -1,0 +1,110 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// A rule answers one request inside a transaction. *Reply is a wire.Message.
+type rule[Reply any] func(*namespace.Call) (*Reply, error)
+
+// change is the only way in which a mount changes a key. One transaction compares
+// that the epoch is not fenced, runs the rule, and stores its answer as a
+// receipt, which any other attempt at the same call gets in place of a second run.
+//
+// A refusal changes nothing, so it normally needs no receipt and no write to the
+// log. But if an earlier attempt went unanswered, that one may yet arrive and
+// succeed after the caller was told of failure. The refusal is then stored by a
+// second transaction, which either shuts the straggler out or finds its receipt.
+func change[Reply any](ctx context.Context, f *files, home paddock.Partition, request *api.Change, run rule[Reply]) (*Reply, error) {
+	if err := f.admit(ctx, home, request.ID); err != nil {
+		return nil, err
+	}
+	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run}
+	ctx = store.WithOrigin(ctx, uint64(a.id.Epoch))
+	for {
+		err := f.store.Update(ctx, home, a.transact)
+		refusal, refused := errors.AsType[syscall.Errno](a.verdict)
+		switch {
+		case refused && a.id.Retry && errors.Is(err, a.verdict):
+			a.refusal = refusal
+		case err != nil:
+			return nil, err
+		case a.verdict != namespace.ErrUnfinished:
+			return a.answer()
+		}
+	}
+}
+
+func (f *files) admit(ctx context.Context, home paddock.Partition, id api.CallID) error {
+	if err := f.leads(home); err != nil {
+		return err
+	}
+	if id.Slot >= api.MaxSlots {
+		return fmt.Errorf("slot %d: %w", id.Slot, syscall.EINVAL)
+	}
+	return f.holders.Check(ctx, id.Epoch)
+}
+
+// An attempt is one arrival of a call.
+type attempt[Reply any] struct {
+	home   paddock.Partition
+	id     api.CallID
+	caller api.Caller
+	run    rule[Reply]
+	// refusal, once set, is stored in place of running the rule.
+	refusal syscall.Errno
+
+	// The last run of transact left these. Reply and verdict are nil unless it ran the rule.
+	receipt *schema.Receipt
+	reply   *Reply
+	verdict error
+}
+
+func (a *attempt[Reply]) transact(tx store.Tx) (err error) {
+	a.reply, a.verdict = nil, nil
+	standing := namespace.StandingOf(tx, a.home, a.id.Epoch)
+	if standing.Fenced {
+		return paddock.ErrFenced
+	}
+	key := schema.ReceiptKey(a.home, a.id.Epoch, a.id.Slot)
+	if a.receipt = schema.Get[schema.Receipt](tx, key); a.receipt != nil && a.receipt.Sequence >= a.id.Sequence {
+		return nil
+	}
+	a.receipt = &schema.Receipt{Sequence: a.id.Sequence, Errno: uint32(a.refusal)}
+	if a.refusal == 0 {
+		call := &namespace.Call{Tx: tx, Caller: a.caller, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
+		if a.reply, a.verdict = a.run(call); a.verdict == namespace.ErrUnfinished {
+			return nil
+		} else if a.verdict != nil {
+			return a.verdict
+		}
+		a.receipt.Reply, err = any(a.reply).(wire.Message).MarshalMsg(nil)
+	}
+	schema.Put(tx, key, a.receipt)
+	return err
+}
+
+func (a *attempt[Reply]) answer() (*Reply, error) {
+	switch {
+	case a.reply != nil:
+		return a.reply, nil
+	case a.receipt.Sequence > a.id.Sequence:
+		return nil, fmt.Errorf("slot %d has moved on from call %d: %w", a.id.Slot, a.id.Sequence, paddock.ErrDenied)
+	case a.receipt.Errno != 0:
+		return nil, syscall.Errno(a.receipt.Errno)
+	}
+	reply := new(Reply)
+	_, err := any(reply).(wire.Message).UnmarshalMsg(a.receipt.Reply)
+	return reply, err
+}

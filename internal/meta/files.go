@@ -1,0 +1,160 @@
+package meta
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// spreadPatience is how long a mkdir waits for the partition that was picked for it.
+const spreadPatience = time.Second
+
+// arenas is what files need to know of arenas.
+type arenas interface {
+	// Hints says where the extents can probably be read.
+	Hints(context.Context, []schema.Extent) []api.Placement
+	// CheckWrite refuses a piece that does not lie in a tenure of the epoch.
+	CheckWrite(context.Context, paddock.Epoch, api.Write) error
+}
+
+// files answers the calls that mounts make about files and directories.
+type files struct {
+	store   *store.Store
+	holders *lease.Holders
+	arenas  arenas
+	serials *serials
+	// directories counts the mkdirs, to deal them round the partitions.
+	directories atomic.Uint64
+}
+
+// serveFiles registers the file calls. Call it before the store runs.
+func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, seed uint64) *files {
+	f := &files{store: s, holders: holders, arenas: arenas, serials: newSerials(s)}
+	f.directories.Store(seed)
+
+	api.Lookup.Handle(server, f.lookup)
+	api.GetAttr.Handle(server, f.getAttr)
+	api.Open.Handle(server, f.open)
+	api.Extents.Handle(server, f.extents)
+	api.List.Handle(server, f.list)
+
+	api.Make.Handle(server, f.make)
+	api.Link.Handle(server, f.link)
+	api.Remove.Handle(server, f.remove)
+	api.Rename.Handle(server, f.rename)
+	api.SetAttr.Handle(server, f.setAttr)
+	api.Publish.Handle(server, f.publish)
+	return f
+}
+
+func (f *files) make(ctx context.Context, r *api.MakeRequest) (*api.MakeReply, error) {
+	home := r.Dir.Partition()
+	if err := f.leads(home); err != nil {
+		return nil, err
+	}
+	p := home
+	// A retry keeps its directory at home, so that no mkdir depends on a partition that is down.
+	if r.Mode&syscall.S_IFMT == syscall.S_IFDIR && !r.ID.Retry {
+		p = paddock.Partition(f.directories.Add(1) % uint64(f.store.Partitions()))
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, spreadPatience)
+		defer cancel()
+	}
+	if f.store.Room(p) != nil {
+		p = home
+	}
+	fresh, err := f.serials.take(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return grow(ctx, f, home, &r.Change, func(c *namespace.Call) (*api.MakeReply, error) { return c.Make(r, fresh) })
+}
+
+func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error) {
+	if err := f.exists(r.Inode.Partition()); err != nil {
+		return nil, err
+	}
+	return grow(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.Link(r) })
+}
+
+func (f *files) remove(ctx context.Context, r *api.RemoveRequest) (*api.Affected, error) {
+	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Remove(r) })
+}
+
+func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected, error) {
+	if err := f.exists(r.ToDir.Partition()); err != nil {
+		return nil, err
+	}
+	return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Rename(r) })
+}
+
+func (f *files) setAttr(ctx context.Context, r *api.SetAttrRequest) (*api.Attr, error) {
+	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.SetAttr(r) })
+}
+
+func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, error) {
+	var foreign error
+	for i := 0; i < len(r.Writes) && foreign == nil; i++ {
+		foreign = f.arenas.CheckWrite(ctx, r.ID.Epoch, r.Writes[i])
+	}
+	// A fence or a receipt is a better answer than a tenure that has ended, so they are looked at first.
+	return grow(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
+		if foreign != nil {
+			return nil, foreign
+		}
+		return c.Publish(r)
+	})
+}
+
+// alter is a change that a read-only credential may not make.
+func alter[Reply any](ctx context.Context, f *files, home paddock.Partition, request *api.Change, run rule[Reply]) (*Reply, error) {
+	if wire.PeerOf(ctx).ReadOnly {
+		return nil, syscall.EROFS
+	}
+	return change(ctx, f, home, request, run)
+}
+
+// grow is an alteration that needs room in the partition.
+func grow[Reply any](ctx context.Context, f *files, home paddock.Partition, request *api.Change, run rule[Reply]) (*Reply, error) {
+	return alter(ctx, f, home, request, func(c *namespace.Call) (*Reply, error) {
+		if err := f.store.Room(home); err != nil {
+			return nil, err
+		}
+		return run(c)
+	})
+}
+
+// exists refuses a partition that no inode can be in.
+func (f *files) exists(p paddock.Partition) error {
+	if int(p) >= f.store.Partitions() {
+		return syscall.ESTALE
+	}
+	return nil
+}
+
+// leads sends the caller elsewhere unless this server leads p.
+func (f *files) leads(p paddock.Partition) error {
+	err := f.exists(p)
+	if err == nil && !f.store.Leads(p) {
+		err = paddock.ErrNotLeader
+	}
+	return err
+}
+
+// callerOf returns who the caller counts as, given the credential that the call came with.
+func callerOf(ctx context.Context, claimed api.Caller) api.Caller {
+	if wire.PeerOf(ctx).SquashRoot {
+		return access.SquashRoot(claimed)
+	}
+	return claimed
+}

@@ -1,0 +1,97 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// view runs a rule that only reads.
+func view[Reply any](ctx context.Context, f *files, home paddock.Partition, caller api.Caller, run rule[Reply]) (reply *Reply, err error) {
+	if err := f.leads(home); err != nil {
+		return nil, err
+	}
+	call := &namespace.Call{Caller: callerOf(ctx, caller)}
+	err = f.store.View(ctx, home, func(tx store.Tx) (err error) {
+		call.Tx = tx
+		reply, err = run(call)
+		return err
+	})
+	return reply, err
+}
+
+// lookup reads an entry and then its inode, as a local path walk does. They need
+// not hold at the same moment, so a busy child cannot hold up its own look-up.
+func (f *files) lookup(ctx context.Context, r *api.LookupRequest) (*api.Attr, error) {
+	for vanished := paddock.Inode(0); ; {
+		child, attr, err := f.resolve(ctx, r)
+		switch {
+		case err != nil || attr != nil:
+			return attr, err
+		case child == vanished:
+			return nil, namespace.Dangling(r.Dir, r.Name)
+		}
+		if attr, err = f.statAnywhere(ctx, child); !errors.Is(err, syscall.ESTALE) {
+			return attr, err
+		}
+		vanished = child // freed since its entry was read, so the name has changed
+	}
+}
+
+// resolve reads an entry. It also returns the child's attributes if they came
+// at no cost: from the same partition, in a view that held at the first try.
+func (f *files) resolve(ctx context.Context, r *api.LookupRequest) (child paddock.Inode, attr *api.Attr, err error) {
+	tries := 0
+	attr, err = view(ctx, f, r.Dir.Partition(), r.Caller, func(c *namespace.Call) (attr *api.Attr, err error) {
+		tries++
+		if child, err = c.Lookup(r); err == nil && tries == 1 && child.Partition() == r.Dir.Partition() {
+			attr, _ = c.GetAttr(&api.InodeRequest{Inode: child})
+		}
+		return attr, err
+	})
+	return child, attr, err
+}
+
+// statAnywhere is getAttr for an inode whose partition another server may lead.
+func (f *files) statAnywhere(ctx context.Context, id paddock.Inode) (*api.Attr, error) {
+	request := &api.InodeRequest{Inode: id}
+	if attr, err := f.getAttr(ctx, request); !errors.Is(err, paddock.ErrNotLeader) {
+		return attr, err
+	}
+	return route.Call(ctx, f.store.Router(), id.Partition(), api.GetAttr, request)
+}
+
+func (f *files) getAttr(ctx context.Context, r *api.InodeRequest) (*api.Attr, error) {
+	return view(ctx, f, r.Inode.Partition(), api.Caller{}, func(c *namespace.Call) (*api.Attr, error) { return c.GetAttr(r) })
+}
+
+func (f *files) list(ctx context.Context, r *api.ListRequest) (*api.ListReply, error) {
+	return view(ctx, f, r.Dir.Partition(), api.Caller{}, func(c *namespace.Call) (*api.ListReply, error) { return c.List(r) })
+}
+
+func (f *files) open(ctx context.Context, r *api.OpenRequest) (*api.ExtentsReply, error) {
+	if r.Want&access.Write != 0 && wire.PeerOf(ctx).ReadOnly {
+		return nil, syscall.EROFS
+	}
+	return f.viewExtents(ctx, r.Inode, r.Caller, func(c *namespace.Call) (*api.ExtentsReply, error) { return c.Open(r) })
+}
+
+func (f *files) extents(ctx context.Context, r *api.ExtentsRequest) (*api.ExtentsReply, error) {
+	return f.viewExtents(ctx, r.Inode, api.Caller{}, func(c *namespace.Call) (*api.ExtentsReply, error) { return c.Extents(r) })
+}
+
+func (f *files) viewExtents(ctx context.Context, file paddock.Inode, caller api.Caller, run rule[api.ExtentsReply]) (*api.ExtentsReply, error) {
+	reply, err := view(ctx, f, file.Partition(), caller, run)
+	if err == nil && len(reply.Extents) > 0 {
+		reply.Placements = f.arenas.Hints(ctx, reply.Extents)
+	}
+	return reply, err
+}
