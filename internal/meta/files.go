@@ -16,8 +16,11 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// spreadPatience is how long a mkdir waits for the partition that was picked for it.
-const spreadPatience = time.Second
+const (
+	// spreadPatience is how long a mkdir waits for the partition that was picked for it.
+	spreadPatience = time.Second
+	formatPause    = 50 * time.Millisecond
+)
 
 // arenas is what files need to know of arenas.
 type arenas interface {
@@ -35,12 +38,15 @@ type files struct {
 	serials *serials
 	// directories counts the mkdirs, to deal them round the partitions.
 	directories atomic.Uint64
+	// formatted is set once this server has seen the root.
+	formatted atomic.Bool
 }
 
 // serveFiles registers the file calls. Call it before the store runs.
-func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, seed uint64) *files {
+func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, seed uint64) {
 	f := &files{store: s, holders: holders, arenas: arenas, serials: newSerials(s)}
 	f.directories.Store(seed)
+	s.WhileLeading(f.format)
 
 	api.Lookup.Handle(server, f.lookup)
 	api.GetAttr.Handle(server, f.getAttr)
@@ -54,7 +60,22 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Rename.Handle(server, f.rename)
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
-	return f
+}
+
+// format makes the root when the filesystem is new.
+func (f *files) format(ctx context.Context, p paddock.Partition) {
+	for p == paddock.Control && !f.formatted.Load() && ctx.Err() == nil {
+		err := f.store.Update(ctx, p, func(tx store.Tx) error {
+			namespace.Format(tx, time.Now().UnixNano())
+			return nil
+		})
+		if f.formatted.Store(err == nil); err != nil {
+			select {
+			case <-time.After(formatPause):
+			case <-ctx.Done():
+			}
+		}
+	}
 }
 
 func (f *files) make(ctx context.Context, r *api.MakeRequest) (*api.MakeReply, error) {
@@ -145,7 +166,7 @@ func (f *files) exists(p paddock.Partition) error {
 // leads sends the caller elsewhere unless this server leads p.
 func (f *files) leads(p paddock.Partition) error {
 	err := f.exists(p)
-	if err == nil && !f.store.Leads(p) {
+	if err == nil && (!f.store.Leads(p) || p == paddock.Control && !f.formatted.Load()) {
 		err = paddock.ErrNotLeader
 	}
 	return err
