@@ -1,0 +1,223 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock/internal/bench"
+)
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Put a render farm's load on any filesystem",
+		Long: `Put a render farm's load on any filesystem, through its mount points.
+
+A load exits with 1 after a wrong answer, or an error on a mount that is no victim.
+
+For several machines, run one copy on each with the same --seed, --start and --copies,
+its own --copy, and --json. Then give the files to "paddock bench merge".`,
+		Example: "  paddock bench render --mounts /mnt/a,/mnt/b --rate 500 --duration 1m",
+	}
+	command.AddCommand(
+		newRenderCommand(),
+		newHotDirCommand(),
+		newJobStartCommand(),
+		newFramesCommand(),
+		newAloneCommand(),
+		newMergeCommand(),
+	)
+	return command
+}
+
+func newRenderCommand() *cobra.Command {
+	var l load
+	command := l.command("render", "The main job: read shared inputs, publish files, delete old ones", bench.Render)
+	l.addPaceFlags(command, 5*time.Second)
+	l.addOutputFlags(command)
+	command.Flags().DurationVar(&l.Keep, "keep", 5*time.Second, "the age at which output is deleted; warm up for as long")
+	return command
+}
+
+func newHotDirCommand() *cobra.Command {
+	var l load
+	var directories int
+	command := l.command("hotdir", "Create files of 4 KiB in one directory from every mount",
+		func(ctx context.Context, c bench.Config) (*bench.Result, error) {
+			return bench.HotDir(ctx, c, directories)
+		})
+	l.addPaceFlags(command, time.Second)
+	l.addOutputFlags(command)
+	command.Flags().IntVar(&directories, "directories", 1, "spread the same work over so many directories, to compare")
+	return command
+}
+
+func newJobStartCommand() *cobra.Command {
+	var l load
+	command := l.command("jobstart", "Start tasks that open 60 inputs and miss 120, while inputs are replaced", bench.JobStart)
+	l.addPaceFlags(command, 0)
+	return command
+}
+
+func newFramesCommand() *cobra.Command {
+	var l load
+	var megabytes int64
+	command := l.command("frames", "Write files of many megabytes, then read each through another mount",
+		func(ctx context.Context, c bench.Config) (*bench.Result, error) {
+			c.FrameBytes = megabytes * 1e6
+			return bench.Frames(ctx, c)
+		})
+	command.Flags().Int64Var(&megabytes, "megabytes", 4000, "stop writing after so much, even before --duration is over")
+	command.Flags().BoolVar(&l.DropCaches, "drop-caches", false, "empty this machine's page cache before reading (needs root)")
+	return command
+}
+
+func newAloneCommand() *cobra.Command {
+	var l load
+	var files int
+	command := l.command("alone", "Time one process: create, untar, ls -l and rm -r",
+		func(ctx context.Context, c bench.Config) (*bench.Result, error) { return bench.Alone(ctx, c, files) })
+	command.Flags().IntVar(&files, "files", 2000, "how many files each step handles")
+	return command
+}
+
+// A load is the flags that the loads share.
+type load struct {
+	bench.Config
+	output
+	mounts, victims []string
+	start           string
+}
+
+type loadFunc func(context.Context, bench.Config) (*bench.Result, error)
+
+func (l *load) command(name, summary string, run loadFunc) *cobra.Command {
+	command := &cobra.Command{Use: name + " --mounts A,B,C", Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return l.run(command.Context(), run) }}
+	l.CheckEvery, l.Progress = 20, os.Stderr
+	l.output.addFlags(command)
+	flags := command.Flags()
+	flags.StringSliceVar(&l.mounts, "mounts", nil, "the mount `POINTS`, all of one filesystem")
+	flags.IntVar(&l.Writers, "writers", 4, "threads on each mount")
+	flags.DurationVar(&l.Duration, "duration", 10*time.Second, "how long to measure")
+	flags.Uint64Var(&l.Seed, "seed", 0, "decides names, sizes and order (default a new one)")
+	flags.BoolVar(&l.Leave, "leave", false, "do not remove the files at the end")
+	flags.StringVar(&l.start, "start", "", "begin at this `TIME`, in Unix seconds or RFC 3339; copy 0 makes the inputs before then")
+	flags.IntVar(&l.Copies, "copies", 1, "how many copies of this command take part")
+	flags.IntVar(&l.Copy, "copy", 0, "which of them this is, from 0")
+	return command
+}
+
+func (l *load) addPaceFlags(command *cobra.Command, warmup time.Duration) {
+	flags := command.Flags()
+	flags.Float64Var(&l.Rate, "rate", 0, "what this copy offers a second, on a fixed schedule (default flat out)")
+	flags.DurationVar(&l.Warmup, "warmup", warmup, "how long to run before measuring")
+	flags.DurationVar(&l.FaultEvery, "fault-every", 0, "so often, pause a mount's process for up to 30s, or kill it and start it again")
+	flags.StringSliceVar(&l.victims, "victims", nil, "the mount `POINTS` that will be killed or paused, to report apart (default one for each fault, up to a quarter)")
+}
+
+func (l *load) addOutputFlags(command *cobra.Command) {
+	command.Flags().IntVar(&l.CheckEvery, "check-every", l.CheckEvery, "read one file in `N` back at once through another mount")
+	command.Flags().BoolVar(&l.Audit, "audit", false, "at the end, read back every file that was not deleted")
+}
+
+func (l *load) run(ctx context.Context, run loadFunc) error {
+	if err := l.resolve(); err != nil {
+		return err
+	}
+	mounts, release, err := bench.OpenMounts(l.mounts)
+	if err != nil {
+		return err
+	}
+	defer release()
+	l.Mounts = mounts
+	// A thread that blocks in a call keeps its processor until the runtime notices, so have enough for all.
+	runtime.GOMAXPROCS(max(runtime.NumCPU(), min(len(mounts)*l.Writers+4, 256)))
+	debug.SetGCPercent(800)
+	debug.SetMaxThreads(len(mounts)*l.Writers + 10000)
+	return l.report(run(ctx, l.Config))
+}
+
+// report prints the result if there is one, even if cleaning up failed.
+func (l *load) report(result *bench.Result, err error) error {
+	if result == nil {
+		return err
+	}
+	if err := l.print(result, result.Print); err != nil {
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	return result.Err()
+}
+
+// resolve fills in the parts of the Config that no flag sets directly.
+func (l *load) resolve() (err error) {
+	if l.Seed == 0 {
+		if l.Copies > 1 {
+			return usagef("several copies need the same --seed")
+		}
+		l.Seed = 1 + rand.Uint64N(1e6)
+	}
+	if seconds, err := strconv.ParseInt(l.start, 10, 64); err == nil {
+		l.Start = time.Unix(seconds, 0)
+	} else if l.Start, err = time.Parse(time.RFC3339, l.start); err != nil && l.start != "" {
+		return usagef("--start must be Unix seconds or like 2030-01-02T15:04:05Z")
+	}
+	for _, victim := range l.victims {
+		i := slices.Index(l.mounts, victim)
+		if i < 0 {
+			return usagef("the victim %s is not among --mounts", victim)
+		}
+		l.Victims = append(l.Victims, i)
+	}
+	if l.FaultEvery > 0 && len(l.Victims) == 0 && len(l.mounts) > 1 {
+		faults := int((l.Duration + l.FaultEvery/2) / l.FaultEvery)
+		l.Victims = rand.New(rand.NewPCG(l.Seed, 0)).Perm(len(l.mounts))[:max(1, min(faults, len(l.mounts)/4))]
+	}
+	return nil
+}
+
+func newMergeCommand() *cobra.Command {
+	var l load
+	command := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Add up the --json results of the copies of one run",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			results, err := readResults(paths)
+			if err != nil {
+				return err
+			}
+			return l.report(bench.Merge(results))
+		},
+	}
+	l.output.addFlags(command)
+	return command
+}
+
+func readResults(paths []string) ([]*bench.Result, error) {
+	results := make([]*bench.Result, len(paths))
+	for i, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		results[i] = new(bench.Result)
+		if err := json.Unmarshal(text, results[i]); err != nil {
+			return nil, fmt.Errorf("%s is not the --json output of a load: %w", path, err)
+		}
+	}
+	return results, nil
+}
