@@ -28,11 +28,10 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "A cluster on many machines:",
 		newInitCommand(),
 	)
-	addGroup(root, "Looking and mending:",
-	// status, fence, fsck, scrub
-	)
+	addGroup(root, "Looking and mending:")// status, fence, fsck, scrub
+
 	addGroup(root, "Load and faults:",
-	// bench, torture
+		newBenchCommand(),
 	)
 	return root
 }
