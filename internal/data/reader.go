@@ -1,0 +1,161 @@
+package data
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// readPatience is how long one copy gets before the next is asked. It doubles with each round.
+	readPatience     = 300 * time.Millisecond
+	placementsCached = 1 << 14
+)
+
+// A Reader reads extents. It trusts no block server and no placement: bytes
+// count only if they match the checksums that their writer published.
+type Reader struct {
+	router     *route.Router
+	pool       *wire.Pool
+	placements *lru.Cache[paddock.ArenaID, []string]
+
+	mu       sync.Mutex
+	suspects suspects
+}
+
+// NewReader returns a reader.
+func NewReader(router *route.Router, pool *wire.Pool) *Reader {
+	placements, _ := lru.New[paddock.ArenaID, []string](placementsCached) // fails only for a size below 1
+	return &Reader{router: router, pool: pool, placements: placements, suspects: suspects{}}
+}
+
+// Learn takes hints of where arenas are. It keeps what it already knows, which may be fresher.
+func (r *Reader) Learn(hints []api.Placement) {
+	for _, hint := range hints {
+		r.placements.ContainsOrAdd(hint.Arena, hint.Addrs)
+	}
+}
+
+// Read fills into with the file's bytes from the offset from, which must all lie in the extent.
+//
+// ErrGone and ErrCorrupt mean that the extent may be stale: look it up again. If
+// the error is ErrUnavailable too, a copy that did not answer may yet have the bytes.
+func (r *Reader) Read(ctx context.Context, extent schema.Extent, from uint64, into []byte) error {
+	start := uint64(extent.Skip) + from - extent.Start
+	part, ok := covering(&extent.Piece, start, start+uint64(len(into)))
+	if !ok || from < extent.Start {
+		return fmt.Errorf("extent at %d passes its piece: %w", extent.Start, paddock.ErrCorrupt)
+	}
+	bytes, err := r.fetch(ctx, part)
+	if err != nil {
+		return err
+	}
+	copy(into, bytes[extent.Piece.Offset+start-part.Offset:])
+	return nil
+}
+
+// covering returns the least part of the piece that has checksums of its own and holds the bytes from start to end.
+func covering(piece *schema.Piece, start, end uint64) (part schema.Piece, ok bool) {
+	first, last := int(start/schema.SumBytes), schema.SumCount(int(end))
+	if start > end || end > uint64(piece.Length) || last > len(piece.Sums) {
+		return part, false
+	}
+	skipped := uint32(first * schema.SumBytes)
+	return schema.Piece{
+		Arena:  piece.Arena,
+		Offset: piece.Offset + uint64(skipped),
+		Length: min(piece.Length, uint32(last*schema.SumBytes)) - skipped,
+		Sums:   piece.Sums[first:last],
+	}, true
+}
+
+// fetch tries the copies that it knows of, and then those that the control partition names.
+func (r *Reader) fetch(ctx context.Context, part schema.Piece) ([]byte, error) {
+	if addrs, ok := r.placements.Get(part.Arena); ok {
+		if bytes, err := r.fetchFromAny(ctx, addrs, part, readPatience); err == nil {
+			return bytes, nil
+		}
+	}
+	for round := 1; ; round++ {
+		placement, err := route.Call(ctx, r.router, paddock.Control, api.Locate, &api.LocateRequest{Arena: part.Arena})
+		if err != nil {
+			return nil, err
+		}
+		r.placements.Add(part.Arena, placement.Addrs)
+		bytes, err := r.fetchFromAny(ctx, placement.Addrs, part, readPatience<<min(round, 5))
+		if err == nil || errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt) {
+			return bytes, err
+		}
+		pause(ctx, retryPause)
+	}
+}
+
+func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.Piece, patience time.Duration) ([]byte, error) {
+	var errs []error
+	for _, addr := range r.order(addrs, part) {
+		bytes, err := r.fetchFrom(ctx, addr, part, patience)
+		switch {
+		case err == nil:
+			return bytes, nil
+		case !errors.Is(err, paddock.ErrGone) && !errors.Is(err, paddock.ErrCorrupt):
+			err = fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
+			r.suspect(ctx, addr)
+		}
+		errs = append(errs, fmt.Errorf("arena %d on %s: %w", part.Arena, addr, err))
+	}
+	if len(errs) == 0 {
+		return nil, fmt.Errorf("arena %d has no copy to read: %w", part.Arena, paddock.ErrUnavailable)
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, patience time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	reply, err := block.Read.Call(ctx, r.pool.To(addr), &block.ReadRequest{Arena: part.Arena, Offset: part.Offset, Length: part.Length})
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Data) != int(part.Length) || !slices.Equal(schema.Sums(reply.Data), part.Sums) {
+		return nil, paddock.ErrCorrupt
+	}
+	return reply.Data, nil
+}
+
+// order spreads reads over the copies, a few megabytes at a time, and puts suspects last.
+func (r *Reader) order(addrs []string, part schema.Piece) []string {
+	if len(addrs) < 2 {
+		return addrs
+	}
+	first := (uint64(part.Arena) + part.Offset>>22) % uint64(len(addrs))
+	addrs = slices.Concat(addrs[first:], addrs[:first])
+	r.mu.Lock()
+	suspects := r.suspects.list()
+	r.mu.Unlock()
+	for _, suspect := range suspects {
+		if i := slices.Index(addrs, suspect); i >= 0 {
+			addrs = append(slices.Delete(addrs, i, i+1), suspect)
+		}
+	}
+	return addrs
+}
+
+func (r *Reader) suspect(ctx context.Context, addr string) {
+	if ctx.Err() == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.suspects.add(addr)
+	}
+}

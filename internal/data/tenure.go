@@ -1,0 +1,193 @@
+package data
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+const (
+	// maxOpenTenures bounds how widely a writer spreads large files.
+	maxOpenTenures = 4
+	// A tenure with this much on its way is busy, and a reason to open another.
+	busyBytes = 4 * schema.MaxPieceBytes
+	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up.
+	maxTenureAge = 2 * time.Minute
+	retryPause   = 100 * time.Millisecond
+)
+
+// A tenure is the writer's use of one arena. The writer's lock guards it.
+type tenure struct {
+	api.TakeArenaReply
+	taken     time.Time
+	cursor    uint64 // where the next piece goes
+	sending   int    // bytes that are not yet confirmed
+	unsettled int    // pieces that may yet be published
+	retired   bool   // it takes no more pieces
+}
+
+func (t *tenure) room() uint64 { return t.End - min(t.cursor, t.End) }
+
+func (t *tenure) sealable() bool { return t.retired && t.unsettled == 0 }
+
+func (t *tenure) reserve(length int) (offset uint64) {
+	offset = t.cursor
+	t.cursor = alignToPage(offset + uint64(length))
+	t.sending += length
+	t.unsettled++
+	return offset
+}
+
+func alignToPage(offset uint64) uint64 { return (offset + pageBytes - 1) &^ (pageBytes - 1) }
+
+// choose returns the oldest tenure that is not busy, or else the least busy, or nil.
+func (w *Writer) choose(length int) (best *tenure) {
+	for _, t := range w.tenures {
+		switch {
+		case t.retired:
+		case t.room() < uint64(length):
+			w.retire(t)
+		case best == nil || best.sending >= schema.MaxPieceBytes && t.sending < best.sending:
+			best = t
+		}
+	}
+	return best
+}
+
+// shortOfRoom reports whether to take another arena now, before a piece has to wait for one.
+func (w *Writer) shortOfRoom() bool {
+	open := 0
+	for _, t := range w.tenures {
+		if t.retired {
+			continue
+		}
+		if open++; t.sending < busyBytes && t.room() > (t.End-t.Start)/8 {
+			return false
+		}
+	}
+	return open < maxOpenTenures
+}
+
+func (w *Writer) retire(t *tenure) {
+	if t.retired = true; t.sealable() {
+		w.maySeal.raise()
+	}
+}
+
+// A taking is one request for an arena.
+type taking struct {
+	done chan struct{}
+	err  error
+}
+
+func newTaking() *taking { return &taking{done: make(chan struct{})} }
+
+// takeArenas asks for one arena at a time, which keeps w.tenures in the order of their tokens.
+func (w *Writer) takeArenas() {
+	for w.wantRoom.await(w.ctx) {
+		w.mu.Lock()
+		wanted := w.shortOfRoom()
+		w.mu.Unlock()
+		if !wanted {
+			continue
+		}
+		reply, err := w.takeArena()
+		w.mu.Lock()
+		if err == nil {
+			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: alignToPage(reply.Start)})
+		}
+		finished := w.next
+		w.next = newTaking()
+		w.mu.Unlock()
+		finished.err = err
+		close(finished.done)
+		if err != nil {
+			pause(w.ctx, retryPause)
+		}
+	}
+}
+
+func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
+	w.mu.Lock()
+	request := &api.TakeArenaRequest{Epoch: w.lease.Epoch(), Avoid: w.suspects.list()}
+	w.mu.Unlock()
+	reply, err := route.Call(w.ctx, w.router, paddock.Control, api.TakeArena, request)
+	if w.ctx.Err() != nil {
+		return nil, context.Cause(w.ctx)
+	}
+	return reply, w.lease.Notice(err)
+}
+
+// sealTenures gives back the oldest tenures once nothing more can come of them.
+func (w *Writer) sealTenures() {
+	aging := time.NewTicker(maxTenureAge / 4)
+	defer aging.Stop()
+	for {
+		select {
+		case <-w.maySeal:
+		case <-aging.C:
+		case <-w.ctx.Done():
+			return
+		}
+		through := w.sealableThrough()
+		if through == 0 {
+			continue
+		}
+		_, err := route.Call(w.ctx, w.router, paddock.Control, api.Seal, &api.SealRequest{Epoch: w.lease.Epoch(), Through: through})
+		if err == nil {
+			w.mu.Lock()
+			w.tenures = slices.DeleteFunc(w.tenures, func(t *tenure) bool { return t.Token <= through })
+			w.mu.Unlock()
+		} else if w.ctx.Err() == nil && !errors.Is(w.lease.Notice(err), paddock.ErrFenced) {
+			w.log.Warn("arenas could not be sealed", "error", err)
+		}
+	}
+}
+
+// sealableThrough retires old tenures, and returns the greatest token up to which all are sealable.
+func (w *Writer) sealableThrough() (through paddock.Token) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, t := range w.tenures {
+		t.retired = t.retired || time.Since(t.taken) > maxTenureAge
+		if !t.sealable() {
+			break
+		}
+		through = t.Token
+	}
+	return through
+}
+
+// A signal wakes one goroutine. Raising it twice is the same as raising it once.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) await(ctx context.Context) bool {
+	select {
+	case <-s:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

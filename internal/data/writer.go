@@ -1,0 +1,195 @@
+// Package data moves file data between a node and the block servers: a Writer
+// appends pieces to the arenas of one epoch, and a Reader fetches and checks them.
+package data
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// pageBytes aligns pieces, so that each can be discarded without its neighbours.
+	pageBytes = 4 << 10
+	// A copy that takes this long, or several times what is usual, is taken for failed.
+	minPatience    = 700 * time.Millisecond
+	patienceFactor = 5
+	// maxFullArenas is how many arenas may refuse a piece for lack of space before the caller hears of it.
+	maxFullArenas = 3
+)
+
+// A Writer stores pieces for one epoch.
+//
+// A piece is confirmed only when every copy of one arena has synced it. If a
+// copy fails or dawdles, nothing is repaired in place: the writer retires that
+// tenure and sends the piece to another. What it leaves behind is never
+// published, and is swept up once the tenure is sealed.
+type Writer struct {
+	lease    *lease.Lease
+	router   *route.Router
+	pool     *wire.Pool
+	log      *slog.Logger
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	running  sync.WaitGroup
+	wantRoom signal
+	maySeal  signal
+
+	mu       sync.Mutex
+	tenures  []*tenure // not yet sealed, in the order of their tokens
+	next     *taking   // the coming request for an arena
+	suspects suspects
+	usual    time.Duration // a moving mean of how long a piece takes
+}
+
+// NewWriter returns a writer that works until the lease's epoch ends. It takes no arena until it needs one.
+func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.Logger) *Writer {
+	w := &Writer{lease: l, router: router, pool: pool, log: log,
+		wantRoom: newSignal(), maySeal: newSignal(), next: newTaking(), suspects: suspects{}}
+	w.ctx, w.cancel = context.WithCancelCause(l.Context())
+	w.running.Go(w.takeArenas)
+	w.running.Go(w.sealTenures)
+	return w
+}
+
+// Close stops the writer. Its arenas go back when its epoch ends.
+func (w *Writer) Close() {
+	w.cancel(fmt.Errorf("writer is closed: %w", paddock.ErrFenced))
+	w.running.Wait()
+}
+
+// Store puts 1 to schema.MaxPieceBytes bytes in an arena, and returns once every
+// copy has synced them. The caller says where the write belongs, and must Settle it.
+func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
+	sums := schema.Sums(bytes)
+	for failures, full := 0, 0; ; failures++ {
+		t, offset, patience, err := w.reserve(ctx, len(bytes))
+		if err != nil {
+			return api.Write{}, err
+		}
+		start := time.Now()
+		request := &block.WriteRequest{Arena: t.Arena, Token: t.Token, Offset: offset, Data: bytes, Sums: sums}
+		culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures, 4))
+		if err == nil {
+			w.confirm(t, len(bytes), time.Since(start))
+			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: offset, Length: uint32(len(bytes)), Sums: sums}}, nil
+		}
+		if ctx.Err() != nil {
+			w.abandon(t, len(bytes), "")
+			return api.Write{}, fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
+		}
+		w.log.Info("a block server refused a write, or did not answer", "server", culprit, "arena", t.Arena, "token", t.Token, "error", err)
+		if errors.Is(err, paddock.ErrBadToken) {
+			culprit = "" // it is well: it has restarted, or we are fenced
+		}
+		w.abandon(t, len(bytes), culprit)
+		if errors.Is(err, syscall.ENOSPC) {
+			if full++; full == maxFullArenas {
+				return api.Write{}, err
+			}
+		} else if failures > 1 {
+			pause(ctx, retryPause)
+		}
+	}
+}
+
+// writeCopies sends the request to every address at once, and names the first that fails.
+func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration) (culprit string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	calls := make([]wire.Pending[wire.Empty], len(addrs))
+	for i, addr := range addrs {
+		calls[i] = block.Write.Start(ctx, w.pool.To(addr), request)
+	}
+	for i, call := range calls {
+		if _, failure := call.Wait(ctx); failure != nil && err == nil {
+			culprit, err = addrs[i], failure
+			cancel()
+		}
+	}
+	return culprit, err
+}
+
+// Settle says that the writes will not be published, or already have been.
+func (w *Writer) Settle(writes ...api.Write) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, write := range writes {
+		if i := slices.IndexFunc(w.tenures, func(t *tenure) bool { return t.Token == write.Token }); i >= 0 {
+			w.settle(w.tenures[i])
+		}
+	}
+}
+
+func (w *Writer) settle(t *tenure) {
+	if t.unsettled--; t.sealable() {
+		w.maySeal.raise()
+	}
+}
+
+// reserve sets room aside for a piece, waiting for an arena if need be.
+func (w *Writer) reserve(ctx context.Context, length int) (t *tenure, offset uint64, patience time.Duration, err error) {
+	for {
+		w.mu.Lock()
+		if t = w.choose(length); t != nil {
+			offset, patience = t.reserve(length), max(minPatience, patienceFactor*w.usual)
+		}
+		if w.shortOfRoom() {
+			w.wantRoom.raise()
+		}
+		next := w.next
+		w.mu.Unlock()
+		if w.ctx.Err() != nil {
+			return nil, 0, 0, context.Cause(w.ctx)
+		}
+		if t != nil {
+			return t, offset, patience, nil
+		}
+		select {
+		case <-next.done:
+			if next.err != nil {
+				return nil, 0, 0, next.err
+			}
+		case <-w.ctx.Done():
+		case <-ctx.Done():
+			return nil, 0, 0, fmt.Errorf("no arena to write in: %w", paddock.ErrUnavailable)
+		}
+	}
+}
+
+func (w *Writer) confirm(t *tenure, length int, took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t.sending -= length
+	w.usual += (took - w.usual) / 16
+}
+
+// abandon gives up a piece, its tenure, and every tenure with a copy on the culprit.
+func (w *Writer) abandon(failed *tenure, length int, culprit string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	failed.sending -= length
+	w.settle(failed)
+	if culprit != "" {
+		w.suspects.add(culprit)
+	}
+	for _, t := range w.tenures {
+		if !failed.retired && t != failed && slices.Contains(t.Addrs, culprit) {
+			w.retire(t)
+		}
+	}
+	w.retire(failed)
+}
