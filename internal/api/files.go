@@ -10,7 +10,7 @@ import (
 //msgp:limit arrays:65536
 //msgp:vartuple CallID Caller Change Attr LookupRequest InodeRequest OpenRequest ExtentsRequest ExtentsReply
 //msgp:vartuple ListRequest ListReply Listed MakeRequest MakeReply LinkRequest RemoveRequest RenameRequest Affected
-//msgp:vartuple SetAttrRequest PublishRequest Write
+//msgp:vartuple SetAttrRequest PublishRequest Write AllocateRequest
 
 // Each of these calls goes to the leader of the partition of the first inode in
 // its request. A vanished inode gives ESTALE, and a missing name ENOENT.
@@ -21,12 +21,13 @@ var (
 	Extents = fileMethod[ExtentsRequest, ExtentsReply](403, "Extents")
 	List    = fileMethod[ListRequest, ListReply](404, "List")
 
-	Make    = fileMethod[MakeRequest, MakeReply](420, "Make")
-	Link    = fileMethod[LinkRequest, Attr](421, "Link")
-	Remove  = fileMethod[RemoveRequest, Affected](422, "Remove")
-	Rename  = fileMethod[RenameRequest, Affected](423, "Rename")
-	SetAttr = fileMethod[SetAttrRequest, Attr](424, "SetAttr")
-	Publish = fileMethod[PublishRequest, Attr](425, "Publish")
+	Make     = fileMethod[MakeRequest, MakeReply](420, "Make")
+	Link     = fileMethod[LinkRequest, Attr](421, "Link")
+	Remove   = fileMethod[RemoveRequest, Affected](422, "Remove")
+	Rename   = fileMethod[RenameRequest, Affected](423, "Rename")
+	SetAttr  = fileMethod[SetAttrRequest, Attr](424, "SetAttr")
+	Publish  = fileMethod[PublishRequest, Attr](425, "Publish")
+	Allocate = fileMethod[AllocateRequest, Attr](426, "Allocate")
 )
 
 func fileMethod[Request, Reply any](id uint16, name string) wire.Method[Request, Reply] {
@@ -218,4 +219,12 @@ type Write struct {
 	Append bool
 	Token  paddock.Token
 	Piece  schema.Piece
+}
+
+// An AllocateRequest is fallocate(2).
+type AllocateRequest struct {
+	Change
+	Inode          paddock.Inode
+	Mode           uint32
+	Offset, Length uint64
 }

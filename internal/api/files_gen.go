@@ -85,6 +85,127 @@ func (z *Affected) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AllocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Change.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Change", "ID")
+		return
+	}
+	o, err = z.Change.Caller.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Change", "Caller")
+		return
+	}
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Mode)
+	o = msgp.AppendUint64(o, z.Offset)
+	o = msgp.AppendUint64(o, z.Length)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AllocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Change.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Change", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Change.Caller.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Change", "Caller")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Mode, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AllocateRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 13

@@ -36,6 +36,7 @@ type files struct {
 	holders *lease.Holders
 	arenas  arenas
 	serials *serials
+	waiters lockWaiters
 	// directories counts the mkdirs, to deal them round the partitions.
 	directories atomic.Uint64
 	// formatted is set once this server has seen the root.
@@ -60,6 +61,14 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Rename.Handle(server, f.rename)
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
+	api.Allocate.Handle(server, f.allocate)
+
+	api.GetXattr.Handle(server, f.getXattr)
+	api.ListXattrs.Handle(server, f.listXattrs)
+	api.SetXattr.Handle(server, f.setXattr)
+
+	api.SetLock.Handle(server, f.setLock)
+	api.TestLock.Handle(server, f.testLock)
 }
 
 // format makes the root when the filesystem is new.
@@ -135,6 +144,17 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 		}
 		return c.Publish(r)
 	})
+}
+
+func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {
+	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.Allocate(r) })
+}
+
+func (f *files) setXattr(ctx context.Context, r *api.SetXattrRequest) (*api.Attr, error) {
+	if r.Remove {
+		return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.RemoveXattr(r) })
+	}
+	return grow(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.SetXattr(r) })
 }
 
 // alter is a change that a read-only credential may not make.

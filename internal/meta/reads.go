@@ -77,6 +77,14 @@ func (f *files) list(ctx context.Context, r *api.ListRequest) (*api.ListReply, e
 	return view(ctx, f, r.Dir.Partition(), api.Caller{}, func(c *namespace.Call) (*api.ListReply, error) { return c.List(r) })
 }
 
+func (f *files) getXattr(ctx context.Context, r *api.XattrRequest) (*api.XattrReply, error) {
+	return view(ctx, f, r.Inode.Partition(), r.Caller, func(c *namespace.Call) (*api.XattrReply, error) { return c.GetXattr(r) })
+}
+
+func (f *files) listXattrs(ctx context.Context, r *api.XattrRequest) (*api.XattrNames, error) {
+	return view(ctx, f, r.Inode.Partition(), r.Caller, func(c *namespace.Call) (*api.XattrNames, error) { return c.ListXattrs(r) })
+}
+
 func (f *files) open(ctx context.Context, r *api.OpenRequest) (*api.ExtentsReply, error) {
 	if r.Want&access.Write != 0 && wire.PeerOf(ctx).ReadOnly {
 		return nil, syscall.EROFS

@@ -31,6 +31,12 @@ func (n node) erase(tx store.Tx) {
 	if n.IsDir() {
 		tx.Delete(schema.ChangeTimeKey(n.id))
 	}
+	for _, xattr := range n.scanXattrs(tx) {
+		tx.Delete(xattr.Key)
+	}
+	if key := schema.LocksKey(n.id); tx.Get(key) != nil {
+		tx.Delete(key)
+	}
 	tx.Delete(schema.InodeKey(n.id))
 	tx.Add(schema.InodeCount.Key(n.id.Partition()), -1)
 }

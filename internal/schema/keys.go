@@ -9,6 +9,7 @@
 //	n directory        counter   how many subdirectories it has, changed by add
 //	x inode end        Extent    file bytes up to the offset end
 //	a inode name       Xattr     an extended attribute
+//	l inode            Locks     who has locked which of its bytes
 //	u inode            Unlinked  an inode that has no name left, and may still be open
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
@@ -45,6 +46,7 @@ const (
 	Subdirectories Table = 'n'
 	Extents        Table = 'x'
 	Xattrs         Table = 'a'
+	FileLocks      Table = 'l'
 	UnlinkedInodes Table = 'u'
 	Owners         Table = 'p'
 	DeadPieces     Table = 'd'
@@ -126,6 +128,9 @@ func ExtentsFrom(i paddock.Inode, offset uint64) store.Range {
 func XattrKey(i paddock.Inode, name string) store.Key {
 	return Xattrs.key(i.Partition(), name, uint64(i))
 }
+
+// LocksKey names an inode's Locks.
+func LocksKey(i paddock.Inode) store.Key { return FileLocks.key(i.Partition(), "", uint64(i)) }
 
 // UnlinkedKey names an Unlinked.
 func UnlinkedKey(i paddock.Inode) store.Key {

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Inode Link Entry Piece Extent Xattr Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer
+//msgp:vartuple Inode Link Entry Piece Extent Xattr Lock Locks Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer
 
 // Fields are stored by position. Add new ones at the end of a record, and never
 // remove one. Times are nanoseconds since 1970.
@@ -27,6 +27,8 @@ type Inode struct {
 	Target    string // of a symbolic link
 	// Links are exactly the entries that name this inode. A directory has one; the root has none.
 	Links []Link
+	// Xattrs is how many extended attributes it has.
+	Xattrs uint32
 }
 
 // IsDir reports whether the inode is a directory.
@@ -66,6 +68,22 @@ func (e *Extent) End() uint64 { return e.Start + uint64(e.Length) }
 
 // An Xattr is the value of an extended attribute.
 type Xattr struct{ Value []byte }
+
+// A Lock is an advisory lock on the bytes of a file from First through Last.
+// It counts until it is unlocked or its epoch's fence is recorded.
+type Lock struct {
+	Epoch paddock.Epoch
+	// Owner is the process, or the open file, that holds it within the epoch.
+	Owner uint64
+	// Flock says that it came from flock(2). Those and fcntl(2)'s do not see each other.
+	Flock       bool
+	Exclusive   bool
+	First, Last uint64
+	PID         uint32
+}
+
+// Locks are all the locks on one inode.
+type Locks struct{ Held []Lock }
 
 // An Unlinked lists an inode that has lost its last name.
 type Unlinked struct{ Time int64 }

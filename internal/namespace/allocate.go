@@ -1,0 +1,51 @@
+package namespace
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// Allocate is fallocate(2). Every write goes to fresh space, so there is none to
+// reserve: allocating only lengthens the file, and zeroing makes a hole.
+func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
+	file, err := loadFile(c.Tx, r.Inode)
+	if err = firstOf(err, checkAllocation(r)); err != nil {
+		return nil, err
+	}
+	c.markWritten(file)
+	end := r.Offset + r.Length
+	if r.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 && !file.punch(c.Tx, r.Offset, end) {
+		file.save(c.Tx)
+		return nil, ErrUnfinished
+	}
+	if r.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+		file.Size = max(file.Size, end)
+	}
+	file.save(c.Tx)
+	return file.attr(), nil
+}
+
+func checkAllocation(r *api.AllocateRequest) error {
+	switch mode := r.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
+	case mode != 0 && mode != unix.FALLOC_FL_ZERO_RANGE && r.Mode != unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE:
+		return syscall.EOPNOTSUPP
+	case r.Length == 0:
+		return syscall.EINVAL
+	case r.Offset > maxFileBytes || r.Length > maxFileBytes-r.Offset:
+		return syscall.EFBIG
+	}
+	return nil
+}
+
+// punch takes one step in making a hole, and reports whether it is whole.
+func (n node) punch(tx store.Tx, from, to uint64) bool {
+	rows := n.scanExtents(tx, from, to, extentsPerStep)
+	for _, row := range rows {
+		n.cut(tx, row.Record, from, to)
+	}
+	return len(rows) < extentsPerStep
+}
