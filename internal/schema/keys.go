@@ -30,6 +30,7 @@ package schema
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store"
@@ -78,6 +79,19 @@ func (t Table) In(p paddock.Partition) store.Range { return store.Prefix(t.key(p
 // Of returns the keys of the table that belong to the inode.
 func (t Table) Of(i paddock.Inode) store.Range {
 	return store.Prefix(t.key(i.Partition(), "", uint64(i)))
+}
+
+// Between returns the keys of the table in p whose first number is at least from and less than to.
+// Zero and math.MaxUint64 stand for the ends of the table, so that no key is left out.
+func (t Table) Between(p paddock.Partition, from, to uint64) store.Range {
+	r := t.In(p)
+	if from > 0 {
+		r.From = t.key(p, "", from)
+	}
+	if to < math.MaxUint64 {
+		r.To = t.key(p, "", to)
+	}
+	return r
 }
 
 // TableOf returns the table that k belongs to.

@@ -97,6 +97,8 @@ type Owner struct {
 	Length uint32
 	// Live is the length of all the extents that refer to the piece.
 	Live uint32
+	// Lost says that no copy had the piece, and that the checker has reported it. Reads of it fail.
+	Lost bool
 }
 
 // A Dead replaces the Owner of a piece when its last extent goes.

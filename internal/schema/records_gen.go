@@ -919,8 +919,8 @@ func (z *Locks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Owner) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -929,6 +929,7 @@ func (z *Owner) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint32(o, z.Length)
 	o = msgp.AppendUint32(o, z.Live)
+	o = msgp.AppendBool(o, z.Lost)
 	return
 }
 
@@ -973,6 +974,14 @@ func (z *Owner) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -987,7 +996,7 @@ func (z *Owner) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Owner) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
