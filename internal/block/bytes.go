@@ -1,0 +1,200 @@
+package block
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+var errFull = fmt.Errorf("the block server is full: %w", syscall.ENOSPC)
+
+// claim waits until nobody else is changing r on the disk. It is called with the
+// lock held, gives it up while it waits, and must be followed by release.
+func (v *volume) claim(arena paddock.ArenaID, r Range) *holding {
+	for v.holding(arena).claimed.overlaps(r) {
+		if v.released == nil {
+			v.released = make(chan struct{})
+		}
+		released := v.released
+		v.mu.Unlock()
+		<-released
+		v.mu.Lock()
+	}
+	h := v.holding(arena)
+	h.claimed.add(r)
+	return h
+}
+
+func (v *volume) release(arena paddock.ArenaID, h *holding, r Range) {
+	h.claimed.remove(r)
+	for c := range r.cells() {
+		v.vacate(arena, h, c)
+	}
+	if v.released != nil {
+		close(v.released)
+		v.released = nil
+	}
+}
+
+// vacate frees the cell's chunk if nothing needs it.
+func (v *volume) vacate(arena paddock.ArenaID, h *holding, c cell) {
+	if k := h.chunkOf(c); k != 0 && !h.held.overlaps(c.bytes()) && !h.claimed.overlaps(c.bytes()) {
+		v.log(record{recordPlace, arena, uint32(c), 0})
+		v.open.freed = append(v.open.freed, k)
+	}
+}
+
+// place finds room for claimed ranges.
+func (v *volume) place(arena paddock.ArenaID, h *holding, ranges ...Range) (spans []span, err error) {
+	for _, r := range ranges {
+		if v.freeBytes() < r.Length() {
+			return nil, errFull
+		}
+		for c := range r.cells() {
+			if h.chunkOf(c) == 0 {
+				v.log(record{recordPlace, arena, uint32(c), uint32(v.pool.take())})
+			}
+		}
+		spans = h.locate(spans, r)
+	}
+	return spans, nil
+}
+
+func (v *volume) writeSpans(spans []span, data []byte) error {
+	for _, s := range spans {
+		if _, err := v.disk.WriteAt(data[:s.length], s.offset); errors.Is(err, syscall.ENOSPC) {
+			return errFull
+		} else if err != nil {
+			return v.fail(err)
+		}
+		data = data[s.length:]
+	}
+	return nil
+}
+
+// append writes bytes that were never written before, and returns once they are durable.
+func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
+	v.mu.Lock()
+	h := v.claim(arena, r)
+	spans, err := v.place(arena, h, r)
+	if h.held.overlaps(r) || h.dead.overlaps(r) {
+		err = fmt.Errorf("bytes %d to %d of arena %d are used already: %w", r.From, r.To, arena, syscall.EEXIST)
+	}
+	if v.writtenAt = time.Now(); v.writingBytes == 0 {
+		v.progressAt = v.writtenAt
+	}
+	v.writingBytes += r.Length()
+	v.mu.Unlock()
+
+	if err == nil {
+		err = v.writeSpans(spans, data)
+	}
+	if err == nil {
+		v.mu.Lock()
+		v.log(rangeRecord(recordHold, arena, r))
+		b := v.open
+		v.mu.Unlock()
+		err = v.await(b)
+	}
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.writingBytes -= r.Length()
+	v.release(arena, h, r)
+	return err
+}
+
+// restore writes bytes that came from another copy, over whatever is there. The
+// ranges are in order. They are held when it returns, and durably so after the next sync.
+func (v *volume) restore(arena paddock.ArenaID, ranges []Range, data []byte) error {
+	all := Range{ranges[0].From, ranges[len(ranges)-1].To}
+	v.mu.Lock()
+	h := v.claim(arena, all)
+	spans, err := v.place(arena, h, ranges...)
+	v.mu.Unlock()
+
+	if err == nil {
+		err = v.writeSpans(spans, data)
+	}
+	if err == nil {
+		err = v.sync()
+	}
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err == nil {
+		for _, r := range ranges {
+			v.log(rangeRecord(recordHold, arena, r))
+		}
+	}
+	v.release(arena, h, all)
+	return err
+}
+
+// read fills into with the bytes at offset, or fails with ErrGone.
+func (v *volume) read(arena paddock.ArenaID, offset uint64, into []byte) error {
+	r := rangeAt(offset, len(into))
+	var spans []span
+	var source *holding
+	v.inspect(arena, func(h *holding) {
+		if h.held.covers(r) {
+			source, spans = h, h.locate(nil, r)
+		}
+	})
+	for _, s := range spans {
+		if _, err := v.disk.ReadAt(into[:s.length], s.offset); err != nil {
+			return fmt.Errorf("arena %d: %w: %v", arena, paddock.ErrCorrupt, err)
+		}
+		into = into[s.length:]
+	}
+	// Bytes that are still held were not trimmed, nor their chunk reused, during the read.
+	held := false
+	v.inspect(arena, func(h *holding) { held = h == source && h.held.covers(r) })
+	if !held {
+		return fmt.Errorf("arena %d, bytes %d to %d: %w", arena, r.From, r.To, paddock.ErrGone)
+	}
+	return nil
+}
+
+// bury makes ranges dead, durably so after the next sync, and returns how much of them was held.
+func (v *volume) bury(arena paddock.ArenaID, ranges []Range) (freedBytes uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	h := v.holding(arena)
+	before := h.heldBytes
+	for _, r := range ranges {
+		if !h.dead.covers(r) {
+			v.log(rangeRecord(recordBury, arena, r))
+			v.tidy(arena, h, r)
+		}
+	}
+	return before - h.heldBytes
+}
+
+// enlist notes that the given version of the arena's record lists this server.
+func (v *volume) enlist(arena paddock.ArenaID, version uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	h := v.holding(arena)
+	h.version = max(h.version, version)
+}
+
+// drop forgets the copy, unless it was enlisted later than version. It buries
+// nothing, because the arena may live on elsewhere, and what is dead here spreads.
+func (v *volume) drop(arena paddock.ArenaID, version uint64) error {
+	v.mu.Lock()
+	h := v.claim(arena, wholeArena)
+	v.release(arena, h, wholeArena)
+	if h.version > version {
+		v.mu.Unlock()
+		return fmt.Errorf("arena %d has been placed here again: %w", arena, paddock.ErrBadToken)
+	}
+	v.log(record{kind: recordDrop, arena: arena})
+	v.open.freed = append(v.open.freed, slices.DeleteFunc(h.chunks, func(k chunk) bool { return k == 0 })...)
+	v.mu.Unlock()
+	return v.syncLog()
+}

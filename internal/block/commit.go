@@ -1,0 +1,179 @@
+package block
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// The journal is rewritten when it has doubled, and grown by this much.
+	minRewriteChunks = 4
+	// rewriteStepBytes of a rewrite share a sync with the writes of mounts.
+	rewriteStepBytes = 256 << 10
+	fullDiskPause    = 100 * time.Millisecond
+)
+
+// A batch is the changes that one sync makes durable.
+type batch struct {
+	records []byte
+	freed   []chunk
+	synced  chan struct{}
+}
+
+func newBatch() *batch { return &batch{synced: make(chan struct{})} }
+
+// log changes the index now, and the journal with the next sync.
+func (v *volume) log(r record) {
+	v.apply(r)
+	v.open.records = r.appendTo(v.open.records)
+}
+
+// sync returns once all that was written or logged before it is durable.
+func (v *volume) sync() error {
+	v.mu.Lock()
+	b := v.open
+	v.mu.Unlock()
+	return v.await(b)
+}
+
+// syncLog is sync for a caller that has written no data, and costs nothing if nothing is logged.
+func (v *volume) syncLog() error {
+	v.mu.Lock()
+	b := v.syncing
+	if len(v.open.records) > 0 {
+		b = v.open
+	}
+	v.mu.Unlock()
+	if b == nil {
+		return nil
+	}
+	return v.await(b)
+}
+
+func (v *volume) await(b *batch) error {
+	wake(v.commitWanted)
+	select {
+	case <-b.synced:
+		return nil
+	case <-v.life.Done():
+		return v.failure()
+	}
+}
+
+func (v *volume) commitLoop() {
+	for v.life.Err() == nil {
+		select {
+		case <-v.commitWanted:
+			if err := v.commit(); err != nil {
+				v.fail(err)
+			}
+		case <-v.life.Done():
+		}
+	}
+}
+
+func (v *volume) commit() error {
+	v.mu.Lock()
+	b, tail := v.open, v.tail
+	v.open, v.syncing = newBatch(), b
+	v.mu.Unlock()
+
+	began := time.Now()
+	tail, err := v.appendFrames(tail, b.records)
+	if err != nil {
+		return err
+	}
+	if err := v.disk.Sync(); err != nil {
+		return err
+	}
+	v.metrics.syncSeconds.Observe(time.Since(began).Seconds())
+
+	v.mu.Lock()
+	v.tail, v.syncing, v.progressAt = tail, nil, time.Now()
+	v.pool.giveWarm(b.freed)
+	if len(b.freed) > 0 || len(v.chain) >= v.rewriteAt {
+		wake(v.upkeepWanted)
+	}
+	v.mu.Unlock()
+	close(b.synced)
+	return v.measureFree()
+}
+
+func (v *volume) appendFrames(at position, records []byte) (position, error) {
+	for len(records) > 0 {
+		fits, next := len(records), chunk(0)
+		if fits > at.room() {
+			if fits, next = at.room(), v.extendJournal(); next == 0 {
+				return at, syscall.ENOSPC
+			}
+		}
+		frame, after := at.frame(records[:fits], next)
+		if at.Offset == 0 {
+			// Taking the whole chunk now lets the journal go on when the disk is full.
+			frame = append(frame, make([]byte, chunkBytes-len(frame))...)
+		}
+		if err := v.writePatiently(frame, at.Chunk.offset()+int64(at.Offset)); err != nil {
+			return at, err
+		}
+		at, records = after, records[fits:]
+	}
+	return at, nil
+}
+
+func (v *volume) extendJournal() chunk {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	k := v.pool.take()
+	v.chain = append(v.chain, k)
+	return k
+}
+
+// writePatiently waits out a neighbour that has filled the host's filesystem, reserve and all.
+func (v *volume) writePatiently(data []byte, offset int64) error {
+	for {
+		_, err := v.disk.WriteAt(data, offset)
+		if !errors.Is(err, syscall.ENOSPC) || !pause(v.life, fullDiskPause) {
+			return err
+		}
+	}
+}
+
+// rewriteJournal keeps the journal in proportion to the index. It logs all that is
+// known again, an arena at a time among the other changes, and then moves the head
+// up to where it began. So it stops nothing, and a crash at any point loses nothing.
+func (v *volume) rewriteJournal() error {
+	v.mu.Lock()
+	newHead := head{v.head.Generation + 1, v.tail}
+	v.mu.Unlock()
+	for _, arena := range v.arenas() {
+		v.mu.Lock()
+		for _, r := range v.restate(arena) {
+			v.open.records = r.appendTo(v.open.records)
+		}
+		full := len(v.open.records) >= rewriteStepBytes
+		v.mu.Unlock()
+		if full {
+			if err := v.sync(); err != nil {
+				return err
+			}
+		}
+	}
+	if err := v.sync(); err != nil {
+		return err
+	}
+	if err := writeSector(v.disk, newHead.offset(), &newHead); err != nil {
+		return err
+	}
+	if err := v.sync(); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	passed := slices.Index(v.chain, newHead.Start.Chunk)
+	v.pool.giveWarm(v.chain[:passed])
+	v.head, v.chain = newHead, v.chain[passed:]
+	v.rewriteAt = 2*len(v.chain) + minRewriteChunks
+	return nil
+}

@@ -1,0 +1,163 @@
+package block
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// FileName is the file that OpenFile keeps in a directory.
+	FileName = "arenas"
+
+	// Large writes reach the disk by themselves, a few at a time. Otherwise
+	// a stream of them would pile up in each sync that small writes wait for.
+	largeWriteBytes = 256 << 10
+	maxLargeWrites  = 8
+
+	// maxExt4FileBytes is the longest file that ext4 allows with 4 KiB blocks.
+	maxExt4FileBytes = 16<<40 - chunkBytes
+	// A server leaves a fiftieth of its filesystem, or this much if that is less, to its neighbours.
+	maxMarginBytes = 1 << 30
+)
+
+// A File is a Disk on a sparse file or a block device.
+type File struct {
+	file *os.File
+	// flusher is a second opening of file. Linux reports a failed write-back once to each,
+	// and the report to file must be left for Sync.
+	flusher     *os.File
+	largeWrites chan struct{}
+	size        int64
+	sparse      bool
+}
+
+// OpenFile opens the block device at path, or else the sparse file in the directory
+// at path, making both if need be. It keeps other servers out until Close.
+func OpenFile(path string) (_ *File, err error) {
+	f := &File{largeWrites: make(chan struct{}, maxLargeWrites)}
+	if info, statErr := os.Stat(path); statErr == nil && info.Mode().Type() == fs.ModeDevice {
+		err = f.openDevice(path)
+	} else {
+		err = f.openSparse(path)
+	}
+	if err == nil {
+		err = unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	if err == nil {
+		f.flusher, err = os.OpenFile(f.file.Name(), os.O_WRONLY, 0)
+	}
+	if err == nil {
+		return f, nil
+	}
+	f.file.Close()
+	if errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.EBUSY) {
+		return nil, fmt.Errorf("%s is in use; stop what is using it, or choose another", path)
+	}
+	return nil, err
+}
+
+func (f *File) openDevice(path string) (err error) {
+	// O_EXCL refuses a device that is mounted.
+	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_EXCL, 0); err == nil {
+		f.size, err = f.file.Seek(0, io.SeekEnd)
+	}
+	return err
+}
+
+func (f *File) openSparse(dir string) (err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if f.file, err = os.OpenFile(filepath.Join(dir, FileName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	var host unix.Statfs_t
+	if err := unix.Fstatfs(int(f.file.Fd()), &host); err != nil {
+		return err
+	}
+	// Chunks that are mostly holes can outnumber what the filesystem has room for.
+	f.sparse, f.size = true, chunk(1<<32-1).offset()
+	if host.Type == unix.EXT4_SUPER_MAGIC {
+		f.size = maxExt4FileBytes
+	}
+	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// Close closes the file.
+func (f *File) Close() error { return errors.Join(f.flusher.Close(), f.file.Close()) }
+
+// ReadAt implements Disk.
+func (f *File) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := f.file.ReadAt(into, offset)
+	if err == io.EOF {
+		clear(into[n:])
+		return len(into), nil
+	}
+	return n, err
+}
+
+// WriteAt implements Disk.
+func (f *File) WriteAt(data []byte, offset int64) (int, error) {
+	if len(data) < largeWriteBytes {
+		return f.file.WriteAt(data, offset)
+	}
+	f.largeWrites <- struct{}{}
+	defer func() { <-f.largeWrites }()
+	n, err := f.file.WriteAt(data, offset)
+	if err != nil {
+		return n, err
+	}
+	return n, unix.SyncFileRange(int(f.flusher.Fd()), offset, int64(n), unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+}
+
+// Sync implements Disk.
+func (f *File) Sync() error {
+	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.file.Fd())))
+}
+
+// Size implements Disk.
+func (f *File) Size() int64 { return f.size }
+
+// Sparse implements Disk.
+func (f *File) Sparse() bool { return f.sparse }
+
+// Free implements Disk.
+func (f *File) Free() (int64, error) {
+	if !f.sparse {
+		return f.size, nil
+	}
+	var host unix.Statfs_t
+	if err := unix.Fstatfs(int(f.file.Fd()), &host); err != nil {
+		return 0, os.NewSyscallError("statfs", err)
+	}
+	margin := min(int64(host.Blocks)*host.Bsize/50, maxMarginBytes)
+	return max(0, int64(host.Bavail)*host.Bsize-margin), nil
+}
+
+// Trim implements Disk. Where no hole can be punched, the room stays with the file and is used again.
+func (f *File) Trim(offset, length int64) error {
+	for {
+		switch err := unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length); err {
+		case unix.EINTR:
+		case unix.EOPNOTSUPP, unix.ENOSPC:
+			return nil
+		default:
+			return os.NewSyscallError("fallocate", err)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package block
+
+import (
+	"iter"
+
+	"github.com/paddockfs/paddock"
+)
+
+const (
+	pageBytes  = 4096
+	chunkBytes = 1 << 20
+)
+
+// A chunk is a stretch of the disk, chunkBytes long. Chunk 0 has the label, so 0 also means none.
+type chunk uint32
+
+func (c chunk) offset() int64 { return int64(c) * chunkBytes }
+
+// A cell is a stretch of an arena, chunkBytes long. It has a chunk for as long as any byte of it is held.
+type cell uint32
+
+func (c cell) bytes() Range { return rangeAt(uint64(c)*chunkBytes, chunkBytes) }
+
+// cells yields each cell that r touches, with the part of r that lies in it.
+func (r Range) cells() iter.Seq2[cell, Range] {
+	return func(yield func(cell, Range) bool) {
+		for c := cell(r.From / chunkBytes); c.bytes().From < r.To; c++ {
+			if !yield(c, r.clip(c.bytes())) {
+				return
+			}
+		}
+	}
+}
+
+// A holding is this server's copy of one arena.
+//
+// Each byte goes one way, from unwritten to held to dead, and may skip a step. So
+// two copies are reconciled by giving each byte the later of its two states, and it
+// does not matter in what order writes, discards and copying reach a server.
+type holding struct {
+	held, dead rangeSet // never overlap
+	heldBytes  uint64
+	chunks     []chunk // by cell
+
+	// The rest is not stored.
+
+	// claimed has the ranges whose place on the disk is being changed. Their cells keep their chunks.
+	claimed rangeSet
+	// version is the latest of the arena's record that is known to list this server.
+	version uint64
+}
+
+func (h *holding) chunkOf(c cell) chunk {
+	if int(c) >= len(h.chunks) {
+		return 0
+	}
+	return h.chunks[c]
+}
+
+// A span is where on the disk some bytes of an arena are.
+type span struct{ offset, length int64 }
+
+// locate appends the spans of r, all of whose cells have chunks.
+func (h *holding) locate(spans []span, r Range) []span {
+	for c, part := range r.cells() {
+		spans = append(spans, span{h.chunks[c].offset() + int64(part.From%chunkBytes), int64(part.Length())})
+	}
+	return spans
+}
+
+// missing returns the parts of r that are neither held nor dead.
+func (h *holding) missing(r Range) (parts []Range) {
+	for _, gap := range h.held.gaps(r) {
+		parts = append(parts, h.dead.gaps(gap)...)
+	}
+	return parts
+}
+
+// allocated returns the room that the held bytes take on a disk that lends it in units of grain.
+func (h *holding) allocated(grain uint64) (total uint64) {
+	counted := uint64(0)
+	for _, r := range h.held {
+		end := (r.To + grain - 1) / grain * grain
+		total += end - max(counted, r.From/grain*grain)
+		counted = end
+	}
+	return total
+}
+
+// An index is what the disk holds and where. It is kept in memory, and is the sum of the journal's records.
+type index struct {
+	holdings  map[paddock.ArenaID]*holding
+	heldBytes uint64
+}
+
+// holding returns the arena's copy, which is empty if it is new.
+func (x *index) holding(arena paddock.ArenaID) *holding {
+	h := x.holdings[arena]
+	if h == nil {
+		h = &holding{}
+		x.holdings[arena] = h
+	}
+	return h
+}
+
+func (x *index) apply(r record) {
+	if r.kind == recordStart {
+		return
+	}
+	h, bytes := x.holding(r.arena), Range{uint64(r.a), uint64(r.b)}
+	x.heldBytes -= h.heldBytes
+	switch r.kind {
+	case recordPlace:
+		for len(h.chunks) <= int(r.a) {
+			h.chunks = append(h.chunks, 0)
+		}
+		h.chunks[r.a] = chunk(r.b)
+	case recordHold:
+		for _, alive := range h.dead.gaps(bytes) {
+			h.heldBytes += h.held.add(alive)
+		}
+	case recordBury:
+		h.dead.add(bytes)
+		h.heldBytes -= h.held.remove(bytes)
+	case recordDrop:
+		delete(x.holdings, r.arena)
+		return
+	}
+	x.heldBytes += h.heldBytes
+}
+
+// restate returns records that say all that is known of the arena.
+func (x *index) restate(arena paddock.ArenaID) (records []record) {
+	h := x.holdings[arena]
+	if h == nil {
+		return nil
+	}
+	for c, k := range h.chunks {
+		if k != 0 {
+			records = append(records, record{recordPlace, arena, uint32(c), uint32(k)})
+		}
+	}
+	for _, r := range h.dead {
+		records = append(records, rangeRecord(recordBury, arena, r))
+	}
+	for _, r := range h.held {
+		records = append(records, rangeRecord(recordHold, arena, r))
+	}
+	return records
+}

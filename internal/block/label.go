@@ -1,0 +1,112 @@
+package block
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/paddockfs/paddock"
+)
+
+// Chunk 0 has the label, which is written once, and two heads, which are written
+// in turn. Each fits one sector, so it is on the disk wholly or not at all.
+const (
+	sectorBytes = 512
+	labelMagic  = "paddock block disk\n"
+	diskVersion = 1
+	// blankBytes must be zero for a disk to be taken. Filesystems and partition tables all sign it.
+	blankBytes = 128 << 10
+)
+
+// A label says whose disk this is.
+type label struct {
+	Magic            [len(labelMagic)]byte
+	Version          uint32
+	Disk             uint64
+	Filesystem, Name [200]byte
+}
+
+// A head says where the journal begins. The one with the greater generation holds.
+type head struct {
+	Generation uint64
+	Start      position
+}
+
+func (h *head) offset() int64 { return pageBytes * int64(1+h.Generation%2) }
+
+// identify returns the disk's identity. It labels a blank disk, and leaves any other as it is.
+func identify(disk Disk, filesystem, name string) (uint64, error) {
+	want := label{Version: diskVersion, Disk: randomID()}
+	copy(want.Magic[:], labelMagic)
+	if copy(want.Filesystem[:], filesystem) < len(filesystem) || copy(want.Name[:], name) < len(name) {
+		return 0, fmt.Errorf("a name is longer than %d bytes", len(want.Name))
+	}
+	start := make([]byte, blankBytes)
+	if _, err := disk.ReadAt(start, 0); err != nil {
+		return 0, err
+	}
+	if bytes.Count(start, []byte{0}) == len(start) {
+		return want.Disk, writeSector(disk, 0, &want)
+	}
+	var have label
+	intact := decodeSector(start, &have)
+	switch {
+	case have.Magic != want.Magic:
+		return 0, errors.New("it holds something that is not Paddock's; choose another, or wipe it if nothing on it is needed")
+	case !intact:
+		return 0, errors.New("its label is damaged; empty it, and the server will be refilled from the other copies")
+	case have.Version != want.Version:
+		return 0, fmt.Errorf("%w: it has format %d and this program reads %d; run the release that wrote it", paddock.ErrVersion, have.Version, diskVersion)
+	case have.Filesystem != want.Filesystem:
+		return 0, fmt.Errorf("it belongs to another filesystem, %s; give this server its own disk or an empty one", text(have.Filesystem[:]))
+	case have.Name != want.Name:
+		return 0, fmt.Errorf("it belongs to %s; give this server its own disk or an empty one", text(have.Name[:]))
+	}
+	return have.Disk, nil
+}
+
+// readHead returns the newer head. Until one is written, the journal begins at chunk 1.
+func readHead(disk Disk, diskID uint64) (head, error) {
+	newest := head{Start: position{Chunk: 1, Sum: diskID}}
+	sector := make([]byte, sectorBytes)
+	for generation := range uint64(2) {
+		h := head{Generation: generation}
+		if _, err := disk.ReadAt(sector, h.offset()); err != nil {
+			return head{}, err
+		}
+		if decodeSector(sector, &h) && h.Generation > newest.Generation {
+			newest = h
+		}
+	}
+	return newest, nil
+}
+
+const sectorSumAt = sectorBytes - 8
+
+func writeSector(disk Disk, offset int64, fields any) error {
+	sector := make([]byte, sectorBytes)
+	if _, err := binary.Encode(sector[:sectorSumAt], binary.LittleEndian, fields); err != nil {
+		return err
+	}
+	binary.LittleEndian.PutUint64(sector[sectorSumAt:], xxhash.Sum64(sector[:sectorSumAt]))
+	_, err := disk.WriteAt(sector, offset)
+	return err
+}
+
+func decodeSector(sector []byte, fields any) (intact bool) {
+	_, err := binary.Decode(sector, binary.LittleEndian, fields)
+	return err == nil && binary.LittleEndian.Uint64(sector[sectorSumAt:]) == xxhash.Sum64(sector[:sectorSumAt])
+}
+
+func text(padded []byte) []byte { return bytes.TrimRight(padded, "\x00") }
+
+// randomID never repeats, which a seeded source could not promise across restarts.
+func randomID() uint64 {
+	var id [8]byte
+	rand.Read(id[:])
+	return binary.LittleEndian.Uint64(id[:])
+}

@@ -1,0 +1,90 @@
+package block
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+// mendTimeout is how long one source may take to give a piece.
+const mendTimeout = 5 * time.Second
+
+func rangeOf(p *schema.Piece) Range { return Range{p.Offset, p.End()} }
+
+// readPiece returns the piece's bytes, even if they then fail with ErrCorrupt.
+func (s *server) readPiece(p *schema.Piece, buffer []byte) ([]byte, error) {
+	if err := checkPiece(rangeOf(p)); err != nil {
+		return nil, err
+	}
+	data := slices.Grow(buffer[:0], int(p.Length))[:p.Length]
+	if err := s.volume.read(p.Arena, p.Offset, data); err != nil {
+		return data, err
+	}
+	if !slices.Equal(p.Sums, schema.Sums(data)) {
+		return data, paddock.ErrCorrupt
+	}
+	return data, nil
+}
+
+func (s *server) verify(ctx context.Context, request *VerifyRequest) (*VerifyReply, error) {
+	reply := &VerifyReply{}
+	var buffer []byte
+	for i := range request.Pieces {
+		var err error
+		switch buffer, err = s.readPiece(&request.Pieces[i], buffer); {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case errors.Is(err, paddock.ErrCorrupt):
+			reply.Corrupt = append(reply.Corrupt, i)
+		case err != nil:
+			reply.Missing = append(reply.Missing, i)
+		}
+	}
+	return reply, nil
+}
+
+// mend only ever writes bytes that a peer holds at the same place, so false checksums can plant nothing.
+func (s *server) mend(ctx context.Context, request *MendRequest) (*MendReply, error) {
+	piece := &request.Piece
+	_, err := s.readPiece(piece, nil)
+	if !errors.Is(err, paddock.ErrCorrupt) && !errors.Is(err, paddock.ErrGone) {
+		return &MendReply{}, err
+	}
+	dead := false
+	s.volume.inspect(piece.Arena, func(h *holding) { dead = h.dead.overlaps(rangeOf(piece)) })
+	if dead {
+		return nil, fmt.Errorf("the piece is discarded: %w", paddock.ErrGone)
+	}
+	data, err := s.findPiece(ctx, piece, request.Sources)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.volume.restore(piece.Arena, []Range{rangeOf(piece)}, data); err != nil {
+		return nil, err
+	}
+	s.metrics.mendedPieces.Inc()
+	s.log.Warn("mended a piece from another copy", "arena", piece.Arena, "offset", piece.Offset, "bytes", piece.Length)
+	return &MendReply{Mended: true}, s.volume.syncLog()
+}
+
+// findPiece fails with ErrCorrupt only if every source answered.
+func (s *server) findPiece(ctx context.Context, piece *schema.Piece, sources []string) ([]byte, error) {
+	whyNot := fmt.Errorf("no copy of arena %d has the piece at %d: %w", piece.Arena, piece.Offset, paddock.ErrCorrupt)
+	for _, addr := range sources {
+		ctx, cancel := context.WithTimeout(ctx, mendTimeout)
+		reply, err := Read.Call(ctx, s.peers.To(addr), &ReadRequest{Arena: piece.Arena, Offset: piece.Offset, Length: piece.Length})
+		cancel()
+		if err == nil && len(reply.Data) == int(piece.Length) && slices.Equal(piece.Sums, schema.Sums(reply.Data)) {
+			return reply.Data, nil
+		}
+		if paddock.Transient(err) {
+			whyNot = err
+		}
+	}
+	return nil, whyNot
+}

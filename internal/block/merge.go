@@ -1,0 +1,143 @@
+package block
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// merge is how a server catches up after a restart, and how a new copy is filled.
+// It takes what its peers hold, not what files refer to, because bytes that were
+// confirmed may be published later. Discards can go on meanwhile: see holding.
+func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply, error) {
+	s.volume.enlist(request.Arena, request.Version)
+	if err := s.endMissedTenure(ctx, request); err != nil {
+		return nil, err
+	}
+	reply := &MergeReply{}
+	for _, addr := range request.Sources {
+		for {
+			copied, err := s.mergeFrom(ctx, s.peers.To(addr), request.Arena)
+			if err != nil {
+				return nil, fmt.Errorf("arena %d from %s: %w", request.Arena, addr, err)
+			}
+			if copied == 0 {
+				break
+			}
+			reply.CopiedBytes += copied
+		}
+	}
+	return reply, s.volume.syncLog()
+}
+
+// endMissedTenure stops the other copies from growing under a token that is not open
+// here. A write that reached them after the merge could otherwise still be confirmed
+// on every copy that its writer knows of, and be published without being here.
+func (s *server) endMissedTenure(ctx context.Context, request *MergeRequest) error {
+	if open, _ := s.gate.tenure(request.Arena); open >= request.Token {
+		return nil
+	}
+	missed := &CloseRequest{Arena: request.Arena, Token: request.Token}
+	_, err := s.close(ctx, missed)
+	for _, addr := range request.Sources {
+		if err == nil {
+			_, err = Close.Call(ctx, s.peers.To(addr), missed)
+		}
+	}
+	return err
+}
+
+// mergeFrom returns 0 once the peer has nothing that is missing here.
+func (s *server) mergeFrom(ctx context.Context, peer *wire.Client, arena paddock.ArenaID) (wantedBytes uint64, err error) {
+	theirs, err := Survey.Call(ctx, peer, &SurveyRequest{Arena: arena})
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(checkRanges(theirs.Held), checkRanges(theirs.Dead)); err != nil {
+		return 0, err
+	}
+	s.volume.bury(arena, theirs.Dead)
+
+	_, tenureStart := s.gate.tenure(arena) // from there on, the writer itself brings the bytes
+	var missing []Range
+	s.volume.inspect(arena, func(h *holding) {
+		for _, r := range rangeSet(theirs.Held).within(Range{0, tenureStart}) {
+			missing = append(missing, h.missing(r)...)
+		}
+	})
+	for len(missing) > 0 {
+		var portion []Range
+		portion, missing = splitAfter(missing, MaxReadBytes)
+		if err := s.copyFrom(ctx, peer, &ArenaRanges{arena, portion}); err != nil {
+			return 0, err
+		}
+		wantedBytes += totalLength(portion)
+	}
+	return wantedBytes, nil
+}
+
+func (s *server) copyFrom(ctx context.Context, peer *wire.Client, wanted *ArenaRanges) error {
+	if err := s.pace.WaitN(ctx, int(totalLength(wanted.Ranges))); err != nil {
+		return err
+	}
+	fetched, err := Fetch.Call(ctx, peer, wanted)
+	if err != nil || len(fetched.Ranges) == 0 {
+		return err
+	}
+	if checkRanges(fetched.Ranges) != nil || totalLength(fetched.Ranges) != uint64(len(fetched.Data)) ||
+		!slices.Equal(fetched.Sums, schema.Sums(fetched.Data)) {
+		return fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
+	}
+	s.metrics.mergedBytes.Add(float64(len(fetched.Data)))
+	return s.volume.restore(wanted.Arena, fetched.Ranges, fetched.Data)
+}
+
+func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, error) {
+	total := totalLength(request.Ranges)
+	if checkRanges(request.Ranges) != nil || total > MaxReadBytes {
+		return nil, syscall.EINVAL
+	}
+	var held []Range
+	s.volume.inspect(request.Arena, func(h *holding) {
+		for _, r := range request.Ranges {
+			held = append(held, h.held.within(r)...)
+		}
+	})
+	reply := &FetchReply{Data: make([]byte, 0, total)}
+	for _, r := range held {
+		longer := reply.Data[:len(reply.Data)+int(r.Length())]
+		switch err := s.volume.read(request.Arena, r.From, longer[len(reply.Data):]); {
+		case err == nil:
+			reply.Ranges, reply.Data = append(reply.Ranges, r), longer
+		case !errors.Is(err, paddock.ErrGone):
+			return nil, err
+		}
+	}
+	reply.Sums = schema.Sums(reply.Data)
+	return reply, nil
+}
+
+func totalLength(ranges []Range) (total uint64) {
+	for _, r := range ranges {
+		total += r.Length()
+	}
+	return total
+}
+
+// splitAfter cuts ranges after limit bytes. It uses their memory for rest.
+func splitAfter(ranges []Range, limit uint64) (first, rest []Range) {
+	for len(ranges) > 0 && limit > 0 {
+		part := rangeAt(ranges[0].From, int(min(limit, ranges[0].Length())))
+		first, limit = append(first, part), limit-part.Length()
+		if ranges[0].From = part.To; ranges[0].Length() == 0 {
+			ranges = ranges[1:]
+		}
+	}
+	return first, ranges
+}

@@ -1,0 +1,279 @@
+// Package block is the block server. It knows arenas, tokens and bytes, and no file.
+//
+// A gate checks every append against the tenures that the control partition's leader
+// has opened, and a volume keeps the bytes on a Disk. The server decides nothing
+// about what it should hold: the leader tells it what to merge from its peers and
+// what to drop. It knows exactly which bytes it has, so it can answer reads while it
+// is still catching up. What it lacks is ErrGone, and the reader tries another copy.
+package block
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// DefaultMergeBytesPerSecond leaves most of a disk and a network link to mounts.
+	DefaultMergeBytesPerSecond = 100 << 20
+	// MinFreeBytes is the room that a server needs to be given an arena.
+	MinFreeBytes = schema.MaxPieceBytes
+
+	listPage      = 1 << 14
+	registerPause = 10 * time.Second
+)
+
+// A Config describes one block server.
+type Config struct {
+	Name, Addr string
+	// Domain is its failure domain. Empty means one of its own.
+	Domain     string
+	Filesystem string
+	// Meta has the addresses of metadata servers.
+	Meta    []string
+	Network wire.Network
+	Disk    Disk
+	// CapacityBytes, unless it is zero, limits the file data that the server holds.
+	CapacityBytes uint64
+	// MergeBytesPerSecond limits what it copies from its peers. Zero means the default.
+	MergeBytesPerSecond int
+	// Ready, if set, is called once the disk is loaded and the server listens.
+	Ready   func()
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+type server struct {
+	name    string
+	boot    uint64
+	gate    gate
+	volume  *volume
+	peers   *wire.Pool
+	pace    *rate.Limiter // of merged bytes
+	log     *slog.Logger
+	metrics *metrics
+}
+
+// Run serves until ctx ends or the disk fails.
+func Run(ctx context.Context, config Config) error {
+	listener, err := config.Network.Listen(config.Addr)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	s := &server{
+		name: config.Name, boot: randomID(),
+		gate:  gate{doors: map[paddock.ArenaID]*door{}},
+		peers: wire.NewPool(config.Network),
+		pace:  rate.NewLimiter(rate.Limit(cmp.Or(config.MergeBytesPerSecond, DefaultMergeBytesPerSecond)), MaxReadBytes),
+		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
+	}
+	defer s.peers.Close()
+	if s.volume, err = openVolume(config.Disk, config.Filesystem, config.Name, config.CapacityBytes, s.metrics); err != nil {
+		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
+	}
+	defer s.volume.close()
+	s.exportGauges(config.Metrics)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(s.volume.life, cancel)
+	var registering sync.WaitGroup
+	registering.Go(func() { s.register(ctx, config) })
+	if config.Ready != nil {
+		config.Ready()
+	}
+	s.handlers(config.Network).Serve(ctx, listener)
+	cancel()
+	registering.Wait()
+	return context.Cause(s.volume.life)
+}
+
+func (s *server) handlers(network wire.Network) *wire.Server {
+	w := wire.NewServer(network)
+	Write.Handle(w, s.write)
+	Read.Handle(w, s.read)
+	Describe.Handle(w, s.describe)
+	Open.Handle(w, s.open)
+	Close.Handle(w, s.close)
+	Discard.Handle(w, s.discard)
+	Drop.Handle(w, s.drop)
+	List.Handle(w, s.list)
+	Survey.Handle(w, s.survey)
+	Fetch.Handle(w, s.fetch)
+	Merge.Handle(w, s.merge)
+	Verify.Handle(w, s.verify)
+	Mend.Handle(w, s.mend)
+	return w
+}
+
+// register tells the control partition that the server exists. From then on its leader does the asking.
+func (s *server) register(ctx context.Context, config Config) {
+	router := route.New(s.peers, config.Meta)
+	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name)}
+	for {
+		attempt, cancel := context.WithTimeout(ctx, registerPause)
+		_, err := route.Call(attempt, router, paddock.Control, Register, request)
+		if err != nil {
+			<-attempt.Done()
+		}
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		s.log.Warn("still waiting for the metadata servers", "addrs", config.Meta, "err", err)
+	}
+}
+
+func (s *server) write(ctx context.Context, request *WriteRequest) (*wire.Empty, error) {
+	r := rangeAt(request.Offset, len(request.Data))
+	if err := checkPiece(r); err != nil {
+		return nil, err
+	}
+	if !slices.Equal(request.Sums, schema.Sums(request.Data)) {
+		return nil, fmt.Errorf("the piece does not match its checksums: %w", paddock.ErrCorrupt)
+	}
+	caller := wire.PeerOf(ctx).Name
+	door, err := s.gate.admit(request, caller)
+	if err != nil {
+		s.metrics.refusedWrites.Inc()
+		s.log.Info("refused a write", "from", caller, "err", err)
+		return nil, err
+	}
+	defer s.gate.leave(door)
+	if err := s.volume.append(request.Arena, r, request.Data); err != nil {
+		return nil, err
+	}
+	s.metrics.wrote(len(request.Data))
+	return nil, nil
+}
+
+func checkPiece(r Range) error {
+	if r.Length() > schema.MaxPieceBytes {
+		return fmt.Errorf("%d bytes are too many for one call: %w", r.Length(), syscall.EINVAL)
+	}
+	return r.check()
+}
+
+func (s *server) read(_ context.Context, request *ReadRequest) (*ReadReply, error) {
+	if err := checkPiece(rangeAt(request.Offset, int(request.Length))); err != nil {
+		return nil, err
+	}
+	reply := &ReadReply{Data: make([]byte, request.Length)}
+	if err := s.volume.read(request.Arena, request.Offset, reply.Data); err != nil {
+		return nil, err
+	}
+	s.metrics.readBytes.Add(float64(request.Length))
+	return reply, nil
+}
+
+func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
+	if err := s.volume.measureFree(); err != nil {
+		return nil, err
+	}
+	d := s.volume.describe()
+	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
+	return d, nil
+}
+
+func (s *server) checkBoot(boot uint64) error {
+	if boot != s.boot {
+		return fmt.Errorf("%s has restarted since: %w", s.name, paddock.ErrBadToken)
+	}
+	return nil
+}
+
+func (s *server) open(_ context.Context, request *OpenRequest) (*wire.Empty, error) {
+	if err := s.checkBoot(request.Boot); err != nil {
+		return nil, err
+	}
+	if s.volume.describe().FreeBytes < MinFreeBytes {
+		return nil, errFull
+	}
+	return nil, s.gate.open(request)
+}
+
+func (s *server) close(ctx context.Context, request *CloseRequest) (*CloseReply, error) {
+	drained, witnessed := s.gate.close(request.Arena, request.Token)
+	if drained != nil {
+		select {
+		case <-drained:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if s.volume.life.Err() != nil {
+		return nil, s.volume.failure() // the writes left without being synced
+	}
+	reply := &CloseReply{Witnessed: witnessed}
+	s.volume.inspect(request.Arena, func(h *holding) { reply.Length = max(h.held.end(), h.dead.end()) })
+	return reply, nil
+}
+
+func checkRanges(ranges []Range) error {
+	for _, r := range ranges {
+		if err := r.check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) discard(_ context.Context, request *DiscardRequest) (*DiscardReply, error) {
+	for _, a := range request.Arenas {
+		if err := checkRanges(a.Ranges); err != nil {
+			return nil, err
+		}
+	}
+	reply := &DiscardReply{}
+	for _, a := range request.Arenas {
+		reply.FreedBytes += s.volume.bury(a.Arena, a.Ranges)
+		reply.Copies = append(reply.Copies, s.volume.listed(a.Arena))
+	}
+	s.metrics.discardedBytes.Add(float64(reply.FreedBytes))
+	return reply, s.volume.syncLog()
+}
+
+func (s *server) drop(_ context.Context, request *DropRequest) (*wire.Empty, error) {
+	version := request.Version
+	if version == 0 {
+		version = math.MaxUint64
+	} else if err := s.checkBoot(request.Boot); err != nil {
+		return nil, err
+	}
+	s.gate.forget(request.Arena)
+	return nil, s.volume.drop(request.Arena, version)
+}
+
+func (s *server) list(_ context.Context, request *ListRequest) (*ListReply, error) {
+	arenas := s.volume.arenas()
+	first, found := slices.BinarySearch(arenas, request.After)
+	if found {
+		first++
+	}
+	reply := &ListReply{More: len(arenas)-first > listPage}
+	for _, arena := range arenas[first:min(first+listPage, len(arenas))] {
+		reply.Copies = append(reply.Copies, s.volume.listed(arena))
+	}
+	return reply, nil
+}
+
+func (s *server) survey(_ context.Context, request *SurveyRequest) (*SurveyReply, error) {
+	reply := &SurveyReply{}
+	s.volume.inspect(request.Arena, func(h *holding) { reply.Held, reply.Dead = slices.Clone(h.held), slices.Clone(h.dead) })
+	return reply, nil
+}

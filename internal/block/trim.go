@@ -1,0 +1,167 @@
+package block
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+// Punching a hole holds up every write to the same file, so a server that mounts
+// are writing to waits for room to be used again, or for the rest of a cell to die.
+// One that is idle or short of room gives it back at once.
+const (
+	warmTime   = 10 * time.Second
+	raggedTime = 30 * time.Second
+	idleTime   = 500 * time.Millisecond
+	scantBytes = 256 << 20
+
+	upkeepPause   = 250 * time.Millisecond
+	chunksPerTrim = 4
+	// A busy server rests this many times as long as a trim took.
+	trimRest = 3
+)
+
+type arenaCell struct {
+	arena paddock.ArenaID
+	cell  cell
+}
+
+// raggedCells is a queue of cells whose chunks may have pages that hold nothing.
+type raggedCells struct {
+	queue []arenaCell
+	since map[arenaCell]time.Time
+}
+
+func (q *raggedCells) add(c arenaCell) {
+	if q.since == nil {
+		q.since = map[arenaCell]time.Time{}
+	}
+	if _, queued := q.since[c]; !queued {
+		q.queue, q.since[c] = append(q.queue, c), time.Now()
+	}
+}
+
+func (q *raggedCells) takeStale(by time.Time) (c arenaCell, ok bool) {
+	if len(q.queue) == 0 || q.since[q.queue[0]].After(by) {
+		return c, false
+	}
+	c, q.queue = q.queue[0], q.queue[1:]
+	delete(q.since, c)
+	return c, true
+}
+
+// tidy sees to the room of bytes that are not held: a cell with none held gives up its chunk, and others are trimmed later.
+func (v *volume) tidy(arena paddock.ArenaID, h *holding, r Range) {
+	for c := range r.cells() {
+		v.vacate(arena, h, c)
+		if h.chunkOf(c) != 0 && v.disk.Sparse() && !h.held.covers(c.bytes()) {
+			v.ragged.add(arenaCell{arena, c})
+			wake(v.upkeepWanted)
+		}
+	}
+}
+
+// upkeepLoop has a timer running only while there is work waiting.
+func (v *volume) upkeepLoop() {
+	for {
+		waiting, err := v.upkeep()
+		if err != nil {
+			v.fail(err)
+			return
+		}
+		if !waiting {
+			select {
+			case <-v.upkeepWanted:
+			case <-v.life.Done():
+			}
+		}
+		if !pause(v.life, upkeepPause) {
+			return
+		}
+	}
+}
+
+// upkeep does all that is due, and reports whether more will be.
+func (v *volume) upkeep() (waiting bool, err error) {
+	for err == nil && v.life.Err() == nil {
+		began := time.Now()
+		warmBy, raggedBy := began, began
+		v.mu.Lock()
+		busy := began.Sub(v.writtenAt) < idleTime && v.diskFree > scantBytes
+		if busy {
+			warmBy, raggedBy = began.Add(-warmTime), began.Add(-raggedTime)
+		}
+		rewrite := len(v.chain) >= v.rewriteAt
+		runs := v.pool.takeStale(warmBy, chunksPerTrim)
+		c, ragged := v.ragged.takeStale(raggedBy)
+		waiting = len(v.pool.warm)+len(v.ragged.queue) > 0
+		v.mu.Unlock()
+
+		if !rewrite && !ragged && len(runs) == 0 {
+			return waiting, nil
+		}
+		if err = v.cool(runs); err == nil && ragged {
+			err = v.trimCell(c)
+		}
+		if busy {
+			time.Sleep(trimRest * time.Since(began))
+		}
+		if err == nil && rewrite {
+			err = v.rewriteJournal()
+		}
+	}
+	return false, err
+}
+
+func (v *volume) cool(runs []Range) error {
+	for _, run := range runs {
+		if err := v.trimChunks(run); err != nil {
+			return err
+		}
+		v.mu.Lock()
+		v.pool.giveCold(run)
+		v.diskFree += run.Length() * chunkBytes
+		v.mu.Unlock()
+	}
+	return nil
+}
+
+func (v *volume) trimChunks(numbers Range) error {
+	if !v.disk.Sparse() {
+		return nil
+	}
+	return v.disk.Trim(chunk(numbers.From).offset(), int64(numbers.Length())*chunkBytes)
+}
+
+// trimCell gives back every page of the cell in which no byte is held.
+func (v *volume) trimCell(c arenaCell) error {
+	v.mu.Lock()
+	if h := v.holdings[c.arena]; h == nil || h.chunkOf(c.cell) == 0 {
+		v.mu.Unlock()
+		return nil
+	}
+	h := v.claim(c.arena, c.cell.bytes())
+	var spans []span
+	for _, gap := range h.held.gaps(c.cell.bytes()) {
+		pages := Range{(gap.From + pageBytes - 1) / pageBytes * pageBytes, gap.To / pageBytes * pageBytes}
+		if pages.From < pages.To && h.chunkOf(c.cell) != 0 {
+			spans = h.locate(spans, pages)
+		}
+	}
+	v.mu.Unlock()
+
+	err := v.syncLog() // or a crash could leave zeros where the journal says that bytes are held
+	for _, s := range spans {
+		if err == nil {
+			err = v.disk.Trim(s.offset, s.length)
+		}
+	}
+
+	v.mu.Lock()
+	v.release(c.arena, h, c.cell.bytes())
+	v.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return v.syncLog()
+}

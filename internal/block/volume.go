@@ -1,0 +1,222 @@
+package block
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+// stallTime is how long the disk may owe a write before the server is called stalled.
+const stallTime = time.Second
+
+// A volume keeps copies of arenas on one disk. It knows nothing of tokens or peers.
+//
+// Arenas are cut into cells and the disk into chunks, and the index says which
+// chunk has which cell and exactly which bytes are held. Data is written once, in
+// place, by whoever brought it. Changes to the index are gathered into a batch,
+// which goes to the journal and is made durable, with all its data, by one sync.
+//
+// A sync that is cut short may keep a record and lose its data. That is harmless for
+// a mount's write, which was not confirmed and so will never be published. Bytes
+// from another copy may be published already, so they are synced before their record.
+//
+// A chunk is used again only once the record that frees it is durable.
+type volume struct {
+	disk    Disk
+	diskID  uint64
+	limit   uint64 // on heldBytes
+	metrics *metrics
+	// life ends when the disk fails or the volume is closed.
+	life    context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	// commitWanted and upkeepWanted each wake one goroutine.
+	commitWanted, upkeepWanted chan struct{}
+
+	mu sync.Mutex
+	index
+	pool     chunkPool
+	ragged   raggedCells
+	released chan struct{} // non-nil while a claim waits; closed when any is released
+
+	open, syncing *batch // syncing is nil between syncs
+	head          head
+	tail          position
+	chain         []chunk // the journal's, from head to tail
+	rewriteAt     int     // the length of chain that calls for a rewrite
+
+	diskFree     uint64
+	writingBytes uint64    // admitted, and not yet synced
+	progressAt   time.Time // when writing last began or a sync last ended
+	writtenAt    time.Time // when a mount last wrote
+}
+
+// openVolume reads the disk's journal, and starts the goroutines that close ends.
+func openVolume(disk Disk, filesystem, name string, limit uint64, metrics *metrics) (*volume, error) {
+	if limit == 0 {
+		limit = math.MaxUint64
+	}
+	v := &volume{
+		disk: disk, limit: limit, metrics: metrics,
+		commitWanted: make(chan struct{}, 1), upkeepWanted: make(chan struct{}, 1),
+		index: index{holdings: map[paddock.ArenaID]*holding{}},
+		open:  newBatch(), rewriteAt: minRewriteChunks,
+	}
+	if err := v.load(filesystem, name); err != nil {
+		return nil, err
+	}
+	v.life, v.stop = context.WithCancelCause(context.Background())
+	v.running.Go(v.commitLoop)
+	v.running.Go(v.upkeepLoop)
+	return v, nil
+}
+
+func (v *volume) load(filesystem, name string) (err error) {
+	if v.disk.Size() < minDiskBytes {
+		return fmt.Errorf("it is smaller than %d MiB; give this server a larger one", minDiskBytes>>20)
+	}
+	if v.diskID, err = identify(v.disk, filesystem, name); err != nil {
+		return err
+	}
+	// A process that was killed leaves writes that can be read but are not yet durable.
+	if err = v.disk.Sync(); err != nil {
+		return err
+	}
+	if v.head, err = readHead(v.disk, v.diskID); err != nil {
+		return err
+	}
+	if v.tail, v.chain, err = replay(v.disk, v.head.Start, v.apply); err != nil {
+		return err
+	}
+	if err = v.findFreeChunks(); err != nil {
+		return err
+	}
+	v.log(record{kind: recordStart, arena: paddock.ArenaID(randomID())})
+	for arena, h := range v.holdings {
+		v.tidy(arena, h, wholeArena) // the last run may have left trimming undone
+	}
+	return v.measureFree()
+}
+
+func (v *volume) findFreeChunks() error {
+	used := slices.Clone(v.chain)
+	for _, h := range v.holdings {
+		used = append(used, h.chunks...)
+	}
+	slices.Sort(used)
+	next := chunk(1)
+	for _, k := range used {
+		for ; next < k; next++ {
+			v.pool.giveWarm([]chunk{next})
+		}
+		next = max(next, k+1)
+	}
+	rest := Range{uint64(next), uint64(min(v.disk.Size()/chunkBytes, math.MaxUint32))}
+	if rest.From >= rest.To {
+		return nil
+	}
+	v.pool.giveCold(rest)
+	return v.trimChunks(rest)
+}
+
+// close may be called once nothing else is using the volume.
+func (v *volume) close() {
+	v.stop(nil)
+	v.running.Wait()
+}
+
+// fail stops the volume for good. After a failed write or sync, the kernel may have
+// dropped the dirty pages, and a second try would only seem to work.
+func (v *volume) fail(err error) error {
+	v.stop(fmt.Errorf("the disk failed: %w", err))
+	return v.failure()
+}
+
+// failure hides the disk's errno, which is no answer for an application.
+func (v *volume) failure() error {
+	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, context.Cause(v.life))
+}
+
+// minDiskBytes leaves a little for data beside the label and the journal's reserve.
+const minDiskBytes = 16 * chunkBytes
+
+// freeBytes returns how much more data may be written. Enough is kept back for the
+// journal to grow and be rewritten, so that a full disk can still record discards.
+func (v *volume) freeBytes() uint64 {
+	free := v.pool.count() * chunkBytes
+	if v.disk.Sparse() {
+		free = min(free, v.diskFree+uint64(len(v.pool.warm))*chunkBytes)
+	}
+	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes)
+	free = min(free, v.limit-min(v.limit, v.heldBytes))
+	return free - min(free, v.writingBytes)
+}
+
+func (v *volume) measureFree() error {
+	free, err := v.disk.Free()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.diskFree = uint64(free)
+	return err
+}
+
+// describe fills in what the volume knows of the server.
+func (v *volume) describe() *Description {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return &Description{
+		Disk: v.diskID, UsedBytes: v.heldBytes, FreeBytes: v.freeBytes(),
+		Stalled: v.writingBytes > 0 && time.Since(v.progressAt) > stallTime,
+	}
+}
+
+func (v *volume) arenas() []paddock.ArenaID {
+	v.mu.Lock()
+	arenas := slices.Collect(maps.Keys(v.holdings))
+	v.mu.Unlock()
+	slices.Sort(arenas)
+	return arenas
+}
+
+// inspect calls look with the arena's copy, which is empty if there is none, and which look must not change.
+func (v *volume) inspect(arena paddock.ArenaID, look func(*holding)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if h := v.holdings[arena]; h != nil {
+		look(h)
+	} else {
+		look(&holding{})
+	}
+}
+
+func (v *volume) listed(arena paddock.ArenaID) (listed Listed) {
+	grain := uint64(chunkBytes)
+	if v.disk.Sparse() {
+		grain = pageBytes
+	}
+	v.inspect(arena, func(h *holding) { listed = Listed{arena, h.held.end(), h.heldBytes, h.allocated(grain)} })
+	return listed
+}
+
+func wake(wanted chan<- struct{}) {
+	select {
+	case wanted <- struct{}{}:
+	default:
+	}
+}
+
+// pause reports whether it lasted its time.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
