@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// startsAtOnce bounds the nodes that have been started and are not yet ready.
+	startsAtOnce = 64
+	// A mount has mountGrace to publish what it holds and give up its epoch.
+	mountGrace  = 10 * time.Second
+	serverGrace = 15 * time.Second
+)
+
+// NewLocal returns the start of a description: servers on free loopback ports, for Init.
+func NewLocal(path string, metaServers, blockServers int) (*Config, error) {
+	// Each server also needs the next port up, for its metrics.
+	addrs, err := FreeAddrs(2 * (metaServers + blockServers))
+	if err != nil {
+		return nil, err
+	}
+	c := &Config{Path: path}
+	for i := range metaServers {
+		c.Meta = append(c.Meta, Server{Name: fmt.Sprint(RoleMeta, i+1), Addr: addrs[2*i]})
+	}
+	for i := range blockServers {
+		c.Block = append(c.Block, Server{Name: fmt.Sprint(RoleBlock, i+1), Addr: addrs[2*(metaServers+i)]})
+	}
+	return c, nil
+}
+
+// Plan sets and saves c.Nodes: every server and that many mounts, run by program
+// with any further flags. It makes the directories that they need.
+func (c *Config) Plan(program string, mounts int, flags ...string) error {
+	node := func(role, name string) Node {
+		n := Node{Name: name, Role: role, Pidfile: filepath.Join(c.Dir(), "run", name+".pid"), Log: filepath.Join(c.Dir(), "logs", name+".log")}
+		n.Argv = append([]string{program, role, "--config", c.Path, "--name", name, "--pidfile", n.Pidfile}, flags...)
+		return n
+	}
+	dirs := []string{filepath.Join(c.Dir(), "run"), filepath.Join(c.Dir(), "logs")}
+	c.Nodes = nil
+	for i, s := range c.Servers() {
+		n := node(RoleMeta, s.Name)
+		if i >= len(c.Meta) {
+			n = node(RoleBlock, s.Name)
+		}
+		n.Data, n.Addr, n.Metrics = c.DataPath(s.Name), s.Addr, s.MetricsAddr()
+		n.Argv = append(n.Argv, "--data", n.Data, "--metrics", n.Metrics)
+		c.Nodes = append(c.Nodes, n)
+	}
+	for i := range mounts {
+		n := node(RoleMount, fmt.Sprint(RoleMount, i+1))
+		n.Mountpoint = filepath.Join(c.Dir(), "mnt", n.Name)
+		n.Argv = append(n.Argv, "--wait", "0", n.Mountpoint)
+		c.Nodes = append(c.Nodes, n)
+		dirs = append(dirs, filepath.Dir(n.Mountpoint), n.Mountpoint)
+	}
+	for _, dir := range dirs {
+		// MkdirAll would stat a mount point, which may be dead or paused.
+		if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, os.ErrExist) {
+			return err
+		}
+	}
+	return c.Save()
+}
+
+// WithRole returns the nodes that have any of the roles.
+func WithRole(nodes []Node, roles ...string) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !slices.Contains(roles, n.Role) })
+}
+
+// Stopped returns the nodes that are not running.
+func Stopped(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Pid() != 0 })
+}
+
+// StartAll starts the nodes, and returns once each is ready. After a failure, some may be running.
+func StartAll(ctx context.Context, nodes []Node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(startsAtOnce)
+	for _, n := range nodes {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			process, err := n.Start()
+			if err == nil {
+				if err = process.Ready(ctx); err != nil {
+					process.command.Process.Kill() // it may not have claimed its pidfile yet
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("%s did not start: %w", n.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// StopAll stops the nodes, whoever started them, and clears their mount points.
+// Mounts go first, while there are still servers to take what they have buffered.
+func StopAll(nodes []Node) error {
+	servers := WithRole(nodes, RoleMeta, RoleBlock)
+	for _, n := range servers {
+		n.Signal(syscall.SIGCONT)
+	}
+	mountsErr := each(WithRole(nodes, RoleMount), func(n Node) error {
+		return errors.Join(n.Stop(mountGrace), unmountAll(n.Mountpoint))
+	})
+	return errors.Join(mountsErr, each(servers, func(n Node) error { return n.Stop(serverGrace) }))
+}
+
+func each(nodes []Node, do func(Node) error) error {
+	errs := make([]error, len(nodes))
+	var group sync.WaitGroup
+	for i, n := range nodes {
+		group.Go(func() { errs[i] = do(n) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+// LockDir keeps others from starting a cluster in dir, which it makes if need be, until unlock.
+func LockDir(dir string) (unlock func(), err error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s is in use by another \"paddock up\"; wait for it, or choose another directory", dir)
+	}
+	return func() { file.Close() }, nil
+}
