@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
-	"os"
+	"math"
+"net"
+"os"
+"strconv"
 	"strings"
 	"time"
 
@@ -56,9 +59,20 @@ func parseServers(role string, list []string) (servers []cluster.Server) {
 			server.Name, text = name, rest
 		}
 		server.Addr, server.Domain, _ = strings.Cut(text, "@")
+		server.Metrics = metricsAddrOf(server.Addr)
 		servers = append(servers, server)
 	}
 	return servers
+}
+
+// metricsAddrOf puts a server's metrics 2000 ports above it, if there is room.
+func metricsAddrOf(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	number, err := strconv.Atoi(port)
+	if number += 2000; err != nil || number > math.MaxUint16 {
+		return ""
+	}
+	return net.JoinHostPort(host, strconv.Itoa(number))
 }
 
 func describeNextSteps(config *cluster.Config) {

@@ -25,6 +25,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	addGroup(root, "A cluster on one machine:", newUpCommand(), newDownCommand())
 	addGroup(root, "A cluster on many machines:",
 		newInitCommand(),
 	)
@@ -32,6 +33,9 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Load and faults:",
 		newBenchCommand(),
+	addGroup(root, "Looking and mending:",
+		newStatusCommand(),
+		newFenceCommand(),
 	)
 	return root
 }

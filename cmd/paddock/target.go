@@ -90,8 +90,8 @@ type console struct {
 	router  *route.Router
 }
 
-// connect returns once some metadata server has answered. The caller closes the console.
-func (t *target) connect(ctx context.Context) (*console, error) {
+// open returns a console that has yet to call anybody. The caller closes it.
+func (t *target) open() (*console, error) {
 	config, err := t.load()
 	if err != nil {
 		return nil, err
@@ -101,8 +101,16 @@ func (t *target) connect(ctx context.Context) (*console, error) {
 		return nil, err
 	}
 	pool := wire.NewPool(network)
-	c := &console{config, network, pool, route.New(pool, config.MetaAddrs())}
-	view, err := reach(ctx, config, pool)
+	return &console{config, network, pool, route.New(pool, config.MetaAddrs())}, nil
+}
+
+// connect is open, but returns only once some metadata server has answered.
+func (t *target) connect(ctx context.Context) (*console, error) {
+	c, err := t.open()
+	if err != nil {
+		return nil, err
+	}
+	view, err := reach(ctx, c.config, c.pool)
 	if err != nil {
 		c.close()
 		return nil, err
@@ -133,13 +141,18 @@ func reach(ctx context.Context, config *cluster.Config, pool *wire.Pool) (*route
 		case view := <-views:
 			return view, nil
 		case err := <-failures:
-			if worst == nil || !paddock.Transient(err) {
+			if worst == nil || refusal(err) {
 				worst = err
 			}
 		}
 	}
-	if !paddock.Transient(worst) {
-		return nil, worst
+	if refusal(worst) {
+		return nil, fmt.Errorf("%w; check that %s and the credential are the ones for these servers", worst, config.Path)
 	}
 	return nil, fmt.Errorf("no metadata server can be reached (%w); start them, or check the addresses in %s", worst, config.Path)
+}
+
+// refusal reports whether a server was reached and will not talk to us, so that waiting would not help.
+func refusal(err error) bool {
+	return errors.Is(err, paddock.ErrDenied) || errors.Is(err, paddock.ErrVersion)
 }

@@ -60,18 +60,10 @@ type Server struct {
 	Name string `json:"name"`
 	// Addr is where others reach it.
 	Addr string `json:"addr"`
+	// Metrics is where Prometheus does.
+	Metrics string `json:"metrics,omitempty"`
 	// Domain is a block server's failure domain, such as its rack. By default each is its own.
 	Domain string `json:"domain,omitempty"`
-}
-
-// MetricsAddr returns where the server offers its metrics unless it is told otherwise: the next port up.
-func (s Server) MetricsAddr() string { return NextPort(s.Addr) }
-
-// NextPort returns addr with a port that is greater by one.
-func NextPort(addr string) string {
-	host, port, _ := net.SplitHostPort(addr)
-	number, _ := strconv.Atoi(port)
-	return net.JoinHostPort(host, strconv.Itoa(number+1))
 }
 
 // A Duration is written as "10s".

@@ -1,7 +1,8 @@
 package cluster
 
 import (
-	"context"
+	"cmp"
+"context"
 	"errors"
 	"fmt"
 	"os"
@@ -24,27 +25,26 @@ const (
 
 // NewLocal returns the start of a description: servers on free loopback ports, for Init.
 func NewLocal(path string, metaServers, blockServers int) (*Config, error) {
-	// Each server also needs the next port up, for its metrics.
 	addrs, err := FreeAddrs(2 * (metaServers + blockServers))
 	if err != nil {
 		return nil, err
 	}
-	c := &Config{Path: path}
-	for i := range metaServers {
-		c.Meta = append(c.Meta, Server{Name: fmt.Sprint(RoleMeta, i+1), Addr: addrs[2*i]})
+	servers := func(role string, count int) (list []Server) {
+		for i := range count {
+			list = append(list, Server{Name: fmt.Sprint(role, i+1), Addr: addrs[0], Metrics: addrs[1]})
+			addrs = addrs[2:]
+		}
+		return list
 	}
-	for i := range blockServers {
-		c.Block = append(c.Block, Server{Name: fmt.Sprint(RoleBlock, i+1), Addr: addrs[2*(metaServers+i)]})
-	}
-	return c, nil
+	return &Config{Path: path, Meta: servers(RoleMeta, metaServers), Block: servers(RoleBlock, blockServers)}, nil
 }
 
-// Plan sets and saves c.Nodes: every server and that many mounts, run by program
-// with any further flags. It makes the directories that they need.
-func (c *Config) Plan(program string, mounts int, flags ...string) error {
+// Plan sets c.Nodes to every server and that many mounts, all run by program, and
+// makes the directories that they need.
+func (c *Config) Plan(program string, mounts int) error {
 	node := func(role, name string) Node {
 		n := Node{Name: name, Role: role, Pidfile: filepath.Join(c.Dir(), "run", name+".pid"), Log: filepath.Join(c.Dir(), "logs", name+".log")}
-		n.Argv = append([]string{program, role, "--config", c.Path, "--name", name, "--pidfile", n.Pidfile}, flags...)
+		n.Argv = []string{program, role, "--config", c.Path, "--name", name, "--pidfile", n.Pidfile}
 		return n
 	}
 	dirs := []string{filepath.Join(c.Dir(), "run"), filepath.Join(c.Dir(), "logs")}
@@ -54,8 +54,8 @@ func (c *Config) Plan(program string, mounts int, flags ...string) error {
 		if i >= len(c.Meta) {
 			n = node(RoleBlock, s.Name)
 		}
-		n.Data, n.Addr, n.Metrics = c.DataPath(s.Name), s.Addr, s.MetricsAddr()
-		n.Argv = append(n.Argv, "--data", n.Data, "--metrics", n.Metrics)
+		n.Data, n.Addr, n.Metrics = c.DataPath(s.Name), s.Addr, s.Metrics
+		n.Argv = append(n.Argv, "--data", n.Data)
 		c.Nodes = append(c.Nodes, n)
 	}
 	for i := range mounts {
@@ -71,7 +71,21 @@ func (c *Config) Plan(program string, mounts int, flags ...string) error {
 			return err
 		}
 	}
-	return c.Save()
+	return nil
+}
+
+// PlanProfiling has every node serve pprof, and finds the mounts addresses for it.
+func (c *Config) PlanProfiling() error {
+	addrs, err := FreeAddrs(len(c.Nodes))
+	if err != nil {
+		return err
+	}
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		n.Metrics = cmp.Or(n.Metrics, addrs[i])
+		n.Argv = append(n.Argv, "--pprof", "--metrics", n.Metrics)
+	}
+	return nil
 }
 
 // WithRole returns the nodes that have any of the roles.

@@ -63,7 +63,7 @@ func (p *Process) Ready(ctx context.Context) error {
 	case <-p.ready:
 		return nil
 	case <-p.ended:
-		return p.lastWords()
+		return LastWords(p.log)
 	case <-ctx.Done():
 		return fmt.Errorf("%w; see %s", context.Cause(ctx), p.log)
 	}
@@ -75,8 +75,9 @@ func (p *Process) Ended() <-chan struct{} { return p.ended }
 // ExitCode returns the status of a process that has ended, or -1 if a signal ended it.
 func (p *Process) ExitCode() int { return p.command.ProcessState.ExitCode() }
 
-func (p *Process) lastWords() error {
-	text, _ := os.ReadFile(p.log)
+// LastWords returns the last line of a log, which is where a node says why it stopped.
+func LastWords(log string) error {
+	text, _ := os.ReadFile(log)
 	text = bytes.TrimSpace(text)
-	return fmt.Errorf("%s (%v; see %s)", text[bytes.LastIndexByte(text, '\n')+1:], p.command.ProcessState, p.log)
+	return fmt.Errorf("%s (from %s)", text[bytes.LastIndexByte(text, '\n')+1:], log)
 }

@@ -96,6 +96,10 @@ func unavailable(cause error) error {
 	if errors.Is(cause, paddock.ErrVersion) {
 		return cause
 	}
+	if errors.Is(cause, paddock.ErrDenied) {
+		// One side refused the other's credential. Another server, or a renewed credential, may do better.
+		return fmt.Errorf("%w: %w", paddock.ErrUnavailable, cause)
+	}
 	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, cause)
 }
 

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+func newFenceCommand() *cobra.Command {
+	var (
+		target  target
+		output  output
+		timeout time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "fence --dir DIR NAME",
+		Short: "Cut a mount off, without waiting for its lease to end",
+		Long: `Fence ends the named mount's present epoch, and returns once the fence is recorded. From then on
+nothing that the mount had under way can take effect. A mount that is still alive loses what it
+had not published, takes a new epoch and carries on. To keep a node out, revoke its credential.`,
+		Example: "  paddock fence --dir /etc/paddock render042",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			console, err := target.connect(ctx)
+			if err != nil {
+				return err
+			}
+			defer console.close()
+			fenced, err := console.fence(ctx, args[0])
+			if paddock.Transient(err) {
+				return fmt.Errorf("the fence is not known to be recorded (%w); see \"paddock status\", and try again", err)
+			}
+			if err != nil {
+				return err
+			}
+			return output.print(fenced, func(w io.Writer) { fmt.Fprintf(w, "Epoch %d of %s is fenced.\n", fenced.Epoch, fenced.Name) })
+		},
+	}
+	target.addFlags(command)
+	output.addFlags(command)
+	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to wait for the fence to be recorded")
+	return command
+}
+
+// fence returns the mount's latest epoch, once that and every earlier one is fenced.
+func (c *console) fence(ctx context.Context, name string) (latest mountStatus, err error) {
+	mounts, err := c.mounts(ctx)
+	if err != nil {
+		return latest, err
+	}
+	mounts = slices.DeleteFunc(mounts, func(m mountStatus) bool { return m.Name != name })
+	if len(mounts) == 0 {
+		return latest, fmt.Errorf("no mount called %q has had an epoch lately; \"paddock status --mounts\" lists the names", name)
+	}
+	for _, latest = range mounts {
+		if latest.State != stateFenced {
+			if _, err := route.Call(ctx, c.router, paddock.Control, api.Fence, &api.FenceRequest{Epoch: latest.Epoch}); err != nil {
+				return latest, err
+			}
+			latest.State = stateFenced
+		}
+	}
+	return latest, nil
+}
+
+// mounts lists the epochs of mounts, in rising order.
+func (c *console) mounts(ctx context.Context) ([]mountStatus, error) {
+	mounts := []mountStatus{}
+	reply, err := route.Call(ctx, c.router, paddock.Control, api.Epochs, &wire.Empty{})
+	if err != nil {
+		return mounts, err
+	}
+	for _, e := range reply.Epochs {
+		if e.Purpose == schema.ForMount {
+			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Reason})
+		}
+	}
+	return mounts, nil
+}

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+)
+
+const (
+	maxLocalServers = 64
+	// upTimeout is generous because servers may have a long log to replay.
+	upTimeout = 3 * time.Minute
+)
+
+type up struct {
+	target              target
+	shape               shapeFlags
+	meta, block, mounts int
+	detach, pprof       bool
+	changed             func(flag string) bool
+}
+
+func newUpCommand() *cobra.Command {
+	var u up
+	command := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Make or start a whole cluster on this machine",
+		Long: `Up makes a filesystem if DIR is new or empty, and otherwise starts the one that is there.
+Each node is a process, which DIR/cluster.json describes. The mounts are in DIR/mnt, and the
+logs in DIR/logs. A node that dies is not restarted; running up again starts those that are missing.`,
+		Example: `  paddock up --dir /tmp/farm --detach
+  echo hello > /tmp/farm/mnt/mount1/greeting
+  cat /tmp/farm/mnt/mount2/greeting`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return u.run(command.Context()) },
+	}
+	flags := command.Flags()
+	u.changed = flags.Changed
+	u.target.addPlaceFlags(command)
+	flags.IntVar(&u.meta, "meta", 3, "how many metadata servers")
+	flags.IntVar(&u.block, "block", 3, "how many block servers")
+	flags.IntVar(&u.mounts, "mounts", 4, "how many mounts; a cluster that was up before keeps its number")
+	u.shape.addFlags(command, 4)
+	flags.BoolVar(&u.detach, "detach", false, "return once every mount is usable, and leave the cluster running")
+	flags.BoolVar(&u.pprof, "pprof", false, "serve /debug/pprof beside every node's metrics")
+	return command
+}
+
+func (u *up) run(ctx context.Context) error {
+	config, err := u.start(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Up: %d metadata servers, %d block servers, and %d mounts in %s.\n", len(config.Meta), len(config.Block), u.mounts, filepath.Join(config.Dir(), "mnt"))
+	if u.detach {
+		return nil
+	}
+	fmt.Fprintln(os.Stderr, "Press Ctrl-C to stop.")
+	for slices.ContainsFunc(config.Nodes, func(n cluster.Node) bool { return n.Pid() != 0 }) {
+		select {
+		case <-ctx.Done():
+			return cluster.StopAll(config.Nodes)
+		case <-time.After(500 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+func (u *up) start(ctx context.Context) (*cluster.Config, error) {
+	path, err := u.target.path()
+	if err != nil {
+		return nil, err
+	}
+	config, isNew, err := u.describe(path)
+	if err != nil {
+		return nil, err
+	}
+	if u.mounts > 0 {
+		if err := cluster.CheckFUSE(); err != nil {
+			return nil, err
+		}
+	}
+	unlock, err := cluster.LockDir(config.Dir())
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if isNew {
+		if err := cluster.Init(config); err != nil {
+			return nil, err
+		}
+	}
+	if err := u.plan(config); err != nil {
+		return nil, err
+	}
+	missing := cluster.Stopped(config.Nodes)
+	if err := u.launch(ctx, missing); err != nil {
+		return nil, errors.Join(err, cluster.StopAll(missing))
+	}
+	return config, nil
+}
+
+// describe returns the filesystem at path, or else the one that the flags ask for. It writes nothing.
+func (u *up) describe(path string) (config *cluster.Config, isNew bool, err error) {
+	if u.mounts < 0 || min(u.meta, u.block) < 1 || max(u.meta, u.block) > maxLocalServers {
+		return nil, false, usagef("--meta and --block must be from 1 to %d, and --mounts at least 0", maxLocalServers)
+	}
+	if config, err = cluster.Load(path); err == nil {
+		return config, false, u.adopt(config)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, err
+	}
+	if config, err = cluster.NewLocal(path, u.meta, u.block); err != nil {
+		return nil, false, err
+	}
+	return config, true, u.shape.apply(config)
+}
+
+// adopt reconciles the flags with a filesystem that exists.
+func (u *up) adopt(config *cluster.Config) error {
+	for _, fixed := range []struct {
+		flag       string
+		given, has int
+	}{
+		{"meta", u.meta, len(config.Meta)},
+		{"block", u.block, len(config.Block)},
+		{"partitions", u.shape.partitions, config.Partitions},
+		{"replicas", u.shape.replicas, config.Replicas},
+		{"copies", u.shape.copies, config.Copies},
+	} {
+		if u.changed(fixed.flag) && fixed.given != fixed.has {
+			return fmt.Errorf("the filesystem in %s was made with --%s %d; leave that flag out, or choose a new directory", config.Dir(), fixed.flag, fixed.has)
+		}
+	}
+	mounts := cluster.WithRole(config.Nodes, cluster.RoleMount)
+	if !u.changed("mounts") && len(mounts) > 0 {
+		u.mounts = len(mounts)
+	}
+	if u.changed("lease") {
+		config.Lease.Duration = u.shape.lease
+	}
+	if err := config.Validate(); err != nil {
+		return usageError{err}
+	}
+	unwanted := mounts[min(u.mounts, len(mounts)):]
+	nothingToStart := len(config.Nodes) > 0 && len(cluster.Stopped(config.Nodes)) == 0 && u.mounts <= len(mounts)
+	if nothingToStart || len(cluster.Stopped(unwanted)) < len(unwanted) {
+		return fmt.Errorf("%s is already up; stop it first with \"paddock down --dir %[1]s\"", config.Dir())
+	}
+	return cluster.StopAll(unwanted) // which only clears dead mount points
+}
+
+func (u *up) plan(config *cluster.Config) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := config.Plan(program, u.mounts); err != nil {
+		return err
+	}
+	if u.pprof {
+		if err := config.PlanProfiling(); err != nil {
+			return err
+		}
+	}
+	return config.Save()
+}
+
+// launch starts the servers, waits until they can serve, and starts the mounts.
+func (u *up) launch(ctx context.Context, nodes []cluster.Node) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, upTimeout, fmt.Errorf("not ready after %v", upTimeout))
+	defer cancel()
+	servers := cluster.WithRole(nodes, cluster.RoleMeta, cluster.RoleBlock)
+	if err := cluster.StartAll(ctx, servers); err != nil {
+		return err
+	}
+	if err := u.awaitService(ctx, servers); err != nil {
+		return err
+	}
+	return cluster.StartAll(ctx, cluster.WithRole(nodes, cluster.RoleMount))
+}
+
+func (u *up) awaitService(ctx context.Context, started []cluster.Node) error {
+	console, err := u.target.open()
+	if err != nil {
+		return err
+	}
+	defer console.close()
+	for {
+		if dead := cluster.Stopped(started); len(dead) > 0 {
+			return fmt.Errorf("%s stopped: %w", dead[0].Name, cluster.LastWords(dead[0].Log))
+		}
+		status := console.survey(ctx)
+		if status.serving() {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s", context.Cause(ctx), status.Problems[0])
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
