@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "A cluster on one machine:", newUpCommand(), newDownCommand())
 	addGroup(root, "A cluster on many machines:",
 		newInitCommand(),
+		newCredentialCommand(),
 	)
 	addGroup(root, "Looking and mending:")// status, fence, fsck, scrub
 

@@ -133,7 +133,7 @@ func (c *Config) Validate() error {
 	}
 	taken := map[string]bool{AuthorityName: true, AdminName: true, MountName: true}
 	for _, s := range c.Servers() {
-		if err := s.validate(); err != nil {
+		if err := s.Validate(); err != nil {
 			return err
 		}
 		for _, unique := range []string{s.Name, s.Addr} {
@@ -146,7 +146,8 @@ func (c *Config) Validate() error {
 	return nil
 }
 
-func (s Server) validate() error {
+// Validate checks the name and the address.
+func (s Server) Validate() error {
 	host, port, err := net.SplitHostPort(s.Addr)
 	if number, _ := strconv.Atoi(port); err != nil || host == "" || number < 1 || number > 65535 {
 		return fmt.Errorf("the address of %s must be HOST:PORT, not %q", s.Name, s.Addr)

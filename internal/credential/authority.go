@@ -8,8 +8,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
-	"fmt"
+	"encoding/binary"
+"encoding/pem"
+"fmt"
+"math/big"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/wire"
@@ -80,7 +82,11 @@ func (a *Authority) Issue(holder wire.Peer, lifetime time.Duration) ([]byte, err
 	if holder.SquashRoot {
 		units = append(units, squashRootUnit)
 	}
+	serial := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+	serial = append(serial, make([]byte, randomSerialBits/8)...)
+	rand.Read(serial[8:])
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		SerialNumber: new(big.Int).SetBytes(serial),
 		Subject:     pkix.Name{Organization: a.certificate.Subject.Organization, OrganizationalUnit: units, CommonName: holder.Name},
 		NotBefore:   time.Now().Add(-clockAllowance),
 		NotAfter:    time.Now().Add(lifetime),

@@ -16,7 +16,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
+	"math/big"
+"os"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ import (
 const (
 	readOnlyUnit   = "read-only"
 	squashRootUnit = "squash-root"
+	// A serial number is the time of issue, in nanoseconds, and then this many random bits.
+	randomSerialBits = 64
 )
 
 var roles = map[string]paddock.Role{"mount": paddock.RoleMount, "server": paddock.RoleServer, "admin": paddock.RoleAdmin}
@@ -49,11 +52,16 @@ func RoleName(role paddock.Role) string {
 	return ""
 }
 
+// A Holder is what a certificate says of its owner.
+type Holder struct {
+	wire.Peer
+	Issued, Expires time.Time
+}
+
 // A Credential is what one node shows to the others.
 type Credential struct {
-	wire.Peer
+	Holder
 	Filesystem string
-	Expires    time.Time
 
 	pair      tls.Certificate
 	authority *x509.Certificate
@@ -90,10 +98,10 @@ func Parse(text []byte) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{peer, filesystemOf(authority), pair.Leaf.NotAfter, pair, authority}, nil
+	return &Credential{peer, filesystemOf(authority), pair, authority}, nil
 }
 
-func holderOf(certificate *x509.Certificate) (wire.Peer, error) {
+func holderOf(certificate *x509.Certificate) (Holder, error) {
 	units := certificate.Subject.OrganizationalUnit
 	peer := wire.Peer{
 		Name:       certificate.Subject.CommonName,
@@ -104,10 +112,11 @@ func holderOf(certificate *x509.Certificate) (wire.Peer, error) {
 	for _, unit := range units {
 		if role, ok := roles[unit]; ok {
 			peer.Role = role
-			return peer, nil
+			issued := new(big.Int).Rsh(certificate.SerialNumber, randomSerialBits).Int64()
+			return Holder{peer, time.Unix(0, issued), certificate.NotAfter}, nil
 		}
 	}
-	return peer, errors.New("its certificate names no role")
+	return Holder{}, errors.New("its certificate names no role")
 }
 
 func filesystemOf(certificate *x509.Certificate) string {
@@ -118,14 +127,14 @@ func filesystemOf(certificate *x509.Certificate) string {
 }
 
 // vouchFor returns the holder of a certificate, if it comes from c's authority and is in date.
-func (c *Credential) vouchFor(certificate *x509.Certificate) (wire.Peer, error) {
+func (c *Credential) vouchFor(certificate *x509.Certificate) (Holder, error) {
 	if other := filesystemOf(certificate); other != c.Filesystem {
-		return wire.Peer{}, fmt.Errorf("it belongs to filesystem %q, not to %q", other, c.Filesystem)
+		return Holder{}, fmt.Errorf("it belongs to filesystem %q, not to %q", other, c.Filesystem)
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(c.authority)
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
-		return wire.Peer{}, err
+		return Holder{}, err
 	}
 	return holderOf(certificate)
 }

@@ -6,21 +6,41 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// A Network is a wire.Network of mutual TLS over TCP.
+// A Network is a wire.Network of mutual TLS over TCP. It keeps track of its
+// connections, because a credential can lapse long after its handshake.
 type Network struct {
 	// ConnectTo maps a peer's advertised address to the one to dial in its place. Set it before use.
 	ConnectTo map[string]string
+	// Log, if it is set before use, hears of refused callers and of credentials that are near their end.
+	Log *slog.Logger
+	// Save, if it is set before use, keeps the revocations whenever they change.
+	Save func(*Revocations) error
 
-	path string
-	own  atomic.Pointer[Credential]
+	path       string
+	own        atomic.Pointer[Credential]
+	loaded     atomic.Int64 // when the file that own came from was written
+	door       *door
+	refusals   atomic.Uint64
+	complaints rate.Sometimes
+	learning sync.Mutex // keeps saves in order
+
+	mu      sync.Mutex
+	open    map[*conn]bool
+	revoked map[string]Revocation
+	digest  uint64 // the sum of their times
 }
 
 // NewNetwork returns a network that shows the credential in the file at path.
@@ -29,59 +49,30 @@ func NewNetwork(path string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{path: path}
+	n := &Network{
+		Log: slog.New(slog.DiscardHandler), path: path, door: newDoor(), complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
+		open: map[*conn]bool{}, revoked: map[string]Revocation{},
+	}
 	n.own.Store(own)
 	return n, nil
 }
 
-// Credential returns the credential that the network shows.
-func (n *Network) Credential() *Credential { return n.own.Load() }
-
-// A conn is a TLS connection, and what its handshake proved.
-type conn struct {
-	*tls.Conn
-	socket  *socket
-	peer    wire.Peer
-	writing sync.Mutex
-}
-
-func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role) *conn {
-	own := n.Credential()
-	c := &conn{socket: &socket{Conn: tcp}}
-	c.Conn = side(c.socket, &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{own.pair},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-		// Both sides check the other's certificate below, for its role in place of a host name.
-		ClientAuth:         tls.RequireAnyClientCert,
-		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) (err error) {
-			if c.peer, err = own.vouchFor(state.PeerCertificates[0]); err == nil && c.peer.Role&accepted == 0 {
-				err = errors.New("it is not a server")
-			}
-			if err != nil {
-				return fmt.Errorf("%w: %s: %v", paddock.ErrDenied, tcp.RemoteAddr(), err)
-			}
-			return nil
-		},
-	})
-	return c
-}
-
-func (c *conn) Write(p []byte) (int, error) {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	if len(p) <= recordBytes {
-		return c.Conn.Write(p)
+// Credential returns what the network shows. If the file has been replaced by a renewal, that is the new one.
+func (n *Network) Credential() *Credential {
+	own := n.own.Load()
+	info, err := os.Stat(n.path)
+	if err != nil || info.ModTime().UnixNano() == n.loaded.Load() {
+		return own
 	}
-	c.socket.hold()
-	n, err := c.Conn.Write(p)
-	return n, cmp.Or(err, c.socket.release())
+	// A file that is half copied, or is somebody else's, changes nothing.
+	next, err := Load(n.path)
+	if err != nil || next.Name != own.Name || next.Role != own.Role || !next.authority.Equal(own.authority) {
+		return own
+	}
+	n.own.Store(next)
+	n.loaded.Store(info.ModTime().UnixNano())
+	return next
 }
-
-// Close sends no farewell, which a stalled peer could hold up. Frames have lengths, so a cut is noticed anyway.
-func (c *conn) Close() error { return c.socket.Close() }
 
 // Dial implements wire.Network.
 func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -90,7 +81,10 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	c := n.secure(tcp, tls.Client, paddock.RoleServer)
-	if err := c.HandshakeContext(ctx); err != nil {
+	if err = c.HandshakeContext(ctx); err == nil {
+		err = n.track(c)
+	}
+	if err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -116,12 +110,76 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.network.secure(tcp, tls.Server, paddock.AnyRole), nil
+	c := l.network.secure(tcp, tls.Server, paddock.AnyRole)
+	l.network.door.knock(c)
+	return c, nil
 }
 
 // Identify implements wire.Network.
 func (n *Network) Identify(ctx context.Context, accepted net.Conn) (wire.Peer, error) {
 	c := accepted.(*conn)
 	err := c.HandshakeContext(ctx)
-	return c.peer, err
+	if err == nil {
+		err = n.door.admit(c)
+	}
+	if err == nil {
+		err = n.track(c)
+	}
+	if errors.Is(err, paddock.ErrDenied) || errors.Is(err, paddock.ErrBusy) {
+		n.refusals.Add(1)
+		n.complaints.Do(func() { n.Log.Warn("refused a caller", "from", c.RemoteAddr().String(), "why", err) })
+	}
+	return c.peer.Peer, err
+}
+
+func (n *Network) checkStanding(peer Holder, accepted paddock.Role) error {
+	if peer.Role&accepted == 0 {
+		return fmt.Errorf("it has the credential of %q, which is not a server's", peer.Name)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.lapsed(peer) {
+		return fmt.Errorf("the credential of %q is revoked", peer.Name)
+	}
+	return nil
+}
+
+// lapsed is called with mu held.
+func (n *Network) lapsed(peer Holder) bool {
+	return peer.Issued.UnixNano() < n.revoked[peer.Name].Before || time.Now().After(peer.Expires)
+}
+
+// track checks again, under the lock, so that a revocation cannot slip in behind the handshake.
+func (n *Network) track(c *conn) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.lapsed(c.peer) {
+		return refusal(fmt.Sprintf("the credential of %q is revoked", c.peer.Name))
+	}
+	n.open[c] = true
+	return nil
+}
+
+func (n *Network) forget(c *conn) {
+	n.door.leave(c)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.open, c)
+}
+
+func (n *Network) hangUpOnLapsed() {
+	for _, c := range n.lapsedConns() {
+		c.Close()
+	}
+}
+
+func (n *Network) lapsedConns() (conns []*conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for c := range n.open {
+		if n.lapsed(c.peer) {
+			conns = append(conns, c)
+		}
+	}
+	return conns
 }

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+"golang.org/x/net/netutil"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/credential"
+)
+
+// A node is what meta, block and mount have in common: their flags, and then what start makes of them.
+type node struct {
+	target
+	name, pidfile, metricsAddr string
+	pprof                      bool
+	connectTo                  map[string]string
+
+	config  *cluster.Config
+	network *credential.Network
+	log     *slog.Logger
+	metrics prometheus.Registerer // nil unless they are served
+	// cleanups undo start, last first.
+	cleanups []func()
+}
+
+func (n *node) addFlags(command *cobra.Command) {
+	n.target.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&n.pidfile, "pidfile", "", "write the process id to this `FILE`")
+	flags.StringVar(&n.metricsAddr, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`, or \"off\"")
+	flags.BoolVar(&n.pprof, "pprof", false, "serve /debug/pprof beside the metrics")
+	flags.StringToStringVar(&n.connectTo, "connect-to", nil, "reach the server at one address through another: `ADVERTISED=ACTUAL`")
+}
+
+// start needs n.config. It claims the pidfile, loads the named credential and serves
+// the metrics. The caller calls stop, even if it fails.
+func (n *node) start(credentialName string) (err error) {
+	if n.pprof && !n.servesMetrics() {
+		return usagef("--pprof needs --metrics HOST:PORT")
+	}
+	if n.network, err = n.target.network(n.config, credentialName); err != nil {
+		return err
+	}
+	n.log = newLogger().With("node", n.name)
+	n.network.ConnectTo, n.network.Log = n.connectTo, n.log
+	if n.pidfile != "" {
+		release, err := cluster.ClaimPidfile(n.pidfile)
+		if err != nil {
+			return fmt.Errorf("%s: %w", n.name, err)
+		}
+		n.cleanups = append(n.cleanups, release)
+	}
+	if n.servesMetrics() {
+		return n.serveMetrics()
+	}
+	return nil
+}
+
+func (n *node) stop() {
+	for i := len(n.cleanups) - 1; i >= 0; i-- {
+		n.cleanups[i]()
+	}
+}
+
+// ready tells systemd, or the command that started this node.
+func (n *node) ready() {
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		n.log.Debug("nobody heard that this node is ready", "error", err)
+	}
+}
+
+func (n *node) servesMetrics() bool { return n.metricsAddr != "" && n.metricsAddr != "off" }
+
+func (n *node) serveMetrics() error {
+	listener, err := listen(n.metricsAddr, "--metrics", func(addr string) (net.Listener, error) { return net.Listen("tcp", addr) })
+	if err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.metrics = registry
+	n.network.Register(registry)
+
+	routes := http.NewServeMux()
+	routes.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	if n.pprof {
+		runtime.SetMutexProfileFraction(100)
+		routes.HandleFunc("/debug/pprof/", pprof.Index)
+		routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
+	// The port asks for no credential, so it must not be a way to use up the node's descriptors.
+	go server.Serve(netutil.LimitListener(listener, 64))
+	n.cleanups = append(n.cleanups, func() { server.Close() })
+	return nil
+}
+
+// listen waits a moment for a port that the node's predecessor may still hold.
+func listen(addr, flag string, open func(string) (net.Listener, error)) (net.Listener, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), cluster.Handover)
+	defer cancel()
+	for {
+		listener, err := open(addr)
+		switch {
+		case err == nil:
+			return listener, nil
+		case !errors.Is(err, syscall.EADDRINUSE):
+			return nil, fmt.Errorf("%w; give an address of this host with %s", err, flag)
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("%s is in use; stop the program that has it, or choose another address with %s", addr, flag)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}

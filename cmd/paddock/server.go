@@ -1,0 +1,156 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// serverComparePeriod is how often a server compares revocations with the metadata servers.
+const serverComparePeriod = 2 * time.Second
+
+// A server is what meta and block have in common.
+type server struct {
+	node
+	addr, listenAddr, data string
+}
+
+func (s *server) addFlags(command *cobra.Command, dataHelp string) {
+	flags := command.Flags()
+	flags.StringVar(&s.name, "name", "", "this server's `NAME`, as in "+cluster.ConfigName+" and its credential")
+	flags.StringVar(&s.data, "data", "", dataHelp+" (default DIR/data/NAME)")
+	flags.StringVar(&s.addr, "addr", "", "where others reach a server that "+cluster.ConfigName+" does not list: `HOST:PORT`")
+	flags.StringVar(&s.listenAddr, "listen", "", "listen at this `HOST:PORT`, if it is not the advertised one")
+	s.node.addFlags(command)
+	command.MarkFlagRequired("name")
+}
+
+// run prepares the server that is called s.name, and passes work the network to serve on.
+// The port is taken first, so that a second copy of a server never touches the disk.
+func (s *server) run(ctx context.Context, kind func(*cluster.Config) []cluster.Server, work func(cluster.Server, wire.Network) error) (err error) {
+	if s.config, err = s.load(); err != nil {
+		return err
+	}
+	self, err := s.describe(kind(s.config))
+	if err != nil {
+		return err
+	}
+	s.data, s.metricsAddr = cmp.Or(s.data, s.config.DataPath(s.name)), cmp.Or(s.metricsAddr, self.Metrics)
+	defer s.stop()
+	if err := s.start(s.name); err != nil {
+		return err
+	}
+	if own := s.network.Credential(); own.Role != paddock.RoleServer || own.Name != s.name {
+		return fmt.Errorf("the credential is for the %s %q; make this server's with \"paddock credential issue --role server %s\"", credential.RoleName(own.Role), own.Name, s.name)
+	}
+	listener, err := listen(cmp.Or(s.listenAddr, self.Addr), "--listen", s.network.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	s.loadRevocations()
+	s.network.Save = s.saveRevocations
+	tuneServer()
+	err = work(self, &boundNetwork{Network: s.network, Listener: listener, serving: sync.OnceFunc(func() {
+		s.log.Info("serving", "addr", self.Addr, "data", s.data)
+		s.ready()
+		go s.network.Keep(ctx, s.config.MetaAddrs(), serverComparePeriod)
+	})})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (s *server) describe(listed []cluster.Server) (cluster.Server, error) {
+	i := slices.IndexFunc(listed, func(other cluster.Server) bool { return other.Name == s.name })
+	switch {
+	case i >= 0 && s.addr != "" && s.addr != listed[i].Addr:
+		return cluster.Server{}, usagef("%s gives %s the address %s; leave out --addr", s.config.Path, s.name, listed[i].Addr)
+	case i >= 0:
+		return listed[i], nil
+	case s.addr == "":
+		return cluster.Server{}, usagef("%s lists no such server as %q; check --name, or give a new server's --addr", s.config.Path, s.name)
+	}
+	self := cluster.Server{Name: s.name, Addr: s.addr, Metrics: metricsAddrOf(s.addr)}
+	if err := self.Validate(); err != nil {
+		return self, usageError{err}
+	}
+	return self, nil
+}
+
+// A boundNetwork listens on a port that was taken beforehand, and says when serving begins.
+type boundNetwork struct {
+	wire.Network
+	net.Listener
+	serving func()
+}
+
+func (b *boundNetwork) Listen(string) (net.Listener, error) { return b, nil }
+
+func (b *boundNetwork) Accept() (net.Conn, error) {
+	b.serving()
+	return b.Listener.Accept()
+}
+
+// prepare adds what every server does with its calls.
+func (s *server) prepare(calls *wire.Server) {
+	s.network.Serve(calls)
+	if s.metrics == nil {
+		return
+	}
+	metrics := promauto.With(s.metrics)
+	durations := metrics.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "paddock_call_duration_seconds", Help: "How long this server took over each call.",
+		Buckets: []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, 1, 5},
+	}, []string{"method"})
+	failures := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "paddock_call_failures_total", Help: "Calls that this server refused or could not finish. POSIX errors do not count.",
+	}, []string{"method", "reason"})
+	calls.Observe = func(method string, _ wire.Peer, took time.Duration, err error) {
+		durations.WithLabelValues(method).Observe(took.Seconds())
+		if code, failed := errors.AsType[paddock.Code](err); failed {
+			failures.WithLabelValues(method, code.Error()).Inc()
+		}
+	}
+}
+
+// Revocations are kept so that they outlast a restart of every server. One server's
+// copy may be missing or damaged, since it soon learns them again from the others.
+func (s *server) revocationsPath() string { return filepath.Join(s.data, "revocations") }
+
+func (s *server) loadRevocations() {
+	var known credential.Revocations
+	if text, err := os.ReadFile(s.revocationsPath()); err == nil {
+		if _, err := known.UnmarshalMsg(text); err == nil {
+			s.network.Learn(known.List)
+		}
+	}
+}
+
+func (s *server) saveRevocations(known *credential.Revocations) error {
+	if info, err := os.Stat(s.data); err != nil || !info.IsDir() {
+		return err // a raw device has no place for them
+	}
+	text, err := known.MarshalMsg(nil)
+	if err != nil {
+		return err
+	}
+	return cluster.WriteFile(s.revocationsPath(), text, 0o600)
+}

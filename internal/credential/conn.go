@@ -1,0 +1,80 @@
+package credential
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/paddockfs/paddock"
+)
+
+// A conn is a TLS connection, and what its handshake proved.
+type conn struct {
+	*tls.Conn
+	socket  *socket
+	network *Network
+	peer    Holder
+	writing sync.Mutex
+}
+
+func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role) *conn {
+	c := &conn{socket: &socket{Conn: tcp}, network: n}
+	c.Conn = side(c.socket, &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },
+		// Both sides check the other's certificate below, for its role in place of a host name.
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			if c.peer, err = n.own.Load().vouchFor(state.PeerCertificates[0]); err == nil {
+				err = n.checkStanding(c.peer, accepted)
+			}
+			if err != nil {
+				return refusal(err.Error())
+			}
+			return nil
+		},
+	})
+	return c
+}
+
+// A refusal says why one side would not have the other.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+func (r refusal) Unwrap() error { return paddock.ErrDenied }
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err == nil {
+		return n, nil
+	}
+	// In TLS 1.3 a caller hears that it was refused only when it first reads.
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && alert.Err.Error() == "tls: bad certificate" {
+		err = refusal(fmt.Sprintf("it refuses the credential of %q, which is revoked or expired", c.network.own.Load().Name))
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if len(p) <= recordBytes {
+		return c.Conn.Write(p)
+	}
+	c.socket.hold()
+	n, err := c.Conn.Write(p)
+	return n, cmp.Or(err, c.socket.release())
+}
+
+// Close sends no farewell, which a stalled peer could hold up. Frames have lengths, so a cut is noticed anyway.
+func (c *conn) Close() error {
+	c.network.forget(c)
+	return c.socket.Close()
+}
