@@ -3,9 +3,9 @@ package main
 import (
 	"fmt"
 	"math"
-"net"
-"os"
-"strconv"
+	"net"
+	"os"
+	"strconv"
 	"strings"
 	"time"
 

@@ -30,13 +30,12 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newCredentialCommand(),
 	)
-	addGroup(root, "Looking and mending:")// status, fence, fsck, scrub
-
-	addGroup(root, "Load and faults:",
-		newBenchCommand(),
 	addGroup(root, "Looking and mending:",
 		newStatusCommand(),
 		newFenceCommand(),
+	)
+	addGroup(root, "Load and faults:",
+		newBenchCommand(),
 	)
 	return root
 }

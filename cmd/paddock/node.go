@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
-"golang.org/x/net/netutil"
+	"golang.org/x/net/netutil"
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/credential"
@@ -34,8 +34,6 @@ type node struct {
 	network *credential.Network
 	log     *slog.Logger
 	metrics prometheus.Registerer // nil unless they are served
-	// cleanups undo start, last first.
-	cleanups []func()
 }
 
 func (n *node) addFlags(command *cobra.Command) {
@@ -48,7 +46,7 @@ func (n *node) addFlags(command *cobra.Command) {
 }
 
 // start needs n.config. It claims the pidfile, loads the named credential and serves
-// the metrics. The caller calls stop, even if it fails.
+// the metrics, all for the life of the process.
 func (n *node) start(credentialName string) (err error) {
 	if n.pprof && !n.servesMetrics() {
 		return usagef("--pprof needs --metrics HOST:PORT")
@@ -59,22 +57,14 @@ func (n *node) start(credentialName string) (err error) {
 	n.log = newLogger().With("node", n.name)
 	n.network.ConnectTo, n.network.Log = n.connectTo, n.log
 	if n.pidfile != "" {
-		release, err := cluster.ClaimPidfile(n.pidfile)
-		if err != nil {
+		if err := cluster.ClaimPidfile(n.pidfile); err != nil {
 			return fmt.Errorf("%s: %w", n.name, err)
 		}
-		n.cleanups = append(n.cleanups, release)
 	}
 	if n.servesMetrics() {
 		return n.serveMetrics()
 	}
 	return nil
-}
-
-func (n *node) stop() {
-	for i := len(n.cleanups) - 1; i >= 0; i-- {
-		n.cleanups[i]()
-	}
 }
 
 // ready tells systemd, or the command that started this node.
@@ -107,7 +97,6 @@ func (n *node) serveMetrics() error {
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
 	// The port asks for no credential, so it must not be a way to use up the node's descriptors.
 	go server.Serve(netutil.LimitListener(listener, 64))
-	n.cleanups = append(n.cleanups, func() { server.Close() })
 	return nil
 }
 

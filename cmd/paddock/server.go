@@ -52,7 +52,6 @@ func (s *server) run(ctx context.Context, kind func(*cluster.Config) []cluster.S
 		return err
 	}
 	s.data, s.metricsAddr = cmp.Or(s.data, s.config.DataPath(s.name)), cmp.Or(s.metricsAddr, self.Metrics)
-	defer s.stop()
 	if err := s.start(s.name); err != nil {
 		return err
 	}

@@ -2,7 +2,7 @@ package cluster
 
 import (
 	"cmp"
-"context"
+	"context"
 	"errors"
 	"fmt"
 	"os"

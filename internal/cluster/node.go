@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-const killTimeout = 20 * time.Second
+const (
+	killTimeout = 20 * time.Second
+	// A process drops its lock a moment before it is gone. Its parent may never collect it, though.
+	reapTimeout = 500 * time.Millisecond
+)
 
 // The roles of nodes. Each is also the command that runs it.
 const (
@@ -48,9 +52,7 @@ func (n Node) Start(flags ...string) (*Process, error) {
 
 // Stop asks the node to end, even if it is paused, and kills it if it has not after grace.
 func (n Node) Stop(grace time.Duration) error {
-	n.Signal(syscall.SIGTERM)
-	n.Signal(syscall.SIGCONT)
-	if n.awaitEnd(grace) {
+	if n.end(grace, syscall.SIGTERM, syscall.SIGCONT) {
 		return nil
 	}
 	return n.Kill()
@@ -58,15 +60,26 @@ func (n Node) Stop(grace time.Duration) error {
 
 // Kill ends the node as a crash would, and waits until it has.
 func (n Node) Kill() error {
-	n.Signal(syscall.SIGKILL)
-	if !n.awaitEnd(killTimeout) {
+	if !n.end(killTimeout, syscall.SIGKILL) {
 		return fmt.Errorf("%s (pid %d) outlived SIGKILL; it may be stuck on a disk", n.Name, n.Pid())
 	}
 	return nil
 }
 
-func (n Node) awaitEnd(limit time.Duration) bool {
-	return poll(limit, func() bool { return n.Pid() == 0 })
+// end sends the signals, and reports whether the process ended within limit.
+func (n Node) end(limit time.Duration, signals ...syscall.Signal) bool {
+	pid := n.Pid()
+	if pid <= 0 {
+		return true
+	}
+	for _, signal := range signals {
+		syscall.Kill(pid, signal)
+	}
+	if !poll(limit, func() bool { return n.Pid() != pid }) {
+		return false
+	}
+	poll(reapTimeout, func() bool { return syscall.Kill(pid, 0) != nil })
+	return true
 }
 
 // poll reports whether done came true within limit.

@@ -16,27 +16,23 @@ const lockSuffix = ".lock"
 const Handover = 3 * time.Second
 
 // ClaimPidfile writes this process's id to path, unless a live process has the file.
-// The claim lasts until release is called or the process ends.
-func ClaimPidfile(path string) (release func(), err error) {
-	lock, err := os.OpenFile(path+lockSuffix, os.O_RDWR|os.O_CREATE, 0o644)
+// The claim lasts until the process ends.
+func ClaimPidfile(path string) error {
+	lock, err := syscall.Open(path+lockSuffix, syscall.O_RDWR|syscall.O_CREAT|syscall.O_CLOEXEC, 0o644)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("cannot write the pidfile %s: %w", path, err)
 	}
 	if !poll(Handover, func() bool {
-		return syscall.FcntlFlock(lock.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}) == nil
+		return syscall.FcntlFlock(uintptr(lock), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}) == nil
 	}) {
-		lock.Close()
-		return nil, fmt.Errorf("it is already running, as process %d; stop that first", holder(path))
+		syscall.Close(lock)
+		return fmt.Errorf("it is already running, as process %d; stop that first", holder(path))
 	}
 	draft := path + ".new"
-	if err = os.WriteFile(draft, fmt.Appendln(nil, os.Getpid()), 0o644); err == nil {
-		err = os.Rename(draft, path)
+	if err := os.WriteFile(draft, fmt.Appendln(nil, os.Getpid()), 0o644); err != nil {
+		return err
 	}
-	if err != nil {
-		lock.Close()
-		return nil, err
-	}
-	return func() { lock.Close() }, nil
+	return os.Rename(draft, path)
 }
 
 // holder returns the other process that has claimed the pidfile, or 0.

@@ -9,9 +9,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/binary"
-"encoding/pem"
-"fmt"
-"math/big"
+	"encoding/pem"
+	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/wire"
@@ -87,11 +87,11 @@ func (a *Authority) Issue(holder wire.Peer, lifetime time.Duration) ([]byte, err
 	rand.Read(serial[8:])
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		SerialNumber: new(big.Int).SetBytes(serial),
-		Subject:     pkix.Name{Organization: a.certificate.Subject.Organization, OrganizationalUnit: units, CommonName: holder.Name},
-		NotBefore:   time.Now().Add(-clockAllowance),
-		NotAfter:    time.Now().Add(lifetime),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+		Subject:      pkix.Name{Organization: a.certificate.Subject.Organization, OrganizationalUnit: units, CommonName: holder.Name},
+		NotBefore:    time.Now().Add(-clockAllowance),
+		NotAfter:     time.Now().Add(lifetime),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}, a.certificate, key.Public(), a.key)
 	if err != nil {
 		return nil, err

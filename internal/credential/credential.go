@@ -17,7 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-"os"
+	"os"
 	"slices"
 	"time"
 

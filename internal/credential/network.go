@@ -35,7 +35,7 @@ type Network struct {
 	door       *door
 	refusals   atomic.Uint64
 	complaints rate.Sometimes
-	learning sync.Mutex // keeps saves in order
+	learning   sync.Mutex // keeps saves in order
 
 	mu      sync.Mutex
 	open    map[*conn]bool

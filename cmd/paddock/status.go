@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+)
+
+func newStatusCommand() *cobra.Command {
+	var (
+		target    target
+		output    output
+		allMounts bool
+	)
+	command := &cobra.Command{
+		Use:   "status --dir DIR",
+		Short: "Say whether all is well and, if not, what to do",
+		Long: `Status answers within 5 s, whatever is down. It exits with 1 if it could not hear from the
+leader of partition 0, and so could not list the mounts. Other problems leave the exit status 0.`,
+		Example: `  paddock status --dir /etc/paddock
+  paddock status --dir /etc/paddock --json | jq .problems`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			console, err := target.open()
+			if err != nil {
+				return err
+			}
+			defer console.close()
+			surveyed := make(chan *status, 1)
+			go func() { surveyed <- console.survey(command.Context()) }()
+			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
+				return err
+			}
+			status := <-surveyed
+			if err := output.print(status, func(w io.Writer) { status.describe(w, allMounts) }); err != nil {
+				return err
+			}
+			if status.Leader == "" {
+				return fmt.Errorf("partition 0 has no leader that answers; bring back a majority of the metadata servers")
+			}
+			return nil
+		},
+	}
+	target.addFlags(command)
+	output.addFlags(command)
+	command.Flags().BoolVar(&allMounts, "mounts", false, "list every mount's epoch")
+	return command
+}
+
+func (s *status) describe(w io.Writer, allMounts bool) {
+	if len(s.Problems) == 0 {
+		fmt.Fprintln(w, "All is well.")
+	}
+	for _, problem := range s.Problems {
+		fmt.Fprintln(w, "!", problem)
+	}
+	fmt.Fprintln(w)
+	table := newTable(w, "SERVER\tADDRESS\tSTATE\tLEADS")
+	for _, server := range s.Servers {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", server.Name, server.Addr, server.state(), s.ledBy(server.Name))
+	}
+	table.Flush()
+	if s.Leader == "" {
+		return
+	}
+	count := map[string]int{}
+	for _, m := range s.Mounts {
+		count[m.State]++
+	}
+	fmt.Fprintf(w, "\nSpace:  %s of %s used\n", humanize.IBytes(s.UsedBytes), humanize.IBytes(s.CapacityBytes))
+	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d fenced lately\n", count[stateLive], count["fencing"], count[stateFenced])
+	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != "fencing" })
+	if len(shown) > 0 {
+		fmt.Fprintln(w)
+		table = newTable(w, "MOUNT\tEPOCH\tSTATE\tREASON")
+		for _, m := range shown {
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", m.Name, m.Epoch, m.State, m.Reason)
+		}
+		table.Flush()
+	}
+}
+
+func (s serverStatus) state() string {
+	switch {
+	case !s.Up:
+		return "down"
+	case s.Draining:
+		return "draining"
+	case s.CatchingUp:
+		return "catching up"
+	case s.Full:
+		return "full"
+	}
+	return "up"
+}
+
+func (s *status) ledBy(name string) string {
+	led := 0
+	for _, p := range s.Partitions {
+		if p.Leader == name {
+			led++
+		}
+	}
+	if led == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d partitions", led, len(s.Partitions))
+}

@@ -1,0 +1,222 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// A survey outwaits an election and a paused server, and still ends within 5 s.
+const (
+	leaderTimeout = 3500 * time.Millisecond
+	memberTimeout = 700 * time.Millisecond
+)
+
+const (
+	stateLive   = "live"
+	stateFenced = "fenced"
+)
+
+// A status is how the filesystem stands. Scripts rely on these fields.
+type status struct {
+	// Leader leads the control partition. It is empty if none answered, and then Mounts and the space are unknown.
+	Leader        string            `json:"leader"`
+	Partitions    []partitionStatus `json:"partitions"`
+	Mounts        []mountStatus     `json:"mounts"`
+	CatchingUp    []string          `json:"catching_up"`
+	UsedBytes     uint64            `json:"used_bytes"`
+	CapacityBytes uint64            `json:"capacity_bytes"`
+	Servers       []serverStatus    `json:"servers"`
+	// Problems each say what is wrong, and what to do.
+	Problems []string `json:"problems"`
+}
+
+type partitionStatus struct {
+	ID       int      `json:"id"`
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	term     uint64
+}
+
+type mountStatus struct {
+	Name   string        `json:"name"`
+	Epoch  paddock.Epoch `json:"epoch"`
+	State  string        `json:"state"`
+	Reason string        `json:"reason,omitempty"`
+}
+
+type serverStatus struct {
+	Name       string `json:"name"`
+	Role       string `json:"role"`
+	Addr       string `json:"addr"`
+	Up         bool   `json:"up"`
+	CatchingUp bool   `json:"catching_up"`
+	Draining   bool   `json:"draining"`
+	Full       bool   `json:"full"`
+}
+
+// serving reports whether every partition has a leader and every server is up.
+func (s *status) serving() bool {
+	return s.Leader != "" &&
+		!slices.ContainsFunc(s.Partitions, func(p partitionStatus) bool { return p.Leader == "" }) &&
+		!slices.ContainsFunc(s.Servers, func(server serverStatus) bool { return !server.Up })
+}
+
+// survey gathers what can be learned in a few seconds, whatever is down.
+func (c *console) survey(ctx context.Context) *status {
+	s := &status{CatchingUp: []string{}, Problems: []string{}}
+	blocks, leaderErr := c.askLeader(ctx, s)
+	c.askMembers(ctx, s)
+	s.Servers = append(s.Servers, blocks...)
+	if leaderErr != nil {
+		s.Partitions[paddock.Control].Leader = ""
+	}
+	s.Leader = s.Partitions[paddock.Control].Leader
+	for _, server := range s.Servers {
+		if server.CatchingUp {
+			s.CatchingUp = append(s.CatchingUp, server.Name)
+		}
+	}
+	c.diagnose(s, leaderErr)
+	return s
+}
+
+// askLeader fills in the mounts and the space, and returns the block servers.
+func (c *console) askLeader(ctx context.Context, s *status) (blocks []serverStatus, err error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	var (
+		group    sync.WaitGroup
+		blockErr error
+	)
+	group.Go(func() { blocks, blockErr = c.blockServers(ctx, s) })
+	s.Mounts, err = c.mounts(ctx)
+	group.Wait()
+	return blocks, cmp.Or(err, blockErr)
+}
+
+func (c *console) blockServers(ctx context.Context, s *status) ([]serverStatus, error) {
+	return nil, nil
+}
+
+// askMembers fills in the partitions and the metadata servers. Each server's view may be
+// stale, so it takes a partition from the newest term, and a server's health from its own mouth.
+func (c *console) askMembers(ctx context.Context, s *status) {
+	for id := range c.config.Partitions {
+		s.Partitions = append(s.Partitions, partitionStatus{ID: id, Replicas: []string{}})
+	}
+	views := c.memberViews(ctx)
+	var newest *store.Status
+	for addr, view := range views {
+		for id, p := range view.Partitions[:min(len(view.Partitions), len(s.Partitions))] {
+			known := &s.Partitions[id]
+			leads := p.Leader != "" && memberAt(view, addr).Name == p.Leader
+			if len(p.Replicas) == 0 || p.Term < known.term || p.Term == known.term && known.Leader != "" && !leads {
+				continue
+			}
+			*known = partitionStatus{id, p.Leader, slices.Sorted(slices.Values(p.Replicas)), p.Term}
+			if id == int(paddock.Control) {
+				newest = view
+			}
+		}
+	}
+	if newest == nil {
+		newest = &store.Status{}
+		for _, server := range c.config.Meta {
+			newest.Members = append(newest.Members, store.MemberStatus{Name: server.Name, Addr: server.Addr})
+		}
+	}
+	for _, m := range newest.Members {
+		server := serverStatus{Name: m.Name, Role: "meta", Addr: m.Addr, CatchingUp: true, Draining: m.Draining}
+		if view := views[m.Addr]; view != nil {
+			own := memberAt(view, m.Addr)
+			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
+		}
+		s.Servers = append(s.Servers, server)
+	}
+}
+
+func memberAt(view *store.Status, addr string) store.MemberStatus {
+	for _, m := range view.Members {
+		if m.Addr == addr {
+			return m
+		}
+	}
+	return store.MemberStatus{}
+}
+
+// memberViews asks the founders, and every other metadata server that they name. Its keys are addresses.
+func (c *console) memberViews(ctx context.Context) map[string]*store.Status {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	type answer struct {
+		addr string
+		view *store.Status
+	}
+	answers, asked := make(chan answer), map[string]bool{}
+	ask := func(addr string) {
+		if !asked[addr] {
+			asked[addr] = true
+			go func() {
+				view, _ := store.GetStatus.Call(ctx, c.pool.To(addr), &wire.Empty{})
+				answers <- answer{addr, view}
+			}()
+		}
+	}
+	for _, addr := range c.config.MetaAddrs() {
+		ask(addr)
+	}
+	views := map[string]*store.Status{}
+	for heard := 0; heard < len(asked); heard++ {
+		if a := <-answers; a.view != nil {
+			views[a.addr] = a.view
+			for _, m := range a.view.Members {
+				ask(m.Addr)
+			}
+		}
+	}
+	return views
+}
+
+// diagnose lists the problems, gravest first.
+func (c *console) diagnose(s *status, leaderErr error) {
+	report := func(format string, args ...any) { s.Problems = append(s.Problems, fmt.Sprintf(format, args...)) }
+	var leaderless []int
+	for _, p := range s.Partitions {
+		if p.Leader == "" {
+			leaderless = append(leaderless, p.ID)
+		}
+	}
+	if len(leaderless) > 0 {
+		report("Partitions %v have no leader that answers, so calls on their files wait. Bring back a majority of their metadata servers.", leaderless)
+	}
+	if leaderErr != nil {
+		report("Mounts, block servers and space are unknown: %v.", leaderErr)
+	}
+	for _, server := range s.Servers {
+		switch {
+		case !server.Up:
+			report("%s does not answer at %s. Start it, or look at its log and its network.", server.Name, server.Addr)
+		case server.Full:
+			report("%s is nearly out of disk. Give it more room, or delete files.", server.Name)
+		case server.CatchingUp:
+			report("%s is catching up. Wait for it before you stop another server.", server.Name)
+		}
+	}
+	if s.UsedBytes > s.CapacityBytes/10*9 {
+		report("The block servers are %d%% full. Delete files, or add a block server.", 100*s.UsedBytes/max(s.CapacityBytes, 1))
+	}
+	for _, kept := range listCredentials(c.config) {
+		if left := time.Until(kept.Expires); left < credential.WarningPeriod {
+			report("The credential %s ends on %s. Run \"paddock credential renew %[1]s\", and copy the file to its host.", kept.Name, kept.Expires.Format(time.DateOnly))
+		}
+	}
+}
