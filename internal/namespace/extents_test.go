@@ -1,0 +1,230 @@
+package namespace
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// A file is one file of a tree. Its pieces have no bytes: what a file offset
+// holds is known by the arena offset that it maps to, and a hole holds 0.
+type file struct {
+	*tree
+	id     paddock.Inode
+	tail   uint64 // of the arena
+	pieces int
+}
+
+func newFile(t *testing.T) *file {
+	tr := newTree(t, "d/", "d/f")
+	return &file{tree: tr, id: tr.resolve("d/f"), tail: 1}
+}
+
+func (f *file) store(start uint64, length int) api.Write {
+	piece := schema.Piece{Arena: 1, Offset: f.tail, Length: uint32(length), Sums: make([]uint32, schema.SumCount(length))}
+	f.tail, f.pieces = piece.End(), f.pieces+1
+	return api.Write{Start: start, Token: 1, Piece: piece}
+}
+
+func (f *file) publish(writes ...api.Write) error {
+	return try(f.tree, (*Call).Publish, api.PublishRequest{Inode: f.id, Writes: writes})
+}
+
+func (f *file) extents() (all []schema.Extent, attr api.Attr) {
+	for from := uint64(0); ; {
+		reply := do(f.tree, (*Call).Extents, api.ExtentsRequest{Inode: f.id, From: from})
+		if all, from = append(all, reply.Extents...), reply.Through; from >= reply.Attr.Size {
+			return all, reply.Attr
+		}
+	}
+}
+
+// read returns what the file holds, and checks that the reverse map and the counts agree with it.
+func (f *file) read() []uint64 {
+	f.Helper()
+	extents, attr := f.extents()
+	held, live, allocated := make([]uint64, attr.Size), map[uint64]uint32{}, uint64(0)
+	for _, e := range extents {
+		for i := range uint64(e.Length) {
+			held[e.Start+i] += e.Piece.Offset + uint64(e.Skip) + i
+		}
+		live[e.Piece.Offset] += e.Length
+		allocated += uint64(e.Length)
+	}
+	owners, owned := f.table(schema.Owners), int64(0)
+	for _, pair := range owners {
+		var owner schema.Owner
+		f.must(schema.Decode(pair.Value, &owner))
+		if want := live[schema.Number[uint64](pair.Key, 1)]; owner.Live != want {
+			f.Fatalf("%+v, but its extents add up to %d", owner, want)
+		}
+		owned += int64(owner.Length)
+	}
+	var counted int64
+	f.update(func(tx store.Tx) { counted = schema.OwnedBytes.Read(tx, f.id.Partition()) })
+	if dead := len(f.table(schema.DeadPieces)); len(owners) != len(live) || len(owners)+dead != f.pieces {
+		f.Fatalf("%d pieces, %d in use, but %d owned and %d dead", f.pieces, len(live), len(owners), dead)
+	}
+	if attr.Allocated != allocated || counted != owned {
+		f.Fatalf("counted %d allocated and %d owned, want %d and %d", attr.Allocated, counted, allocated, owned)
+	}
+	return held
+}
+
+func resized(model []uint64, size int) []uint64 {
+	return append(model, make([]uint64, max(size-len(model), 0))...)[:size]
+}
+
+func TestAFileHoldsWhatWasLastPutAtEachOffset(t *testing.T) {
+	f, random := newFile(t), rand.New(rand.NewPCG(1, 2))
+	var model []uint64
+	for step := range 400 {
+		start, length := random.IntN(300), 1+random.IntN(60)
+		switch random.IntN(8) {
+		case 0:
+			do(f.tree, (*Call).SetAttr, api.SetAttrRequest{Inode: f.id, Set: api.SetSize, Size: uint64(start)})
+			model = resized(model, start)
+		case 1:
+			mode := uint32(unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE)
+			if random.IntN(2) == 0 {
+				mode, model = unix.FALLOC_FL_ZERO_RANGE, resized(model, max(len(model), start+length))
+			}
+			do(f.tree, (*Call).Allocate, api.AllocateRequest{Inode: f.id, Mode: mode, Offset: uint64(start), Length: uint64(length)})
+			clear(model[min(start, len(model)):min(start+length, len(model))])
+		default:
+			var writes []api.Write
+			for range 1 + random.IntN(4) {
+				start, length = random.IntN(300), 1+random.IntN(1+random.IntN(100))
+				w := f.store(uint64(start), length)
+				if w.Append = random.IntN(6) == 0; w.Append {
+					start = len(model)
+				}
+				writes, model = append(writes, w), resized(model, max(len(model), start+length))
+				for i := range length {
+					model[start+i] = w.Piece.Offset + uint64(i)
+				}
+			}
+			f.must(f.publish(writes...))
+		}
+		if got := f.read(); !slices.Equal(got, model) {
+			t.Fatalf("after step %d the file holds\n%v, want\n%v", step, got, model)
+		}
+	}
+}
+
+func TestAFileOfManyExtentsShrinksFromItsEndInBoundedSteps(t *testing.T) {
+	f := newFile(t)
+	var writes []api.Write
+	for i := range uint64(5 * extentsPerStep) {
+		writes = append(writes, f.store(3*i, 2))
+	}
+	f.must(f.publish(writes...))
+	whole := f.read()
+	for done := false; !done; {
+		step := f.watch(func(c *Call) error {
+			_, err := c.SetAttr(&api.SetAttrRequest{Inode: f.id, Set: api.SetSize, Size: 4})
+			if done = err != ErrUnfinished; done {
+				return err
+			}
+			return nil
+		})
+		if left := f.read(); len(step.written) > 4*extentsPerStep+2 || !slices.Equal(left, whole[:len(left)]) {
+			t.Fatalf("a step wrote %d keys and left %d bytes, which must be a prefix", len(step.written), len(left))
+		}
+	}
+	if left := f.read(); len(left) != 4 {
+		t.Errorf("%d bytes are left, want 4", len(left))
+	}
+}
+
+func TestAHugeSparseFileIsPunchedAndFreed(t *testing.T) {
+	f := newFile(t)
+	writes := []api.Write{f.store(math.MaxInt64-1, 1)}
+	for i := range uint64(4 * extentsPerStep) {
+		writes = append(writes, f.store(i, 1))
+	}
+	f.must(f.publish(writes...))
+	hole := api.AllocateRequest{Inode: f.id, Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Length: 2*extentsPerStep + 1}
+	if attr := do(f.tree, (*Call).Allocate, hole); attr.Allocated != 2*extentsPerStep || attr.Size != math.MaxInt64 {
+		t.Errorf("after the punch: %+v", attr)
+	}
+	f.must(f.remove("d/f"))
+	f.free(f.id)
+	if extents, owners, dead := f.table(schema.Extents), f.table(schema.Owners), f.table(schema.DeadPieces); len(extents)+len(owners) > 0 || len(dead) != f.pieces {
+		t.Errorf("%d extents, %d owners and %d dead pieces, of %d", len(extents), len(owners), len(dead), f.pieces)
+	}
+}
+
+func TestPublishingAtTheEndOfAFileScansNothing(t *testing.T) {
+	f := newFile(t)
+	for start := range uint64(2) {
+		request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(10*start, 10)}}
+		if step := f.watch(func(c *Call) error { _, err := c.Publish(&request); return err }); step.scans > 0 {
+			t.Errorf("write %d scans", start)
+		}
+	}
+}
+
+func TestOneBadWriteRefusesItsWholePublication(t *testing.T) {
+	f := newFile(t)
+	first := f.store(0, 10)
+	f.must(f.publish(first))
+	before := f.read()
+	for name, test := range map[string]struct {
+		spoil func(*api.Write)
+		want  error
+	}{
+		"empty":         {func(w *api.Write) { w.Piece.Length, w.Piece.Sums = 0, nil }, syscall.EINVAL},
+		"too long":      {func(w *api.Write) { w.Piece.Length, w.Piece.Sums = 17<<16, make([]uint32, 17) }, syscall.EINVAL},
+		"no sums":       {func(w *api.Write) { w.Piece.Sums = nil }, syscall.EINVAL},
+		"arena wraps":   {func(w *api.Write) { w.Piece.Offset = math.MaxUint64 }, syscall.EINVAL},
+		"file wraps":    {func(w *api.Write) { w.Start = math.MaxUint64 }, syscall.EFBIG},
+		"sealed":        {func(w *api.Write) { w.Token = 0 }, paddock.ErrBadToken},
+		"a second time": {func(w *api.Write) { w.Piece = first.Piece }, syscall.EINVAL},
+	} {
+		good, bad := f.store(0, 5), f.store(5, 5)
+		f.pieces -= 2
+		test.spoil(&bad)
+		f.expect(name, f.publish(good, bad), test.want)
+	}
+	if after := f.read(); !slices.Equal(after, before) {
+		t.Errorf("the file went from %v to %v", before, after)
+	}
+}
+
+func TestRelocateMovesWhatIsLeftOfAPiece(t *testing.T) {
+	f := newFile(t)
+	original, over, moved := f.store(2, 5), f.store(4, 1), f.store(0, 5)
+	f.must(f.publish(original, over))
+	version := f.stat(f.id).Version
+	relocate := func(epoch paddock.Epoch, moved api.Write) error {
+		return f.db.Update(t.Context(), f.id.Partition(), func(tx store.Tx) error {
+			return Relocate(tx, f.id.Partition(), 1, original.Piece.Offset, epoch, &moved)
+		})
+	}
+	f.update(func(tx store.Tx) {
+		schema.Put(tx, schema.StandingKey(f.id.Partition(), 1), &schema.Standing{Fenced: true})
+		schema.Put(tx, schema.StandingKey(f.id.Partition(), 2), &schema.Standing{SealedThrough: moved.Token})
+	})
+	other := moved
+	other.Piece.Offset, other.Piece.Sums = 1000, []uint32{1}
+	f.expect("by a fenced epoch", relocate(1, moved), paddock.ErrFenced)
+	f.expect("under a sealed token", relocate(2, moved), paddock.ErrBadToken)
+	f.expect("to other bytes", relocate(3, other), syscall.EINVAL)
+	f.must(relocate(3, moved))
+	f.expect("once it is dead", relocate(3, other), syscall.ENOENT)
+
+	at := moved.Piece.Offset
+	if got, want := f.read(), []uint64{0, 0, at, at + 1, over.Piece.Offset, at + 3, at + 4}; !slices.Equal(got, want) || f.stat(f.id).Version != version {
+		t.Errorf("the file holds %v, want %v at the same version", got, want)
+	}
+}
