@@ -66,20 +66,20 @@ func TestModesThatChangesLeave(t *testing.T) {
 	}
 	refused := syscall.EPERM.Error()
 	for name, test := range map[string]struct{ got, want string }{
-		"only the owner may chmod":           {show(Chmod(inode(file|0o777), member, 0o600)), refused},
-		"chmod cannot lend another's group":  {show(Chmod(inode(file), owner, 0o6755)), "4755"},
-		"only root gives a file away":        {show(Chown(inode(file), owner, 2, 10)), refused},
-		"chgrp needs membership":             {show(Chown(inode(file), owner, 1, 20)), refused},
-		"chgrp clears privileges":            {show(Chown(inode(file|0o6755), owner, 1, 12)), "0755"},
-		"root's chown clears them too":       {show(Chown(inode(file|0o6755), superuser, 2, 20)), "0755"},
-		"a directory keeps them":             {show(Chown(inode(directory|0o2755), superuser, 2, 20)), "2755"},
-		"a write clears privileges":          {show(AfterWrite(0o6777, owner), nil), "0777"},
-		"setgid on data is no privilege":     {show(AfterWrite(0o6666, owner), nil), "2666"},
-		"root's write keeps them":            {show(AfterWrite(0o6777, superuser), nil), "6777"},
-		"a node gets its maker's group":      {made(0o777, stranger, file|0o2755), "2755 30"},
+		"only the owner may chmod":            {show(Chmod(inode(file|0o777), member, 0o600)), refused},
+		"chmod cannot lend another's group":   {show(Chmod(inode(file), owner, 0o6755)), "4755"},
+		"only root gives a file away":         {show(Chown(inode(file), owner, 2, 10)), refused},
+		"chgrp needs membership":              {show(Chown(inode(file), owner, 1, 20)), refused},
+		"chgrp clears privileges":             {show(Chown(inode(file|0o6755), owner, 1, 12)), "0755"},
+		"root's chown clears them too":        {show(Chown(inode(file|0o6755), superuser, 2, 20)), "0755"},
+		"a directory keeps them":              {show(Chown(inode(directory|0o2755), superuser, 2, 20)), "2755"},
+		"a write clears privileges":           {show(AfterWrite(0o6777, owner), nil), "0777"},
+		"setgid on data is no privilege":      {show(AfterWrite(0o6666, owner), nil), "2666"},
+		"root's write keeps them":             {show(AfterWrite(0o6777, superuser), nil), "6777"},
+		"a node gets its maker's group":       {made(0o777, stranger, file|0o2755), "2755 30"},
 		"a setgid directory passes itself on": {made(0o2777, stranger, directory|0o755), "2755 10"},
-		"but lends its group to no program":  {made(0o2777, stranger, file|0o2755), "0755 10"},
-		"only root makes devices":            {made(0o777, owner, syscall.S_IFBLK|0o666), refused + " 0"},
+		"but lends its group to no program":   {made(0o2777, stranger, file|0o2755), "0755 10"},
+		"only root makes devices":             {made(0o777, owner, syscall.S_IFBLK|0o666), refused + " 0"},
 	} {
 		if test.got != test.want {
 			t.Errorf("%s: got %s, want %s", name, test.got, test.want)

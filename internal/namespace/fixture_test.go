@@ -113,7 +113,9 @@ func (tr *tree) make(r api.MakeRequest) error {
 	if r.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		p = paddock.Partition(serial % partitions)
 	}
-	return try(tr, func(c *Call, r *api.MakeRequest) (*api.MakeReply, error) { return c.Make(r, paddock.MakeInode(p, serial)) }, r)
+	return try(tr, func(c *Call, r *api.MakeRequest) (*api.MakeReply, error) {
+		return c.Make(r, paddock.MakeInode(p, serial))
+	}, r)
 }
 
 func (tr *tree) remove(p string) error {

@@ -105,7 +105,10 @@ func TestCallsOnDifferentNamesInOneDirectoryDoNotConflict(t *testing.T) {
 		tr.watch(create("g", syscall.S_IFREG, 101)),
 		tr.watch(create("d", syscall.S_IFDIR, 102)),
 		tr.watch(func(c *Call) error { _, err := c.Rename(&rename); return err }),
-		tr.watch(func(c *Call) error { _, err := c.Remove(&api.RemoveRequest{Dir: paddock.Root, Name: "gone"}); return err }),
+		tr.watch(func(c *Call) error {
+			_, err := c.Remove(&api.RemoveRequest{Dir: paddock.Root, Name: "gone"})
+			return err
+		}),
 	}
 	for i, reader := range calls {
 		if reader.scans > 0 {

@@ -1,0 +1,269 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/storetest"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const testPartitions = 4
+
+// A fileServer serves only the file calls, to callers that choose every field themselves.
+type fileServer struct {
+	*testing.T
+	net    *simnet.Net
+	store  *store.Store
+	epochs paddock.Epoch
+}
+
+// arenaOne lends arena 1 to every epoch.
+type arenaOne struct{}
+
+func (arenaOne) Hints(context.Context, []schema.Extent) []api.Placement { return nil }
+
+func (arenaOne) CheckWrite(_ context.Context, _ paddock.Epoch, w api.Write) error {
+	if w.Piece.Arena != 1 {
+		return paddock.ErrBadToken
+	}
+	return nil
+}
+
+func withFileServer(t *testing.T, test func(*fileServer)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &fileServer{T: t, net: simnet.New()}
+		node := s.net.Node("meta1", paddock.RoleServer)
+		server := wire.NewServer(node)
+		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server = server })
+		serveFiles(server, s.store, lease.NewHolders(s.store), arenaOne{}, 0)
+		storetest.Run(t, s.store)
+		listener, err := node.Listen("meta1")
+		s.expect("listen", err, nil)
+		var serving sync.WaitGroup
+		serving.Go(func() { server.Serve(t.Context(), listener) })
+		t.Cleanup(serving.Wait)
+		for probe := s.mount(wire.Peer{}); paddock.Transient(probe.lookup("probe")); {
+			time.Sleep(time.Millisecond)
+		}
+		test(s)
+	})
+}
+
+func (s *fileServer) expect(what string, got, want error) {
+	s.Helper()
+	if !errors.Is(got, want) {
+		s.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func (s *fileServer) put(k store.Key, r schema.Record) {
+	s.expect("put", s.store.Update(s.Context(), k.Partition(), func(tx store.Tx) error { schema.Put(tx, k, r); return nil }), nil)
+}
+
+// A rawMount is a connection and an epoch.
+type rawMount struct {
+	*fileServer
+	client   *wire.Client
+	epoch    paddock.Epoch
+	sequence uint64
+}
+
+func (s *fileServer) mount(peer wire.Peer) *rawMount {
+	s.epochs++
+	peer.Name, peer.Role = fmt.Sprint("mount", s.epochs), paddock.RoleMount
+	s.put(schema.EpochKey(s.epochs), &schema.Epoch{Holder: peer.Name})
+	m := &rawMount{fileServer: s, client: wire.NewClient(s.net.NodeAs(peer), "meta1"), epoch: s.epochs}
+	s.Cleanup(m.client.Close)
+	return m
+}
+
+func (m *rawMount) next() api.Change {
+	m.sequence++
+	return api.Change{ID: api.CallID{Epoch: m.epoch, Sequence: m.sequence}}
+}
+
+func retried(c api.Change) api.Change {
+	c.ID.Retry = true
+	return c
+}
+
+func send[Request, Reply any](m *rawMount, method wire.Method[Request, Reply], request Request) error {
+	_, err := method.Call(m.Context(), m.client, &request)
+	return err
+}
+
+func creation(c api.Change, name string) api.MakeRequest {
+	return api.MakeRequest{Change: c, Dir: paddock.Root, Name: name, Mode: syscall.S_IFREG | 0o644}
+}
+
+func (m *rawMount) made(r api.MakeRequest) paddock.Inode {
+	m.Helper()
+	reply, err := api.Make.Call(m.Context(), m.client, &r)
+	m.expect("make "+r.Name, err, nil)
+	return reply.Attr.Inode
+}
+
+func (m *rawMount) lookup(name string) error {
+	return send(m, api.Lookup, api.LookupRequest{Dir: paddock.Root, Name: name})
+}
+
+func (m *rawMount) unlink(name string) {
+	m.Helper()
+	m.expect("unlink "+name, send(m, api.Remove, api.RemoveRequest{Change: m.next(), Dir: paddock.Root, Name: name}), nil)
+}
+
+func appending(c api.Change, file paddock.Inode, arena paddock.ArenaID, token paddock.Token) api.PublishRequest {
+	piece := schema.Piece{Arena: arena, Offset: c.ID.Sequence << 12, Length: 10, Sums: []uint32{0}}
+	return api.PublishRequest{Change: c, Inode: file, Writes: []api.Write{{Append: true, Token: token, Piece: piece}}}
+}
+
+func TestARetryGetsTheFirstAnswerAndChangesNothing(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m, other := s.mount(wire.Peer{}), s.mount(wire.Peer{})
+		call := m.next()
+		first := m.made(creation(call, "f"))
+		other.unlink("f")
+		if again := m.made(creation(retried(call), "f")); again != first {
+			s.Errorf("the retry got inode %d, and the first attempt %d", again, first)
+		}
+		m.made(creation(m.next(), "g"))
+		s.expect("an attempt that the slot has left behind", send(m, api.Make, creation(call, "f")), paddock.ErrDenied)
+		s.expect("the removed name", m.lookup("f"), syscall.ENOENT)
+	})
+}
+
+func TestAnAttemptThatArrivesAfterItsRetryWasRefusedIsRefused(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m, other := s.mount(wire.Peer{}), s.mount(wire.Peer{})
+		other.made(creation(other.next(), "f"))
+		call := m.next()
+		s.expect("the retry", send(m, api.Make, creation(retried(call), "f")), syscall.EEXIST)
+		other.unlink("f")
+		s.expect("the straggler", send(m, api.Make, creation(call, "f")), syscall.EEXIST)
+		s.expect("the removed name", m.lookup("f"), syscall.ENOENT)
+	})
+}
+
+func TestAStoredRefusalKeepsNoneOfTheRulesChanges(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m := s.mount(wire.Peer{})
+		request := appending(retried(m.next()), m.made(creation(m.next(), "f")), 1, 1)
+		request.ID.Slot = 1
+		good := request.Writes[0]
+		request.Writes = append(request.Writes, api.Write{Token: 1, Piece: schema.Piece{Arena: 1}})
+		s.expect("a good write and an empty one", send(m, api.Publish, request), syscall.EINVAL)
+		request.Change, request.Writes = m.next(), []api.Write{good}
+		s.expect("the good one by itself", send(m, api.Publish, request), nil)
+	})
+}
+
+func TestAskingForGroupsIsNotTheCallsAnswer(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m := s.mount(wire.Peer{})
+		share := api.SetAttrRequest{Change: m.next(), Inode: paddock.Root, Set: api.SetMode | api.SetGID, Mode: 0o775, GID: 10}
+		s.expect("chmod", send(m, api.SetAttr, share), nil)
+		request := creation(retried(m.next()), "f")
+		request.Caller = api.Caller{UID: 1, GID: 1}
+		s.expect("without groups", send(m, api.Make, request), paddock.ErrNeedGroups)
+		request.Caller.Groups, request.Caller.HasGroups = []uint32{10}, true
+		m.made(request)
+	})
+}
+
+func TestOnlyALiveEpochsOwnHolderChangesAnything(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m, other := s.mount(wire.Peer{}), s.mount(wire.Peer{})
+		s.expect("under another's epoch", send(other, api.Make, creation(m.next(), "f")), paddock.ErrDenied)
+		file := m.made(creation(m.next(), "g"))
+		s.put(schema.StandingKey(0, m.epoch), &schema.Standing{SealedThrough: 5})
+		s.expect("under a sealed token", send(m, api.Publish, appending(m.next(), file, 1, 5)), paddock.ErrBadToken)
+		s.expect("from another's arena", send(m, api.Publish, appending(m.next(), file, 2, 6)), paddock.ErrBadToken)
+		s.expect("under a later token", send(m, api.Publish, appending(m.next(), file, 1, 6)), nil)
+		s.put(schema.StandingKey(0, m.epoch), &schema.Standing{Fenced: true})
+		s.expect("a fenced publication", send(m, api.Publish, appending(m.next(), file, 2, 6)), paddock.ErrFenced)
+		s.expect("a fenced create", send(m, api.Make, creation(m.next(), "f")), paddock.ErrFenced)
+		s.expect("the refused name", m.lookup("f"), syscall.ENOENT)
+	})
+}
+
+func TestACredentialNarrowsWhatItsMountMayDo(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m, reader, squashed := s.mount(wire.Peer{}), s.mount(wire.Peer{ReadOnly: true}), s.mount(wire.Peer{SquashRoot: true})
+		file := m.made(creation(m.next(), "f"))
+		for mount, want := range map[*rawMount]error{reader: syscall.EROFS, squashed: syscall.EACCES} {
+			s.expect("create", send(mount, api.Make, creation(mount.next(), "g")), want)
+			s.expect("open to write", send(mount, api.Open, api.OpenRequest{Inode: file, Want: access.Write}), want)
+			s.expect("open to read", send(mount, api.Open, api.OpenRequest{Inode: file, Want: access.Read}), nil)
+		}
+	})
+}
+
+func TestNumbersOutOfRangeAreRefused(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m, nowhere := s.mount(wire.Peer{}), paddock.MakeInode(testPartitions, 1)
+		m.made(creation(m.next(), "f"))
+		for name, err := range map[string]error{
+			"stat":   send(m, api.GetAttr, api.InodeRequest{Inode: nowhere}),
+			"create": send(m, api.Make, api.MakeRequest{Change: m.next(), Dir: nowhere}),
+			"link":   send(m, api.Link, api.LinkRequest{Change: m.next(), Dir: paddock.Root, Name: "g", Inode: nowhere}),
+			"rename": send(m, api.Rename, api.RenameRequest{Change: m.next(), FromDir: paddock.Root, FromName: "f", ToDir: nowhere}),
+		} {
+			s.expect(name, err, syscall.ESTALE)
+		}
+		request := creation(m.next(), "g")
+		request.ID.Slot = api.MaxSlots
+		s.expect("slot", send(m, api.Make, request), syscall.EINVAL)
+	})
+}
+
+func TestDirectoriesAreSpreadAndFilesStayWithThem(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m, used := s.mount(wire.Peer{}), map[paddock.Partition]bool{}
+		for i := range testPartitions {
+			dir := m.made(api.MakeRequest{Change: m.next(), Dir: paddock.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFDIR})
+			file := m.made(api.MakeRequest{Change: m.next(), Dir: dir, Name: "f", Mode: syscall.S_IFREG})
+			if used[dir.Partition()] || file.Partition() != dir.Partition() {
+				s.Errorf("directory %x has file %x, after directories in %v", dir, file, used)
+			}
+			used[dir.Partition()] = true
+			s.expect("look-up", m.lookup(fmt.Sprint(i)), nil)
+		}
+	})
+}
+
+func TestADanglingEntryIsDamageAndNotAbsence(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		s.put(schema.EntryKey(paddock.Root, "f"), &schema.Entry{Inode: 1 << 40})
+		s.expect("look-up", s.mount(wire.Peer{}).lookup("f"), paddock.ErrCorrupt)
+	})
+}
+
+func TestAWaiterHearsOfAnUnlockAtOnce(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		holder, waiter := s.mount(wire.Peer{}), s.mount(wire.Peer{})
+		held := api.SetLockRequest{Change: holder.next(), Inode: paddock.Root, Lock: schema.Lock{Epoch: holder.epoch, Exclusive: true}}
+		s.expect("lock", send(holder, api.SetLock, held), nil)
+		start := time.Now()
+		wait := api.TestLock.Start(s.Context(), waiter.client, &api.TestLockRequest{Inode: paddock.Root, Lock: schema.Lock{Epoch: waiter.epoch}, Wait: true})
+		time.Sleep(lockPatience / 5)
+		held.Change, held.Unlock = holder.next(), true
+		s.expect("unlock", send(holder, api.SetLock, held), nil)
+		if reply, err := wait.Wait(s.Context()); err != nil || reply.Obstacle != nil || time.Since(start) >= lockPatience {
+			s.Errorf("after %v the waiter got %+v, %v", time.Since(start), reply, err)
+		}
+	})
+}
