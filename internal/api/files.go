@@ -62,6 +62,9 @@ type Change struct {
 	Caller Caller
 }
 
+// Header finds the Change in any request that begins with one.
+func (c *Change) Header() *Change { return c }
+
 // An Attr is what stat(2) says of an inode.
 type Attr struct {
 	Inode               paddock.Inode

@@ -27,8 +27,9 @@ const (
 type Request struct {
 	Name    string
 	Purpose schema.Purpose
-	// Open lists the inodes that must not be freed. It may be nil.
-	Open func() []paddock.Inode
+	// Open lists the inodes that must not be freed. It may be nil. The list is
+	// complete if it lacks no file whose opening had begun by the time asOf.
+	Open func(asOf time.Time) (open []paddock.Inode, complete bool)
 	Log  *slog.Logger
 }
 
@@ -91,18 +92,24 @@ func (l *Lease) keepAlive() {
 	ticker := time.NewTicker(l.granted.Lease / renewalsPerLease)
 	defer ticker.Stop()
 	request := &api.RenewRequest{Epoch: l.Epoch()}
+	var roll uint64
+	var rolledAt time.Time
 	for {
 		select {
 		case <-ticker.C:
 		case <-l.ctx.Done():
 			return
 		}
+		complete := true
 		if l.request.Open != nil {
-			request.Open = l.request.Open()
+			request.Open, complete = l.request.Open(rolledAt)
+		}
+		if complete {
+			request.Roll = roll
 		}
 		reply, err := route.Call(l.ctx, l.router, paddock.Control, api.Renew, request)
 		if l.Notice(err) == nil {
-			request.Roll = reply.Roll
+			roll, rolledAt = reply.Roll, time.Now()
 		}
 	}
 }

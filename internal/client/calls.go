@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// A Caller is the process on whose behalf a call is made. The zero Caller is root.
+type Caller struct {
+	UID, GID uint32
+	// Groups finds its supplementary groups, if a permission turns out to depend on them. Nil means none.
+	Groups func() []uint32
+}
+
+// as fills in *sent and runs attempt, and does so again with the groups if they are needed.
+func as(who Caller, sent *api.Caller, attempt func() error) error {
+	sent.UID, sent.GID = who.UID, who.GID
+	err := attempt()
+	if !errors.Is(err, paddock.ErrNeedGroups) || sent.HasGroups {
+		return err
+	}
+	if sent.HasGroups = true; who.Groups != nil {
+		sent.Groups = who.Groups()
+	}
+	return attempt()
+}
+
+// ask makes a call that changes nothing. It needs no epoch.
+func ask[Request, Reply any](ctx context.Context, c *Client, p paddock.Partition, m wire.Method[Request, Reply], request *Request) (*Reply, error) {
+	ctx, cancel := c.patiently(ctx)
+	defer cancel()
+	c.metrics.count(m.Name)
+	if c.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	return route.Call(ctx, c.router, p, m, request)
+}
+
+// askAs is ask for a request that names its caller in *sent.
+func askAs[Request, Reply any](ctx context.Context, c *Client, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request *Request, sent *api.Caller) (reply *Reply, err error) {
+	err = as(who, sent, func() error {
+		reply, err = ask(ctx, c, p, m, request)
+		return err
+	})
+	return reply, err
+}
+
+// A changeRequest is a pointer to a request that begins with an api.Change.
+type changeRequest[Request any] interface {
+	*Request
+	Header() *api.Change
+}
+
+// change makes a call that takes effect at most once, under whichever epoch is live.
+func change[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (*Reply, error) {
+	s, err := c.live(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return changeUnder(ctx, c, s, who, p, m, request)
+}
+
+// changeUnder makes the call under the session's epoch or not at all. Every change comes through here.
+func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, s *session, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (reply *Reply, err error) {
+	ctx, cancel := c.patiently(ctx)
+	defer cancel()
+	c.metrics.count(m.Name)
+	header := request.Header()
+	err = s.lease.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
+		return as(who, &header.Caller, func() (err error) {
+			reply, err = m.Call(ctx, leader, request)
+			return err
+		})
+	})
+	return reply, err
+}
+
+func (c *Client) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, c.config.Patience)
+}

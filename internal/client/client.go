@@ -1,0 +1,156 @@
+// Package client is the filesystem as one mount sees it: names, open files and
+// their unpublished writes. It speaks of inodes, never of paths, and knows nothing of FUSE.
+//
+// Every call waits for the servers for Config.Patience at most, or until its
+// context ends. paddock.Errno turns its error into what an application should be
+// told. A change that fails with anything but a syscall.Errno may or may not have
+// taken effect.
+//
+// A read goes through ask and a change through change, both in calls.go. Bytes
+// that are written wait in a draft until they are published.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/data"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// What a Config means by zero, and the least memory that keeps a pipeline moving.
+const (
+	DefaultPatience    = 2 * time.Minute
+	DefaultBufferBytes = 128 << 20
+	MinBufferBytes     = 4 << 20
+)
+
+var errClosed = fmt.Errorf("the client is closed: %w", paddock.ErrFenced)
+
+// A Config says who the client is, and where its servers are.
+type Config struct {
+	// Name is the mount's. Joining under it fences any earlier epoch of the same name.
+	Name string
+	// Meta has the addresses of some metadata servers.
+	Meta    []string
+	Network wire.Network
+	// Patience is how long a call waits for servers that do not answer.
+	Patience time.Duration
+	// BufferBytes bounds the file data in memory: what is written but not yet stored, and what is read ahead.
+	BufferBytes int64
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// A Client is one mount's use of the filesystem, through any number of epochs.
+type Client struct {
+	config  Config
+	pool    *wire.Pool
+	router  *route.Router
+	reader  *data.Reader
+	files   *openFiles
+	metrics *metrics
+
+	// Reading ahead has memory of its own, so that it never holds up a writer.
+	writeBuffers, readBuffers *buffers
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	session  *session
+	rejoined chan struct{} // closed, and replaced, when session is
+}
+
+// Start joins the filesystem, and waits for its servers until ctx ends. The
+// client then outlives ctx: it runs until Close or Abandon.
+func Start(ctx context.Context, config Config) (*Client, error) {
+	config.Patience = cmp.Or(config.Patience, DefaultPatience)
+	config.BufferBytes = max(cmp.Or(config.BufferBytes, DefaultBufferBytes), MinBufferBytes)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	c := &Client{
+		config:       config,
+		pool:         wire.NewPool(config.Network),
+		files:        newOpenFiles(),
+		writeBuffers: newBuffers(config.BufferBytes / 4 * 3),
+		readBuffers:  newBuffers(config.BufferBytes / 4),
+		rejoined:     make(chan struct{}),
+	}
+	c.router = route.New(c.pool, config.Meta)
+	c.reader = data.NewReader(c.router, c.pool)
+	first, err := c.join(ctx)
+	if err != nil {
+		c.pool.Close()
+		return nil, err
+	}
+	c.session = first
+	c.metrics = newMetrics(c, config.Metrics)
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.running.Go(func() { c.stayJoined(first) })
+	return c, nil
+}
+
+// Close publishes what open files still hold, and gives back the epoch with all that it held.
+func (c *Client) Close(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience)
+	defer cancel()
+	var errs []error
+	for _, f := range c.files.all() {
+		errs = append(errs, f.flush(ctx))
+	}
+	c.stop()
+	defer c.pool.Close()
+	return errors.Join(append(errs, c.session.lease.Leave(ctx))...)
+}
+
+// Abandon stops the client as a crash would. It tells the servers nothing.
+func (c *Client) Abandon() {
+	c.pool.Close()
+	c.stop()
+}
+
+func (c *Client) stop() {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.running.Wait()
+}
+
+// spawn runs work in the background. The work must end promptly once c.ctx has.
+func (c *Client) spawn(work func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		go work()
+		return
+	}
+	c.running.Go(work)
+}
+
+// pause waits for d, and reports whether ctx lasted that long.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// gaveUp is the error of a wait that ctx ended.
+func gaveUp(ctx context.Context) error {
+	if cause := context.Cause(ctx); errors.Is(cause, paddock.ErrFenced) {
+		return cause
+	}
+	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+}

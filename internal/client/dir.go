@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+const (
+	// keptEntries is how far back a listing remembers exactly what it gave.
+	keptEntries = 4096
+	// maxBookmarks bounds what it remembers beyond that.
+	maxBookmarks = 1024
+)
+
+// A Dir is an open directory. It is not safe for concurrent use.
+//
+// It fetches pages in the order of their names, each after the last name of the one
+// before, so a name that stays is listed once whatever happens around it. Entries
+// are numbered as they come, from "." and "..". Going back to a recent number finds the same
+// entry. Going back further counts forward from a bookmark, and going back to 0 starts afresh.
+type Dir struct {
+	client *Client
+	inode  paddock.Inode
+
+	first     uint64 // the number of entries[0]
+	entries   []api.Listed
+	after     string // the last name that was fetched
+	finished  bool
+	bookmarks []bookmark
+}
+
+// A bookmark says which name came before the entry with that number.
+type bookmark struct {
+	number uint64
+	after  string
+}
+
+// OpenDir is opendir(3).
+func (c *Client) OpenDir(ctx context.Context, who Caller, inode paddock.Inode) (*Dir, error) {
+	// Root may read any directory, and a look-up has just shown that this one exists.
+	if who.UID != 0 {
+		if err := c.Access(ctx, who, inode, access.Read); err != nil {
+			return nil, err
+		}
+	}
+	return &Dir{client: c, inode: inode}, nil
+}
+
+// Read returns some entries, starting with the one that has the given number, or none
+// at the end. They are valid until the next call.
+func (d *Dir) Read(ctx context.Context, number uint64) ([]api.Listed, error) {
+	if number == 0 || number < d.first {
+		d.goBack(number)
+	}
+	for number >= d.first+uint64(len(d.entries)) {
+		if d.finished {
+			return nil, nil
+		}
+		if err := d.fetch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return d.entries[number-d.first:], nil
+}
+
+func (d *Dir) goBack(number uint64) {
+	d.bookmarks = d.bookmarks[:sort.Search(len(d.bookmarks), func(i int) bool { return d.bookmarks[i].number > number })]
+	var from bookmark
+	if n := len(d.bookmarks); n > 0 {
+		from, d.bookmarks = d.bookmarks[n-1], d.bookmarks[:n-1]
+	}
+	d.first, d.after, d.entries, d.finished = from.number, from.after, nil, false
+}
+
+func (d *Dir) fetch(ctx context.Context) error {
+	reply, err := ask(ctx, d.client, d.inode.Partition(), api.List, &api.ListRequest{Dir: d.inode, After: d.after})
+	if errors.Is(err, syscall.ESTALE) {
+		return syscall.ENOENT // as getdents(2) says of a directory that has been removed
+	}
+	if err != nil {
+		return err
+	}
+	if surplus := len(d.entries) - keptEntries; surplus > 0 {
+		d.first, d.entries = d.first+uint64(surplus), slices.Delete(d.entries, 0, surplus)
+	}
+	if next := d.first + uint64(len(d.entries)); next > 0 {
+		d.mark(bookmark{next, d.after})
+	} else {
+		d.entries = []api.Listed{{Name: ".", Inode: d.inode, Type: syscall.S_IFDIR}, {Name: "..", Inode: reply.Parent, Type: syscall.S_IFDIR}}
+	}
+	if n := len(reply.Entries); n > 0 {
+		d.after = reply.Entries[n-1].Name
+	}
+	d.entries, d.finished = append(d.entries, reply.Entries...), !reply.More
+	return nil
+}
+
+// mark adds a bookmark, and drops every other one when there are too many.
+func (d *Dir) mark(b bookmark) {
+	if len(d.bookmarks) == maxBookmarks {
+		for i := range maxBookmarks / 2 {
+			d.bookmarks[i] = d.bookmarks[2*i]
+		}
+		d.bookmarks = d.bookmarks[:maxBookmarks/2]
+	}
+	d.bookmarks = append(d.bookmarks, b)
+}

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"context"
+	"math"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// OpenToExecute is the flag with which Linux opens a program that it is about to run.
+const OpenToExecute = 0x20
+
+// A Handle is an open file, as open(2) makes one. It is safe for concurrent use.
+//
+// A handle that can write belongs to one epoch. If that is fenced, or a publication
+// of the file fails, every later call on the handle fails too.
+type Handle struct {
+	file   *file
+	draft  *draft // nil if the handle cannot write
+	opener Caller
+	flags  int
+	ahead  readAhead
+}
+
+// Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,
+// O_APPEND and OpenToExecute. The handle sees all that was published before the call.
+func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flags int) (*Handle, error) {
+	s, err := c.live(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f := c.files.hold(c, inode)
+	if err := f.open(ctx, s, who, Wants(flags)); err != nil {
+		c.files.release(f)
+		return nil, err
+	}
+	h := newHandle(f, s, who, flags)
+	if flags&syscall.O_TRUNC != 0 {
+		if _, err := h.Truncate(ctx, 0); err != nil {
+			h.Release()
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+// Wants returns the permissions that open(2) needs for its flags.
+func Wants(flags int) (want uint32) {
+	if flags&OpenToExecute != 0 {
+		return access.Execute
+	}
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		want |= access.Read
+	}
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
+		want |= access.Write
+	}
+	return want
+}
+
+// Create is open(2) with O_CREAT. Without O_EXCL it opens the file that has the name
+// already. If that is neither a file nor a directory, it fails with ESTALE: look the name up again.
+func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name string, permissions uint32, flags int) (*Handle, error) {
+	s, err := c.live(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.files.creating()()
+	reply, err := changeUnder(ctx, c, s, who, dir.Partition(), api.Make, &api.MakeRequest{
+		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0})
+	if err != nil {
+		return nil, err
+	}
+	switch kind := reply.Attr.Mode & syscall.S_IFMT; {
+	case kind == syscall.S_IFDIR:
+		return nil, syscall.EISDIR
+	case kind != syscall.S_IFREG:
+		return nil, syscall.ESTALE
+	case reply.Found:
+		return c.Open(ctx, who, reply.Attr.Inode, flags)
+	}
+	f := c.files.hold(c, reply.Attr.Inode)
+	f.see(&reply.Attr)
+	return newHandle(f, s, who, flags), nil
+}
+
+func newHandle(f *file, s *session, who Caller, flags int) *Handle {
+	h := &Handle{file: f, opener: who, flags: flags}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heldUnder = s
+	if Wants(flags)&access.Write != 0 {
+		h.draft = f.draftUnder(s)
+	}
+	return h
+}
+
+// Inode returns the number of the handle's file.
+func (h *Handle) Inode() paddock.Inode { return h.file.inode }
+
+// Attr returns the file's attributes as its reads see them. They may lag other mounts by a moment.
+func (h *Handle) Attr(ctx context.Context) (api.Attr, error) { return h.file.recent(ctx) }
+
+// LastAttr is Attr, but never asks a server.
+func (h *Handle) LastAttr() api.Attr {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.visible()
+}
+
+// ReadAt is pread(2). It fills less than all of into only at the end of the file.
+func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
+	if err := h.err(); err != nil {
+		return 0, err
+	}
+	n, err := h.file.read(ctx, into, offset, &h.ahead)
+	if err != nil {
+		return 0, err
+	}
+	h.file.client.metrics.readBytes.Add(float64(n))
+	return n, h.err()
+}
+
+// WriteAt is one whole pwrite(2), or an append if the handle was opened with O_APPEND.
+func (h *Handle) WriteAt(ctx context.Context, data []byte, offset uint64) error {
+	return h.WritePart(ctx, Part{Data: data, Offset: offset, Append: h.flags&syscall.O_APPEND != 0, Author: h.opener})
+}
+
+// WritePart takes some or all of one call's bytes. Other mounts see them once
+// they are published: by Sync or Close, or within a few seconds of the call's end.
+func (h *Handle) WritePart(ctx context.Context, part Part) error {
+	switch {
+	case h.draft == nil:
+		return syscall.EBADF
+	case part.Offset > math.MaxInt64-uint64(len(part.Data)):
+		return syscall.EFBIG
+	}
+	return h.draft.write(ctx, part)
+}
+
+// Truncate is ftruncate(2).
+func (h *Handle) Truncate(ctx context.Context, size uint64) (api.Attr, error) {
+	return h.SetAttr(ctx, h.opener, api.SetAttrRequest{Set: api.SetSize, Size: size})
+}
+
+// SetAttr is Client.SetAttr with the rights of a file that is open for writing, and under its epoch.
+func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrRequest) (api.Attr, error) {
+	if h.draft == nil {
+		return api.Attr{}, syscall.EBADF
+	}
+	if err := h.Sync(ctx); err != nil {
+		return api.Attr{}, err
+	}
+	c := h.file.client
+	request.Inode = h.Inode()
+	request.Set |= api.ThroughOpenFile
+	return c.seen(changeUnder(ctx, c, h.draft.session, who, h.Inode().Partition(), api.SetAttr, &request))
+}
+
+// Sync is fsync(2). It publishes every write to the file, through any handle of this mount, that has returned.
+func (h *Handle) Sync(ctx context.Context) error {
+	if h.draft == nil {
+		return h.file.flush(ctx)
+	}
+	return h.draft.flush(ctx)
+}
+
+// Flush is Sync if the handle can write, and otherwise does nothing.
+func (h *Handle) Flush(ctx context.Context) error {
+	if h.draft == nil {
+		return nil
+	}
+	return h.Sync(ctx)
+}
+
+// Close is close(2) of the only descriptor. It releases the handle whatever comes of flushing it.
+func (h *Handle) Close(ctx context.Context) error {
+	defer h.Release()
+	return h.Flush(ctx)
+}
+
+// Release ends the handle without waiting. What it leaves unpublished is published in the background.
+func (h *Handle) Release() {
+	c := h.file.client
+	h.ahead.stop(c)
+	if h.draft == nil || !h.draft.dirty() {
+		c.files.release(h.file)
+		return
+	}
+	c.spawn(func() {
+		defer c.files.release(h.file)
+		h.draft.publishUnasked()
+	})
+}
+
+func (h *Handle) err() error {
+	if h.draft == nil {
+		return nil
+	}
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.draft.failure()
+}

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// Lookup returns what a name in dir refers to.
+func (c *Client) Lookup(ctx context.Context, who Caller, dir paddock.Inode, name string) (api.Attr, error) {
+	request := &api.LookupRequest{Dir: dir, Name: name}
+	return c.seen(askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller))
+}
+
+// GetAttr is stat(2).
+func (c *Client) GetAttr(ctx context.Context, inode paddock.Inode) (api.Attr, error) {
+	return c.seen(ask(ctx, c, inode.Partition(), api.GetAttr, &api.InodeRequest{Inode: inode}))
+}
+
+// seen takes note of a server's answer, and adds to it what this mount has written but not published.
+func (c *Client) seen(attr *api.Attr, err error) (api.Attr, error) {
+	if err != nil {
+		return api.Attr{}, err
+	}
+	if f := c.files.find(attr.Inode); f != nil {
+		return f.see(attr), nil
+	}
+	return *attr, nil
+}
+
+// Access is access(2). Want has the bits of package access.
+func (c *Client) Access(ctx context.Context, who Caller, inode paddock.Inode, want uint32) error {
+	attr, err := c.GetAttr(ctx, inode)
+	if err != nil {
+		return err
+	}
+	return who.May(&attr, want)
+}
+
+// May returns EACCES unless the attributes give the caller all that it wants.
+func (who Caller) May(attr *api.Attr, want uint32) error {
+	var known api.Caller
+	return as(who, &known, func() error { return access.Check(attr, &known, want) })
+}
+
+// Make is mkdir(2), mknod(2) or symlink(2), by the type in the request's mode.
+func (c *Client) Make(ctx context.Context, who Caller, request api.MakeRequest) (api.Attr, error) {
+	reply, err := change(ctx, c, who, request.Dir.Partition(), api.Make, &request)
+	if err != nil {
+		return api.Attr{}, err
+	}
+	return c.seen(&reply.Attr, nil)
+}
+
+// Link gives the inode another name.
+func (c *Client) Link(ctx context.Context, who Caller, inode, dir paddock.Inode, name string) (api.Attr, error) {
+	return c.seen(change(ctx, c, who, dir.Partition(), api.Link, &api.LinkRequest{Dir: dir, Name: name, Inode: inode}))
+}
+
+// Unlink is unlink(2).
+func (c *Client) Unlink(ctx context.Context, who Caller, dir paddock.Inode, name string) error {
+	_, err := change(ctx, c, who, dir.Partition(), api.Remove, &api.RemoveRequest{Dir: dir, Name: name})
+	return err
+}
+
+// Rmdir is rmdir(2).
+func (c *Client) Rmdir(ctx context.Context, who Caller, dir paddock.Inode, name string) error {
+	_, err := change(ctx, c, who, dir.Partition(), api.Remove, &api.RemoveRequest{Dir: dir, Name: name, IsDir: true})
+	return err
+}
+
+// Rename is renameat2(2).
+func (c *Client) Rename(ctx context.Context, who Caller, request api.RenameRequest) error {
+	_, err := change(ctx, c, who, request.FromDir.Partition(), api.Rename, &request)
+	return err
+}
+
+// SetAttr is chmod(2), chown(2), truncate(2) or utimensat(2). This mount's earlier
+// writes are published first, or they would later undo the size, time or mode that it sets.
+func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrRequest) (api.Attr, error) {
+	if f := c.files.find(request.Inode); f != nil {
+		if err := f.flush(ctx); err != nil {
+			return api.Attr{}, err
+		}
+	}
+	return c.seen(change(ctx, c, who, request.Inode.Partition(), api.SetAttr, &request))
+}
+
+// Space says how full the block servers are.
+func (c *Client) Space(ctx context.Context) (*api.SpaceReply, error) {
+	return ask(ctx, c, paddock.Control, api.Space, &wire.Empty{})
+}

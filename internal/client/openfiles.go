@@ -1,0 +1,83 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+// openFiles counts the uses of each file on this mount, and reports them so that none is freed.
+//
+// A file is counted before the servers are asked to open it, so a report cannot
+// miss it. A file that is being created has no number yet, though another mount
+// may already have unlinked it. Until the number comes, a report says that it is incomplete.
+type openFiles struct {
+	mu        sync.Mutex
+	byInode   map[paddock.Inode]*file
+	creations map[*time.Time]struct{} // when each create that is under way began
+}
+
+func newOpenFiles() *openFiles {
+	return &openFiles{byInode: map[paddock.Inode]*file{}, creations: map[*time.Time]struct{}{}}
+}
+
+// hold counts one more use of the inode.
+func (o *openFiles) hold(c *Client, inode paddock.Inode) *file {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f := o.byInode[inode]
+	if f == nil {
+		f = &file{client: c, inode: inode}
+		o.byInode[inode] = f
+	}
+	f.uses++
+	return f
+}
+
+func (o *openFiles) release(f *file) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if f.uses--; f.uses == 0 {
+		delete(o.byInode, f.inode)
+	}
+}
+
+// creating notes that a create has begun. Call held once its file is counted, or it has failed.
+func (o *openFiles) creating() (held func()) {
+	began := new(time.Now())
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.creations[began] = struct{}{}
+	return func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		delete(o.creations, began)
+	}
+}
+
+// find returns the inode's file, or nil if it is not open.
+func (o *openFiles) find(inode paddock.Inode) *file {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.byInode[inode]
+}
+
+func (o *openFiles) all() []*file {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Values(o.byInode))
+}
+
+// report implements lease.Request.Open.
+func (o *openFiles) report(asOf time.Time) (open []paddock.Inode, complete bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	complete = true
+	for began := range o.creations {
+		complete = complete && began.After(asOf)
+	}
+	return slices.Collect(maps.Keys(o.byInode)), complete
+}

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// While a call is under way, its end is looked for at growing intervals.
+const (
+	minCallPause = 50 * time.Microsecond
+	maxCallPause = 50 * time.Millisecond
+)
+
+// Between says that the thread is between its writes to the inode. If thread is 0, every thread is.
+func (c *Client) Between(inode paddock.Inode, thread uint32) {
+	f := c.files.find(inode)
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := f.draft; d != nil && d.call != nil && (thread == 0 || d.call.Thread == thread) {
+		d.call = nil
+	}
+}
+
+// flush returns once every call that had returned is published.
+func (d *draft) flush(ctx context.Context) error {
+	d.file.mu.Lock()
+	clean, err := len(d.pieces) == 0, d.failure()
+	d.file.mu.Unlock()
+	if clean || err != nil {
+		return err
+	}
+	return d.await(ctx, d.publish)
+}
+
+// await runs a publication and waits for it. The publication goes on if ctx
+// ends: the writes are not only those of the process that has given up.
+func (d *draft) await(ctx context.Context, publication func() error) error {
+	done := make(chan error, 1)
+	d.file.client.spawn(func() { done <- publication() })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
+}
+
+func (d *draft) publishLate() { d.file.client.spawn(d.publishUnasked) }
+
+// publishUnasked publishes with nobody to tell of a failure, and sets the timer for whatever is left.
+func (d *draft) publishUnasked() {
+	_ = d.publish() // the draft remembers a failure, for its handles
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.timer != nil && d.failure() == nil {
+		d.timer.Reset(publishAfter)
+	}
+}
+
+func (d *draft) publish() error {
+	if err := d.awaitCut(); err != nil {
+		return err
+	}
+	return d.publishCut()
+}
+
+// awaitCut returns once there is a cut after every part that has arrived so far.
+func (d *draft) awaitCut() error {
+	d.file.mu.Lock()
+	parts := d.parts
+	d.file.mu.Unlock()
+	ctx, began := d.session.lease.Context(), time.Now()
+	var returned *Call
+	for wait := minCallPause; ; wait = min(2*wait, maxCallPause) {
+		tail, open, done := d.tryCut(parts, returned)
+		if tail != nil {
+			d.store(tail)
+		}
+		switch {
+		case done:
+			return nil
+		case open != nil && open != returned && open.Returned():
+			returned = open
+		case !pause(ctx, wait) || time.Since(began) > d.file.client.config.Patience:
+			return gaveUp(ctx)
+		}
+	}
+}
+
+// tryCut cuts the draft, unless a cut covers the parts already or a call other
+// than returned is open. If it cannot, the writer will at the end of its call.
+func (d *draft) tryCut(parts uint64, returned *Call) (tail *piece, open *Call, done bool) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.call == returned {
+		d.call = nil
+	}
+	switch {
+	case d.cutParts >= parts || d.err != nil:
+		return nil, nil, true
+	case d.call == nil && !d.copying:
+		return d.cut(), nil, true
+	}
+	d.cutWanted = true
+	return nil, d.call, false
+}
+
+// cut marks all the pieces as whole calls. It needs file.mu, and the caller must store or send the tail.
+func (d *draft) cut() (tail *piece) {
+	d.cutPieces, d.cutParts, d.cutWanted = len(d.pieces), d.parts, false
+	return d.closeTail()
+}
+
+// publishCut publishes the pieces before the latest cut, in one transaction.
+func (d *draft) publishCut() error {
+	d.publishing <- struct{}{}
+	defer func() { <-d.publishing }()
+	request, author, err := d.storedWrites()
+	if err != nil || len(request.Writes) == 0 {
+		return err
+	}
+	f, s := d.file, d.session
+	attr, err := changeUnder(s.lease.Context(), f.client, s, author, f.inode.Partition(), api.Publish, request)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err != nil {
+		d.fail(err)
+	}
+	if d.err != nil {
+		return d.err
+	}
+	s.writer.Settle(request.Writes...)
+	f.learn(attr)
+	before := d.length
+	d.forget(len(request.Writes))
+	f.client.metrics.publishedBytes.Add(float64(before - d.length))
+	return nil
+}
+
+// storedWrites waits until the pieces before the cut are on the block servers.
+func (d *draft) storedWrites() (*api.PublishRequest, Caller, error) {
+	d.file.mu.Lock()
+	pieces := d.pieces[:d.cutPieces]
+	d.file.mu.Unlock()
+	for _, p := range pieces {
+		<-p.stored
+	}
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if err := d.failure(); err != nil {
+		return nil, Caller{}, err
+	}
+	request := &api.PublishRequest{Inode: d.file.inode, Writes: make([]api.Write, len(pieces))}
+	for i, p := range pieces {
+		request.Writes[i] = *p.write
+	}
+	return request, d.author, nil
+}

@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+const (
+	// A read whose bytes no copy has takes a fresh map maxStaleMaps times before it calls them lost.
+	maxStaleMaps  = 5
+	staleMapPause = 5 * time.Millisecond
+	// parallelFetches bounds the extents that one read asks for at once.
+	parallelFetches = 32
+)
+
+// read fills into from the draft and the published extents. If any of them turns
+// out to be stale it starts over, so it never mixes two states of the file that way.
+func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
+	ctx, cancel := f.client.patiently(ctx)
+	defer cancel()
+	if _, err := f.recent(ctx); err != nil {
+		return 0, err
+	}
+	if f.appendsBefore(offset + uint64(len(into))) {
+		if err := f.flush(ctx); err != nil {
+			return 0, err
+		}
+	}
+	ahead.advance(f, offset, len(into))
+	for tries := 1; ; tries++ {
+		n, err := f.readMapped(ctx, into, offset, ahead)
+		stale := errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
+		lost := tries >= maxStaleMaps && !errors.Is(err, paddock.ErrUnavailable)
+		if !stale || lost || !pause(ctx, time.Duration(tries-1)*staleMapPause) {
+			return n, err
+		}
+		f.forgetWindows()
+	}
+}
+
+// appendsBefore reports whether unpublished appends may land below end. Only publishing them tells where.
+func (f *file) appendsBefore(end uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.draft != nil && slices.ContainsFunc(f.draft.pieces, func(p *piece) bool { return p.appended && p.start < end })
+}
+
+func (f *file) readMapped(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (n int, err error) {
+	for n < len(into) {
+		from := offset + uint64(n)
+		p, ok := f.plan(span{from, into[n:]})
+		switch {
+		case !ok:
+			err = f.fetchWindow(ctx, from)
+		case p.length == 0:
+			return n, nil
+		default:
+			err = p.carryOut(ctx, f.client, ahead)
+		}
+		if err != nil {
+			return 0, err
+		}
+		n += p.length
+	}
+	return n, nil
+}
+
+// A span is the place for some bytes of a file.
+type span struct {
+	from uint64
+	into []byte
+}
+
+func (s span) end() uint64 { return s.from + uint64(len(s.into)) }
+
+// within returns the part of the span from start up to end, which may be empty.
+func (s span) within(start, end uint64) span {
+	start = min(max(start, s.from), s.end())
+	end = min(max(end, start), s.end())
+	return span{start, s.into[start-s.from : end-s.from]}
+}
+
+// A plan says where each byte of a read comes from. The newest write to a byte claims it, and what nothing claims is a hole.
+type plan struct {
+	length    int
+	unclaimed []span
+	fetches   []fetch
+}
+
+// A fetch fills a span from the block servers.
+type fetch struct {
+	span
+	extent schema.Extent
+}
+
+// plan covers as much of the span as the file and one window do. It fails if it needs a window that is not at hand.
+func (f *file) plan(s span) (p plan, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	end := f.attr.Size
+	w, ok := f.windowAt(s.from)
+	if !ok && s.from < f.attr.Size {
+		return plan{}, false
+	}
+	var pieces []*piece
+	if f.draft != nil {
+		pieces = slices.DeleteFunc(slices.Clone(f.draft.pieces), func(p *piece) bool { return p.appended })
+	}
+	for _, piece := range pieces {
+		end = max(end, piece.end())
+	}
+	if ok && w.through < f.attr.Size {
+		end = w.through
+	}
+	s = s.within(0, end)
+	p = plan{length: len(s.into), unclaimed: []span{s}}
+	for _, piece := range slices.Backward(pieces) {
+		p.claimForPiece(piece)
+	}
+	for _, extent := range w.overlapping(s.from, s.end()) {
+		p.claimForExtent(extent)
+	}
+	return p, true
+}
+
+func (p *plan) claimForPiece(piece *piece) {
+	if piece.write != nil {
+		p.claimForExtent(schema.Extent{Start: piece.start, Length: uint32(piece.length), Piece: piece.write.Piece})
+		return
+	}
+	p.claim(piece.start, piece.end(), func(s span) { copy(s.into, piece.bytes[s.from-piece.start:]) })
+}
+
+func (p *plan) claimForExtent(extent schema.Extent) {
+	p.claim(extent.Start, extent.End(), func(s span) { p.fetches = append(p.fetches, fetch{s, extent}) })
+}
+
+// claim hands to fill whatever is unclaimed from start up to end.
+func (p *plan) claim(start, end uint64, fill func(span)) {
+	for i, s := range slices.Backward(p.unclaimed) {
+		if claimed := s.within(start, end); len(claimed.into) > 0 {
+			fill(claimed)
+			p.unclaimed = slices.Replace(p.unclaimed, i, i+1, s.within(0, start), s.within(end, s.end()))
+		}
+	}
+	p.unclaimed = slices.DeleteFunc(p.unclaimed, func(s span) bool { return len(s.into) == 0 })
+}
+
+func (p *plan) carryOut(ctx context.Context, c *Client, ahead *readAhead) error {
+	for _, hole := range p.unclaimed {
+		clear(hole.into)
+	}
+	fill := func(f fetch) error {
+		if ahead.fill(ctx, f) {
+			return nil
+		}
+		return c.reader.Read(ctx, f.extent, f.from, f.into)
+	}
+	if len(p.fetches) == 1 {
+		return fill(p.fetches[0])
+	}
+	var group errgroup.Group
+	group.SetLimit(parallelFetches)
+	for _, f := range p.fetches {
+		group.Go(func() error { return fill(f) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,113 @@
+package mount
+
+import (
+	"math"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+const (
+	// preferredIOBytes sizes the buffers of stdio and the like. Each write is a trip through the kernel.
+	preferredIOBytes = 128 << 10
+	blockBytes       = 4 << 10
+	maxNameBytes     = 255
+	// There is no table of inodes to run out of, but programs expect a figure.
+	freeInodes = 1 << 40
+)
+
+func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	var attr api.Attr
+	var err error
+	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
+	if f := fs.files.get(in.Fh()); f != nil {
+		attr, err = f.Attr(r.ctx)
+	} else {
+		attr, err = fs.client.GetAttr(r.ctx, r.inode)
+	}
+	fillAttr(&out.Attr, &attr)
+	return r.end(err)
+}
+
+func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
+		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
+	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	var attr api.Attr
+	var err error
+	if f := fs.files.get(in.Fh); f != nil && request.Set&api.SetSize != 0 {
+		attr, err = f.SetAttr(r.ctx, r.caller, request)
+	} else {
+		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
+	}
+	fillAttr(&out.Attr, &attr)
+	return r.endChange(err)
+}
+
+func fields(valid uint32) (set api.Field) {
+	for _, pair := range []struct {
+		bit          uint32
+		field, voids api.Field
+	}{
+		{fuse.FATTR_MODE, api.SetMode, 0},
+		{fuse.FATTR_UID, api.SetUID, 0},
+		{fuse.FATTR_GID, api.SetGID, 0},
+		{fuse.FATTR_SIZE, api.SetSize, 0},
+		{fuse.FATTR_ATIME, api.SetAtime, 0},
+		{fuse.FATTR_MTIME, api.SetMtime, 0},
+		{fuse.FATTR_ATIME_NOW, api.SetAtimeNow, api.SetAtime},
+		{fuse.FATTR_MTIME_NOW, api.SetMtimeNow, api.SetMtime},
+	} {
+		if valid&pair.bit != 0 {
+			set = set&^pair.voids | pair.field
+		}
+	}
+	return set
+}
+
+func (fs *filesystem) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	return r.end(fs.client.Access(r.ctx, r.caller, r.inode, in.Mask))
+}
+
+func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	r := fs.begin(cancel, in)
+	space, err := fs.client.Space(r.ctx)
+	if err == nil {
+		unit := blockBytes * uint64(max(space.Copies, 1))
+		free := (space.CapacityBytes - min(space.UsedBytes, space.CapacityBytes)) / unit
+		*out = fuse.StatfsOut{Blocks: space.CapacityBytes / unit, Bfree: free, Bavail: free,
+			Files: freeInodes, Ffree: freeInodes, Bsize: blockBytes, Frsize: blockBytes, NameLen: maxNameBytes}
+	}
+	return r.end(err)
+}
+
+// fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
+func fillEntry(out *fuse.EntryOut, attr *api.Attr) {
+	out.NodeId = uint64(attr.Inode)
+	fillAttr(&out.Attr, attr)
+}
+
+func fillAttr(out *fuse.Attr, attr *api.Attr) {
+	*out = fuse.Attr{Ino: uint64(attr.Inode), Size: attr.Size, Blocks: (attr.Allocated + 511) / 512, Blksize: preferredIOBytes,
+		Mode: attr.Mode, Nlink: attr.Links, Owner: fuse.Owner{Uid: attr.UID, Gid: attr.GID}, Rdev: attr.Rdev}
+	out.Atime, out.Atimensec = splitTime(attr.Atime)
+	out.Mtime, out.Mtimensec = splitTime(attr.Mtime)
+	out.Ctime, out.Ctimensec = splitTime(attr.Ctime)
+}
+
+// FUSE carries signed seconds in an unsigned field.
+func splitTime(nanoseconds int64) (uint64, uint32) {
+	t := time.Unix(0, nanoseconds)
+	return uint64(t.Unix()), uint32(t.Nanosecond())
+}
+
+// joinTime clamps to the years 1678 to 2262.
+func joinTime(seconds uint64, nanoseconds uint32) int64 {
+	const limit = math.MaxInt64/int64(time.Second) - 1
+	return min(max(int64(seconds), -limit), limit)*int64(time.Second) + int64(nanoseconds)
+}

@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+// The kernel cuts a direct write into parts of at most maxPartPages runs of memory,
+// each within one page, and of at most maxPartBytes. That many bytes fit in that
+// many pages however they are aligned, so every part of a write(2) but the last is exactly that long.
+const (
+	maxPartPages = 256
+	maxPartBytes = (maxPartPages-1)*4096 + 1
+)
+
+const (
+	// When nothing shows whether a call is over, it is taken to be after this long with no part.
+	countedSilence   = 30 * time.Second
+	uncountedSilence = 2 * time.Second
+	watchedThreads   = 64
+)
+
+// threads tells where a write(2) ends, which no FUSE request says.
+//
+// The kernel counts each thread's finished write calls in /proc. The count is read
+// while a part is in hand. Parts with one count are of one call, and that call
+// has returned once the count has moved. This is exact for write, pwrite, writev,
+// pwritev, sendfile and copy_file_range. Where there is no count to read, a part
+// that is not full ends its call, which is exact for write and pwrite.
+type threads struct {
+	// counters keeps the files open, which makes a reading several times cheaper.
+	counters *lru.Cache[thread, *os.File]
+}
+
+func newThreads() *threads {
+	counters, _ := lru.NewWithEvict(watchedThreads, func(_ thread, f *os.File) { f.Close() }) // fails only for a size below 1
+	return &threads{counters}
+}
+
+func (ts *threads) close() { ts.counters.Purge() }
+
+// callOf returns the call that a part of the given length belongs to, or nil if the part must be its last.
+// A write through the page cache may be cut anywhere.
+func (ts *threads) callOf(writer thread, length int, direct bool) *client.Call {
+	if direct && length < maxPartPages {
+		return nil
+	}
+	short, began := direct && length < maxPartBytes, time.Now()
+	count, err := ts.finishedWrites(writer)
+	switch {
+	case err == nil:
+		return &client.Call{Thread: uint32(writer), Serial: count, Returned: func() bool {
+			return ts.returned(writer, count, short, time.Since(began))
+		}}
+	case short:
+		return nil
+	}
+	return &client.Call{Thread: uint32(writer), Returned: func() bool { return time.Since(began) > uncountedSilence }}
+}
+
+// returned reports whether the call that the writer made after count others is over.
+func (ts *threads) returned(writer thread, count uint64, short bool, silence time.Duration) bool {
+	now, err := ts.finishedWrites(writer)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && now != count {
+		return true
+	}
+	// The call may be of a kind that is never counted: io_uring, aio or splice.
+	call, _, blocked := writer.blockedIn()
+	if blocked && isWrite(call) {
+		return false
+	}
+	return blocked && short || silence > countedSilence
+}
+
+func isWrite(call systemCall) bool {
+	return slices.Contains([]int{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
+		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_IO_SUBMIT}, call.number)
+}
+
+func (ts *threads) finishedWrites(writer thread) (uint64, error) {
+	if f, ok := ts.counters.Get(writer); ok {
+		if count, err := readCount(f); err == nil {
+			return count, nil
+		}
+		ts.counters.Remove(writer) // the thread has ended, and another may have its number
+	}
+	fd, err := unix.Open(writer.path("io"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	f := os.NewFile(uintptr(fd), "io")
+	count, err := readCount(f)
+	if known, _ := ts.counters.ContainsOrAdd(writer, f); known {
+		f.Close()
+	}
+	return count, err
+}
+
+// readCount makes one system call, where ReadAt would make two.
+func readCount(f *os.File) (uint64, error) {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var text [256]byte
+	var n int
+	if closed := conn.Control(func(fd uintptr) { n, err = unix.Pread(int(fd), text[:], 0) }); closed != nil || err != nil {
+		return 0, errors.Join(closed, err)
+	}
+	return strconv.ParseUint(field(text[:n], "syscw"), 10, 64)
+}

@@ -1,0 +1,44 @@
+package mount
+
+import (
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+// An openDir takes one request at a time.
+type openDir struct {
+	*client.Dir
+	mu sync.Mutex
+}
+
+func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
+	if err == nil {
+		out.Fh = fs.dirs.add(&openDir{Dir: dir})
+	}
+	return r.end(err)
+}
+
+// ReadDir uses the number of the next entry as the offset.
+func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	dir := fs.dirs.get(in.Fh)
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	entries, err := dir.Read(r.ctx, in.Offset)
+	for _, entry := range entries {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type}) {
+			break
+		}
+	}
+	return r.end(err)
+}
+
+// FsyncDir has nothing to do, as a change to a directory is durable when it returns.
+func (fs *filesystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+
+func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) { fs.dirs.remove(in.Fh) }

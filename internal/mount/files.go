@@ -1,0 +1,99 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+// An openFile is a client's handle, and how the kernel was told to treat it.
+type openFile struct {
+	*client.Handle
+	direct bool
+}
+
+func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
+	if err == nil {
+		fs.opened(handle, in.Flags, out)
+	}
+	if in.Flags&syscall.O_TRUNC != 0 {
+		return r.endChange(err)
+	}
+	return r.end(err)
+}
+
+func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
+	if err == nil {
+		fillEntry(&out.EntryOut, new(handle.LastAttr()))
+		fs.opened(handle, in.Flags, &out.OpenOut)
+	}
+	return r.endChange(err)
+}
+
+// opened chooses how the kernel treats a file. It drops the file's pages in every case.
+//
+// Readers use the page cache. Writers bypass it, which saves a copy, and keeps
+// the kernel from cutting writes at pages and from caching an append at the wrong offset.
+// There are two exceptions. Only a cached O_SYNC write is followed by an FSYNC,
+// which marks its end exactly. And before Linux 6.6 only cached files can be mapped shared.
+func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.OpenOut) {
+	f := &openFile{Handle: handle}
+	switch mode := flags & syscall.O_ACCMODE; {
+	case mode == syscall.O_RDONLY:
+		out.OpenFlags = fuse.FOPEN_NOFLUSH
+	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
+		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
+	}
+	out.Fh = fs.files.add(f)
+}
+
+func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	r := fs.begin(cancel, &in.InHeader)
+	n, err := fs.files.get(in.Fh).ReadAt(r.ctx, buffer[:in.Size], in.Offset)
+	return fuse.ReadResultData(buffer[:n]), r.end(err)
+}
+
+func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	r := fs.begin(cancel, &in.InHeader)
+	f := fs.files.get(in.Fh)
+	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
+	if !part.Mapped {
+		part.Append = in.Flags&syscall.O_APPEND != 0
+		part.Call = fs.threads.callOf(thread(in.Pid), len(data), f.direct)
+	}
+	// pwritev2(2) can ask this of a direct file, and no FSYNC will follow.
+	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && len(data) < maxPartBytes
+	if sync {
+		part.Call = nil
+	}
+	err := f.WritePart(r.ctx, part)
+	if err == nil && sync {
+		err = f.Sync(r.ctx)
+	}
+	return uint32(len(data)), r.endChange(err)
+}
+
+// Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
+func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	if in.Pid != 0 {
+		fs.client.Between(r.inode, in.Pid)
+	}
+	return r.endChange(fs.files.get(in.Fh).Flush(r.ctx))
+}
+
+func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	return r.endChange(fs.files.get(in.Fh).Sync(r.ctx))
+}
+
+func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	fs.files.remove(in.Fh).Release()
+}

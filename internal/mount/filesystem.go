@@ -1,0 +1,62 @@
+package mount
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+// A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
+type filesystem struct {
+	fuse.RawFileSystem
+	client  *client.Client
+	log     *slog.Logger
+	threads *threads
+	files   table[*openFile]
+	dirs    table[*openDir]
+	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
+	mapsDirectFiles bool
+}
+
+func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads()}
+}
+
+func (fs *filesystem) Init(server *fuse.Server) {
+	fs.mapsDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
+
+// A table gives numbers to the handles that the kernel holds.
+type table[T any] struct {
+	mu      sync.RWMutex
+	last    uint64
+	handles map[uint64]T
+}
+
+func (t *table[T]) add(handle T) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.handles == nil {
+		t.handles = map[uint64]T{}
+	}
+	t.last++
+	t.handles[t.last] = handle
+	return t.last
+}
+
+// get returns the zero T for a number that is not in the table.
+func (t *table[T]) get(number uint64) T {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.handles[number]
+}
+
+func (t *table[T]) remove(number uint64) T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer delete(t.handles, number)
+	return t.handles[number]
+}

@@ -1,0 +1,108 @@
+// Package mount turns the kernel's FUSE requests into client calls.
+//
+// A node id is an inode number, so there is no table of nodes and nothing to
+// forget. The kernel checks no permissions (the servers do), and holds no dirty
+// data but that of memory maps.
+//
+// A request says too little about the system call behind it in three places, and
+// /proc supplies the rest: which groups the caller is in and whether it is being
+// killed (request.go), where a write(2) ends (calls.go), and whether a look-up is
+// about to open a FIFO or a device (special.go).
+package mount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+const (
+	subtype = "paddock"
+	// maxBackground bounds the kernel's read-ahead and write-back requests.
+	maxBackground = 64
+	// lingerFor is how long Run waits for the kernel to let go of a mount that it has detached.
+	lingerFor = time.Second
+)
+
+// A Config says where to mount, and how.
+type Config struct {
+	Mountpoint string
+	// Options are added to the mount's own, as in mount(8): ro, nosuid, nodev, noexec, allow_other.
+	Options []string
+	// Ready, if not nil, is called once the mount can be used.
+	Ready func()
+	Log   *slog.Logger
+}
+
+// Run serves the filesystem at the mount point until ctx ends or someone unmounts
+// it. It detaches the mount even if it is in use. The caller then closes the client.
+func Run(ctx context.Context, c *client.Client, config Config) error {
+	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if err := Prepare(config.Mountpoint); err != nil {
+		return err
+	}
+	fs := newFilesystem(c, log)
+	defer fs.threads.close()
+	server, err := fuse.NewServer(fs, config.Mountpoint, options(config, log))
+	if err != nil {
+		return fmt.Errorf("mounting %s: %w (is fuse3 installed, and may this user open /dev/fuse?)", config.Mountpoint, err)
+	}
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		server.Serve()
+	}()
+	if err = server.WaitMount(); err == nil {
+		if config.Ready != nil {
+			config.Ready()
+		}
+		select {
+		case <-served:
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	err = cmp.Or(err, Detach(config.Mountpoint))
+	select {
+	case <-served:
+	case <-time.After(lingerFor):
+	}
+	return err
+}
+
+func options(config Config, log *slog.Logger) *fuse.MountOptions {
+	root := os.Geteuid() == 0
+	var extra []string
+	if root {
+		extra = []string{"suid", "dev"}
+	}
+	return &fuse.MountOptions{
+		FsName:             subtype,
+		Name:               subtype,
+		Options:            append(extra, config.Options...),
+		AllowOther:         root,
+		DirectMount:        root,
+		MaxWrite:           maxPartBytes,
+		MaxBackground:      maxBackground,
+		DisableReadDirPlus: true,
+		DisableSplice:      true,
+		// The servers clear setuid bits, which spares each write a request for security.capability.
+		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2 |
+			fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		Logger: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		Debug:  log.Enabled(context.Background(), LevelTrace),
+		PanicHandler: func(cause any) fuse.Status {
+			panic(cause) // a mount that has lost its footing must not go on publishing
+		},
+	}
+}
+
+// LevelTrace logs every FUSE request.
+const LevelTrace = slog.LevelDebug - 4

@@ -1,0 +1,73 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Prepare clears what a killed mount has left at the mount point, and checks that it is free to use.
+func Prepare(mountpoint string) error {
+	for mounted(mountpoint) {
+		err := unix.Statfs(mountpoint, new(unix.Statfs_t))
+		if !errors.Is(err, unix.ENOTCONN) && !errors.Is(err, unix.ECONNABORTED) {
+			return fmt.Errorf("%s is in use by a running mount: stop that first", mountpoint)
+		}
+		if err := Detach(mountpoint); err != nil {
+			return err
+		}
+	}
+	info, err := os.Stat(mountpoint)
+	if err != nil {
+		return fmt.Errorf("the mount point must be a directory that exists: %w", err)
+	}
+	if !info.IsDir() {
+		return fmt.Errorf("the mount point %s must be a directory", mountpoint)
+	}
+	return nil
+}
+
+// Detach unmounts Paddock from the mount point, if it is there, however busy it is.
+func Detach(mountpoint string) error {
+	if !mounted(mountpoint) || unix.Unmount(mountpoint, unix.MNT_FORCE|unix.MNT_DETACH) == nil {
+		return nil
+	}
+	output, err := exec.Command("fusermount3", "-u", "-z", "--", mountpoint).CombinedOutput()
+	if err != nil && mounted(mountpoint) {
+		return fmt.Errorf("unmounting %s: %w: %s", mountpoint, err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+// mounted asks the kernel's table, since a mount that is dead or paused cannot answer for itself.
+func mounted(mountpoint string) bool {
+	table, _ := os.ReadFile("/proc/self/mounts") // without /proc there is nothing that we could clear
+	escape := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
+	return bytes.Contains(table, fmt.Appendf(nil, " %s fuse.%s ", escape.Replace(resolve(mountpoint)), subtype))
+}
+
+// resolve follows symbolic links as far as it can without touching the mount point itself.
+func resolve(path string) string {
+	const maxLinks = 40
+	path, _ = filepath.Abs(path)
+	for range maxLinks {
+		if parent, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil {
+			path = filepath.Join(parent, filepath.Base(path))
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(target) {
+			target = filepath.Join(filepath.Dir(path), target)
+		}
+		path = filepath.Clean(target)
+	}
+	return path
+}

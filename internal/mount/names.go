@@ -1,0 +1,69 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	r := fs.begin(cancel, in)
+	attr, err := fs.client.Lookup(r.ctx, r.caller, r.inode, name)
+	if err == nil {
+		err = checkSpecial(&attr, r.caller, thread(in.Pid))
+	}
+	fillEntry(out, &attr)
+	return r.end(err)
+}
+
+func (fs *filesystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, &in.InHeader, api.MakeRequest{Name: name, Mode: syscall.S_IFDIR | in.Mode&0o7777}, out)
+}
+
+func (fs *filesystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, &in.InHeader, api.MakeRequest{Name: name, Mode: in.Mode, Rdev: in.Rdev}, out)
+}
+
+func (fs *filesystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, in, api.MakeRequest{Name: name, Mode: syscall.S_IFLNK | 0o777, Target: target}, out)
+}
+
+func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.MakeRequest, out *fuse.EntryOut) fuse.Status {
+	r := fs.begin(cancel, in)
+	node.Dir = r.inode
+	attr, err := fs.client.Make(r.ctx, r.caller, node)
+	fillEntry(out, &attr)
+	return r.endChange(err)
+}
+
+func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	attr, err := fs.client.Link(r.ctx, r.caller, paddock.Inode(in.Oldnodeid), r.inode, name)
+	fillEntry(out, &attr)
+	return r.endChange(err)
+}
+
+func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	r := fs.begin(cancel, in)
+	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
+}
+
+func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	r := fs.begin(cancel, in)
+	return r.endChange(fs.client.Rmdir(r.ctx, r.caller, r.inode, name))
+}
+
+func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	return r.endChange(fs.client.Rename(r.ctx, r.caller, api.RenameRequest{
+		FromDir: r.inode, FromName: from, ToDir: paddock.Inode(in.Newdir), ToName: to, Flags: in.Flags}))
+}
+
+func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	r := fs.begin(cancel, in)
+	attr, err := fs.client.GetAttr(r.ctx, r.inode)
+	return []byte(attr.Target), r.end(err)
+}

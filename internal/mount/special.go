@@ -1,0 +1,55 @@
+package mount
+
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+// sysOpen is open(2) on amd64. Newer architectures have only openat(2).
+const sysOpen = 2
+
+func isSpecial(attr *api.Attr) bool {
+	kind := attr.Mode & unix.S_IFMT
+	return kind != unix.S_IFREG && kind != unix.S_IFDIR && kind != unix.S_IFLNK
+}
+
+// checkSpecial refuses the look-up of a FIFO, socket or device if the caller is
+// about to use it without permission. The kernel opens those itself, with no further request.
+func checkSpecial(attr *api.Attr, who client.Caller, caller thread) error {
+	if !isSpecial(attr) || who.May(attr, access.Read|access.Write) == nil {
+		return nil
+	}
+	call, ok := caller.awaitBlocked()
+	if !ok {
+		return nil
+	}
+	return who.May(attr, wantedBy(call))
+}
+
+// wantedBy returns the permissions that a system call needs on the last component of its path.
+func wantedBy(call systemCall) uint32 {
+	switch {
+	case call.number == unix.SYS_OPENAT:
+		return wantedByOpen(int(call.args[2]))
+	case call.number == sysOpen && runtime.GOARCH == "amd64":
+		return wantedByOpen(int(call.args[1]))
+	case call.number == unix.SYS_OPENAT2: // its flags are out of sight
+		return access.Read | access.Write
+	case call.number == unix.SYS_CONNECT || call.number == unix.SYS_SENDTO || call.number == unix.SYS_SENDMSG:
+		return access.Write
+	}
+	return 0
+}
+
+func wantedByOpen(flags int) uint32 {
+	const exclusive = unix.O_CREAT | unix.O_EXCL
+	if flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&exclusive == exclusive {
+		return 0
+	}
+	return client.Wants(flags &^ client.OpenToExecute)
+}
