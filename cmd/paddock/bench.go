@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/bench"
+	"github.com/paddockfs/paddock/internal/client"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -36,6 +36,7 @@ its own --copy, and --json. Then give the files to "paddock bench merge".`,
 		newFramesCommand(),
 		newAloneCommand(),
 		newMergeCommand(),
+		newCompareCommand(),
 	)
 	return command
 }
@@ -52,13 +53,15 @@ func newRenderCommand() *cobra.Command {
 func newHotDirCommand() *cobra.Command {
 	var l load
 	var directories int
-	command := l.command("hotdir", "Create files of 4 KiB in one directory from every mount",
+	var fileBytes int64
+	command := l.command("hotdir", "Create small files in one directory from every mount",
 		func(ctx context.Context, c bench.Config) (*bench.Result, error) {
-			return bench.HotDir(ctx, c, directories)
+			return bench.HotDir(ctx, c, directories, fileBytes)
 		})
 	l.addPaceFlags(command, time.Second)
 	l.addOutputFlags(command)
 	command.Flags().IntVar(&directories, "directories", 1, "spread the same work over so many directories, to compare")
+	command.Flags().Int64Var(&fileBytes, "bytes", 4<<10, "the size of each file")
 	return command
 }
 
@@ -97,6 +100,9 @@ type load struct {
 	output
 	mounts, victims []string
 	start           string
+	// clients, if set, replace the mounts. They join the filesystem that target names.
+	clients int
+	target  target
 }
 
 type loadFunc func(context.Context, bench.Config) (*bench.Result, error)
@@ -124,6 +130,8 @@ func (l *load) addPaceFlags(command *cobra.Command, warmup time.Duration) {
 	flags.DurationVar(&l.Warmup, "warmup", warmup, "how long to run before measuring")
 	flags.DurationVar(&l.FaultEvery, "fault-every", 0, "so often, pause a mount's process for up to 30s, or kill it and start it again")
 	flags.StringSliceVar(&l.victims, "victims", nil, "the mount `POINTS` that will be killed or paused, to report apart (default one for each fault, up to a quarter)")
+	flags.IntVar(&l.clients, "clients", 0, "in place of --mounts, use `N` clients inside this process, with no FUSE; needs --dir")
+	l.target.addFlags(command)
 }
 
 func (l *load) addOutputFlags(command *cobra.Command) {
@@ -135,17 +143,34 @@ func (l *load) run(ctx context.Context, run loadFunc) error {
 	if err := l.resolve(); err != nil {
 		return err
 	}
-	mounts, release, err := bench.OpenMounts(l.mounts)
+	mounts, release, err := l.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
 	l.Mounts = mounts
-	// A thread that blocks in a call keeps its processor until the runtime notices, so have enough for all.
-	runtime.GOMAXPROCS(max(runtime.NumCPU(), min(len(mounts)*l.Writers+4, 256)))
-	debug.SetGCPercent(800)
-	debug.SetMaxThreads(len(mounts)*l.Writers + 10000)
+	debug.SetGCPercent(400)
 	return l.report(run(ctx, l.Config))
+}
+
+func (l *load) open(ctx context.Context) (mounts []bench.Mount, release func(), err error) {
+	if l.clients <= 0 {
+		// A thread that blocks in a call keeps its processor until the runtime notices, so have enough for all.
+		threads := len(l.mounts) * max(l.Writers, 1)
+		runtime.GOMAXPROCS(max(runtime.NumCPU(), min(threads+4, 256)))
+		debug.SetMaxThreads(threads + 10000)
+		return bench.OpenMounts(l.mounts)
+	}
+	if len(l.mounts) > 0 {
+		return nil, nil, usagef("give --mounts or --clients, not both")
+	}
+	console, err := l.target.connect(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer console.close()
+	config := client.Config{Name: fmt.Sprintf("bench%d.%d", l.Seed, l.Copy), Meta: console.config.MetaAddrs(), Network: console.network, Log: newLogger()}
+	return bench.StartClients(ctx, config, l.clients)
 }
 
 // report prints the result if there is one, even if cleaning up failed.
@@ -187,37 +212,4 @@ func (l *load) resolve() (err error) {
 		l.Victims = rand.New(rand.NewPCG(l.Seed, 0)).Perm(len(l.mounts))[:max(1, min(faults, len(l.mounts)/4))]
 	}
 	return nil
-}
-
-func newMergeCommand() *cobra.Command {
-	var l load
-	command := &cobra.Command{
-		Use:   "merge FILE...",
-		Short: "Add up the --json results of the copies of one run",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, paths []string) error {
-			results, err := readResults(paths)
-			if err != nil {
-				return err
-			}
-			return l.report(bench.Merge(results))
-		},
-	}
-	l.output.addFlags(command)
-	return command
-}
-
-func readResults(paths []string) ([]*bench.Result, error) {
-	results := make([]*bench.Result, len(paths))
-	for i, path := range paths {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		results[i] = new(bench.Result)
-		if err := json.Unmarshal(text, results[i]); err != nil {
-			return nil, fmt.Errorf("%s is not the --json output of a load: %w", path, err)
-		}
-	}
-	return results, nil
 }

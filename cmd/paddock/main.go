@@ -36,6 +36,8 @@ func newRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Load and faults:",
 		newBenchCommand(),
+		newTortureCommand(),
+		newTortureLoadCommand(),
 	)
 	return root
 }

@@ -68,7 +68,7 @@ func TestPathsAreSixToTenDeep(t *testing.T) {
 func TestEveryLoadFindsALocalDiskRightAndLeavesNothing(t *testing.T) {
 	for name, load := range map[string]func(context.Context, Config) (*Result, error){
 		"render": Render, "jobstart": JobStart, "frames": Frames,
-		"hotdir": func(ctx context.Context, c Config) (*Result, error) { return HotDir(ctx, c, 1) },
+		"hotdir": func(ctx context.Context, c Config) (*Result, error) { return HotDir(ctx, c, 1, 4096) },
 		"alone":  func(ctx context.Context, c Config) (*Result, error) { return Alone(ctx, c, 50) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -137,7 +137,7 @@ func TestAStallIsChargedToTheFilesBehindIt(t *testing.T) {
 		return m.Open(path, flags)
 	}}}
 	// Only one call was slow, but half of the files were due in the first half of it.
-	if r := must(t)(HotDir(t.Context(), c, 1)); r.Waits.P50 < 490 || r.LongestStall < 1000 {
+	if r := must(t)(HotDir(t.Context(), c, 1, 4096)); r.Waits.P50 < 490 || r.LongestStall < 1000 {
 		t.Errorf("%+v", r.Tally)
 	}
 }
@@ -162,7 +162,7 @@ func TestCopiesShareOneDirectoryAndMerge(t *testing.T) {
 		c := c
 		c.Copy = i
 		running.Go(func() {
-			r, err := HotDir(t.Context(), c, 1)
+			r, err := HotDir(t.Context(), c, 1, 4096)
 			text, _ := json.Marshal(r)
 			if err != nil || json.Unmarshal(text, results[i]) != nil {
 				t.Error(err)

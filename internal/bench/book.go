@@ -137,7 +137,15 @@ func (b *book) check(mount int, work func() error) {
 
 // delete runs and enters the deletion of a file.
 func (b *book) delete(mount int, work func() error) error {
-	return b.counted(mount, work, func(t *Tally) { t.Deleted++ })
+	return b.counted(mount, work, func(t *Tally) { t.Deleted++; t.Changes++ })
+}
+
+func (b *book) changed(mount int, changes int64) {
+	if since := time.Since(b.start); since >= 0 && since <= b.duration {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.tally(mount).Changes += changes
+	}
 }
 
 func (b *book) counted(mount int, work func() error, count func(*Tally)) error {
@@ -147,7 +155,7 @@ func (b *book) counted(mount int, work func() error, count func(*Tally)) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.outcome(mount, began, ended, err)
-	if err == nil && began.After(b.start) {
+	if err == nil && ended.After(b.start) {
 		count(b.tally(mount))
 	}
 	return err

@@ -31,15 +31,15 @@ func Render(ctx context.Context, c Config) (*Result, error) {
 
 // HotDir creates small files under new names in one directory, from every mount, and deletes nothing
 // meanwhile. With several directories it does the same work spread evenly, to compare with.
-func HotDir(ctx context.Context, c Config, directories int) (*Result, error) {
+func HotDir(ctx context.Context, c Config, directories int, fileBytes int64) (*Result, error) {
 	r, err := newRun("hotdir", "files", c)
 	if err != nil {
 		return nil, err
 	}
-	if directories < 1 {
-		return nil, errors.New("--directories must be positive")
+	if directories < 1 || fileBytes < 0 {
+		return nil, errors.New("--directories must be positive, and --bytes not negative")
 	}
-	return r.publish(ctx, newTree(r.sharedRandom(), r.root, 0, directories), func(p *publisher) job { return creator{p} })
+	return r.publish(ctx, newTree(r.sharedRandom(), r.root, 0, directories), func(p *publisher) job { return creator{p, fileBytes} })
 }
 
 func (r *run) publish(ctx context.Context, t *tree, newJob func(*publisher) job) (*Result, error) {
@@ -149,10 +149,18 @@ func (p *publisher) fill(o *output, size int64, flags int, renamed bool) (err er
 	} else if err = p.write(m, o.draft(), syscall.O_EXCL, o.content); err == nil {
 		err = blame("rename", o.draft(), m.Rename(o.draft(), o.path))
 	}
-	if o.doubtful = err != nil; !o.doubtful && o.witness != noWitness {
+	if o.doubtful = err != nil; o.doubtful {
+		return err
+	}
+	if o.witness != noWitness {
 		p.latest = o
 	}
-	return err
+	changes := 1 + min(size, 1) // the name, and the bytes if there are any
+	if renamed {
+		changes++
+	}
+	p.book.changed(p.mount, changes)
+	return nil
 }
 
 func (p *publisher) checkLatest() {
@@ -163,11 +171,13 @@ func (p *publisher) checkLatest() {
 }
 
 // A creator is the job of HotDir.
-type creator struct{ *publisher }
+type creator struct {
+	*publisher
+	size int64
+}
 
 func (c creator) work() (int64, error) {
-	const size = 4 << 10
-	return size, c.fill(c.newOutput(c.dirs[c.random.IntN(len(c.dirs))]), size, syscall.O_EXCL, false)
+	return c.size, c.fill(c.newOutput(c.dirs[c.random.IntN(len(c.dirs))]), c.size, syscall.O_EXCL, false)
 }
 
 func (c creator) tidy() { c.checkLatest() }

@@ -41,6 +41,9 @@ type Tally struct {
 	PerSecond float64 `json:"per_second"`
 	Bytes     int64   `json:"bytes"`
 	MBPerSec  float64 `json:"mb_per_second"`
+	// Changes counts creates, closes that publish, renames and deletes. For Paddock each is one transaction.
+	Changes       int64   `json:"transactions"`
+	ChangesPerSec float64 `json:"transactions_per_second"`
 	// Waits run from when work was due. Large files are left out; what failed or never finished is not.
 	Waits Waits `json:"waits"`
 	// LongestStall is the longest that a thread spent on one piece of work of any size or kind.
@@ -150,6 +153,7 @@ func (t *Tally) add(other *Tally) {
 	t.Seconds = max(t.Seconds, other.Seconds)
 	t.Done += other.Done
 	t.Bytes += other.Bytes
+	t.Changes += other.Changes
 	t.Waits.add(other.Waits)
 	t.LongestStall = max(t.LongestStall, other.LongestStall)
 	t.Unfinished += other.Unfinished
@@ -174,6 +178,7 @@ func (r *Result) summarize() {
 	for _, t := range r.tallies() {
 		if t.Seconds > 0 {
 			t.PerSecond, t.MBPerSec = float64(t.Done)/t.Seconds, float64(t.Bytes)/1e6/t.Seconds
+			t.ChangesPerSec = float64(t.Changes) / t.Seconds
 		}
 		t.Waits.summarize()
 	}
@@ -204,6 +209,9 @@ func (r *Result) Print(w io.Writer) {
 
 func (t *Tally) printRate(w io.Writer) {
 	fmt.Fprintf(w, "  %-8s %.0f %s/s", cmp.Or(t.Name, "rate"), t.PerSecond, t.Unit)
+	if t.Changes > 0 {
+		fmt.Fprintf(w, ", %.0f transactions/s", t.ChangesPerSec)
+	}
 	if t.Bytes > 0 {
 		fmt.Fprintf(w, ", %.0f MB/s", t.MBPerSec)
 	}

@@ -81,3 +81,6 @@ func LastWords(log string) error {
 	text = bytes.TrimSpace(text)
 	return fmt.Errorf("%s (from %s)", text[bytes.LastIndexByte(text, '\n')+1:], log)
 }
+
+// Signal signals the process, even one that has yet to claim its pidfile.
+func (p *Process) Signal(signal syscall.Signal) { p.command.Process.Signal(signal) }

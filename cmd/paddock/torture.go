@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/torture"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+func newTortureCommand() *cobra.Command {
+	var (
+		target target
+		output output
+		config = torture.Config{Progress: os.Stderr}
+	)
+	command := &cobra.Command{
+		Use:   "torture --dir DIR",
+		Short: "Hurt a cluster on this machine under load, and judge every answer",
+		Long: `Torture kills, pauses and cuts off the nodes of a cluster, and empties and rolls back their disks,
+while it records every call on the mounts. It checks the record against the filesystem's promises,
+runs fsck, and checks that deleting every file empties the disks. It exits with 1 if it found anything.
+
+If DIR is new it makes a cluster there. One that "paddock up" made has all its nodes restarted.
+Do not use one whose files you need.`,
+		Example: "  paddock torture --dir /tmp/rack --duration 10m",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("seed") {
+				config.Seed = rand.Uint64N(1e9)
+			}
+			report, err := runTorture(command.Context(), &target, config)
+			if err != nil {
+				return err
+			}
+			if err := output.print(report, func(w io.Writer) { describeTorture(w, report) }); err != nil || report.Passed {
+				return err
+			}
+			return fmt.Errorf("seed %d broke a promise; the evidence is in %s", report.Seed, report.Evidence)
+		},
+	}
+	target.addPlaceFlags(command)
+	output.addFlags(command)
+	flags := command.Flags()
+	flags.Uint64Var(&config.Seed, "seed", 0, "decides the faults and the load (default a new one)")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "for about how long to inject faults")
+	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these `KINDS`: "+strings.Join(torture.Kinds(), ", "))
+	return command
+}
+
+func runTorture(ctx context.Context, target *target, config torture.Config) (_ *torture.Report, err error) {
+	if config.Duration <= 0 {
+		return nil, usagef("--duration must be positive")
+	}
+	for _, name := range config.Faults {
+		if !slices.Contains(torture.Kinds(), name) {
+			return nil, usagef("there is no fault called %q", name)
+		}
+	}
+	if err := cluster.CheckFUSE(); err != nil {
+		return nil, err
+	}
+	if config.Program, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	path, err := target.path()
+	if err != nil {
+		return nil, err
+	}
+	if config.Cluster, err = cluster.Load(path); errors.Is(err, fs.ErrNotExist) {
+		config.Cluster, err = torture.NewCluster(path, config.Program)
+	}
+	if err != nil {
+		return nil, err
+	}
+	unlock, err := cluster.LockDir(config.Cluster.Dir())
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	return torture.Run(ctx, config)
+}
+
+func describeTorture(w io.Writer, r *torture.Report) {
+	var faults []string
+	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+		faults = append(faults, fmt.Sprint(r.Faults[kind], " ", kind))
+	}
+	fmt.Fprintf(w, "Seed %d ran for %.0f s, with these faults: %s.\n", r.Seed, r.Seconds, strings.Join(faults, ", "))
+	fmt.Fprintf(w, "It judged %d calls, of which %d had unknown outcomes, beside %d passes of the scrubber.\n", r.Calls, r.Unknown, r.Scrubs)
+	for _, omitted := range r.Omitted {
+		fmt.Fprintf(w, "Omitted: %s.\n", omitted)
+	}
+	for _, v := range r.Violations[:min(len(r.Violations), 20)] {
+		fmt.Fprintf(w, "! %s: %s\n", v.Rule, v.Text)
+	}
+	if r.Passed {
+		fmt.Fprintln(w, "Every promise held.")
+	}
+}
+
+// newTortureLoadCommand is the process in which the torture runs its load.
+func newTortureLoadCommand() *cobra.Command {
+	var target target
+	command := &cobra.Command{
+		Use:    torture.LoadCommand,
+		Hidden: true,
+		RunE: func(*cobra.Command, []string) error {
+			console, err := target.open()
+			if err != nil {
+				return err
+			}
+			defer console.close()
+			return torture.ServeLoad(func(ctx context.Context) (*api.EpochsReply, error) {
+				return route.Call(ctx, console.router, paddock.Control, api.Epochs, &wire.Empty{})
+			})
+		},
+	}
+	target.addFlags(command)
+	return command
+}

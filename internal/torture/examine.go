@@ -1,0 +1,238 @@
+package torture
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+)
+
+const (
+	// healTimeout is how long a cluster may stay degraded, or keep dead bytes, with no fault left.
+	healTimeout  = 2 * time.Minute
+	checkTimeout = 10 * time.Minute
+	// emptyBytes is what a block server's own records may take up when it holds no data.
+	emptyBytes = 8 << 20
+)
+
+// tool runs one of the program's commands on the cluster, as an operator would, and decodes its report.
+func (t *torture) tool(ctx context.Context, limit time.Duration, report any, args ...string) (status int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	args = append(args, "--config", t.Cluster.Path)
+	if report != nil {
+		args = append(args, "--json")
+	}
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, t.Program, args...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	err = command.Run()
+	if report != nil {
+		if decodeErr := json.Unmarshal(stdout.Bytes(), report); decodeErr == nil || err == nil {
+			err = decodeErr
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("paddock %s: %w: %s", args[0], err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return command.ProcessState.ExitCode(), err
+}
+
+// A status is the part of "paddock status" that the torture reads.
+type status struct {
+	Leader     string
+	Partitions []struct {
+		ID       int
+		Leader   string
+		Replicas []string
+	}
+	Mounts []struct {
+		Name, State string
+	}
+	CatchingUp []string `json:"catching_up"`
+}
+
+func (t *torture) status(ctx context.Context) (s status, err error) {
+	_, err = t.tool(ctx, 10*time.Second, &s, "status")
+	return s, err
+}
+
+// leaderOr returns the leader of the control partition if it can be found quickly.
+func (f *fault) leaderOr(otherwise *node) *node {
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	s, _ := f.status(ctx)
+	if i := slices.IndexFunc(f.nodes, func(n *node) bool { return n.Name == s.Leader }); i >= 0 {
+		return f.nodes[i]
+	}
+	return otherwise
+}
+
+// await retries check until it passes, and otherwise returns its last complaint.
+func await(ctx context.Context, check func() error) error {
+	deadline := time.Now().Add(healTimeout)
+	for {
+		err := check()
+		if err == nil || ctx.Err() != nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("after %v with no fault, %w", healTimeout, err)
+		}
+		sleep(ctx, 200*time.Millisecond)
+	}
+}
+
+// awaitWhole waits until every node is up, and every replica and copy is in place.
+func (t *torture) awaitWhole(ctx context.Context) {
+	began := time.Now()
+	err := awaitReady(ctx, t.nodes)
+	if err == nil {
+		err = await(ctx, func() error { return t.checkWhole(ctx) })
+	}
+	if err != nil && ctx.Err() == nil {
+		t.broke(ruleHeals, "%v", err)
+	} else if took := time.Since(began); took > 2*time.Second {
+		t.say("whole after %.1f s", took.Seconds())
+	}
+}
+
+func (t *torture) checkWhole(ctx context.Context) error {
+	s, err := t.status(ctx)
+	if err != nil {
+		return err
+	}
+	if len(s.CatchingUp) > 0 {
+		return fmt.Errorf("%v are catching up", s.CatchingUp)
+	}
+	for _, p := range s.Partitions {
+		if p.Leader == "" || len(p.Replicas) != t.Cluster.Replicas {
+			return fmt.Errorf("partition %d has the leader %q and the replicas %v", p.ID, p.Leader, p.Replicas)
+		}
+	}
+	for _, m := range s.Mounts {
+		if m.State == "fencing" {
+			return fmt.Errorf("%s is being fenced", m.Name)
+		}
+	}
+	return nil
+}
+
+// findings are what fsck and the scrubber report.
+type findings struct {
+	Files       int64 `json:"files"`
+	Dangling    int64 `json:"dangling_entries"`
+	DoubleOwned int64 `json:"double_owned_extents"`
+	Leaked      int64 `json:"leaked_bytes"`
+	Damaged     int64 `json:"damaged_files"`
+}
+
+// keepScrubbing runs one pass after another. Faults may break a pass off, but none may find a damaged file.
+func (t *torture) keepScrubbing(ctx context.Context) {
+	for sleep(ctx, 200*time.Millisecond) {
+		var found findings
+		if _, err := t.tool(ctx, healTimeout, &found, "scrub", "--once"); err != nil {
+			continue
+		}
+		if found.Damaged > 0 {
+			t.broke(ruleRepairable, "the scrubber found %d damaged files", found.Damaged)
+		}
+		t.mu.Lock()
+		t.report.Scrubs++
+		t.mu.Unlock()
+	}
+}
+
+// examine ends the run: it crashes the mounts, checks the filesystem, and empties it.
+func (t *torture) examine(ctx context.Context) error {
+	for _, n := range t.mounts() {
+		n.kill()
+		if _, err := t.tool(ctx, healTimeout, nil, "fence", n.Name); err != nil {
+			t.broke(ruleHeals, "%v", err)
+			return nil
+		}
+	}
+	if err := t.checkOffline(ctx); err != nil {
+		if ctx.Err() == nil {
+			t.broke(ruleRepairable, "%v", err)
+		}
+		return nil
+	}
+	if err := t.startAll(ctx, t.mounts()...); err != nil {
+		return err
+	}
+	return t.checkReclaimed(ctx)
+}
+
+// checkOffline allows the first pass only what crashes may leave, which is leaked space.
+func (t *torture) checkOffline(ctx context.Context) error {
+	var first, second findings
+	exit, err := t.tool(ctx, checkTimeout, &first, "fsck", "--repair", "--verify-data")
+	if err != nil {
+		return err
+	}
+	t.say("fsck --repair: exit %d, %+v", exit, first)
+	if exit > 1 || first.Dangling+first.DoubleOwned+first.Damaged > 0 {
+		return fmt.Errorf("fsck --repair exited with %d, and found %+v", exit, first)
+	}
+	if exit, err = t.tool(ctx, checkTimeout, &second, "fsck", "--verify-data"); err != nil {
+		return err
+	}
+	t.say("fsck: exit %d, %+v", exit, second)
+	if exit != 0 || second != (findings{Files: second.Files}) {
+		return fmt.Errorf("after repair, fsck exited with %d, and found %+v", exit, second)
+	}
+	return nil
+}
+
+func (t *torture) checkReclaimed(ctx context.Context) error {
+	load, err := t.spawnLoad()
+	if err != nil {
+		return err
+	}
+	defer load.close()
+	var empty bool
+	if err := load.watched(ctx, "Empty", t.order(), &empty); err != nil {
+		t.blameLoad(ctx, fmt.Errorf("deleting every file: %w", err))
+		return nil
+	}
+	if !empty {
+		t.omit("the check that the disks empty needs a filesystem with no other files")
+		return nil
+	}
+	err = await(ctx, func() (err error) {
+		for _, n := range t.withRole(cluster.RoleBlock) {
+			if used := diskUse(n.Data); used > emptyBytes {
+				err = errors.Join(err, fmt.Errorf("%s still takes up %d bytes", n.Name, used))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.broke(ruleReclaims, "every file is deleted, but %v", err)
+	} else {
+		t.say("every file is deleted, and the block servers' disks are empty")
+	}
+	return nil
+}
+
+// diskUse is du(1).
+func diskUse(dir string) (bytes int64) {
+	filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		var stat syscall.Stat_t
+		if syscall.Lstat(path, &stat) == nil {
+			bytes += stat.Blocks * 512
+		}
+		return nil
+	})
+	return bytes
+}

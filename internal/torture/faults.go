@@ -1,0 +1,140 @@
+package torture
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+)
+
+func kinds() []kind {
+	return []kind{
+		{name: "kill", weight: 6, inject: (*fault).kill},
+		{name: "restart", weight: 2, inject: (*fault).restart},
+		{name: "pause", weight: 6, inject: (*fault).pause},
+		{name: "blackout", weight: 1, inject: (*fault).blackout},
+		{name: "fence", weight: 2, inject: (*fault).fence},
+		{name: "hold", weight: 6, inject: (*fault).hold},
+		{name: "delay", weight: 2, inject: (*fault).delay},
+		{name: "reset", weight: 2, inject: (*fault).reset},
+		{name: "cut", weight: 3, inject: (*fault).cut, lacks: lacksFirewall},
+		{name: "loss", weight: 2, inject: (*fault).loss, lacks: lacksFirewall},
+		{name: "empty-disk", weight: 2, inject: (*fault).emptyDisk, lacks: lacksRedundancy, costly: true},
+		{name: "older-disk", weight: 2, inject: (*fault).olderDisk, lacks: lacksRedundancy, costly: true},
+		{name: "amnesia", weight: 1, inject: (*fault).amnesia, lacks: lacksRedundancy, costly: true},
+	}
+}
+
+func lacksFirewall(t *torture) string {
+	if t.network.firewall == nil {
+		return "root and nft(8)"
+	}
+	return ""
+}
+
+// outage takes the nodes down for a while.
+func (f *fault) outage(nodes []*node, takeDown func(*node)) {
+	defer f.seize(nodes...)()
+	length := f.length()
+	defer f.announce(nodes, "%s for %v", names(nodes), length)()
+	for _, n := range nodes {
+		takeDown(n)
+	}
+	sleep(f.ctx, length)
+	for _, n := range nodes {
+		n.start()
+	}
+}
+
+func (f *fault) kill() { f.outage([]*node{f.victim()}, (*node).kill) }
+
+func (f *fault) restart() {
+	f.outage([]*node{f.victim()}, func(n *node) { n.terminate(f.lease()) })
+}
+
+// blackout kills every metadata server, every server, or every node.
+func (f *fault) blackout() {
+	f.outage(pick(f.random, [][]*node{f.withRole(cluster.RoleMeta), f.servers(), f.nodes}), (*node).kill)
+}
+
+func (f *fault) pause() {
+	n := f.victim()
+	defer f.seize(n)()
+	length := f.length()
+	defer f.announce([]*node{n}, "%s for %v", n.Name, length)()
+	n.life.Signal(syscall.SIGSTOP)
+	sleep(f.ctx, length)
+	n.life.Signal(syscall.SIGCONT)
+}
+
+// fence ends the epoch of a mount that is healthy, and has no timer to warn it.
+func (f *fault) fence() {
+	n := pick(f.random, f.mounts())
+	defer f.announce([]*node{n}, "%s", n.Name)()
+	f.tool(f.ctx, 2*f.lease(), nil, "fence", n.Name) // other faults may make it fail
+}
+
+// sever impairs some of a victim's links for a while.
+func (f *fault) sever(how string, impair func([]*lane) (undo func())) {
+	n := f.victim()
+	others := f.servers()
+	switch draw := f.random.IntN(6); {
+	case draw < 2:
+		others = f.withRole(cluster.RoleMeta)
+	case draw < 3 && n.Role == cluster.RoleMount:
+		others = f.withRole(cluster.RoleBlock)
+	case draw < 4:
+		others = []*node{pick(f.random, others)}
+	case n.Role != cluster.RoleMount:
+		others = f.nodes
+	}
+	others = slices.DeleteFunc(slices.Clone(others), func(other *node) bool { return other == n })
+	if len(others) == 0 {
+		return
+	}
+	direction := pick(f.random, []string{"<->", "<->", "->", "<-"})
+	var lanes []*lane
+	for _, other := range others {
+		if direction != "<-" {
+			lanes = append(lanes, f.network.lanes(n.Name, other.Name)...)
+		}
+		if direction != "->" {
+			lanes = append(lanes, f.network.lanes(other.Name, n.Name)...)
+		}
+	}
+	length := f.length()
+	defer f.announce([]*node{n}, "%s %s %s%s for %v", n.Name, direction, names(others), how, length)()
+	defer impair(lanes)()
+	sleep(f.ctx, length)
+}
+
+// hold keeps bytes in the network, and delivers them afterwards.
+func (f *fault) hold() {
+	f.sever("", func(lanes []*lane) func() { return impair(lanes, 1, 0) })
+}
+
+func (f *fault) delay() {
+	delay := between(f.random, time.Millisecond, 200*time.Millisecond).Round(time.Millisecond)
+	f.sever(fmt.Sprint(" by ", delay), func(lanes []*lane) func() { return impair(lanes, 0, delay) })
+}
+
+func (f *fault) cut() {
+	f.sever("", func(lanes []*lane) func() { return f.network.firewall.drop(lanes, 100) })
+}
+
+func (f *fault) loss() {
+	percent := 1 + f.random.IntN(10)
+	f.sever(fmt.Sprintf(" of %d%%", percent), func(lanes []*lane) func() { return f.network.firewall.drop(lanes, percent) })
+}
+
+// reset breaks a node's connections a few times. That loses calls and answers, and excuses nobody.
+func (f *fault) reset() {
+	n, times := f.victim(), 1+f.random.IntN(10)
+	defer f.announce(nil, "%s %d times", n.Name, times)()
+	for range times {
+		f.network.reset(n.Name)
+		sleep(f.ctx, between(f.random, 0, 300*time.Millisecond))
+	}
+}

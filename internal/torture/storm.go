@@ -1,0 +1,160 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+)
+
+const mostAtOnce = 4
+
+// A kind is one way to hurt the cluster.
+type kind struct {
+	name string
+	// weight is how often it is drawn, compared with the others.
+	weight int
+	// inject returns once the fault is over, and every node that it stopped is running again.
+	inject func(*fault)
+	// lacks says what this cluster or machine would need for it, if anything.
+	lacks func(*torture) string
+	// A costly fault spends the cluster's redundancy. It waits until the cluster is whole, and a storm has only one.
+	costly bool
+}
+
+// chooseKinds returns the kinds to draw from, each as often as its weight.
+func (t *torture) chooseKinds() (chosen []kind, err error) {
+	for _, k := range kinds() {
+		switch {
+		case len(t.Faults) > 0 && !slices.Contains(t.Faults, k.name):
+		case k.lacks != nil && k.lacks(t) != "":
+			t.omit(k.name + " needs " + k.lacks(t))
+		default:
+			chosen = append(chosen, slices.Repeat([]kind{k}, k.weight)...)
+		}
+	}
+	if len(chosen) == 0 {
+		return nil, fmt.Errorf("none of the faults is possible: %s", strings.Join(t.report.Omitted, "; "))
+	}
+	return chosen, nil
+}
+
+// Kinds returns the names of the faults.
+func Kinds() (names []string) {
+	for _, k := range kinds() {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+// storm lets the load run in peace for a moment, and then injects a few faults that overlap.
+func (t *torture) storm(ctx context.Context, load *loadProcess, random *rand.Rand) {
+	var drawn []kind
+	for want := 1 + random.IntN(mostAtOnce); want > 0; want-- {
+		if k := pick(random, t.kinds); !k.costly || !slices.ContainsFunc(drawn, isCostly) {
+			drawn = append(drawn, k)
+		}
+	}
+	if slices.ContainsFunc(drawn, isCostly) {
+		t.awaitWhole(ctx)
+	}
+	sleep(ctx, between(random, 500*time.Millisecond, 3*time.Second))
+	var raging sync.WaitGroup
+	for i, k := range drawn {
+		f := &fault{torture: t, ctx: ctx, load: load, kind: k.name, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		// Later faults tend to come about one lease in, when the first is being fenced.
+		offset := time.Duration(min(i, 1)) * between(random, 0, t.lease()*5/4)
+		raging.Go(func() {
+			if sleep(ctx, offset) {
+				k.inject(f)
+			}
+		})
+	}
+	raging.Wait()
+}
+
+func isCostly(k kind) bool { return k.costly }
+
+func (t *torture) lease() time.Duration { return t.Cluster.Lease.Duration }
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)))
+}
+
+// A fault is one injection.
+type fault struct {
+	*torture
+	ctx    context.Context
+	load   *loadProcess
+	kind   string
+	random *rand.Rand
+}
+
+// announce enters the fault in the record. Only the mounts among victims may get errors because of it.
+func (f *fault) announce(victims []*node, format string, args ...any) (ended func()) {
+	what := f.kind + " " + fmt.Sprintf(format, args...)
+	f.say("%s", what)
+	f.mu.Lock()
+	f.report.Faults[f.kind]++
+	f.mu.Unlock()
+	notice := Notice{What: what}
+	for _, n := range victims {
+		if n.Role == cluster.RoleMount {
+			notice.Excuses = append(notice.Excuses, n.Name)
+		}
+	}
+	ended = f.load.announce(notice)
+	time.Sleep(between(f.random, 0, 5*time.Millisecond))
+	return ended
+}
+
+// length draws how long a fault lasts: half are over in a moment, and most of the rest outlast a lease.
+func (f *fault) length() time.Duration {
+	if f.random.IntN(2) == 0 {
+		return between(f.random, 0, 2*time.Second).Round(time.Millisecond)
+	}
+	return between(f.random, f.lease()*3/4, f.lease()*7/4).Round(time.Millisecond)
+}
+
+// victim draws a node. Mounts get the most attention, and then the leader of the control partition.
+func (f *fault) victim() *node {
+	meta := pick(f.random, f.withRole(cluster.RoleMeta))
+	switch draw := f.random.IntN(10); {
+	case draw < 4:
+		return pick(f.random, f.mounts())
+	case draw < 7:
+		return pick(f.random, f.withRole(cluster.RoleBlock))
+	case draw < 9:
+		return f.leaderOr(meta)
+	}
+	return meta
+}
+
+// seize keeps other faults from the nodes' processes until release.
+func (f *fault) seize(nodes ...*node) (release func()) {
+	for _, n := range f.nodes { // always in this order, so that faults cannot deadlock
+		if slices.Contains(nodes, n) {
+			n.Lock()
+		}
+	}
+	return func() {
+		for _, n := range nodes {
+			n.Unlock()
+		}
+	}
+}
+
+func names(nodes []*node) string {
+	all := make([]string, len(nodes))
+	for i, n := range nodes {
+		all[i] = n.Name
+	}
+	return strings.Join(all, ",")
+}
