@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -15,6 +16,8 @@ type Caller struct {
 	UID, GID uint32
 	// Groups finds its supplementary groups, if a permission turns out to depend on them. Nil means none.
 	Groups func() []uint32
+	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
+	Within func(pid uint32) bool
 }
 
 // as fills in *sent and runs attempt, and does so again with the groups if they are needed.
@@ -59,7 +62,7 @@ type changeRequest[Request any] interface {
 // change makes a call that takes effect at most once, under whichever epoch is live.
 func change[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (*Reply, error) {
 	s, err := c.live(ctx)
-	if err != nil {
+	if err = cmp.Or(err, c.mayChange(who)); err != nil {
 		return nil, err
 	}
 	return changeUnder(ctx, c, s, who, p, m, request)

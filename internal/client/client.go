@@ -58,6 +58,7 @@ type Client struct {
 	router  *route.Router
 	reader  *data.Reader
 	files   *openFiles
+	lockers *lockers
 	metrics *metrics
 
 	// Reading ahead has memory of its own, so that it never holds up a writer.
@@ -82,6 +83,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		config:       config,
 		pool:         wire.NewPool(config.Network),
 		files:        newOpenFiles(),
+		lockers:      &lockers{byInode: map[paddock.Inode][]*locker{}},
 		writeBuffers: newBuffers(config.BufferBytes / 4 * 3),
 		readBuffers:  newBuffers(config.BufferBytes / 4),
 		rejoined:     make(chan struct{}),

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"syscall"
@@ -29,6 +30,9 @@ type Handle struct {
 // O_APPEND and OpenToExecute. The handle sees all that was published before the call.
 func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flags int) (*Handle, error) {
 	s, err := c.live(ctx)
+	if Wants(flags)&access.Write != 0 {
+		err = cmp.Or(err, c.mayChange(who))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +69,7 @@ func Wants(flags int) (want uint32) {
 // already. If that is neither a file nor a directory, it fails with ESTALE: look the name up again.
 func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name string, permissions uint32, flags int) (*Handle, error) {
 	s, err := c.live(ctx)
-	if err != nil {
+	if err = cmp.Or(err, c.mayChange(who)); err != nil {
 		return nil, err
 	}
 	defer c.files.creating()()
@@ -186,6 +190,7 @@ func (h *Handle) Close(ctx context.Context) error {
 func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
+	h.releaseLocks()
 	if h.draft == nil || !h.draft.dirty() {
 		c.files.release(h.file)
 		return
@@ -198,7 +203,7 @@ func (h *Handle) Release() {
 
 func (h *Handle) err() error {
 	if h.draft == nil {
-		return nil
+		return h.file.client.lockers.lost(func(l *locker) bool { return l.handle.Load() == h })
 	}
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()

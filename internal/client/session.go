@@ -45,6 +45,7 @@ func (c *Client) stayJoined(s *session) {
 		for _, f := range c.files.all() {
 			f.dropDraft(s.ended())
 		}
+		c.lockers.noteFence()
 		s = c.rejoin()
 	}
 }

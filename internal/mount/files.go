@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"cmp"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
 )
@@ -12,6 +15,8 @@ import (
 type openFile struct {
 	*client.Handle
 	direct bool
+	// lockedAt is the file's version when a lock was last taken through the handle.
+	lockedAt atomic.Uint64
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -46,7 +51,10 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 	f := &openFile{Handle: handle}
 	switch mode := flags & syscall.O_ACCMODE; {
 	case mode == syscall.O_RDONLY:
-		out.OpenFlags = fuse.FOPEN_NOFLUSH
+		// A reader's close has nothing to do, unless it is to drop its process's locks.
+		if !handle.MayBeLocked() {
+			out.OpenFlags = fuse.FOPEN_NOFLUSH
+		}
 	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
 		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
 	}
@@ -85,13 +93,33 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	if in.Pid != 0 {
 		fs.client.Between(r.inode, in.Pid)
 	}
-	return r.endChange(fs.files.get(in.Fh).Flush(r.ctx))
+	f := fs.files.get(in.Fh)
+	return r.endChange(cmp.Or(f.Flush(r.ctx), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	return r.endChange(fs.files.get(in.Fh).Sync(r.ctx))
+}
+
+func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	return r.endChange(fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length))
+}
+
+// Lseek is asked only for SEEK_DATA and SEEK_HOLE.
+func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	var err error
+	if f := fs.files.get(in.Fh); in.Whence == unix.SEEK_DATA {
+		out.Offset, err = f.NextData(r.ctx, in.Offset)
+	} else {
+		out.Offset, err = f.NextHole(r.ctx, in.Offset)
+	}
+	return r.end(err)
 }
 
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {

@@ -13,6 +13,7 @@ import (
 type filesystem struct {
 	fuse.RawFileSystem
 	client  *client.Client
+	server  *fuse.Server
 	log     *slog.Logger
 	threads *threads
 	files   table[*openFile]
@@ -26,6 +27,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 }
 
 func (fs *filesystem) Init(server *fuse.Server) {
+	fs.server = server
 	fs.mapsDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 

@@ -91,6 +91,7 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 		DirectMount:        root,
 		MaxWrite:           maxPartBytes,
 		MaxBackground:      maxBackground,
+		EnableLocks:        true,
 		DisableReadDirPlus: true,
 		DisableSplice:      true,
 		// The servers clear setuid bits, which spares each write a request for security.capability.

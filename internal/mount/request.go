@@ -41,7 +41,7 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 	return request{
 		ctx:    ctx,
 		inode:  paddock.Inode(header.NodeId),
-		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.groups},
+		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.groups, Within: caller.within},
 		log:    fs.log,
 		cancel: cancel,
 		watch: time.AfterFunc(uninterruptibleFor, func() {

@@ -39,6 +39,19 @@ func (t thread) groups() (groups []uint32) {
 	return groups
 }
 
+// within reports whether the thread belongs to the process, or to one of its descendants.
+func (t thread) within(process uint32) bool {
+	for t != 0 {
+		status := t.read("status")
+		if field(status, "Tgid") == fmt.Sprint(process) {
+			return true
+		}
+		parent, _ := strconv.ParseUint(field(status, "PPid"), 10, 32)
+		t = thread(parent)
+	}
+	return false
+}
+
 func signalSet(signals ...unix.Signal) (set uint64) {
 	for _, signal := range signals {
 		set |= 1 << (signal - 1)

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+// closeGrace is how long a flock that must not wait does wait. The kernel tells a
+// mount of a file's last close only after close(2) has returned, so the lock that
+// is in the way may be one that its holder has every right to think gone.
+const closeGrace = 100 * time.Millisecond
+
+// TryLock is F_SETLK, and flock(2) with LOCK_NB. Once it succeeds, the handle sees all that the last holder wrote.
+//
+// The lock's Epoch is ignored. Its Owner is any number that tells the owners of
+// fcntl locks on this mount apart. A flock is owned by the handle.
+func (h *Handle) TryLock(ctx context.Context, lock schema.Lock) error {
+	if !lock.Flock {
+		return h.takeLock(ctx, lock)
+	}
+	grace, cancel := context.WithTimeout(ctx, closeGrace)
+	defer cancel()
+	if err := h.Lock(ctx, lock, grace.Done()); err != syscall.EINTR {
+		return err
+	}
+	return syscall.EAGAIN
+}
+
+// Lock is TryLock, but waits for other locks to go. If interrupted closes first, it fails with EINTR.
+func (h *Handle) Lock(ctx context.Context, lock schema.Lock, interrupted <-chan struct{}) error {
+	for {
+		if err := h.takeLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		if err := h.awaitLock(ctx, lock, interrupted); err != nil {
+			return err
+		}
+	}
+}
+
+func (h *Handle) takeLock(ctx context.Context, lock schema.Lock) error {
+	c := h.file.client
+	s, err := c.live(ctx)
+	if err = cmp.Or(err, h.err()); err != nil {
+		return err
+	}
+	if err := c.lockers.enrol(h, s, lock).lock(ctx, lock); err != nil {
+		return err
+	}
+	_, err = c.GetAttr(ctx, h.Inode())
+	return err
+}
+
+// awaitLock returns once nothing is in the way of the lock.
+func (h *Handle) awaitLock(ctx context.Context, lock schema.Lock, interrupted <-chan struct{}) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-interrupted:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	for {
+		obstacle, err := h.testLock(ctx, lock, true)
+		switch {
+		case ctx.Err() != nil:
+			return syscall.EINTR
+		case obstacle == nil:
+			return err
+		}
+	}
+}
+
+// TestLock is F_GETLK. A lock that another mount holds has no PID.
+func (h *Handle) TestLock(ctx context.Context, lock schema.Lock) (obstacle *schema.Lock, err error) {
+	return h.testLock(ctx, lock, false)
+}
+
+func (h *Handle) testLock(ctx context.Context, lock schema.Lock, wait bool) (*schema.Lock, error) {
+	c := h.file.client
+	if l := c.lockers.find(h, lock); l != nil {
+		lock = l.own(lock)
+	} else {
+		lock.Epoch, lock.Owner = c.Epoch(), 0
+	}
+	reply, err := ask(ctx, c, h.Inode().Partition(), api.TestLock, &api.TestLockRequest{Inode: h.Inode(), Lock: lock, Wait: wait})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Obstacle != nil && reply.Obstacle.Epoch != lock.Epoch {
+		reply.Obstacle.PID = 0
+	}
+	return reply.Obstacle, nil
+}
+
+// Unlock publishes this mount's writes to the file, and then takes the lock's bytes
+// out of its owner's locks. It fails if a fence had taken them away already.
+func (h *Handle) Unlock(ctx context.Context, lock schema.Lock) error {
+	if l := h.file.client.lockers.find(h, lock); l != nil {
+		return l.unlock(ctx, lock)
+	}
+	return nil
+}
+
+// DropLocks is what close(2) does to its caller's fcntl locks on the file, whichever handle took them.
+func (h *Handle) DropLocks(ctx context.Context, owner uint64) error {
+	c, key := h.file.client, keyOf(h, schema.Lock{Owner: owner})
+	for _, l := range c.lockers.remove(h.Inode(), func(l *locker) bool { return l.key == key }) {
+		done := make(chan struct{})
+		c.spawn(func() { l.retire(); close(done) })
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return gaveUp(ctx)
+		}
+	}
+	return nil
+}
+
+// releaseLocks drops, in the background, the locks that last until the handle's end.
+func (h *Handle) releaseLocks() {
+	c := h.file.client
+	for _, l := range c.lockers.remove(h.Inode(), func(l *locker) bool { return l.handle.Load() == h }) {
+		c.spawn(l.retire)
+	}
+}
+
+// MayBeLocked reports whether anyone on this mount has asked for a lock on the file, and not closed it since.
+func (h *Handle) MayBeLocked() bool { return h.file.client.lockers.any(h.Inode()) }

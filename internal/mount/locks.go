@@ -1,0 +1,59 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+func lockOf(in *fuse.LkIn) schema.Lock {
+	return schema.Lock{Owner: in.Owner, Flock: in.LkFlags&fuse.LK_FLOCK != 0, Exclusive: in.Lk.Typ == syscall.F_WRLCK,
+		First: in.Lk.Start, Last: in.Lk.End, PID: in.Lk.Pid}
+}
+
+func (fs *filesystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	obstacle, err := fs.files.get(in.Fh).TestLock(r.ctx, lockOf(in))
+	switch {
+	case obstacle == nil:
+		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
+	case obstacle.Exclusive:
+		out.Lk = fuse.FileLock{Typ: syscall.F_WRLCK, Start: obstacle.First, End: obstacle.Last, Pid: obstacle.PID}
+	default:
+		out.Lk = fuse.FileLock{Typ: syscall.F_RDLCK, Start: obstacle.First, End: obstacle.Last, Pid: obstacle.PID}
+	}
+	return r.end(err)
+}
+
+func (fs *filesystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return fs.setLock(cancel, in, false)
+}
+
+// SetLkw stops waiting at any signal, as it would on a local disk. The kernel starts it again if the signal allows.
+func (fs *filesystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return fs.setLock(cancel, in, true)
+}
+
+func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	if in.Pid != 0 {
+		fs.client.Between(r.inode, in.Pid)
+	}
+	f := fs.files.get(in.Fh)
+	var err error
+	switch {
+	case in.Lk.Typ == syscall.F_UNLCK:
+		return r.endChange(f.Unlock(r.ctx, lockOf(in)))
+	case wait:
+		err = f.Lock(r.ctx, lockOf(in), cancel)
+	default:
+		err = f.TryLock(r.ctx, lockOf(in))
+	}
+	if version := f.LastAttr().Version; err == nil && f.lockedAt.Swap(version) != version {
+		// The last holder's bytes must not hide behind cached pages, or mapped ones.
+		fs.server.InodeNotify(in.NodeId, 0, 0)
+	}
+	return r.endChange(err)
+}
