@@ -2,12 +2,13 @@ package api
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple TakeArenaRequest TakeArenaReply SealRequest LocateRequest Placement SpaceReply
+//msgp:vartuple TakeArenaRequest TakeArenaReply SealRequest LocateRequest Placement SpaceReply DamageReport
 
 // These calls go to the leader of the control partition. All are safe to repeat.
 var (
@@ -20,6 +21,8 @@ var (
 	Locate = wire.Method[LocateRequest, Placement]{ID: 502, Name: "Locate", Roles: paddock.AnyRole}
 	// Space says how full the block servers are.
 	Space = wire.Method[wire.Empty, SpaceReply]{ID: 503, Name: "Space", Roles: paddock.AnyRole}
+	// ReportDamage has every copy of a piece checked, and the bad ones mended from a good one.
+	ReportDamage = wire.Method[DamageReport, wire.Empty]{ID: 504, Name: "ReportDamage", Roles: paddock.AnyRole}
 )
 
 // A TakeArenaRequest asks for room to write.
@@ -56,3 +59,6 @@ type SpaceReply struct {
 	UsedBytes, CapacityBytes uint64
 	Copies                   int
 }
+
+// A DamageReport names a piece that failed its checksums.
+type DamageReport struct{ Piece schema.Piece }

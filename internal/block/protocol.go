@@ -89,7 +89,10 @@ type ReadReply struct {
 }
 
 // A RegisterRequest introduces a server.
-type RegisterRequest struct{ Name, Addr, Domain string }
+type RegisterRequest struct {
+	Name, Addr, Domain string
+	Disk               uint64
+}
 
 // A Description is a server's account of itself.
 type Description struct {

@@ -51,8 +51,8 @@ type Config struct {
 	CapacityBytes uint64
 	// MergeBytesPerSecond limits what it copies from its peers. Zero means the default.
 	MergeBytesPerSecond int
-	// Ready, if set, is called once the disk is loaded and the server listens.
-	Ready   func()
+	// Prepare, if set, is given the server once the disk is loaded, before any call is answered.
+	Prepare func(*wire.Server)
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -94,10 +94,11 @@ func Run(ctx context.Context, config Config) error {
 	context.AfterFunc(s.volume.life, cancel)
 	var registering sync.WaitGroup
 	registering.Go(func() { s.register(ctx, config) })
-	if config.Ready != nil {
-		config.Ready()
+	w := s.handlers(config.Network)
+	if config.Prepare != nil {
+		config.Prepare(w)
 	}
-	s.handlers(config.Network).Serve(ctx, listener)
+	w.Serve(ctx, listener)
 	cancel()
 	registering.Wait()
 	return context.Cause(s.volume.life)
@@ -124,7 +125,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 // register tells the control partition that the server exists. From then on its leader does the asking.
 func (s *server) register(ctx context.Context, config Config) {
 	router := route.New(s.peers, config.Meta)
-	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name)}
+	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name), Disk: s.volume.diskID}
 	for {
 		attempt, cancel := context.WithTimeout(ctx, registerPause)
 		_, err := route.Call(attempt, router, paddock.Control, Register, request)

@@ -108,6 +108,9 @@ func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.P
 		bytes, err := r.fetchFrom(ctx, addr, part, patience)
 		switch {
 		case err == nil:
+			if errors.Is(errors.Join(errs...), paddock.ErrCorrupt) {
+				r.report(ctx, part)
+			}
 			return bytes, nil
 		case !errors.Is(err, paddock.ErrGone) && !errors.Is(err, paddock.ErrCorrupt):
 			err = fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
@@ -119,6 +122,13 @@ func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.P
 		return nil, fmt.Errorf("arena %d has no copy to read: %w", part.Arena, paddock.ErrUnavailable)
 	}
 	return nil, errors.Join(errs...)
+}
+
+// report has the bad copy of a piece mended. If the report is lost, the next reader or the scrubber makes another.
+func (r *Reader) report(ctx context.Context, part schema.Piece) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	route.Call(ctx, r.router, paddock.Control, api.ReportDamage, &api.DamageReport{Piece: part})
 }
 
 func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, patience time.Duration) ([]byte, error) {

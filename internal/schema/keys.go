@@ -24,6 +24,7 @@
 //	L holder name      counter   the latest epoch of a mount
 //	A arena            Arena     where its copies are, and who may append
 //	T epoch token      Tenure    a stretch of an arena that was lent to an epoch
+//	S arena            counter   present while the arena waits to be handed on
 //	B name             BlockServer
 //	W arena            counter   present while the arena may hold bytes that nothing refers to
 package schema
@@ -59,6 +60,7 @@ const (
 	LatestEpochs Table = 'L'
 	Arenas       Table = 'A'
 	Tenures      Table = 'T'
+	Spares       Table = 'S'
 	BlockServers Table = 'B'
 	Sweeps       Table = 'W'
 )
@@ -230,6 +232,12 @@ func TenureKey(e paddock.Epoch, t paddock.Token) store.Key {
 func TenuresOf(e paddock.Epoch) store.Range {
 	return store.Prefix(Tenures.key(paddock.Control, "", uint64(e)))
 }
+
+// SpareKey names the mark on an arena that has no owner and room for another.
+func SpareKey(a paddock.ArenaID) store.Key { return Spares.key(paddock.Control, "", uint64(a)) }
+
+// BlockServerName returns the name in a BlockServer's key.
+func BlockServerName(k store.Key) string { return string(k[fieldsStart:]) }
 
 // BlockServerKey names a BlockServer.
 func BlockServerKey(name string) store.Key { return BlockServers.key(paddock.Control, name) }

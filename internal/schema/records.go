@@ -175,6 +175,10 @@ type Arena struct {
 	Token paddock.Token
 	// Sealed is the offset below which nothing more can be published.
 	Sealed uint64
+	// Version starts at 1, and rises whenever Copies changes.
+	Version uint64
+	// Leaving, if set, is the one of Copies that will go once the last of them has been filled.
+	Leaving string
 }
 
 // A Tenure is an epoch's right to append to an arena, from Start, under the token in its key.
@@ -188,4 +192,26 @@ type BlockServer struct {
 	Addr string
 	// Domain is its failure domain. Copies of an arena go to different ones.
 	Domain string
+	// State is what the operator wants of it, and Orders how often that has been said.
+	State  ServerState
+	Orders uint64
+	// Boot and Disk are its run and its disk when it was last known to hold exactly what it should.
+	Boot, Disk uint64
+	// Owed says that it has yet to be given its share of the data.
+	Owed bool
+}
+
+// A ServerState is what the operator wants of a block server.
+type ServerState uint8
+
+// The states.
+const (
+	Active    ServerState = iota // it is given arenas
+	Draining                     // its copies are moved elsewhere
+	Removing                     // the same, without waiting for it if it is down, and then it is forgotten
+	Abandoned                    // the same, even if what only it holds is lost
+)
+
+func (s ServerState) String() string {
+	return [...]string{"active", "draining", "removing", "abandoned"}[min(s, Abandoned)]
 }

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o = msgp.AppendString(o, z.Copies[za0001])
@@ -31,6 +31,8 @@ func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Sealed)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendString(o, z.Leaving)
 	return
 }
 
@@ -92,6 +94,22 @@ func (z *Arena) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Leaving, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaving")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -110,17 +128,22 @@ func (z *Arena) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += msgp.StringPrefixSize + len(z.Copies[za0001])
 	}
-	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size
+	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Leaving)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
+	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendUint64(o, z.Orders)
+	o = msgp.AppendUint64(o, z.Boot)
+	o = msgp.AppendUint64(o, z.Disk)
+	o = msgp.AppendBool(o, z.Owed)
 	return
 }
 
@@ -149,6 +172,50 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+			z.State = ServerState(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Orders, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Boot, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Disk, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Owed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -162,8 +229,8 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z BlockServer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain)
+func (z *BlockServer) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -1198,6 +1265,34 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Receipt) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Reply)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ServerState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ServerState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ServerState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ServerState) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -1,0 +1,200 @@
+package arena
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// probePause is the time between two probes of a block server. The leader asks,
+// and is not told, because what matters is whether its own calls get through.
+const probePause = 500 * time.Millisecond
+
+// A member is what the leader knows of a block server. It is guarded by the term's lock, and copied to be used outside it.
+type member struct {
+	name   string
+	record schema.BlockServer
+	// said is its last description, raised by the tenures that have been placed on it since.
+	said    block.Description
+	saidAt  time.Time // when that was asked for
+	upAt    time.Time // when it last answered well, or the term began
+	up      bool
+	overdue bool // it has been down for longer than the grace
+	// filling is how many copies it is being given now.
+	filling int
+	// empty says that no arena lists it, and that none will while it stays as it is.
+	empty bool
+
+	probeWanted chan struct{}
+}
+
+// lost reports whether healing goes on without the server.
+func (m member) lost() bool { return !m.up && (m.overdue || m.record.State >= schema.Removing) }
+
+// behind reports whether the server has restarted, or been lost, since it last caught up.
+func (m member) behind() bool { return m.said.Boot != m.record.Boot }
+
+// sameDisk reports whether its disk is the one that last caught up, or at worst an older copy of that.
+func (m member) sameDisk() bool { return m.said.Disk == m.record.Disk }
+
+func (m member) capacity() uint64 { return m.said.UsedBytes + m.said.FreeBytes }
+
+func (t *term) member(name string) member {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if m := t.members[name]; m != nil {
+		return *m
+	}
+	return member{name: name, record: schema.BlockServer{State: schema.Abandoned}}
+}
+
+// fleet returns every member, in the order of their names.
+func (t *term) fleet() (members []member) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(t.members)) {
+		members = append(members, *t.members[name])
+	}
+	return members
+}
+
+// change applies fn to the named member, if there is one.
+func (t *term) change(name string, fn func(*member)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if m := t.members[name]; m != nil {
+		fn(m)
+	}
+}
+
+func (t *term) client(m member) *wire.Client { return t.Pool.To(m.record.Addr) }
+
+// reload makes the members match the stored records.
+func (t *term) reload(ctx context.Context) error {
+	select {
+	case t.reloading <- struct{}{}:
+		defer func() { <-t.reloading }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	records := map[string]schema.BlockServer{}
+	err := t.scan(ctx, schema.BlockServers, func(pair store.Pair) error {
+		var record schema.BlockServer
+		err := schema.Decode(pair.Value, &record)
+		records[schema.BlockServerName(pair.Key)] = record
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.members, func(name string, _ *member) bool { _, kept := records[name]; return !kept })
+	for name, record := range records {
+		m := t.members[name]
+		if m == nil {
+			m = &member{name: name, upAt: time.Now(), probeWanted: make(chan struct{}, 1)}
+			t.members[name] = m
+			t.spawn(func() { t.probeLoop(name, m.probeWanted) })
+		}
+		if record.Orders != m.record.Orders {
+			m.empty = false
+			t.healer.restart()
+		}
+		m.record = record
+	}
+	return nil
+}
+
+// changeServer applies fn to a server's stored record, if there is one.
+func (t *term) changeServer(ctx context.Context, name string, fn func(*schema.BlockServer)) error {
+	err := t.update(ctx, func(tx store.Tx) error {
+		if record := getServer(tx, name); record != nil {
+			fn(record)
+			schema.Put(tx, schema.BlockServerKey(name), record)
+		}
+		return nil
+	})
+	return errors.Join(err, t.reload(ctx))
+}
+
+func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*wire.Empty, error) {
+	err := t.update(ctx, func(tx store.Tx) error {
+		record := getServer(tx, request.Name)
+		if record == nil {
+			record = &schema.BlockServer{Disk: request.Disk, Owed: true}
+		}
+		record.Addr, record.Domain = request.Addr, request.Domain
+		schema.Put(tx, schema.BlockServerKey(request.Name), record)
+		return nil
+	})
+	if err == nil {
+		err = t.reload(ctx)
+	}
+	t.change(request.Name, func(m *member) { wake(m.probeWanted) })
+	return nil, err
+}
+
+func (t *term) probeLoop(name string, wanted chan struct{}) {
+	for t.ctx.Err() == nil && t.member(name).probeWanted == wanted {
+		t.probe(t.ctx, name)
+		select {
+		case <-wanted:
+		case <-time.After(probePause):
+		case <-t.ctx.Done():
+		}
+	}
+}
+
+// probe asks the server how it is, and tells the healer of any news.
+func (t *term) probe(ctx context.Context, name string) {
+	askedAt := time.Now()
+	said, err := ask(ctx, t.client(t.member(name)), block.Describe, &wire.Empty{})
+	switch {
+	case ctx.Err() != nil:
+		return
+	case err == nil && said.Name != name:
+		err = fmt.Errorf("%s answers at its address", said.Name)
+	case err == nil && said.Stalled:
+		err = fmt.Errorf("its disk is stalled: %w", paddock.ErrBusy)
+	}
+	t.change(name, func(m *member) {
+		if askedAt.Before(m.saidAt) {
+			return
+		}
+		before := *m
+		if m.saidAt, m.up = askedAt, err == nil; m.up {
+			m.said, m.upAt = *said, askedAt
+		}
+		m.overdue = !m.up && time.Since(m.upAt) > t.Grace
+		t.notice(before, m, err)
+	})
+}
+
+func (t *term) notice(before member, m *member, whyDown error) {
+	first := before.saidAt.IsZero()
+	if m.up != before.up || first {
+		m.empty = false
+		wake(t.healer.wanted)
+	}
+	if m.lost() != before.lost() || m.said.Boot != before.said.Boot {
+		t.healer.restart()
+	}
+	switch {
+	case before.up && !m.up:
+		t.Log.Warn("block server is down", "server", m.name, "err", whyDown)
+	case m.overdue && !before.overdue:
+		t.Log.Warn("block server is lost, so its copies will be rebuilt", "server", m.name, "after", t.Grace)
+	case m.up && !before.up && before.said.Boot != 0:
+		t.Log.Info("block server is back", "server", m.name, "restarted", m.said.Boot != before.said.Boot)
+	}
+}

@@ -1,0 +1,185 @@
+package arena
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// maxOrders share one transaction.
+	maxOrders = 256
+	// openTimeout is short, because Open does not touch the disk and a writer is waiting.
+	openTimeout = 500 * time.Millisecond
+)
+
+var errStale = fmt.Errorf("the arena or its servers changed meanwhile: %w", paddock.ErrBusy)
+
+// An order asks for a tenure to be stored.
+type order struct {
+	epoch paddock.Epoch
+	site  site
+	done  chan struct{}
+
+	// These are set when done is closed.
+	token  paddock.Token
+	tenure schema.Tenure
+	err    error
+}
+
+// take lends an arena. Its three steps are in the one order that no fence can slip through:
+//
+//  1. Choose the servers, and so the run of each that the Opens will name.
+//  2. Store the tenure, if the epoch is live. A fence that begins later will find it.
+//  3. Open the token on each server. If the fence's Close got there first, it is
+//     refused: by the same run for its token, and by any later run for its boot.
+//
+// A tenure whose Open fails, or whose reply is lost, ends with the epoch's next seal.
+func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.TakeArenaReply, error) {
+	if err := t.Holders.Check(ctx, request.Epoch); err != nil {
+		return nil, err
+	}
+	site, err := t.findSite(request.Avoid)
+	if err != nil {
+		return nil, err
+	}
+	o := &order{epoch: request.Epoch, site: site, done: make(chan struct{})}
+	select {
+	case t.orders <- o:
+		<-o.done
+	case <-t.ctx.Done():
+		return nil, paddock.ErrNotLeader
+	}
+	if o.err != nil {
+		return nil, o.err
+	}
+	if err := t.open(ctx, o); err != nil {
+		return nil, fmt.Errorf("%w: %v", paddock.ErrBusy, err)
+	}
+	reply := &api.TakeArenaReply{Token: o.token, Start: o.tenure.Start, End: block.ArenaBytes}
+	reply.Arena = o.tenure.Arena
+	for _, m := range site.servers {
+		reply.Addrs = append(reply.Addrs, m.record.Addr)
+	}
+	return reply, nil
+}
+
+// open marks a server that fails, so that the caller's next try goes elsewhere.
+func (t *term) open(ctx context.Context, o *order) error {
+	opening, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	return errors.Join(inParallel(o.site.servers, func(_ int, server member) error {
+		_, err := block.Open.Call(opening, t.client(server), &block.OpenRequest{
+			Boot: server.said.Boot, Arena: o.tenure.Arena, Token: o.token, Holder: wire.PeerOf(ctx).Name, Start: o.tenure.Start,
+		})
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		t.change(server.name, func(m *member) {
+			if errors.Is(err, syscall.ENOSPC) {
+				m.said.FreeBytes = 0
+				return
+			}
+			before := *m
+			m.up = m.up && !errors.Is(err, paddock.ErrUnavailable)
+			t.notice(before, m, err)
+			wake(m.probeWanted)
+		})
+		return err
+	})...)
+}
+
+// lendLoop stores tenures in batches. Each needs the same counters, so a
+// transaction apiece would have the whole farm conflict when a server dies.
+func (t *term) lendLoop() {
+	for {
+		orders := t.nextOrders()
+		if len(orders) == 0 {
+			return
+		}
+		err := t.update(t.ctx, func(tx store.Tx) error {
+			for _, o := range orders {
+				o.err = lend(tx, o)
+			}
+			return nil
+		})
+		for _, o := range orders {
+			if err != nil {
+				o.err = err
+			}
+			if o.site.arena != 0 && errors.Is(o.err, paddock.ErrFenced) {
+				t.addSpare(spare{o.site.arena, o.site.names()})
+			}
+			close(o.done)
+		}
+	}
+}
+
+func (t *term) nextOrders() (orders []*order) {
+	select {
+	case o := <-t.orders:
+		orders = append(orders, o)
+	case <-t.ctx.Done():
+		return nil
+	}
+	for len(orders) < maxOrders {
+		select {
+		case o := <-t.orders:
+			orders = append(orders, o)
+		default:
+			return orders
+		}
+	}
+	return orders
+}
+
+func (s site) names() (names []string) {
+	for _, m := range s.servers {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+// lend changes nothing if it fails.
+func lend(tx store.Tx, o *order) error {
+	if epoch := schema.Get[schema.Epoch](tx, schema.EpochKey(o.epoch)); epoch == nil || epoch.State != schema.Live {
+		return fmt.Errorf("epoch %d: %w", o.epoch, paddock.ErrFenced)
+	}
+	id, record := o.site.arena, &schema.Arena{Copies: o.site.names(), Version: 1}
+	if !allActive(tx, record.Copies...) {
+		return errStale
+	}
+	if id == 0 {
+		id = paddock.ArenaID(schema.LastArena.Next(tx, paddock.Control, 1))
+	} else {
+		record = getArena(tx, id)
+		if record == nil || tx.Get(schema.SpareKey(id)) == nil || !slices.Equal(record.Copies, o.site.names()) {
+			return errStale
+		}
+		tx.Delete(schema.SpareKey(id))
+	}
+	o.token = paddock.Token(schema.LastToken.Next(tx, paddock.Control, 1))
+	o.tenure = schema.Tenure{Arena: id, Start: record.Sealed}
+	record.Owner, record.Token = o.epoch, o.token
+	schema.Put(tx, schema.ArenaKey(id), record)
+	schema.Put(tx, schema.TenureKey(o.epoch, o.token), &o.tenure)
+	return nil
+}
+
+// allActive is compared by whatever lists a server in an arena, so that none is added behind a drain's scan.
+func allActive(tx store.Tx, names ...string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		server := getServer(tx, name)
+		return server == nil || server.State != schema.Active
+	})
+}

@@ -1,0 +1,222 @@
+package arena
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// mergeTimeout frees the healer from a server that hangs. A merge that is cut short keeps what it has copied.
+const mergeTimeout = 5 * time.Minute
+
+var errNoRoom = errors.New("no block server in another failure domain has room for a copy")
+
+// A copy moves in three stored steps, whether its server is lost, draining or only too full:
+//
+//  1. The new server is listed, last, and the old is marked as leaving. From here on
+//     discards reach the new copy too, so none falls between it and its source.
+//  2. The new server merges from the others, which ends any tenure.
+//  3. The old server is taken off the list. Only then is it told to drop its copy.
+//
+// The methods below each make one step, and return the record as it then is.
+
+// relocate moves the arena's copies off every departing server.
+func (p *pass) relocate(id paddock.ArenaID) error {
+	records, err := p.readArenas(p.ctx, id)
+	if err != nil {
+		return err
+	}
+	for record := records[0]; record != nil && err == nil; {
+		if record.Leaving != "" {
+			record, err = p.finishMove(id, record)
+			continue
+		}
+		leaving := slices.IndexFunc(record.Copies, func(name string) bool { return p.member(name).departing() })
+		if leaving < 0 {
+			break
+		}
+		record, err = p.beginMove(id, record, record.Copies[leaving], func(member) bool { return true })
+	}
+	return err
+}
+
+// beginMove picks a server that passes the test to take over from leaving.
+func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving string, test func(member) bool) (*schema.Arena, error) {
+	if _, err := p.sources(record.Copies, leaving); err != nil {
+		return nil, err
+	}
+	var domains []string
+	for _, name := range without(record.Copies, leaving) {
+		domains = append(domains, p.member(name).record.Domain)
+	}
+	p.mu.Lock()
+	chosen := p.choose(1, nil, func(m member) bool {
+		return m.roomy() && !slices.Contains(record.Copies, m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
+	})
+	p.mu.Unlock()
+	if len(chosen) == 0 {
+		return nil, errNoRoom
+	}
+	return p.relist(id, record.Version, func(tx store.Tx, record *schema.Arena) error {
+		if !allActive(tx, chosen[0].name) {
+			return errStale
+		}
+		record.Copies, record.Leaving = append(record.Copies, chosen[0].name), leaving
+		return nil
+	})
+}
+
+// finishMove fills the new copy and unlists the old one. If the new server turns out to be unfit, it unlists that instead.
+func (p *pass) finishMove(id paddock.ArenaID, record *schema.Arena) (*schema.Arena, error) {
+	last := len(record.Copies) - 1
+	joining, unlisted := p.member(record.Copies[last]), record.Leaving
+	var full error
+	if joining.departing() {
+		unlisted = joining.name
+	} else if err := p.fill(joining, id, record); errors.Is(err, syscall.ENOSPC) {
+		unlisted, full = joining.name, err
+	} else if err != nil {
+		return nil, err
+	}
+	record, err := p.relist(id, record.Version, func(_ store.Tx, record *schema.Arena) error {
+		record.Copies, record.Leaving = without(record.Copies, unlisted), ""
+		return nil
+	})
+	if m := p.member(unlisted); err == nil && record != nil && !m.lost() && p.dismiss(m, id, record) != nil {
+		// Catching up includes dismissing strays.
+		err = errors.Join(errStale, p.changeServer(p.term.ctx, unlisted, func(s *schema.BlockServer) { s.Boot = 0 }))
+	}
+	return record, errors.Join(err, full)
+}
+
+func (p *pass) fill(joining member, id paddock.ArenaID, record *schema.Arena) error {
+	sources, err := p.sources(without(record.Copies, joining.name), record.Leaving)
+	if err != nil {
+		return err
+	}
+	p.change(joining.name, func(m *member) { m.filling++ })
+	defer p.change(joining.name, func(m *member) { m.filling-- })
+	_, err = p.merge(joining, &block.MergeRequest{Arena: id, Version: record.Version, Token: record.Token, Sources: sources})
+	return err
+}
+
+// sources returns the addresses from which a new copy will get all that was confirmed.
+// The leaving copy is first, so that a move makes no arena depend on fewer originals.
+// A lost server is left out only if another still has the disk that it last caught up
+// with. If that disk has been put back in time, dismiss makes up for it when the lost one returns.
+func (p *pass) sources(copies []string, leaving string) (addrs []string, err error) {
+	var missed string
+	vouched := false
+	for _, name := range append([]string{leaving}, without(copies, leaving)...) {
+		switch m := p.member(name); {
+		case m.up:
+			addrs, vouched = append(addrs, m.record.Addr), vouched || m.sameDisk()
+		case !m.lost():
+			return nil, fmt.Errorf("%s is down", name)
+		case m.record.State != schema.Abandoned:
+			missed = name
+		}
+	}
+	if missed != "" && !vouched {
+		return nil, fmt.Errorf("%s is lost, and no other server is known to have the arena", missed)
+	}
+	return addrs, nil
+}
+
+// relist changes the arena's copies, if they are still those of the given version. It returns nil if the arena is gone.
+func (p *pass) relist(id paddock.ArenaID, version uint64, change func(store.Tx, *schema.Arena) error) (record *schema.Arena, err error) {
+	err = p.update(p.ctx, func(tx store.Tx) error {
+		if record = getArena(tx, id); record == nil {
+			return nil
+		}
+		if record.Version != version {
+			return errStale
+		}
+		if err := change(tx, record); err != nil {
+			return err
+		}
+		if record.Version++; record.Owner == 0 {
+			retire(tx, id, record)
+		}
+		schema.Put(tx, schema.ArenaKey(id), record)
+		return nil
+	})
+	return record, err
+}
+
+func (p *pass) merge(into member, request *block.MergeRequest) (*block.MergeReply, error) {
+	ctx, cancel := context.WithTimeout(p.ctx, mergeTimeout)
+	defer cancel()
+	reply, err := block.Merge.Call(ctx, p.client(into), request)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", into.name, err)
+	}
+	return reply, nil
+}
+
+// dismiss drops a copy that the record does not list. It first offers it to the listed
+// ones, so that no step of healing can destroy the last copy of anything.
+func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	for _, name := range record.Copies {
+		if m := p.member(name); !m.up {
+			return fmt.Errorf("%s is down", name)
+		} else if _, err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{stray.record.Addr}}); err != nil {
+			return err
+		}
+	}
+	// The boot must have been learnt before the record was read.
+	if records, err := p.readArenas(p.ctx, id); err != nil || records[0] != nil && records[0].Version != record.Version {
+		return errors.Join(errStale, err)
+	}
+	_, err := ask(p.ctx, p.client(stray), block.Drop, &block.DropRequest{Arena: id, Boot: stray.said.Boot, Version: record.Version})
+	return err
+}
+
+// dismissStrays leaves alone a copy whose arena has no record at all. That is for the checker to judge.
+func (p *pass) dismissStrays(m member) (strays int, err error) {
+	var first error
+	err = p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
+		if !slices.Contains(record.Copies, m.name) {
+			strays++
+			if err := p.dismiss(m, listed.Arena, record); first == nil {
+				first = err
+			}
+		}
+		return p.ctx.Err() == nil
+	})
+	return strays, errors.Join(err, first, p.ctx.Err())
+}
+
+// eachCopy visits what the server holds of recorded arenas, for as long as visit returns true.
+func (p *pass) eachCopy(m member, visit func(block.Listed, *schema.Arena) bool) error {
+	for request := (block.ListRequest{}); ; {
+		page, err := block.List.Call(p.ctx, p.client(m), &request)
+		if err != nil {
+			return err
+		}
+		ids := make([]paddock.ArenaID, len(page.Copies))
+		for i, listed := range page.Copies {
+			ids[i], request.After = listed.Arena, listed.Arena
+		}
+		records, err := p.readArenas(p.ctx, ids...)
+		if err != nil {
+			return err
+		}
+		for i, record := range records {
+			if record != nil && !visit(page.Copies[i], record) {
+				return nil
+			}
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package arena
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+func (m member) available() bool { return m.up && m.record.State == schema.Active }
+
+func (m member) writable() bool { return m.available() && m.said.FreeBytes >= block.MinFreeBytes }
+
+// roomy reports whether the server can be given a whole copy and still take writes.
+func (m member) roomy() bool {
+	return m.writable() && m.said.FreeBytes >= min(2*block.ArenaBytes, m.capacity()/8)
+}
+
+// choose returns up to count servers that pass the test, in different failure domains, the best first.
+//
+// The best has the least load for its room. Room counts by its square root, so that
+// an empty server fills sooner than the rest without becoming the farm's hot spot.
+// A little chance keeps the same servers from always sharing their arenas, which
+// would leave the whole rebuild of each to one partner. The caller holds the lock.
+func (t *term) choose(count int, avoid []string, test func(member) bool) (chosen []*member) {
+	type candidate struct {
+		*member
+		cost float64
+	}
+	var candidates []candidate
+	for _, name := range slices.Sorted(maps.Keys(t.members)) {
+		if m := t.members[name]; test(*m) {
+			load := float64(m.said.Tenures+m.filling) + 1 + t.random.Float64()
+			cost := load * (1 + t.random.Float64()/4) / math.Sqrt(float64(m.said.FreeBytes+1))
+			if slices.Contains(avoid, m.record.Addr) {
+				cost += math.MaxUint32
+			}
+			candidates = append(candidates, candidate{m, cost})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+	for _, c := range candidates {
+		if len(chosen) < count && !slices.ContainsFunc(chosen, func(m *member) bool { return m.record.Domain == c.record.Domain }) {
+			chosen = append(chosen, c.member)
+		}
+	}
+	return chosen
+}
+
+// A spare is an arena that waits to be handed on.
+type spare struct {
+	arena  paddock.ArenaID
+	copies []string
+}
+
+// A site is where a tenure will be: in a spare, or in a new arena if arena is 0.
+type site struct {
+	arena   paddock.ArenaID
+	servers []member
+}
+
+// findSite prefers a spare. It uses servers that the writer would avoid only if there are no others.
+func (t *term) findSite(avoid []string) (site, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	arena, servers := t.takeSpare(avoid)
+	if arena == 0 {
+		servers = t.choose(t.Copies, avoid, member.writable)
+	}
+	if len(servers) < t.Copies {
+		if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
+			return site{}, fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
+		}
+		return site{}, fmt.Errorf("the block servers are full: %w", syscall.ENOSPC)
+	}
+	s := site{arena: arena}
+	for _, m := range servers {
+		m.said.Tenures++
+		s.servers = append(s.servers, *m)
+	}
+	return s, nil
+}
+
+func (t *term) takeSpare(avoid []string) (paddock.ArenaID, []*member) {
+	unfit := func(name string) bool {
+		m := t.members[name]
+		return m == nil || !m.writable() || slices.Contains(avoid, m.record.Addr)
+	}
+	for i, s := range slices.Backward(t.spares) {
+		if len(s.copies) == t.Copies && !slices.ContainsFunc(s.copies, unfit) {
+			t.spares = slices.Delete(t.spares, i, i+1)
+			servers := make([]*member, len(s.copies))
+			for i, name := range s.copies {
+				servers[i] = t.members[name]
+			}
+			return s.arena, servers
+		}
+	}
+	return 0, nil
+}
+
+func (t *term) addSpare(s spare) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !slices.ContainsFunc(t.spares, func(other spare) bool { return other.arena == s.arena }) {
+		t.spares = append(t.spares, s)
+	}
+}

@@ -1,0 +1,71 @@
+package arena
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple Status ServerStatus SetStateRequest
+//msgp:replace schema.ServerState with:uint8
+
+// The operator's calls. They go to the leader of the control partition, and are safe to repeat.
+var (
+	// GetStatus asks every block server how it is, and waits a second at most for each.
+	GetStatus = wire.Method[wire.Empty, Status]{ID: 520, Name: "arena.GetStatus", Roles: paddock.RoleAdmin | paddock.RoleServer}
+	// SetState starts or stops the draining or removal of a block server. It fails with
+	// ENOENT for an unknown one, and with EINVAL if too few would be left for the copies.
+	SetState = wire.Method[SetStateRequest, wire.Empty]{ID: 521, Name: "arena.SetState", Roles: paddock.RoleAdmin}
+)
+
+// A Status describes the block servers and the state of healing.
+type Status struct {
+	Servers []ServerStatus `json:"servers"`
+	Copies  int            `json:"copies"`
+	// UsedBytes and CapacityBytes are sums over the servers.
+	UsedBytes     uint64 `json:"used_bytes"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	// AtRiskArenas have a copy on a server that is down or has yet to catch up.
+	AtRiskArenas int `json:"at_risk_arenas"`
+	// The healing that is under way has seen to HealedArenas, and has PendingArenas to go.
+	HealedArenas  int `json:"healed_arenas"`
+	PendingArenas int `json:"pending_arenas"`
+}
+
+// A ServerStatus describes one block server.
+type ServerStatus struct {
+	Name   string `json:"name"`
+	Addr   string `json:"addr"`
+	Domain string `json:"domain"`
+	State  string `json:"state"` // active, draining, removing or abandoned
+	Up     bool   `json:"up"`
+	// DownFor counts from when this leader last heard from it.
+	DownFor time.Duration `json:"down_for_ns"`
+	// CatchingUp says that it may lack something that it should hold.
+	CatchingUp bool `json:"catching_up"`
+	// Drained says that it is not active, and that no arena lists it.
+	Drained       bool   `json:"drained"`
+	UsedBytes     uint64 `json:"used_bytes"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	Tenures       int    `json:"tenures"`
+}
+
+// CatchingUp returns the names of the servers that may lack something that they should hold.
+func (s *Status) CatchingUp() (names []string) {
+	for _, server := range s.Servers {
+		if server.CatchingUp {
+			names = append(names, server.Name)
+		}
+	}
+	return names
+}
+
+// A SetStateRequest names a block server, and what is wanted of it.
+type SetStateRequest struct {
+	Name  string
+	State schema.ServerState
+}

@@ -1,0 +1,258 @@
+package arena
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// An arena is handed on from a page boundary, and only with this much room.
+	pageBytes     = 4096
+	minSpareBytes = 8 * schema.MaxPieceBytes
+
+	minSettlePause = 5 * time.Millisecond
+	maxSettlePause = time.Second
+	// reviewPause is how soon the leader finds work that a deposed one stored after it looked.
+	reviewPause = 30 * time.Second
+
+	everyToken paddock.Token = math.MaxUint64
+)
+
+var errFencing = errors.New("the fence is not yet recorded")
+
+// A loan is a tenure, with where its arena is.
+type loan struct {
+	tenureID
+	schema.Tenure
+	arena *schema.Arena // nil if its record is gone
+	addrs []string
+}
+
+// loansOf returns the epoch's tenures up to a token.
+func loansOf(tx store.Tx, e paddock.Epoch, through paddock.Token) (loans []loan) {
+	tenures := store.Range{From: schema.TenureKey(e, 0), To: schema.TenureKey(e, through) + "\x00"}
+	for _, row := range schema.Scan[schema.Tenure](tx, tenures, math.MaxInt32) {
+		l := loan{tenureID: tenureID{e, schema.Number[paddock.Token](row.Key, 1)}, Tenure: *row.Record}
+		if l.arena = getArena(tx, l.Arena); l.arena != nil {
+			l.addrs = addrsOf(tx, l.arena.Copies)
+		}
+		loans = append(loans, l)
+	}
+	return loans
+}
+
+// closeLoan closes the token on every copy, and returns the answer that all of them together give.
+func (m *Manager) closeLoan(ctx context.Context, l loan) (block.CloseReply, error) {
+	replies := make([]*block.CloseReply, len(l.addrs))
+	err := errors.Join(inParallel(l.addrs, func(i int, addr string) (err error) {
+		replies[i], err = ask(ctx, m.Pool.To(addr), block.Close, &block.CloseRequest{Arena: l.Arena, Token: l.token})
+		return err
+	})...)
+	if err != nil {
+		return block.CloseReply{}, err
+	}
+	all := block.CloseReply{Length: l.Start, Witnessed: len(replies) > 0}
+	for _, reply := range replies {
+		all = block.CloseReply{Length: max(all.Length, reply.Length), Witnessed: all.Witnessed && reply.Witnessed}
+	}
+	return all, nil
+}
+
+// Fence closes the tokens of an epoch whose lease is revoked. It returns when each
+// block server has confirmed that, or has not for a second. The leader goes on
+// trying those, and hands the arenas on once the fence is recorded.
+func (m *Manager) Fence(ctx context.Context, e paddock.Epoch) {
+	var loans []loan
+	for m.view(ctx, func(tx store.Tx) error { loans = loansOf(tx, e, everyToken); return nil }) != nil {
+		if !pause(ctx, retryPause) {
+			return
+		}
+	}
+	inParallel(loans, func(_ int, l loan) error {
+		_, err := m.closeLoan(ctx, l)
+		return err
+	})
+	if t := m.term.Load(); t != nil && len(loans) > 0 {
+		t.settle(e)
+	}
+}
+
+// seal installs the seal in the control partition last, so that its presence there proves it everywhere.
+func (t *term) seal(ctx context.Context, request *api.SealRequest) (*wire.Empty, error) {
+	if err := t.Holders.Check(ctx, request.Epoch); err != nil {
+		return nil, err
+	}
+	install := func(p paddock.Partition) error {
+		return t.Store.Update(ctx, p, func(tx store.Tx) error {
+			key := schema.StandingKey(p, request.Epoch)
+			if standing := schema.Get[schema.Standing](tx, key); standing == nil || !standing.Fenced && standing.SealedThrough < request.Through {
+				schema.Put(tx, key, &schema.Standing{SealedThrough: request.Through})
+			}
+			return nil
+		})
+	}
+	others := make([]struct{}, t.Store.Partitions()-1)
+	if err := errors.Join(inParallel(others, func(i int, _ struct{}) error { return install(paddock.Partition(i + 1)) })...); err != nil {
+		return nil, err
+	}
+	defer t.settle(request.Epoch)
+	return nil, install(paddock.Control)
+}
+
+// settle sees, in the background, to those of the epoch's tenures from which nothing more can be published.
+func (t *term) settle(e paddock.Epoch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, running := t.settling[e]; !running {
+		t.spawn(func() { t.settleLoop(e) })
+	}
+	t.settling[e] = true
+}
+
+func (t *term) settleLoop(e paddock.Epoch) {
+	for t.keepSettling(e) {
+		for wait := minSettlePause; t.settleOnce(e) != nil && pause(t.ctx, wait); {
+			wait = min(2*wait, maxSettlePause)
+		}
+	}
+}
+
+func (t *term) keepSettling(e paddock.Epoch) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	wanted := t.settling[e]
+	if t.settling[e] = false; !wanted {
+		delete(t.settling, e)
+	}
+	return wanted
+}
+
+func (t *term) settleOnce(e paddock.Epoch) error {
+	var loans []loan
+	err := t.view(t.ctx, func(tx store.Tx) error {
+		through, err := settledThrough(tx, e)
+		loans = loansOf(tx, e, through)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(inParallel(loans, func(_ int, l loan) error { return t.endLoan(l) })...)
+}
+
+// settledThrough returns the greatest token under which no partition lets the epoch publish.
+func settledThrough(tx store.Tx, e paddock.Epoch) (paddock.Token, error) {
+	epoch := schema.Get[schema.Epoch](tx, schema.EpochKey(e))
+	standing := schema.Get[schema.Standing](tx, schema.StandingKey(paddock.Control, e))
+	switch {
+	case epoch == nil || epoch.State == schema.Fenced:
+		return everyToken, nil
+	case epoch.State == schema.Fencing:
+		return 0, errFencing
+	case standing == nil:
+		return 0, nil
+	}
+	return standing.SealedThrough, nil
+}
+
+// endLoan takes the arena back once every copy has confirmed. It is handed on,
+// beyond its longest copy, only if each of them saw the whole tenure. One that has
+// restarted may have an old disk, and say that published bytes were never written.
+func (t *term) endLoan(l loan) error {
+	closed, err := t.closeLoan(t.ctx, l)
+	if err != nil {
+		return err
+	}
+	next := (closed.Length + pageBytes - 1) / pageBytes * pageBytes
+	handedOn := false
+	err = t.update(t.ctx, func(tx store.Tx) error {
+		handedOn = false
+		tx.Delete(schema.TenureKey(l.epoch, l.token))
+		record := getArena(tx, l.Arena)
+		if record == nil || record.Owner != l.epoch || record.Token != l.token {
+			return nil
+		}
+		if l.arena == nil || record.Version != l.arena.Version {
+			return errStale
+		}
+		record.Owner = 0
+		if handedOn = closed.Witnessed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
+			record.Sealed = next
+			tx.Put(schema.SpareKey(l.Arena), store.CounterValue(1))
+			tx.Add(schema.SweepKey(l.Arena), 1)
+		} else {
+			retire(tx, l.Arena, record)
+		}
+		schema.Put(tx, schema.ArenaKey(l.Arena), record)
+		return nil
+	})
+	if err == nil && handedOn {
+		t.addSpare(spare{l.Arena, l.arena.Copies})
+	}
+	return err
+}
+
+// retire sees that an arena with no owner never has another. The caller stores the record.
+func retire(tx store.Tx, id paddock.ArenaID, record *schema.Arena) {
+	record.Sealed = block.ArenaBytes
+	tx.Delete(schema.SpareKey(id))
+	tx.Add(schema.SweepKey(id), 1)
+}
+
+// reviewLoop takes up the tenures and spares that other leaders stored. There are a few of each for a mount.
+func (t *term) reviewLoop() {
+	for {
+		wait := reviewPause
+		if errors.Join(t.reload(t.ctx), t.reviewSpares(), t.reviewTenures()) != nil {
+			wait = retryPause
+		}
+		if !pause(t.ctx, wait) {
+			return
+		}
+	}
+}
+
+func (t *term) reviewTenures() error {
+	var last paddock.Epoch
+	return t.scan(t.ctx, schema.Tenures, func(pair store.Pair) error {
+		if e := schema.Number[paddock.Epoch](pair.Key, 0); e != last {
+			last = e
+			t.settle(e)
+		}
+		return nil
+	})
+}
+
+func (t *term) reviewSpares() error {
+	var ids []paddock.ArenaID
+	err := t.scan(t.ctx, schema.Spares, func(pair store.Pair) error {
+		ids = append(ids, schema.Number[paddock.ArenaID](pair.Key, 0))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	records, err := t.readArenas(t.ctx, ids...)
+	if err != nil {
+		return err
+	}
+	var spares []spare
+	for i, record := range records {
+		if record != nil && record.Owner == 0 {
+			spares = append(spares, spare{ids[i], record.Copies})
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.spares = spares // one that was handed on since the scan waits for the next
+	return nil
+}

@@ -1,0 +1,87 @@
+// Package meta is the metadata server: calls come in, and transactions go out.
+package meta
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// Config describes one metadata server.
+type Config struct {
+	// Addr is where it listens.
+	Name, Addr, Filesystem string
+	// These are the same on every server.
+	Founders                     []store.Member
+	Partitions, Replicas, Copies int
+	Lease                        time.Duration
+	// Grace is how long a block server may be down before its copies are rebuilt. Zero means the default.
+	Grace time.Duration
+
+	Network     wire.Network
+	FS          vfs.FS
+	Dir         string
+	MemoryBytes int64 // see store.Config
+	Seed        uint64
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer // may be nil
+	// Prepare, if not nil, sees the server before it takes calls.
+	Prepare func(*wire.Server)
+}
+
+// Run serves until ctx ends or the disk fails.
+func Run(ctx context.Context, cfg Config) error {
+	listener, err := cfg.Network.Listen(cfg.Addr)
+	if err != nil {
+		return fmt.Errorf("cannot listen on %s: %w", cfg.Addr, err)
+	}
+	defer listener.Close()
+	pool, server := wire.NewPool(cfg.Network), wire.NewServer(cfg.Network)
+	defer pool.Close()
+	s, err := store.Open(store.Config{
+		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
+		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes,
+		Log: cfg.Log, Metrics: cfg.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	assemble(cfg, s, pool, server)
+	if cfg.Prepare != nil {
+		cfg.Prepare(server)
+	}
+
+	ctx, stop := context.WithCancel(ctx)
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		server.Serve(ctx, listener)
+	}()
+	err = s.Run(ctx)
+	stop()
+	<-served
+	return err
+}
+
+// assemble gives the store its duties and the server its methods.
+func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) {
+	holders := lease.NewHolders(s)
+	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, Grace: cfg.Grace, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
+	keeper := lease.NewKeeper(lease.Config{DB: s, Server: server, Length: cfg.Lease, FenceArenas: arenas.Fence, Log: cfg.Log})
+	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
+		if p == paddock.Control {
+			keeper.Lead(ctx)
+		}
+	})
+	serveFiles(server, s, holders, arenas, cfg.Seed)
+}
