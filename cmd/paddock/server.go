@@ -43,11 +43,11 @@ func (s *server) addFlags(command *cobra.Command, dataHelp string) {
 
 // run prepares the server that is called s.name, and passes work the network to serve on.
 // The port is taken first, so that a second copy of a server never touches the disk.
-func (s *server) run(ctx context.Context, kind func(*cluster.Config) []cluster.Server, work func(cluster.Server, wire.Network) error) (err error) {
+func (s *server) run(ctx context.Context, role string, work func(cluster.Server, wire.Network) error) (err error) {
 	if s.config, err = s.load(); err != nil {
 		return err
 	}
-	self, err := s.describe(kind(s.config))
+	self, err := s.describe(role)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,11 @@ func (s *server) run(ctx context.Context, kind func(*cluster.Config) []cluster.S
 	return err
 }
 
-func (s *server) describe(listed []cluster.Server) (cluster.Server, error) {
+func (s *server) describe(role string) (cluster.Server, error) {
+	listed := s.config.Meta
+	if role == cluster.RoleBlock {
+		listed = s.config.Block
+	}
 	i := slices.IndexFunc(listed, func(other cluster.Server) bool { return other.Name == s.name })
 	switch {
 	case i >= 0 && s.addr != "" && s.addr != listed[i].Addr:
@@ -85,7 +89,7 @@ func (s *server) describe(listed []cluster.Server) (cluster.Server, error) {
 	case i >= 0:
 		return listed[i], nil
 	case s.addr == "":
-		return cluster.Server{}, usagef("%s lists no such server as %q; check --name, or give a new server's --addr", s.config.Path, s.name)
+		return cluster.Server{}, usagef("%s lists no %s server %q; check --name, or give a new server's --addr", s.config.Path, role, s.name)
 	}
 	self := cluster.Server{Name: s.name, Addr: s.addr, Metrics: metricsAddrOf(s.addr)}
 	if err := self.Validate(); err != nil {

@@ -109,9 +109,7 @@ func StartAll(ctx context.Context, nodes []Node) error {
 			}
 			process, err := n.Start()
 			if err == nil {
-				if err = process.Ready(ctx); err != nil {
-					process.command.Process.Kill() // it may not have claimed its pidfile yet
-				}
+				err = process.Ready(ctx)
 			}
 			if err != nil {
 				return fmt.Errorf("%s did not start: %w", n.Name, err)

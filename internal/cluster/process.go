@@ -57,7 +57,7 @@ func Spawn(argv []string, log string) (*Process, error) {
 }
 
 // Ready returns once a server is listening, or a mount is usable. If the process
-// ends first, the error has the last line of its log.
+// ends first, the error has the last line of its log. If ctx does, the process is killed.
 func (p *Process) Ready(ctx context.Context) error {
 	select {
 	case <-p.ready:
@@ -65,6 +65,8 @@ func (p *Process) Ready(ctx context.Context) error {
 	case <-p.ended:
 		return LastWords(p.log)
 	case <-ctx.Done():
+		p.command.Process.Kill()
+		<-p.ended
 		return fmt.Errorf("%w; see %s", context.Cause(ctx), p.log)
 	}
 }

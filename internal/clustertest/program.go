@@ -54,7 +54,5 @@ var build = sync.OnceValues(func() (string, error) {
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building paddock: %w\n%s", err, output)
 	}
-	// Go caches a test's result until a file that the test looked at changes.
-	_, err = os.Stat(program)
-	return program, err
+	return program, nil
 })

@@ -21,11 +21,9 @@ const (
 // Keep runs until ctx ends. Once in each period it compares revocations with the
 // servers, hangs up on peers whose credentials have expired, and warns if its own soon will.
 func (n *Network) Keep(ctx context.Context, servers []string, period time.Duration) {
-	pool := wire.NewPool(n)
-	defer pool.Close()
 	daily := rate.Sometimes{Interval: 24 * time.Hour}
 	for ctx.Err() == nil {
-		n.compareAll(ctx, pool, servers)
+		n.compareAll(ctx, servers)
 		n.hangUpOnLapsed()
 		if own := n.Credential(); time.Until(own.Expires) < WarningPeriod {
 			daily.Do(func() {
@@ -39,7 +37,9 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 	}
 }
 
-func (n *Network) compareAll(ctx context.Context, pool *wire.Pool, servers []string) {
+func (n *Network) compareAll(ctx context.Context, servers []string) {
+	pool := wire.NewPool(n)
+	defer pool.Close()
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	var group sync.WaitGroup
