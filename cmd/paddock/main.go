@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -28,6 +29,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "A cluster on one machine:", newUpCommand(), newDownCommand())
 	addGroup(root, "A cluster on many machines:",
 		newInitCommand(),
+		newMountCommand(),
 		newCredentialCommand(),
 	)
 	addGroup(root, "Looking and mending:",
@@ -54,6 +56,9 @@ func main() {
 	// The first signal asks the command to stop. The second finds no handler.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
+	if filepath.Base(os.Args[0]) == helperName {
+		os.Exit(runHelper(ctx, os.Args[1:]))
+	}
 	os.Exit(run(ctx, os.Args[1:]))
 }
 

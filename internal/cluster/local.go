@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/paddockfs/paddock/internal/mount"
 )
 
 const (
@@ -128,7 +130,7 @@ func StopAll(nodes []Node) error {
 		n.Signal(syscall.SIGCONT)
 	}
 	mountsErr := each(WithRole(nodes, RoleMount), func(n Node) error {
-		return errors.Join(n.Stop(mountGrace), unmountAll(n.Mountpoint))
+		return errors.Join(n.Stop(mountGrace), mount.Detach(n.Mountpoint))
 	})
 	return errors.Join(mountsErr, each(servers, func(n Node) error { return n.Stop(serverGrace) }))
 }

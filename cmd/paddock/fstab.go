@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+)
+
+// helperName is what mount(8) runs for "mount -t paddock".
+const helperName = "mount.paddock"
+
+// mountFailure is mount(8)'s exit status when a mount fails.
+const mountFailure = 32
+
+// These options of fstab are for mount(8) and systemd, or describe what a mount does anyway.
+var ignoredOptions = []string{
+	"defaults", "rw", "auto", "noauto", "nofail", "_netdev", "user", "users", "nouser",
+	"dev", "suid", "exec", "async", "atime", "noatime", "relatime",
+}
+
+// runHelper is this program when it is called as mount.paddock SOURCE MOUNTPOINT [-sfnv] [-o OPTIONS].
+// It leaves "paddock mount" running in the background, and returns once the mount is usable.
+func runHelper(ctx context.Context, args []string) int {
+	request, err := parseHelperArgs(args)
+	if err == nil && !request.fake {
+		err = request.start(ctx)
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
+		return mountFailure
+	}
+	return 0
+}
+
+type helperRequest struct {
+	args []string // for this program
+	log  string
+	fake bool
+}
+
+func parseHelperArgs(args []string) (*helperRequest, error) {
+	flags := pflag.NewFlagSet(helperName, pflag.ContinueOnError)
+	options := flags.StringSliceP("options", "o", nil, "the flags of \"paddock mount\", and log=FILE")
+	fake := flags.BoolP("fake", "f", false, "check the options, and mount nothing")
+	sloppy := flags.BoolP("sloppy", "s", false, "ignore unknown options")
+	flags.BoolP("no-mtab", "n", false, "ignored")
+	flags.BoolP("verbose", "v", false, "ignored")
+	if err := flags.Parse(args); err != nil {
+		return nil, err
+	}
+	if flags.NArg() != 2 {
+		return nil, errors.New("run it as \"mount -t paddock DIR MOUNTPOINT\"")
+	}
+	source, sourceErr := filepath.Abs(flags.Arg(0))
+	mountpoint, mountpointErr := filepath.Abs(flags.Arg(1))
+	if info, err := os.Stat(source); err == nil && info.IsDir() {
+		source = filepath.Join(source, cluster.ConfigName)
+	}
+	request := &helperRequest{
+		args: []string{"mount", "--config", source, mountpoint}, fake: *fake,
+		log: "/var/log/paddock" + strings.ReplaceAll(mountpoint, "/", "-") + ".log",
+	}
+	known := newMountCommand().Flags()
+	for _, option := range *options {
+		name, value, _ := strings.Cut(option, "=")
+		switch flag := strings.ReplaceAll(name, "_", "-"); {
+		case slices.Contains(kernelOptions, name):
+			request.args = append(request.args, "--options", name)
+		case name == "log":
+			request.log = value
+		case known.Lookup(flag) != nil:
+			request.args = append(request.args, "--"+flag+option[len(name):])
+		case !*sloppy && !slices.Contains(ignoredOptions, name) && !strings.HasPrefix(name, "x-"):
+			return nil, fmt.Errorf("unknown option %q; \"paddock mount --help\" lists them", name)
+		}
+	}
+	return request, errors.Join(sourceErr, mountpointErr)
+}
+
+func (r *helperRequest) start(ctx context.Context) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if filepath.Base(program) == helperName {
+		return fmt.Errorf("%s must be a symbolic link to paddock, not a copy", program)
+	}
+	process, err := cluster.Spawn(append([]string{program}, r.args...), r.log)
+	if err != nil {
+		return err
+	}
+	return process.Ready(ctx)
+}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// mountComparePeriod is how often a mount asks which servers have been revoked.
+	mountComparePeriod = 5 * time.Minute
+	// farewellTimeout bounds the wait, at the end, to publish what is buffered and give the epoch back.
+	farewellTimeout = 8 * time.Second
+)
+
+var kernelOptions = []string{"ro", "nosuid", "nodev", "noexec", "allow_other"}
+
+type mounter struct {
+	node
+	wait, patience time.Duration
+	buffer         byteCount
+	options        []string
+}
+
+func newMountCommand() *cobra.Command {
+	m := mounter{buffer: client.DefaultBufferBytes}
+	command := &cobra.Command{
+		Use:   "mount --dir DIR MOUNTPOINT",
+		Short: "Mount the filesystem",
+		Long: `Mount runs in the foreground until SIGTERM or until it is unmounted. A mount that root makes serves
+every user. With this program linked as /sbin/mount.paddock, "mount -t paddock" and fstab
+work too: the source is DIR or FILE, and these flags are the options.`,
+		Example: `  paddock mount --dir /etc/paddock /mnt/farm
+  mount -t paddock -o name=render042,ro /etc/paddock /mnt/farm`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error { return m.run(command.Context(), args[0]) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&m.name, "name", "", "the mount's own `NAME`, for status and fence (default HOST:MOUNTPOINT)")
+	flags.StringSliceVarP(&m.options, "options", "o", nil, "for the kernel, as in mount(8): "+strings.Join(kernelOptions, ", "))
+	flags.DurationVar(&m.wait, "wait", 15*time.Second, "how long to wait for the servers at the start; 0 is for ever")
+	flags.DurationVar(&m.patience, "patience", client.DefaultPatience, "how long a call waits for servers before it fails")
+	flags.Var(&m.buffer, "buffer", "memory for file data that is on its way in or out")
+	m.addFlags(command)
+	return command
+}
+
+func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
+	tuneMount()
+	if mountpoint, err = filepath.Abs(mountpoint); err != nil {
+		return err
+	}
+	if err := m.prepare(mountpoint); err != nil {
+		return err
+	}
+	c, err := m.join(ctx)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil // told to stop before there was anything to stop
+		}
+		return err
+	}
+	go m.network.Keep(ctx, m.config.MetaAddrs(), mountComparePeriod)
+	err = mount.Run(ctx, c, mount.Config{Mountpoint: mountpoint, Options: m.options, Ready: m.ready, Log: m.log})
+	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
+	defer cancel()
+	if closeErr := c.Close(farewell); closeErr != nil {
+		m.log.Warn("could not take leave of the servers; they will fence this mount when its lease ends", "err", closeErr)
+	}
+	return err
+}
+
+// prepare finds every local reason not to mount. Joining comes after, since it fences any mount of the same name.
+func (m *mounter) prepare(mountpoint string) (err error) {
+	for _, option := range m.options {
+		if !slices.Contains(kernelOptions, option) {
+			return usagef("%q is not an option", option)
+		}
+	}
+	if m.config, err = m.load(); err != nil {
+		return err
+	}
+	host, _ := os.Hostname()
+	m.name = cmp.Or(m.name, host+":"+mountpoint)
+	if err := cluster.CheckFUSE(); err != nil {
+		return err
+	}
+	if err := m.start(cluster.MountName); err != nil {
+		return err
+	}
+	if m.network.Credential().ReadOnly {
+		m.options = append(m.options, "ro")
+	}
+	return mount.Prepare(mountpoint)
+}
+
+func (m *mounter) join(ctx context.Context) (*client.Client, error) {
+	if m.wait > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, m.wait)
+		defer cancel()
+	}
+	if err := m.awaitServers(ctx); err != nil {
+		return nil, err
+	}
+	c, err := client.Start(ctx, client.Config{
+		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.buffer),
+		Log: m.log, Metrics: m.metrics,
+	})
+	switch {
+	case errors.Is(err, paddock.ErrOffline):
+		return nil, fmt.Errorf("%w; mount it when \"paddock fsck\" has finished", err)
+	case paddock.Transient(err):
+		return nil, fmt.Errorf("the servers gave no epoch (%w); \"paddock status\" says why", err)
+	}
+	return c, err
+}
+
+// awaitServers tells servers that are not there yet from ones that will never have us.
+func (m *mounter) awaitServers(ctx context.Context) error {
+	pool := wire.NewPool(m.network)
+	defer pool.Close()
+	_, err := reach(ctx, m.config, pool)
+	if err != nil && !refusal(err) && m.wait == 0 {
+		m.log.Info("waiting for the metadata servers", "addrs", m.config.MetaAddrs())
+	}
+	for err != nil && !refusal(err) {
+		select {
+		case <-time.After(200 * time.Millisecond):
+		case <-ctx.Done():
+			return err
+		}
+		if _, again := reach(ctx, m.config, pool); again == nil || ctx.Err() == nil {
+			err = again
+		}
+	}
+	return err
+}
