@@ -29,6 +29,8 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "A cluster on one machine:", newUpCommand(), newDownCommand())
 	addGroup(root, "A cluster on many machines:",
 		newInitCommand(),
+		newMetaCommand(),
+		newBlockCommand(),
 		newMountCommand(),
 		newCredentialCommand(),
 	)

@@ -58,9 +58,9 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		fmt.Fprintln(w, "!", problem)
 	}
 	fmt.Fprintln(w)
-	table := newTable(w, "SERVER\tADDRESS\tSTATE\tLEADS")
+	table := newTable(w, "SERVER\tADDRESS\tSTATE\t")
 	for _, server := range s.Servers {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", server.Name, server.Addr, server.state(), s.ledBy(server.Name))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", server.Name, server.Addr, server.state(), s.burden(server))
 	}
 	table.Flush()
 	if s.Leader == "" {
@@ -71,8 +71,8 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		count[m.State]++
 	}
 	fmt.Fprintf(w, "\nSpace:  %s of %s used\n", humanize.IBytes(s.UsedBytes), humanize.IBytes(s.CapacityBytes))
-	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d fenced lately\n", count[stateLive], count["fencing"], count[stateFenced])
-	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != "fencing" })
+	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d fenced lately\n", count[stateLive], count[stateFencing], count[stateFenced])
+	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != stateFencing })
 	if len(shown) > 0 {
 		fmt.Fprintln(w)
 		table = newTable(w, "MOUNT\tEPOCH\tSTATE\tREASON")
@@ -97,15 +97,19 @@ func (s serverStatus) state() string {
 	return "up"
 }
 
-func (s *status) ledBy(name string) string {
+// burden says how much of the whole a server carries.
+func (s *status) burden(server serverStatus) string {
+	if server.CapacityBytes > 0 {
+		return fmt.Sprintf("holds %s of %s", humanize.IBytes(server.UsedBytes), humanize.IBytes(server.CapacityBytes))
+	}
 	led := 0
 	for _, p := range s.Partitions {
-		if p.Leader == name {
+		if p.Leader == server.Name {
 			led++
 		}
 	}
 	if led == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d partitions", led, len(s.Partitions))
+	return fmt.Sprintf("leads %d of %d partitions", led, len(s.Partitions))
 }

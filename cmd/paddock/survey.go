@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -21,8 +24,9 @@ const (
 )
 
 const (
-	stateLive   = "live"
-	stateFenced = "fenced"
+	stateLive    = "live"
+	stateFencing = "fencing"
+	stateFenced  = "fenced"
 )
 
 // A status is how the filesystem stands. Scripts rely on these fields.
@@ -35,6 +39,8 @@ type status struct {
 	UsedBytes     uint64            `json:"used_bytes"`
 	CapacityBytes uint64            `json:"capacity_bytes"`
 	Servers       []serverStatus    `json:"servers"`
+	// AtRiskArenas have fewer good copies than they should.
+	AtRiskArenas int `json:"at_risk_arenas"`
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }
@@ -61,6 +67,9 @@ type serverStatus struct {
 	CatchingUp bool   `json:"catching_up"`
 	Draining   bool   `json:"draining"`
 	Full       bool   `json:"full"`
+	// Only block servers have these.
+	UsedBytes     uint64 `json:"used_bytes,omitempty"`
+	CapacityBytes uint64 `json:"capacity_bytes,omitempty"`
 }
 
 // serving reports whether every partition has a leader and every server is up.
@@ -103,8 +112,24 @@ func (c *console) askLeader(ctx context.Context, s *status) (blocks []serverStat
 	return blocks, cmp.Or(err, blockErr)
 }
 
-func (c *console) blockServers(ctx context.Context, s *status) ([]serverStatus, error) {
-	return nil, nil
+func (c *console) blockServers(ctx context.Context, s *status) (servers []serverStatus, err error) {
+	fleet, err := route.Call(ctx, c.router, paddock.Control, arena.GetStatus, &wire.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	s.UsedBytes, s.CapacityBytes, s.AtRiskArenas = fleet.UsedBytes, fleet.CapacityBytes, fleet.AtRiskArenas
+	for _, b := range fleet.Servers {
+		servers = append(servers, serverStatus{
+			Name: b.Name, Role: cluster.RoleBlock, Addr: b.Addr, Up: b.Up, CatchingUp: b.CatchingUp, Draining: b.State != "active",
+			Full: b.Up && b.UsedBytes > b.CapacityBytes/100*98, UsedBytes: b.UsedBytes, CapacityBytes: b.CapacityBytes,
+		})
+	}
+	for _, listed := range c.config.Block {
+		if !slices.ContainsFunc(servers, func(known serverStatus) bool { return known.Name == listed.Name }) {
+			servers = append(servers, serverStatus{Name: listed.Name, Role: cluster.RoleBlock, Addr: listed.Addr})
+		}
+	}
+	return servers, nil
 }
 
 // askMembers fills in the partitions and the metadata servers. Each server's view may be
@@ -135,7 +160,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		}
 	}
 	for _, m := range newest.Members {
-		server := serverStatus{Name: m.Name, Role: "meta", Addr: m.Addr, CatchingUp: true, Draining: m.Draining}
+		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: true, Draining: m.Draining}
 		if view := views[m.Addr]; view != nil {
 			own := memberAt(view, m.Addr)
 			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
@@ -210,6 +235,9 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		case server.CatchingUp:
 			report("%s is catching up. Wait for it before you stop another server.", server.Name)
 		}
+	}
+	if s.AtRiskArenas > 0 {
+		report("%d arenas are short of a copy. They heal by themselves; stop no other block server meanwhile.", s.AtRiskArenas)
 	}
 	if s.UsedBytes > s.CapacityBytes/10*9 {
 		report("The block servers are %d%% full. Delete files, or add a block server.", 100*s.UsedBytes/max(s.CapacityBytes, 1))

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/meta"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+func newMetaCommand() *cobra.Command {
+	var (
+		s      server
+		grace  time.Duration
+		memory = byteCount(store.DefaultMemoryBytes)
+	)
+	command := &cobra.Command{
+		Use:     "meta --dir DIR --name NAME",
+		Short:   "Run a metadata server",
+		Long:    "Meta runs in the foreground until SIGTERM. Servers may start in any order; each waits for its peers.",
+		Example: "  paddock meta --dir /etc/paddock --name meta1 --data /var/lib/paddock/meta1 --memory 16GiB",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx := command.Context()
+			return s.run(ctx, cluster.RoleMeta, func(self cluster.Server, network wire.Network) error {
+				config := meta.Config{
+					Name: self.Name, Addr: self.Addr, Filesystem: s.config.Filesystem,
+					Partitions: s.config.Partitions, Replicas: s.config.Replicas, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
+					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
+					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace,
+				}
+				for _, founder := range s.config.Meta {
+					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})
+				}
+				return meta.Run(ctx, config)
+			})
+		},
+	}
+	s.addFlags(command, "keep the store in this directory, at `PATH`")
+	command.Flags().Var(&memory, "memory", "the size of the store's caches; the process may take twice as much")
+	command.Flags().DurationVar(&grace, "rebuild-after", time.Minute, "how long a block server may be down before its copies are made again elsewhere")
+	return command
+}
