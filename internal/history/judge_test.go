@@ -96,6 +96,8 @@ func TestJudgeTellsGoodHistoriesFromBad(t *testing.T) {
 			Calls: []Call{on("m1", 1, 2, write(one)), on("m1", 3, 6, write(two)), on("m2", 4, 5, read(one)), on("m2", 4, 5, read(two))}}},
 		{"a file stays torn", "overwrite-1/file", Linearizable, Record{
 			Calls: []Call{on("m1", 1, 4, write(one)), on("m1", 2, 3, write(two)), on("m2", 5, 6, read(one)), on("m2", 5, 6, read(two))}}},
+		{"two hold a lock at once", "locks-1/log", Linearizable, Record{Calls: inTurn(read(), read(), write(one), write(two), read(one, two))}},
+		{"a lock changes hands", "locks-1/log", "", Record{Calls: inTurn(write(one), Call{Verb: verbWrite, Stamp: two, Size: 16}, read(one, two))}},
 
 		{"an error follows a fault", "", "", Record{Complaints: failure, Faults: []Fault{{Excuses: []string{"m1"}, Ended: 150}}}},
 		{"an error comes long after a fault", "", Unexcused, Record{Complaints: failure, Faults: []Fault{{Excuses: []string{"m1"}, Ended: 50}}}},

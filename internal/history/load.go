@@ -25,7 +25,8 @@ type workload struct {
 }
 
 func workloads() []*workload {
-	return []*workload{namesWorkload(), inputsWorkload(), ringWorkload(), overwriteWorkload(), appendWorkload(), framesWorkload()}
+	return []*workload{namesWorkload(), inputsWorkload(), ringWorkload(),
+		overwriteWorkload(), appendWorkload(), framesWorkload(), locksWorkload()}
 }
 
 // workloadOf returns the workload that a subject belongs to.

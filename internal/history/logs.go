@@ -29,7 +29,7 @@ func stepAppend(v *visit) {
 	case 1:
 		v.stat(Call{Subject: v.path(logName), Verb: verbStat}, logName)
 	default:
-		if w, ok := v.openWriter(logName, os.O_APPEND); ok {
+		if w, ok := v.openWriter(logName, os.O_WRONLY|os.O_APPEND); ok {
 			w.write(v.stampForLog(), 0)
 			w.close()
 		}
@@ -45,7 +45,7 @@ func (v *visit) stampForLog() Stamp {
 func stepFrames(v *visit) {
 	v.peekAtFrame()
 	name := fmt.Sprint("frame-", v.load.serial.Add(1))
-	w, ok := v.openWriter(name, os.O_CREATE|os.O_EXCL)
+	w, ok := v.openWriter(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if !ok {
 		return
 	}
@@ -87,35 +87,47 @@ func auditFrames(v *visit) {
 
 func (v *visit) readLog(name string) {
 	if c, data, ok := v.readShared(name, 0); ok {
-		var err error
-		if c.Saw, err = sequenceIn(data); err != nil {
-			c.Garbled = err.Error()
-		}
-		v.record(c)
+		v.recordLog(c, data)
 	}
 }
 
-// logModel takes the order of the writes from the longest read, so its state is
+func (v *visit) recordLog(read Call, data []byte) {
+	var err error
+	if read.Saw, err = sequenceIn(data); err != nil {
+		read.Garbled = err.Error()
+	}
+	v.record(read)
+}
+
+// A log takes the order of its writes from the longest read, so the model's state is
 // only how many have landed. The audit's read follows every confirmed write, so a
 // write that is missing from that order was lost.
-func logModel(calls []*Call) model {
-	var order []Stamp
+type log struct {
+	order []Stamp
+	sizes []int64 // after each number of writes
+}
+
+func logOf(calls []*Call) *log {
+	l := &log{sizes: []int64{0}}
 	for _, c := range calls {
-		if len(c.Saw) > len(order) {
-			order = c.Saw
+		if len(c.Saw) > len(l.order) {
+			l.order = c.Saw
 		}
 	}
-	sizes := []int64{0}
-	for i, s := range order {
-		sizes = append(sizes, sizes[i]+int64(s.length()))
+	for i, s := range l.order {
+		l.sizes = append(l.sizes, l.sizes[i]+int64(s.length()))
 	}
-	return modelOf(0, func(landed int, c *Call) (int, bool) {
-		switch c.Verb {
-		case verbWrite:
-			return landed + 1, landed < len(order) && order[landed] == c.Stamp
-		case verbStat:
-			return landed, c.gave(0) && c.Size == sizes[landed]
-		}
-		return landed, slices.Equal(c.Saw, order[:landed])
-	})
+	return l
+}
+
+func logModel(calls []*Call) model { return modelOf(0, logOf(calls).step) }
+
+func (l *log) step(landed int, c *Call) (int, bool) {
+	switch c.Verb {
+	case verbWrite:
+		return landed + 1, landed < len(l.order) && l.order[landed] == c.Stamp
+	case verbStat:
+		return landed, c.gave(0) && c.Size == l.sizes[landed]
+	}
+	return landed, slices.Equal(c.Saw, l.order[:landed])
 }

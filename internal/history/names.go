@@ -167,10 +167,11 @@ func (v *visit) read(name string, linger bool) {
 		}
 		return
 	}
+	defer f.close()
 	if linger {
 		v.linger(v.load.config.Hold)
 	}
-	if data, ok := f.drain(0); ok {
+	if data, ok := f.readFrom(0); ok {
 		if c.Saw, err = sequenceIn(data); err != nil {
 			v.wrong("%s: %v", f.path, err)
 		}

@@ -1,6 +1,9 @@
 package history
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"os"
+)
 
 // All workers overwrite the same stretch of one file, in place, with one write.
 // The stretch starts off a page boundary, so that Linux splits the write.
@@ -20,7 +23,7 @@ func stepOverwrite(v *visit) {
 	words := 1 + habit.IntN(v.load.config.MaxWriteBytes>>habit.IntN(12)/wordBytes+1)
 	if v.random.IntN(2<<habit.IntN(5)) > 0 {
 		readOverwritten(v)
-	} else if w, ok := v.openWriter(overwrittenName, 0); ok {
+	} else if w, ok := v.openWriter(overwrittenName, os.O_WRONLY); ok {
 		w.write(v.stamp(words*wordBytes), overwriteOffset)
 		w.close()
 	}

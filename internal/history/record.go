@@ -71,8 +71,9 @@ type Call struct {
 
 	Errno   syscall.Errno
 	Unknown bool
-	Size    int64
-	Saw     []Stamp
+	// Size is what a stat said, or the offset of a write.
+	Size int64
+	Saw  []Stamp
 	// Garbled says why the bytes that were read are not whole writes.
 	Garbled string
 

@@ -64,7 +64,8 @@ func (v *visit) readShared(name string, offset int64) (c Call, data []byte, ok b
 	if v.must(f.path, err) != nil {
 		return c, nil, false
 	}
-	data, ok = f.drain(offset)
+	defer f.close()
+	data, ok = f.readFrom(offset)
 	return Call{Subject: f.path, Verb: verbRead, Began: f.opened, Ended: v.load.Now()}, data, ok
 }
 
@@ -77,12 +78,12 @@ type writer struct {
 }
 
 func (v *visit) openWriter(name string, flags int) (*writer, bool) {
-	f, err := v.open(v.path(name), os.O_WRONLY|flags)
+	f, err := v.open(v.path(name), flags)
 	return &writer{v: v, file: f}, v.must(f.path, err) == nil
 }
 
 func (w *writer) write(content Stamp, offset int64) {
-	c := Call{Subject: w.file.path, Verb: verbWrite, Stamp: content, Began: w.v.load.Now(), Tied: w.file.tied}
+	c := Call{Subject: w.file.path, Verb: verbWrite, Stamp: content, Size: offset, Began: w.v.load.Now(), Tied: w.file.tied}
 	w.pending = append(w.pending, c)
 	w.failed = w.file.write(content.bytes(), offset) != nil || w.failed
 }

@@ -182,9 +182,8 @@ func (f *openFile) write(data []byte, offset int64) error {
 func (f *openFile) sync() error  { return f.w.doSince(f.opened, "fsync", f.path, f.file.Sync) }
 func (f *openFile) close() error { return f.w.doSince(f.opened, "close", f.path, f.file.Close) }
 
-// drain reads the file from offset to its end, and closes it.
-func (f *openFile) drain(offset int64) (data []byte, ok bool) {
-	defer f.close()
+// readFrom reads the file from offset to its end.
+func (f *openFile) readFrom(offset int64) (data []byte, ok bool) {
 	for n := 1; n > 0; data = data[:len(data)+n] {
 		data = slices.Grow(data, max(4096, 2*len(data)))
 		if f.w.doSince(f.opened, "read", f.path, func() (err error) {
