@@ -33,6 +33,8 @@ type Server struct {
 	network Network
 	// Observe, if set before Serve, is told of every finished call.
 	Observe func(method string, peer Peer, took time.Duration, err error)
+	// Overhear, if set before Serve, sees each request that a handler has dealt with, before the reply leaves.
+	Overhear func(method string, peer Peer, request any, err error)
 
 	registering sync.Mutex
 	methods     atomic.Pointer[map[uint16]method]

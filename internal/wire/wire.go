@@ -117,6 +117,9 @@ func (m Method[Request, Reply]) Handle(s *Server, handler func(context.Context, 
 				return nil, err
 			}
 			reply, err := handler(ctx, request)
+			if s.Overhear != nil {
+				s.Overhear(m.Name, PeerOf(ctx), request, err)
+			}
 			if err != nil {
 				return nil, err
 			}
