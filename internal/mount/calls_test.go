@@ -1,0 +1,80 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// Closing a duplicate of the descriptor publishes the file at any moment, and another mount watches its size.
+func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
+	const fullPart = 255*4096 + 1
+	memory := randomBytes(4 << 20)
+	scenarios := map[string]scenario{}
+	for name, call := range map[string]struct {
+		flags   int
+		buffers [][]byte
+	}{
+		"aligned":              {0, [][]byte{memory[:3<<20]}},
+		"unaligned":            {0, [][]byte{memory[4095 : 4095+2<<20]}},
+		"exactly full parts":   {0, [][]byte{memory[7 : 7+2*fullPart]}},
+		"a tiny last part":     {0, [][]byte{memory[:fullPart+1]}},
+		"appended":             {os.O_APPEND, [][]byte{memory[:2_500_000]}},
+		"synced":               {os.O_SYNC, [][]byte{memory[1:1_500_000]}},
+		"a header and a body":  {0, [][]byte{memory[:100], memory[5000:3_000_000]}},
+		"a thousand fragments": {0, slices.Collect(slices.Chunk(memory[:3000], 3))},
+	} {
+		scenarios[name] = func(t *testing.T, here, there string) {
+			watchCalls(t, open(t, here, "f", os.O_CREATE|os.O_WRONLY|call.flags), filepath.Join(there, "f"), call.buffers)
+		}
+	}
+	runScenarios(t, scenarios)
+}
+
+func watchCalls(t *testing.T, f *os.File, elsewhere string, buffers [][]byte) {
+	const rounds = 5
+	fd, length := int(f.Fd()), int64(len(slices.Concat(buffers...)))
+	done := make(chan struct{})
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer close(done)
+	// Each value lets the writer make a few calls, so that the file stays small however slow the closes are.
+	turns := make(chan struct{})
+	writer.Go(func() {
+		runtime.LockOSThread()
+		for {
+			select {
+			case <-done:
+				return
+			case turns <- struct{}{}:
+			}
+			for range 2 {
+				if n, err := unix.Writev(fd, buffers); err != nil || int64(n) != length {
+					t.Errorf("wrote %d bytes of %d: %v", n, length, err)
+				}
+			}
+		}
+	})
+	for round := range int64(rounds) {
+		<-turns
+		for size := int64(0); size < 2*(round+1)*length && !t.Failed(); {
+			size = closeDuplicate(t, fd, elsewhere)
+			if size%length != 0 || size < 2*round*length {
+				t.Fatalf("after %d calls of %d bytes, another mount sees %d", 2*round, length, size)
+			}
+		}
+	}
+}
+
+// closeDuplicate returns the size that another mount then sees.
+func closeDuplicate(t *testing.T, fd int, elsewhere string) int64 {
+	duplicate, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	must(t, errors.Join(err, unix.Close(duplicate)))
+	return stat(t, elsewhere, "").Size()
+}
