@@ -180,11 +180,13 @@ func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) e
 	return err
 }
 
-// dismissStrays leaves alone a copy whose arena has no record at all. That is for the checker to judge.
+// dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.
 func (p *pass) dismissStrays(m member) (strays int, err error) {
 	var first error
 	err = p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
-		if !slices.Contains(record.Copies, m.name) {
+		if record == nil {
+			first = errors.Join(first, p.update(p.ctx, func(tx store.Tx) error { tx.Add(schema.SweepKey(listed.Arena), 1); return nil }))
+		} else if !slices.Contains(record.Copies, m.name) {
 			strays++
 			if err := p.dismiss(m, listed.Arena, record); first == nil {
 				first = err
@@ -195,7 +197,7 @@ func (p *pass) dismissStrays(m member) (strays int, err error) {
 	return strays, errors.Join(err, first, p.ctx.Err())
 }
 
-// eachCopy visits what the server holds of recorded arenas, for as long as visit returns true.
+// eachCopy visits what the server holds, with the arena's record or nil, for as long as visit returns true.
 func (p *pass) eachCopy(m member, visit func(block.Listed, *schema.Arena) bool) error {
 	for request := (block.ListRequest{}); ; {
 		page, err := block.List.Call(p.ctx, p.client(m), &request)
@@ -211,7 +213,7 @@ func (p *pass) eachCopy(m member, visit func(block.Listed, *schema.Arena) bool) 
 			return err
 		}
 		for i, record := range records {
-			if record != nil && !visit(page.Copies[i], record) {
+			if !visit(page.Copies[i], record) {
 				return nil
 			}
 		}

@@ -45,7 +45,7 @@ func (p *pass) donate(donor member, excess map[string]int64) error {
 	var moveErr error
 	err := p.eachCopy(donor, func(listed block.Listed, record *schema.Arena) bool {
 		size := int64(listed.LiveBytes)
-		if size == 0 || record.Leaving != "" || !slices.Contains(record.Copies, donor.name) {
+		if size == 0 || record == nil || record.Leaving != "" || !slices.Contains(record.Copies, donor.name) {
 			return true
 		}
 		record, err := p.beginMove(listed.Arena, record, donor.name, func(m member) bool {

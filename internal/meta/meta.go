@@ -12,7 +12,9 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -48,15 +50,18 @@ func Run(ctx context.Context, cfg Config) error {
 	defer listener.Close()
 	pool, server := wire.NewPool(cfg.Network), wire.NewServer(cfg.Network)
 	defer pool.Close()
+	watch := reclaim.NewWatch(nil)
 	s, err := store.Open(store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes,
-		Log: cfg.Log, Metrics: cfg.Metrics,
+		Gate: watch, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return err
 	}
 	assemble(cfg, s, pool, server)
+	reclaim.Start(reclaim.Config{Store: s, Watch: watch, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
+	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	if cfg.Prepare != nil {
 		cfg.Prepare(server)
 	}

@@ -27,6 +27,7 @@
 //	S arena            counter   present while the arena waits to be handed on
 //	B name             BlockServer
 //	W arena            counter   present while the arena may hold bytes that nothing refers to
+//	C                  Scrub     the scrubber's settings and cursors
 package schema
 
 import (
@@ -63,6 +64,7 @@ const (
 	Spares       Table = 'S'
 	BlockServers Table = 'B'
 	Sweeps       Table = 'W'
+	Scrubs       Table = 'C'
 )
 
 const fieldsStart = 3
@@ -241,6 +243,9 @@ func BlockServerName(k store.Key) string { return string(k[fieldsStart:]) }
 
 // BlockServerKey names a BlockServer.
 func BlockServerKey(name string) store.Key { return BlockServers.key(paddock.Control, name) }
+
+// ScrubKey names the Scrub.
+func ScrubKey() store.Key { return Scrubs.key(paddock.Control, "") }
 
 // SweepKey names the request to sweep an arena. Whoever may have left orphans in
 // it adds one, so that a sweep that is already under way cannot clear the request.

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Inode Link Entry Piece Extent Xattr Lock Locks Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer
+//msgp:vartuple Inode Link Entry Piece Extent Xattr Lock Locks Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer Scrub ScrubCursor ScrubPass
 
 // Fields are stored by position. Add new ones at the end of a record, and never
 // remove one. Times are nanoseconds since 1970.
@@ -214,4 +214,34 @@ const (
 
 func (s ServerState) String() string {
 	return [...]string{"active", "draining", "removing", "abandoned"}[min(s, Abandoned)]
+}
+
+// A Scrub is the scrubber's settings, and how far it has come.
+type Scrub struct {
+	Paused bool
+	// Rate is in inodes a second. Zero asks for whatever covers the filesystem in a day.
+	Rate int64
+	// Passes counts those that are finished, of which Last is the latest.
+	Passes        uint64
+	Last, Current ScrubPass
+	// Cursors has one for each partition and then one for the arenas. It is empty between passes.
+	Cursors []ScrubCursor
+}
+
+// A ScrubCursor is the scan that is under way, and the number that it has reached.
+type ScrubCursor struct {
+	Part uint8
+	From uint64
+}
+
+// A ScrubPass sums up one pass, or as much of it as is done.
+type ScrubPass struct {
+	Began, Ended    int64
+	Files           int64
+	ReclaimedBytes  uint64
+	RepairedExtents int64
+	// Mended and Unmended count findings. LostPieces are those that no copy has.
+	Mended, Unmended, LostPieces int64
+	// Tangled says that metadata is wrong in a way that makes it unsafe to free leaked space.
+	Tangled bool
 }

@@ -1,0 +1,319 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/reclaim"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// arenas compares a few arenas' records, all partitions' reverse maps of them, and their copies.
+//
+// A piece goes from owned to dead to discarded, and these are read in that order,
+// after the seal. So sealed bytes that are neither owned nor dead, and are still
+// held afterwards, were not in passing from one state to the next: they are leaked.
+func (x *examination) arenas(ctx context.Context) error {
+	l, sweeping, err := x.nextArenas(ctx)
+	if err != nil {
+		return err
+	}
+	first, end := paddock.ArenaID(x.From), paddock.ArenaID(x.reply.Next)
+	owned, err := reclaim.Pieces(ctx, x.store, schema.Owners, first, end)
+	if err != nil {
+		return err
+	}
+	dead, err := reclaim.Pieces(ctx, x.store, schema.DeadPieces, first, end)
+	if err != nil {
+		return err
+	}
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(l.arenas)), maps.Keys(owned))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		a := &arenaSurvey{id: id, layout: l, sweeping: sweeping[id], owned: owned[id], dead: dead[id].Ranges}
+		if err := x.arena(ctx, a); err != nil {
+			return err
+		}
+		x.reply.Examined++
+	}
+	return nil
+}
+
+// nextArenas reads the slice's records, and so decides where it ends.
+func (x *examination) nextArenas(ctx context.Context) (l layout, sweeping map[paddock.ArenaID]bool, err error) {
+	err = x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		l, sweeping, x.reply.Next = readLayout(tx), map[paddock.ArenaID]bool{}, x.To
+		for i, row := range tx.Scan(schema.Arenas.Between(paddock.Control, x.From, x.To), x.Limit+1) {
+			if id := arenaOf(row.Key); i == x.Limit && uint64(id) > x.From {
+				x.reply.Next = uint64(id)
+			} else if record := decoded[schema.Arena](row.Value); record != nil {
+				l.arenas[id], sweeping[id] = record, tx.Get(schema.SweepKey(id)) != nil
+			}
+		}
+		return nil
+	})
+	return l, sweeping, err
+}
+
+// An arenaSurvey is all that is known of one arena.
+type arenaSurvey struct {
+	id paddock.ArenaID
+	layout
+	sweeping bool
+	owned    reclaim.ArenaPieces
+	dead     []block.Range
+	// held has the ranges of each server that answered.
+	held map[string][]block.Range
+}
+
+func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
+	a.held = map[string][]block.Range{}
+	for _, server := range a.copies(a.id) {
+		if x.isSilent(server) {
+			continue
+		}
+		if reply, err := ask(ctx, x.pool, a.layout, server, block.Survey, &block.SurveyRequest{Arena: a.id}); err != nil {
+			x.silent(server)
+		} else {
+			a.held[server] = reply.Held
+		}
+	}
+	if err := x.judgeRecord(ctx, a); err != nil {
+		return err
+	}
+	if err := x.eachOwner(ctx, a.id, a.owned.Overlaps, x.judgeOverlap); err != nil {
+		return err
+	}
+	if err := x.eachOwner(ctx, a.id, a.missing(), x.judgeCopies); err != nil {
+		return err
+	}
+	return x.judgeSpace(ctx, a)
+}
+
+// missing returns the owned bytes that some copy lacks.
+func (a *arenaSurvey) missing() []block.Range {
+	if a.id == lostArena {
+		return a.owned.Ranges
+	}
+	everywhere := a.owned.Ranges
+	for _, held := range a.held {
+		everywhere = reclaim.Without(everywhere, reclaim.Without(everywhere, held))
+	}
+	return reclaim.Without(a.owned.Ranges, everywhere)
+}
+
+// eachOwner calls judge with the key of every Owner, in any partition, whose piece meets the ranges.
+func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges []block.Range, judge func(context.Context, store.Key) error) error {
+	if len(ranges) == 0 {
+		return nil
+	}
+	suspected := reclaim.Joined(ranges)
+	var keys []store.Key
+	for p := range paddock.Partition(x.store.Partitions()) {
+		rest := suspected
+		err := x.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, value []byte) {
+			piece, ok := reclaim.RangeOf(k, value)
+			for ok && len(rest) > 0 && rest[0].To <= piece.From {
+				rest = rest[1:]
+			}
+			if ok && len(rest) > 0 && rest[0].From < piece.To && len(keys) < maxPiecesJudged {
+				keys = append(keys, k)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return each(ctx, keys, judge)
+}
+
+// maxPiecesJudged is as many as an arena has pages. Only one that is packed has more.
+const maxPiecesJudged = block.ArenaBytes / 4096
+
+// judgeOverlap needs no second look: no offset is ever given out twice, so overlapping pieces are wrong whenever each was seen.
+func (x *examination) judgeOverlap(ctx context.Context, k store.Key) error {
+	s, err := x.sight(ctx, k)
+	if s != nil && err == nil {
+		x.report(s.finding(DoubleOwned, "overlap another piece"))
+	}
+	return err
+}
+
+func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
+	record, subject := a.arenas[a.id], Subject{arenaRule, string(schema.ArenaKey(a.id))}
+	var holders []string
+	var beyondSeal bool
+	for _, server := range slices.Sorted(maps.Keys(a.held)) {
+		if held := a.held[server]; len(held) > 0 {
+			holders = append(holders, server)
+			beyondSeal = beyondSeal || record != nil && held[len(held)-1].To > record.Sealed
+		}
+	}
+	if record != nil && record.Owner == 0 && !beyondSeal || record == nil && len(holders) == 0 {
+		return nil
+	}
+	var findings []Finding
+	err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		q := x.inquire(tx)
+		// The copies say nothing of an arena that has changed hands since they were asked.
+		if now := decoded[schema.Arena](tx.Get(schema.ArenaKey(a.id))); now == nil && record == nil || now != nil && record != nil && now.Token == record.Token && now.Owner == record.Owner {
+			q.subject = subject
+			q.arena(schema.ArenaKey(a.id), holders)
+		}
+		findings = q.findings()
+		return nil
+	})
+	if err == nil {
+		x.report(findings...)
+	}
+	return err
+}
+
+// arena is the rule that an arena in use has a record, and that unless it is lent it is
+// sealed beyond its last byte. The caller has seen that the holders have bytes, and some beyond the seal if it has no owner.
+func (q *inquiry) arena(k store.Key, holders []string) {
+	id, record := arenaOf(k), decoded[schema.Arena](q.tx.Get(k))
+	retire := func() {
+		record.Owner, record.Sealed = 0, block.ArenaBytes
+		schema.Put(q.tx, k, record)
+		q.tx.Delete(schema.SpareKey(id))
+		q.tx.Add(schema.SweepKey(id), 1)
+	}
+	switch {
+	case record == nil:
+		// The version must pass any that a block server remembers.
+		record = &schema.Arena{Copies: holders, Version: 1 << 32}
+		q.find(UnrecordedArena, retire, "files use arena %d, on %v, but it has no record", id, holders).Sound = holders
+	case record.Owner == 0:
+		q.find(UnfinishedFence, retire, "arena %d has no owner, but has bytes beyond its seal", id)
+	case q.tx.Get(schema.TenureKey(record.Owner, record.Token)) == nil:
+		if epoch := decoded[schema.Epoch](q.tx.Get(schema.EpochKey(record.Owner))); epoch == nil || epoch.State == schema.Fenced {
+			q.find(UnfinishedFence, retire, "arena %d will never be taken back from epoch %d", id, record.Owner)
+		}
+	}
+}
+
+// judgeSpace is the rule that whatever a copy holds is owned, or on its way to being freed.
+func (x *examination) judgeSpace(ctx context.Context, a *arenaSurvey) error {
+	record := a.arenas[a.id]
+	if record == nil || a.owned.Unreadable {
+		return nil
+	}
+	var unowned, leaked uint64
+	for _, held := range a.held {
+		spare := reclaim.Without(held, a.owned.Ranges)
+		sealed := reclaim.Without(spare, []block.Range{{From: record.Sealed, To: block.ArenaBytes}})
+		unowned, leaked = max(unowned, lengthOf(spare)), max(leaked, lengthOf(reclaim.Without(sealed, a.dead)))
+	}
+	if leaked > 0 && !a.sweeping {
+		// A piece that died while one of its copies was away has left a request to sweep.
+		err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+			a.sweeping = tx.Get(schema.SweepKey(a.id)) != nil
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if leaked == 0 || a.sweeping {
+		x.reply.PendingBytes += unowned
+		return nil
+	}
+	x.reply.PendingBytes += unowned - leaked
+	x.report(Finding{Kind: LeakedSpace, Subject: Subject{arenaRule, string(schema.ArenaKey(a.id))}, Bytes: leaked,
+		Detail: fmt.Sprintf("%d bytes of arena %d belong to nothing", leaked, a.id)})
+	return nil
+}
+
+// strays goes through what each block server has, for arenas that nobody else knows, and for those that could do with tidying.
+func (x *examination) strays(ctx context.Context) error {
+	servers, err := x.layoutOf(ctx)
+	if err != nil {
+		return err
+	}
+	for server := range servers.addrs {
+		for request, more := (block.ListRequest{}), true; more && err == nil; {
+			page, silence := ask(ctx, x.pool, servers, server, block.List, &request)
+			if silence != nil {
+				x.silent(server)
+				break
+			}
+			if more = page.More && len(page.Copies) > 0; more {
+				request.After = page.Copies[len(page.Copies)-1].Arena
+			}
+			err = x.judgeListed(ctx, server, page.Copies)
+		}
+	}
+	return err
+}
+
+func (x *examination) judgeListed(ctx context.Context, server string, copies []block.Listed) error {
+	snapshot, err := x.store.Snapshot(ctx, paddock.Control)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	tx := snapshot.Tx(paddock.Control)
+	servers := readLayout(tx)
+	for _, listed := range copies {
+		value, sweeping := tx.Get(schema.ArenaKey(listed.Arena)), tx.Get(schema.SweepKey(listed.Arena)) != nil
+		switch record := decoded[schema.Arena](value); {
+		case tx.Err() != nil:
+			return tx.Err()
+		case value == nil && listed.LiveBytes > 0 && !sweeping:
+			if err := x.judgeStray(ctx, servers, server, listed.Arena); err != nil {
+				return err
+			}
+		case sweeping, value == nil, record != nil && (reclaim.WorthCompacting(record, listed) || listed.LiveBytes == 0 && record.Owner == 0):
+			x.reply.Untidy = append(x.reply.Untidy, listed.Arena)
+		}
+	}
+	return nil
+}
+
+// judgeStray asks the server again, because an arena may be emptied and dropped between the list and the look at its record.
+func (x *examination) judgeStray(ctx context.Context, l layout, server string, id paddock.ArenaID) error {
+	owned, err := reclaim.Pieces(ctx, x.store, schema.Owners, id, id+1)
+	if err != nil || len(owned) > 0 {
+		return err
+	}
+	if survey, err := ask(ctx, x.pool, l, server, block.Survey, &block.SurveyRequest{Arena: id}); err != nil {
+		x.silent(server)
+	} else if bytes := lengthOf(survey.Held); bytes > 0 {
+		x.report(Finding{Kind: StrayArena, Subject: Subject{arenaRule, string(schema.ArenaKey(id))}, Bytes: bytes,
+			Detail: fmt.Sprintf("%d bytes are in arena %d, which has no record", bytes, id)})
+	}
+	return nil
+}
+
+// free has the arena swept. The sweep gathers its own evidence, so a stale finding frees nothing.
+func (e *examiner) free(ctx context.Context, request *mendRequest) (*mendReply, error) {
+	id := arenaOf(store.Key(request.Finding.Subject.Key))
+	err := e.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		if err := mayMend(tx, paddock.Control, request); err != nil || request.Checker == 0 {
+			return err
+		}
+		// A sweep drops no arena that this filesystem has yet to make. That takes an operator's word.
+		tx.Max(schema.LastArena.Key(paddock.Control), int64(id))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	swept, err := route.Call(ctx, e.store.Router(), paddock.Control, reclaim.Sweep, &reclaim.SweepRequest{Arena: id})
+	if err != nil {
+		return nil, fmt.Errorf("arena %d could not be swept: %v", id, err)
+	}
+	if request.Finding.Kind == StrayArena && swept.Dropped {
+		swept.FreedBytes = request.Finding.Bytes
+	}
+	return &mendReply{Mended: swept.FreedBytes > 0, FreedBytes: swept.FreedBytes}, nil
+}

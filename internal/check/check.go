@@ -1,0 +1,156 @@
+// Package check finds what is wrong with a filesystem, and repairs it.
+//
+// The invariants are written once, as rules (record.go, node.go, extents.go,
+// names.go). A rule looks at one subject through a store.Tx and finds faults, each
+// with its cure. Every finding comes from running a rule in a transaction, and every
+// repair from running it again in the transaction that applies the cure. So a
+// change that is under way cannot cause a finding, and a stale finding cannot cause a repair.
+//
+// Transactions are too slow to run on every key, so a partition's leader first
+// sifts a snapshot (sift.go), and only the suspects are put to the rules for real.
+// The rules that need the block servers are in arenas.go and data.go.
+//
+// A coordinator cuts this work into slices and sends each to a leader. There are
+// three: Fsck, which is alone and may repair anything; ScrubOnce; and the scrubber,
+// which goes slowly, remembers where it was, and like ScrubOnce mends only what is safe.
+package check
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// viewsAtOnce is how many transactions one slice has under way, to hide their round trips.
+const viewsAtOnce = 32
+
+// Config is what one metadata server gives to checking.
+type Config struct {
+	// Store must not be running yet.
+	Store   *store.Store
+	Pool    *wire.Pool
+	Server  *wire.Server
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+}
+
+// An examiner is a metadata server's part in a pass. It keeps nothing from one call to the next.
+type examiner struct {
+	store *store.Store
+	pool  *wire.Pool
+	// cores bounds the slices under way, and so the memory that they take.
+	cores *semaphore.Weighted
+}
+
+// Start makes the server examine and mend on request, and run the scrubber whenever it leads the control partition.
+func Start(config Config) {
+	e := &examiner{store: config.Store, pool: config.Pool, cores: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
+	planMethod.Handle(config.Server, e.plan)
+	examineMethod.Handle(config.Server, e.examine)
+	mendMethod.Handle(config.Server, e.mend)
+	s := newScrubber(config)
+	Scrub.Handle(config.Server, s.control)
+	config.Store.WhileLeading(func(term context.Context, p paddock.Partition) {
+		if p == paddock.Control {
+			s.run(term)
+		}
+	})
+}
+
+func (e *examiner) plan(ctx context.Context, request *planRequest) (reply *planReply, err error) {
+	p := request.Partition
+	snapshot, err := e.store.Snapshot(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	tx := snapshot.Tx(p)
+	return &planReply{
+		Inodes: schema.InodeCount.Read(tx, p), OwnedBytes: schema.OwnedBytes.Read(tx, p),
+		LastSerial: schema.LastSerial.Read(tx, p), LastArena: schema.LastArena.Read(tx, p),
+	}, tx.Err()
+}
+
+func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {
+	if !e.store.Leads(s.Partition) {
+		return nil, paddock.ErrNotLeader
+	}
+	if s.Limit < 1 || len(s.Doubted) != 0 && len(s.Doubted) != buckets/8 {
+		return nil, fmt.Errorf("malformed slice: %w", syscall.EINVAL)
+	}
+	if err := e.cores.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer e.cores.Release(1)
+	x := &examination{examiner: e, slice: s, reply: sliceReply{Next: s.To}}
+	var err error
+	switch s.Part {
+	case arenasPart:
+		err = x.arenas(ctx)
+	case straysPart:
+		err = x.strays(ctx)
+	case dataPart:
+		err = x.data(ctx)
+	case accountsPart:
+		err = x.accounts(ctx)
+	default:
+		err = x.sift(ctx)
+	}
+	return &x.reply, err
+}
+
+// An examination is the work on one slice.
+type examination struct {
+	*examiner
+	*slice
+
+	mu    sync.Mutex
+	reply sliceReply
+}
+
+func (x *examination) report(findings ...Finding) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.reply.Findings = append(x.reply.Findings, findings...)
+}
+
+func (e *examiner) inquire(tx store.Tx) *inquiry {
+	return &inquiry{tx: tx, partitions: e.store.Partitions()}
+}
+
+// judge puts a suspect to its rule, in a transaction.
+func (x *examination) judge(ctx context.Context, subject Subject) error {
+	var findings []Finding
+	err := x.store.View(ctx, subject.partition(), func(tx store.Tx) error {
+		q := x.inquire(tx)
+		q.apply(subject)
+		findings = q.findings()
+		return nil
+	})
+	if err == nil {
+		x.report(findings...)
+	}
+	return err
+}
+
+// each calls do for every item, viewsAtOnce at a time, until one fails.
+func each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(viewsAtOnce)
+	for _, item := range items {
+		group.Go(func() error { return do(ctx, item) })
+	}
+	return group.Wait()
+}

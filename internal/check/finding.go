@@ -1,0 +1,153 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// kinds describes each Kind. The scrubber mends the safe ones: those whose repair
+// only restores what other records already say, and takes no name and no byte from a file.
+var kinds = [...]struct {
+	name string
+	safe bool
+}{
+	BadRecord:             {"bad record", false},
+	MissingInode:          {"missing inode", false},
+	WrongType:             {"wrong type", false},
+	MisplacedExtent:       {"misplaced extent", false},
+	MissingExtent:         {"missing extent", false},
+	WrongOwner:            {"wrong reverse map", true},
+	DoubleOwned:           {"double-owned extent", false},
+	StrayOwner:            {"stray reverse map", false},
+	WrongAllocation:       {"wrong allocation", false},
+	WrongEntry:            {"wrong entry", false},
+	DanglingEntry:         {"dangling entry", false},
+	MissingLink:           {"missing link", false},
+	Unreachable:           {"unreachable inode", false},
+	StrayLink:             {"stray link", false},
+	DetachedCycle:         {"detached cycle", false},
+	WrongCount:            {"wrong count", true},
+	WronglyCondemned:      {"wrongly condemned", true},
+	UnfinishedFence:       {"unfinished fence", true},
+	UnfinishedTransaction: {"unfinished transaction", false},
+	UnrecordedArena:       {"unrecorded arena", false},
+	BadCopy:               {"bad copy", true},
+	LostData:              {"lost data", false},
+	StrayArena:            {"stray arena", true},
+	LeakedSpace:           {"leaked space", true},
+	WrongAccount:          {"wrong account", true},
+	KnownLoss:             {"known loss", false},
+}
+
+func (k Kind) String() string {
+	if int(k) < len(kinds) {
+		return kinds[k].name
+	}
+	return fmt.Sprintf("finding %d", k)
+}
+
+// MarshalText makes JSON use the name.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+func (f *Finding) String() string {
+	if f.Path == "" {
+		return fmt.Sprintf("%s: %s", f.Kind, f.Detail)
+	}
+	return fmt.Sprintf("%s: %q: %s", f.Kind, f.Path, f.Detail)
+}
+
+func (s Subject) partition() paddock.Partition { return store.Key(s.Key).Partition() }
+
+// A fault is a finding together with its cure.
+type fault struct {
+	Finding
+	// mend changes the transaction in which the fault was found.
+	mend func()
+}
+
+// An inquiry applies rules to what one transaction sees. Under View its faults
+// are findings. Under Update, mending one of them is a repair that commits only
+// if everything that the rule read, which is all its evidence, still holds.
+type inquiry struct {
+	tx         store.Tx
+	partitions int
+	subject    Subject
+	faults     []*fault
+	// salvage is what the coordinator has made of the Piece of the finding that is being mended.
+	salvage Salvage
+}
+
+// apply runs the subject's rule.
+func (q *inquiry) apply(subject Subject) {
+	q.subject = subject
+	switch k := store.Key(subject.Key); subject.Rule {
+	case recordRule:
+		q.record(k, q.tx.Get(k))
+	case contentsRule:
+		n := q.loadNode(inodeOf(k))
+		if q.shape(n) {
+			q.holdings(n)
+		}
+	case namesRule:
+		q.names(inodeOf(k), q.inode(inodeOf(k)))
+	case ancestryRule:
+		q.ancestry(inodeOf(k))
+	case entryRule:
+		q.entry(k, q.tx.Get(k))
+	case ownerRule:
+		q.owner(k, q.tx.Get(k))
+	case fenceRule:
+		q.fence(k)
+	}
+}
+
+func (q *inquiry) find(kind Kind, mend func(), format string, args ...any) *fault {
+	f := &fault{Finding{Kind: kind, Subject: q.subject, Detail: fmt.Sprintf(format, args...)}, mend}
+	q.faults = append(q.faults, f)
+	return f
+}
+
+// maxFindingsPerSubject keeps one badly damaged file from filling a reply. The next round finds the rest.
+const maxFindingsPerSubject = 64
+
+// findings returns the faults, earliest kinds first, with the paths of their files.
+func (q *inquiry) findings() (findings []Finding) {
+	slices.SortStableFunc(q.faults, func(a, b *fault) int { return cmp.Compare(a.Kind, b.Kind) })
+	for _, f := range q.faults[:min(len(q.faults), maxFindingsPerSubject)] {
+		if f.Inode != 0 {
+			f.Path = q.path(f.Inode)
+		}
+		findings = append(findings, f.Finding)
+	}
+	return findings
+}
+
+// decoded returns the record in value, or nil if there is none or it is damaged. Unlike schema.Get it dooms nothing.
+func decoded[T any](value []byte) *T {
+	record := new(T)
+	if value == nil || schema.Decode(value, any(record).(schema.Record)) != nil {
+		return nil
+	}
+	return record
+}
+
+const rowsPerScan = 1024
+
+// scanAll visits every row of r.
+func scanAll(tx store.Tx, r store.Range, visit func(store.Key, []byte)) {
+	for {
+		rows := tx.Scan(r, rowsPerScan)
+		for _, row := range rows {
+			visit(row.Key, row.Value)
+		}
+		if len(rows) < rowsPerScan {
+			return
+		}
+		r = r.After(rows[len(rows)-1].Key)
+	}
+}

@@ -1,0 +1,112 @@
+package check
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+)
+
+// maxListed bounds each list in a report. The counts go on, and Options.Found hears of everything.
+const maxListed = 10_000
+
+// A Report is what a pass found. A problem that was repaired still counts.
+type Report struct {
+	// Files counts the regular files that have a name.
+	Files              int64  `json:"files"`
+	DanglingEntries    int64  `json:"dangling_entries"`
+	DoubleOwnedExtents int64  `json:"double_owned_extents"`
+	LeakedBytes        uint64 `json:"leaked_bytes"`
+	// DamagedFiles have lost bytes.
+	DamagedFiles int64    `json:"damaged_files"`
+	DamagedPaths []string `json:"damaged_paths"`
+	// LostPaths are files whose loss an earlier repair reported. They fail to read until they are replaced.
+	LostPaths []string `json:"lost_paths"`
+	// PendingBytes belong to no file, and are being written or are about to be freed. They are no problem.
+	PendingBytes uint64 `json:"pending_bytes"`
+
+	// Problems counts findings of every kind, and Remaining those that are still there.
+	Problems  int64          `json:"problems"`
+	Remaining int64          `json:"remaining"`
+	Kinds     map[Kind]int64 `json:"kinds"`
+	Findings  []Finding      `json:"findings"`
+
+	ReclaimedBytes  uint64 `json:"reclaimed_bytes"`
+	RepairedExtents int64  `json:"repaired_extents"`
+	// Unexamined names block servers that did not answer.
+	Unexamined []string `json:"unexamined,omitempty"`
+
+	seed          maphash.Seed
+	seen          map[uint64]bool
+	damaged, lost map[paddock.Inode]bool
+}
+
+func newReport() *Report {
+	return &Report{DamagedPaths: []string{}, LostPaths: []string{}, Findings: []Finding{}, Kinds: map[Kind]int64{},
+		seed: maphash.MakeSeed(), seen: map[uint64]bool{}, damaged: map[paddock.Inode]bool{}, lost: map[paddock.Inode]bool{}}
+}
+
+// identity is the same when a later round, or another part, finds the same thing.
+func (r *Report) identity(f *Finding) uint64 {
+	return maphash.Comparable(r.seed, struct {
+		Kind
+		Subject
+		detail string
+	}{f.Kind, f.Subject, f.Detail})
+}
+
+// add reports whether the finding is news.
+func (r *Report) add(f *Finding) bool {
+	if r.seen[r.identity(f)] {
+		return false
+	}
+	r.seen[r.identity(f)] = true
+	if f.Kind == KnownLoss {
+		news := !r.damaged[f.Inode] && !r.lost[f.Inode]
+		if r.lost[f.Inode] = true; news && len(r.LostPaths) < maxListed {
+			r.LostPaths = append(r.LostPaths, f.Path)
+		}
+		return news
+	}
+	r.Problems++
+	r.Kinds[f.Kind]++
+	if len(r.Findings) < maxListed {
+		r.Findings = append(r.Findings, *f)
+	}
+	switch f.Kind {
+	case DanglingEntry:
+		r.DanglingEntries++
+	case DoubleOwned:
+		r.DoubleOwnedExtents++
+	case LeakedSpace, StrayArena:
+		r.LeakedBytes += f.Bytes
+	}
+	if f.Loss {
+		r.noteDamage(f)
+	}
+	return true
+}
+
+func (r *Report) noteDamage(f *Finding) {
+	if r.damaged[f.Inode] {
+		return
+	}
+	r.damaged[f.Inode] = true
+	if r.DamagedFiles++; len(r.DamagedPaths) < maxListed {
+		r.DamagedPaths = append(r.DamagedPaths, f.Path)
+	}
+}
+
+func (r *Report) noteMended(f *Finding, reply *mendReply) {
+	if r.ReclaimedBytes += reply.FreedBytes; reply.Mended && f.Kind == BadCopy {
+		r.RepairedExtents++
+	}
+}
+
+func (r *Report) noteSlice(reply *sliceReply) {
+	for _, server := range reply.Silent {
+		if !slices.Contains(r.Unexamined, server) {
+			r.Unexamined = append(r.Unexamined, server)
+		}
+	}
+}

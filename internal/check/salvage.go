@@ -1,0 +1,62 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// salvage reads the finding's piece for its repair. A missing extent needs only
+// the checksums, and the others need a copy of their own. Call settle after the repair.
+func (c *checker) salvage(ctx context.Context, request *mendRequest) (settle func(), err error) {
+	piece := request.Finding.Piece
+	bytes, err := c.read(ctx, &piece)
+	switch {
+	case err != nil || bytes == nil:
+	case request.Finding.Kind == MissingExtent:
+		piece.Sums = schema.Sums(bytes)
+		request.Salvage.Piece = piece
+	default:
+		written, err := c.writer.Store(ctx, bytes)
+		request.Salvage = Salvage{Piece: written.Piece, Token: written.Token}
+		return func() { c.writer.Settle(written) }, err
+	}
+	return func() {}, err
+}
+
+// read returns nil if the piece is certainly gone. It asks every block server, since
+// the arena's record may be wrong too. If the checksums are lost, all copies must agree.
+func (c *checker) read(ctx context.Context, piece *schema.Piece) (found []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	status, err := route.Call(ctx, c.router, paddock.Control, arena.GetStatus, &wire.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	request := &block.ReadRequest{Arena: piece.Arena, Offset: piece.Offset, Length: piece.Length}
+	for _, server := range status.Servers {
+		reply, failure := block.Read.Call(ctx, c.pool.To(server.Addr), request)
+		switch {
+		case paddock.Transient(failure):
+			err = errors.Join(err, fmt.Errorf("block server %s: %w", server.Name, failure))
+		case failure != nil:
+		case len(piece.Sums) > 0:
+			if slices.Equal(piece.Sums, schema.Sums(reply.Data)) {
+				return reply.Data, nil
+			}
+		case found != nil && !slices.Equal(found, reply.Data):
+			return nil, nil
+		default:
+			found = reply.Data
+		}
+	}
+	return found, err
+}

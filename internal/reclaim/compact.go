@@ -1,0 +1,219 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/data"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// An arena is watched for compactPause first, because one that is emptying by itself is cheaper left alone.
+	compactPause = 20 * time.Second
+	// An arena is not worth compacting for less than minWasteBytes, or for its record unless it has less than remnantBytes.
+	minWasteBytes = 1 << 20
+	remnantBytes  = block.ArenaBytes / 64
+	piecesPerMove = 256
+	movePatience  = 30 * time.Second
+	maxCandidates = 1 << 16
+)
+
+// WorthCompacting reports whether the arena is mostly dead in a way that discards
+// cannot cure: its pieces are scattered over pages that are largely empty, or so
+// few remain that they are not worth a record and a file on each server.
+func WorthCompacting(record *schema.Arena, held block.Listed) bool {
+	wasteful := held.AllocatedBytes >= held.LiveBytes+max(minWasteBytes, held.LiveBytes/2)
+	remnant := record.Sealed == block.ArenaBytes && held.LiveBytes < remnantBytes
+	return held.LiveBytes > 0 && record.Sealed > 0 && (wasteful || remnant)
+}
+
+// candidates are the arenas that were worth compacting when they last changed, with
+// the bytes that they held. They are not stored, since the scrubber finds them again.
+type candidates struct {
+	stirred chan struct{}
+
+	mu   sync.Mutex
+	live map[paddock.ArenaID]uint64
+}
+
+func newCandidates() *candidates {
+	return &candidates{stirred: make(chan struct{}, 1), live: map[paddock.ArenaID]uint64{}}
+}
+
+func (c *candidates) consider(id paddock.ArenaID, record *schema.Arena, held block.Listed) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if delete(c.live, id); WorthCompacting(record, held) && len(c.live) < maxCandidates {
+		c.live[id] = held.LiveBytes
+		select {
+		case c.stirred <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// ripe waits for candidates, and takes those that then keep most of their bytes for a while.
+func (c *candidates) ripe(ctx context.Context) (ripe []paddock.ArenaID) {
+	select {
+	case <-c.stirred:
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	before := maps.Clone(c.live)
+	c.mu.Unlock()
+	if !sleep(ctx, compactPause) {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, was := range before {
+		if is, still := c.live[id]; still && is >= was-was/8 {
+			ripe = append(ripe, id)
+			delete(c.live, id)
+		}
+	}
+	slices.Sort(ripe)
+	return ripe
+}
+
+func (r *reclaimer) compactOnRequest(term context.Context) {
+	for term.Err() == nil {
+		if ripe := r.candidates.ripe(term); len(ripe) > 0 {
+			if err := r.compact(term, ripe); err != nil && !errors.Is(err, paddock.ErrOffline) && !errors.Is(err, paddock.ErrFenced) {
+				r.trouble(term, "compact", err)
+			}
+		}
+	}
+}
+
+// A compactor moves pieces as a mount writes them: under an epoch, into an arena
+// of its own, and then by one transaction. So it is fenced, and its orphans are
+// swept, like any other writer's. A reader with the old extent gets the same bytes
+// or ErrGone, and a piece that was overwritten meanwhile is simply not moved.
+type compactor struct {
+	*reclaimer
+	epoch  paddock.Epoch
+	writer *data.Writer
+}
+
+func (r *reclaimer) compact(ctx context.Context, arenas []paddock.ArenaID) error {
+	held, err := lease.Take(ctx, r.store.Router(), lease.Request{Name: "compaction", Purpose: schema.ForUpkeep})
+	if err != nil {
+		return err
+	}
+	defer held.Leave(ctx)
+	c := compactor{r, held.Epoch(), data.NewWriter(held, r.store.Router(), r.pool, r.log)}
+	defer c.writer.Close()
+	for _, id := range arenas {
+		l, err := r.readLayout(ctx, id)
+		for p := 0; err == nil && l.arenas[id] != nil && p < r.store.Partitions(); p++ {
+			err = c.moveShare(ctx, l, id, paddock.Partition(p))
+		}
+		if err != nil {
+			return fmt.Errorf("arena %d: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// moveShare moves p's pieces out of the sealed part of the arena.
+func (c compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, p paddock.Partition) error {
+	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, l.arenas[id].Sealed)}
+	for {
+		var rows []store.Pair
+		err := c.store.View(ctx, p, func(tx store.Tx) error {
+			rows = tx.Scan(rest, piecesPerMove)
+			return nil
+		})
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		pieces, used := oneLoad(rows)
+		rest = rest.After(rows[used-1].Key)
+		if err := c.moveFromAnyCopy(ctx, l, p, block.ArenaRanges{Arena: id, Ranges: pieces}); err != nil {
+			return err
+		}
+	}
+}
+
+// oneLoad returns as many of the pieces as fit in one write, and how many rows that used.
+func oneLoad(rows []store.Pair) (pieces []block.Range, used int) {
+	var total uint64
+	for _, row := range rows {
+		if piece, ok := RangeOf(row.Key, row.Value); ok {
+			if total += piece.To - piece.From; total > schema.MaxPieceBytes {
+				break
+			}
+			pieces = append(pieces, piece)
+		}
+		used++
+	}
+	return pieces, used
+}
+
+// moveFromAnyCopy leaves the pieces where they are if no copy has them sound. They are then the scrubber's business.
+func (c compactor) moveFromAnyCopy(ctx context.Context, l layout, p paddock.Partition, load block.ArenaRanges) error {
+	ctx, cancel := context.WithTimeout(ctx, movePatience)
+	defer cancel()
+	for _, server := range l.arenas[load.Arena].Copies {
+		fetched, err := ask(ctx, c.reclaimer, l, server, block.Fetch, &load)
+		if err != nil || len(fetched.Data) == 0 {
+			continue
+		}
+		if err := c.move(ctx, p, load, fetched); !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
+}
+
+// move writes the fetched bytes end to end, and repoints each piece that is wholly among them.
+// Relocate compares their checksums with the first writer's, and gives EINVAL if they differ.
+func (c compactor) move(ctx context.Context, p paddock.Partition, load block.ArenaRanges, fetched *block.FetchReply) error {
+	written, err := c.writer.Store(ctx, fetched.Data)
+	if err != nil {
+		return err
+	}
+	defer c.writer.Settle(written)
+	c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
+	return c.store.Update(ctx, p, func(tx store.Tx) error {
+		for _, piece := range load.Ranges {
+			at, ok := positionIn(fetched, piece)
+			if !ok {
+				continue
+			}
+			bytes := fetched.Data[at : at+piece.To-piece.From]
+			moved := &api.Write{Token: written.Token, Piece: schema.Piece{
+				Arena: written.Piece.Arena, Offset: written.Piece.Offset + at, Length: uint32(len(bytes)), Sums: schema.Sums(bytes),
+			}}
+			if err := namespace.Relocate(tx, p, load.Arena, piece.From, c.epoch, moved); err != nil && !errors.Is(err, syscall.ENOENT) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// positionIn returns where the piece begins in the fetched data.
+func positionIn(fetched *block.FetchReply, piece block.Range) (at uint64, ok bool) {
+	for _, r := range fetched.Ranges {
+		if r.From <= piece.From && piece.To <= r.To {
+			return at + piece.From - r.From, at+piece.To-r.From <= uint64(len(fetched.Data))
+		}
+		at += r.To - r.From
+	}
+	return 0, false
+}

@@ -1,0 +1,161 @@
+package reclaim
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// A block server that fails to answer within blockPatience is not asked again for absentFor.
+	blockPatience = 5 * time.Second
+	absentFor     = 3 * time.Second
+	maxServers    = 1 << 16
+)
+
+// A layout says where some arenas were at one moment.
+type layout struct {
+	// arenas lacks those that have no record, or none that decodes.
+	arenas map[paddock.ArenaID]*schema.Arena
+	addrs  map[string]string
+}
+
+// BlockServers returns the address of every block server, by name.
+func BlockServers(tx store.Tx) map[string]string {
+	addrs := map[string]string{}
+	for _, row := range tx.Scan(schema.BlockServers.In(paddock.Control), maxServers) {
+		if server := (schema.BlockServer{}); schema.Decode(row.Value, &server) == nil {
+			addrs[schema.BlockServerName(row.Key)] = server.Addr
+		}
+	}
+	return addrs
+}
+
+func (r *reclaimer) readLayout(ctx context.Context, ids ...paddock.ArenaID) (layout, error) {
+	l := layout{arenas: make(map[paddock.ArenaID]*schema.Arena, len(ids))}
+	// A snapshot, because arenas change hands so often that a transaction over hundreds of them might never hold.
+	snapshot, err := r.store.Snapshot(ctx, paddock.Control)
+	if err != nil {
+		return l, err
+	}
+	defer snapshot.Close()
+	view := snapshot.Tx(paddock.Control)
+	for _, id := range ids {
+		if record := new(schema.Arena); schema.Decode(view.Get(schema.ArenaKey(id)), record) == nil {
+			l.arenas[id] = record
+		}
+	}
+	l.addrs = BlockServers(view)
+	return l, view.Err()
+}
+
+// An outcome is what became of one arena's discards.
+type outcome struct {
+	// confirmed counts the copies that have them on disk.
+	confirmed int
+	// left describes the fullest of those copies afterwards.
+	left block.Listed
+	// freed is the most that any of their servers freed, in all the arenas of the call.
+	freed uint64
+}
+
+// discard sends each block server its share of the ranges, all at once.
+func (r *reclaimer) discard(ctx context.Context, l layout, arenas []block.ArenaRanges, freed prometheus.Counter) map[paddock.ArenaID]outcome {
+	shares := map[string][]block.ArenaRanges{}
+	for _, arena := range arenas {
+		if record := l.arenas[arena.Arena]; record != nil {
+			for _, server := range record.Copies {
+				shares[server] = append(shares[server], arena)
+			}
+		}
+	}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	outcomes := map[paddock.ArenaID]outcome{}
+	for server, share := range shares {
+		calls.Go(func() {
+			reply, err := ask(ctx, r, l, server, block.Discard, &block.DiscardRequest{Arenas: share})
+			if err != nil {
+				r.trouble(ctx, "discard", err)
+				return
+			}
+			freed.Add(float64(reply.FreedBytes))
+			mu.Lock()
+			defer mu.Unlock()
+			recordDiscards(outcomes, share, reply)
+		})
+	}
+	calls.Wait()
+	for id, outcome := range outcomes {
+		r.candidates.consider(id, l.arenas[id], outcome.left)
+	}
+	return outcomes
+}
+
+func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRanges, reply *block.DiscardReply) {
+	for _, arena := range share {
+		o := outcomes[arena.Arena]
+		o.confirmed, o.freed = o.confirmed+1, max(o.freed, reply.FreedBytes)
+		outcomes[arena.Arena] = o
+	}
+	for _, left := range reply.Copies {
+		if o, ok := outcomes[left.Arena]; ok && left.LiveBytes >= o.left.LiveBytes {
+			o.left = left
+			outcomes[left.Arena] = o
+		}
+	}
+}
+
+// ask calls a block server once, unless it has lately been silent.
+func ask[Request, Reply any](ctx context.Context, r *reclaimer, l layout, server string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
+	addr, known := l.addrs[server]
+	if !known || !r.absent.mayAsk(server) {
+		return nil, fmt.Errorf("%s: %w", server, paddock.ErrUnavailable)
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	reply, err := method.Call(ctx, r.pool.To(addr), request)
+	r.absent.note(server, paddock.Transient(err))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", server, err)
+	}
+	return reply, nil
+}
+
+// absentees keeps a silent block server from slowing the work on the others. One call at a time finds out whether it is back.
+type absentees struct {
+	mu    sync.Mutex
+	until map[string]time.Time
+}
+
+func (a *absentees) mayAsk(server string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	until, absent := a.until[server]
+	if absent && time.Now().Before(until) {
+		return false
+	}
+	if absent {
+		a.until[server] = time.Now().Add(blockPatience)
+	}
+	return true
+}
+
+func (a *absentees) note(server string, silent bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if silent {
+		a.until[server] = time.Now().Add(absentFor)
+	} else {
+		delete(a.until, server)
+	}
+}

@@ -1,0 +1,129 @@
+package reclaim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// deadPause lets dead pieces gather, since each batch costs every block server a sync.
+	deadPause      = 250 * time.Millisecond
+	piecesPerBatch = 512
+)
+
+// forwardDead has p's dead pieces discarded, for as long as this server leads it.
+func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
+	b := r.watch.follow(term, r.store, p, schema.DeadPieces)
+	b.drain(term, deadPause, func(keys []store.Key) {
+		spread(term, keys, piecesPerBatch, func(batch []store.Key) {
+			if err := r.forward(term, p, batch); err != nil {
+				r.trouble(term, "discard dead pieces", err)
+				b.add(batch...)
+			}
+		})
+	})
+}
+
+func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []store.Key) error {
+	request, rows, err := r.readDead(ctx, p, keys)
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	if _, err := route.Call(ctx, r.store.Router(), paddock.Control, discardDead, request); err != nil {
+		return err
+	}
+	// A piece dies once, so nothing can have replaced these rows, and the transaction need compare nothing.
+	return r.store.Update(striking(ctx, schema.DeadPieces), p, func(tx store.Tx) error {
+		for _, k := range rows {
+			tx.Delete(k)
+		}
+		return nil
+	})
+}
+
+// readDead leaves for the checker any row that does not decode, or whose piece still has an Owner.
+func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []store.Key) (request *block.DiscardRequest, rows []store.Key, err error) {
+	snapshot, err := r.store.Snapshot(ctx, p)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer snapshot.Close()
+	request = &block.DiscardRequest{}
+	for _, k := range keys {
+		arena := schema.Number[paddock.ArenaID](k, 0)
+		value, err := snapshot.Get(k)
+		if err != nil {
+			return nil, nil, err
+		}
+		piece, ok := RangeOf(k, value)
+		if !ok {
+			continue
+		}
+		if owner, err := snapshot.Get(schema.OwnerKey(p, arena, piece.From)); err != nil {
+			return nil, nil, err
+		} else if owner != nil {
+			continue
+		}
+		if n := len(request.Arenas); n == 0 || request.Arenas[n-1].Arena != arena {
+			request.Arenas = append(request.Arenas, block.ArenaRanges{Arena: arena})
+		}
+		last := &request.Arenas[len(request.Arenas)-1]
+		last.Ranges, rows = append(last.Ranges, piece), append(rows, k)
+	}
+	return request, rows, nil
+}
+
+// discardDead discards pieces on the copies that are up. A copy that is down
+// leaves one request to sweep each of its arenas, and not a row for every piece.
+func (r *reclaimer) discardDead(ctx context.Context, request *block.DiscardRequest) (*wire.Empty, error) {
+	if !r.store.Leads(paddock.Control) {
+		return nil, paddock.ErrNotLeader
+	}
+	ids := make([]paddock.ArenaID, len(request.Arenas))
+	for i, arena := range request.Arenas {
+		ids[i] = arena.Arena
+	}
+	before, err := r.readLayout(ctx, ids...)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := r.discard(ctx, before, request.Arenas, r.metrics.deadBytes)
+	after, err := r.readLayout(ctx, ids...)
+	if err != nil {
+		return nil, err
+	}
+	unfinished := slices.DeleteFunc(ids, func(id paddock.ArenaID) bool {
+		was, is := before.arenas[id], after.arenas[id]
+		if was == nil || is == nil {
+			return true
+		}
+		outcome := outcomes[id]
+		empty := outcome.left.LiveBytes == 0 && is.Owner == 0
+		return outcome.confirmed == len(was.Copies) && slices.Equal(was.Copies, is.Copies) && !empty
+	})
+	if err := r.requestSweeps(ctx, unfinished); err != nil {
+		return nil, fmt.Errorf("request sweeps: %w", err)
+	}
+	return nil, nil
+}
+
+func (r *reclaimer) requestSweeps(ctx context.Context, arenas []paddock.ArenaID) error {
+	if len(arenas) == 0 {
+		return nil
+	}
+	return r.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		for _, id := range arenas {
+			tx.Add(schema.SweepKey(id), 1)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,50 @@
+package reclaim
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:limit arrays:1048576
+//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces
+
+const servers = paddock.RoleServer | paddock.RoleAdmin
+
+var (
+	// Sweep asks the control partition's leader to discard an arena's orphans now, and to drop it if it is empty.
+	Sweep = wire.Method[SweepRequest, SweepReply]{ID: 700, Name: "reclaim.Sweep", Roles: servers}
+	// discardDead hands dead pieces to the control partition's leader, which knows where their copies are.
+	// When it returns, each piece is gone from every copy or its arena is down for a sweep.
+	discardDead = wire.Method[block.DiscardRequest, wire.Empty]{ID: 701, Name: "reclaim.DiscardDead", Roles: paddock.RoleServer}
+	// listPieces reads a page of a partition's reverse map, or of its dead pieces, on its leader.
+	listPieces = wire.Method[piecesRequest, piecesReply]{ID: 702, Name: "reclaim.ListPieces", Roles: servers}
+)
+
+// A SweepRequest names an arena.
+type SweepRequest struct{ Arena paddock.ArenaID }
+
+// A SweepReply says what a sweep did.
+type SweepReply struct {
+	// FreedBytes went from the copy that had most.
+	FreedBytes uint64
+	Dropped    bool
+}
+
+type piecesRequest struct{ From, To string }
+
+type piecesReply struct {
+	Arenas []ArenaPieces
+	// Next is where the next page begins, or empty.
+	Next string
+}
+
+// ArenaPieces are the pieces that a table lists in one arena.
+type ArenaPieces struct {
+	Arena paddock.ArenaID
+	// Ranges are in order, and pieces that touch are joined. Overlaps are the bytes that were listed twice.
+	Ranges, Overlaps []block.Range
+	// Unreadable says that some row did not decode, so Ranges may lack something.
+	Unreadable bool
+}

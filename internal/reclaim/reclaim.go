@@ -1,0 +1,89 @@
+// Package reclaim gives space back. It is the only code that destroys anything,
+// and each of its four duties first makes sure that nobody can want the thing again:
+//
+//   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
+//   - A dead piece is discarded at once: the transaction that listed it dropped its last extent (dead.go).
+//   - An orphan is discarded once its tenure is sealed and no partition's reverse map names it (sweep.go).
+//   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go).
+//
+// All the work is stored, and a row is removed only after its work is done, so a
+// new leader carries on from whatever it finds. When in doubt a duty leaves the
+// bytes where they are: a leak can be found later, and a wrong free cannot be undone.
+package reclaim
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// Config is what one metadata server gives its Reclaimer.
+type Config struct {
+	// Store must have been opened with Watch as its Gate, and not be running yet.
+	Store   *store.Store
+	Watch   *Watch
+	Pool    *wire.Pool
+	Server  *wire.Server
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+}
+
+type reclaimer struct {
+	store      *store.Store
+	watch      *Watch
+	pool       *wire.Pool
+	log        *slog.Logger
+	metrics    metrics
+	absent     absentees
+	candidates *candidates
+}
+
+type metrics struct {
+	freedInodes, deadBytes, orphanBytes, compactedBytes, droppedArenas prometheus.Counter
+}
+
+// Start makes the server reclaim space in whichever partitions it leads.
+func Start(config Config) {
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "paddock_reclaim_" + name + "_total", Help: help})
+	}
+	r := &reclaimer{store: config.Store, watch: config.Watch, pool: config.Pool, log: config.Log, candidates: newCandidates()}
+	r.absent.until = map[string]time.Time{}
+	r.metrics = metrics{
+		freedInodes:    counter("inodes", "Unlinked inodes that were freed."),
+		deadBytes:      counter("dead_bytes", "Bytes of dead pieces that were discarded, over all copies."),
+		orphanBytes:    counter("orphan_bytes", "Bytes that sweeps discarded, over all copies."),
+		compactedBytes: counter("compacted_bytes", "Bytes that compaction rewrote, counted once."),
+		droppedArenas:  counter("arenas", "Empty arenas that were dropped."),
+	}
+	discardDead.Handle(config.Server, r.discardDead)
+	listPieces.Handle(config.Server, r.listPieces)
+	Sweep.Handle(config.Server, r.sweep)
+	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
+		var duties sync.WaitGroup
+		duties.Go(func() { r.freeUnlinked(term, p) })
+		duties.Go(func() { r.forwardDead(term, p) })
+		if p == paddock.Control {
+			duties.Go(func() { r.sweepOnRequest(term) })
+			duties.Go(func() { r.compactOnRequest(term) })
+		}
+		duties.Wait()
+	})
+}
+
+// trouble logs a failure. Those that come of a server being away are expected, and are simply tried again.
+func (r *reclaimer) trouble(ctx context.Context, doing string, err error) {
+	level := slog.LevelWarn
+	if paddock.Transient(err) || ctx.Err() != nil {
+		level = slog.LevelDebug
+	}
+	r.log.Log(ctx, level, "could not "+doing, "error", err)
+}

@@ -1,0 +1,157 @@
+package reclaim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	sweepPause   = 500 * time.Millisecond
+	sweepsAtOnce = 8
+	// sweepPatience bounds one sweep, which needs every partition. One that fails waits for sweepRetry.
+	sweepPatience = 30 * time.Second
+	sweepRetry    = 10 * time.Second
+)
+
+// sweepOnRequest carries out the stored requests to sweep, for as long as this server leads the control partition.
+func (r *reclaimer) sweepOnRequest(term context.Context) {
+	b := r.watch.follow(term, r.store, paddock.Control, schema.Sweeps)
+	var mu sync.Mutex
+	failedAt := map[store.Key]time.Time{}
+	b.drain(term, sweepPause, func(keys []store.Key) {
+		maps.DeleteFunc(failedAt, func(_ store.Key, at time.Time) bool { return time.Since(at) > sweepRetry })
+		due := slices.DeleteFunc(keys, func(k store.Key) bool {
+			_, failed := failedAt[k]
+			if failed {
+				b.add(k)
+			}
+			return failed
+		})
+		var sweeps errgroup.Group
+		sweeps.SetLimit(sweepsAtOnce)
+		for _, k := range due {
+			sweeps.Go(func() error {
+				if _, err := r.sweep(term, &SweepRequest{Arena: schema.Number[paddock.ArenaID](k, 0)}); err != nil {
+					r.trouble(term, "sweep an arena", err)
+					b.add(k)
+					mu.Lock()
+					defer mu.Unlock()
+					failedAt[k] = time.Now()
+				}
+				return nil
+			})
+		}
+		sweeps.Wait()
+	})
+}
+
+// sweep discards whatever lies below the arena's seal and has no Owner.
+//
+// The order of the two reads is the whole argument. Sealed is read first, and it
+// was raised only after every partition had begun to refuse what lies below it. So
+// a piece that the reverse maps then fail to name can never be named by them.
+func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+	defer cancel()
+	id, reply := request.Arena, &SweepReply{}
+	var asked []byte
+	err := r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		asked = tx.Get(schema.SweepKey(id))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	l, err := r.readLayout(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	owned, err := Pieces(ctx, r.store, schema.Owners, id, id+1)
+	if err != nil {
+		return nil, err
+	}
+	if owned[id].Unreadable {
+		return nil, fmt.Errorf("arena %d: its reverse map needs fsck: %w", id, paddock.ErrCorrupt)
+	}
+	if l.arenas[id] != nil {
+		reply.FreedBytes, err = r.discardOrphans(ctx, l, id, owned[id].Ranges)
+	}
+	if err == nil && len(owned[id].Ranges) == 0 {
+		reply.Dropped, err = r.drop(ctx, l, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, r.store.Update(striking(ctx, schema.Sweeps), paddock.Control, func(tx store.Tx) error {
+		if asked != nil && bytes.Equal(asked, tx.Get(schema.SweepKey(id))) {
+			tx.Delete(schema.SweepKey(id))
+		}
+		return nil
+	})
+}
+
+func (r *reclaimer) discardOrphans(ctx context.Context, l layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {
+	record := l.arenas[id]
+	gaps := Without([]block.Range{{To: record.Sealed}}, owned)
+	for first := true; first || len(gaps) > 0; first = false {
+		n := min(len(gaps), piecesPerPage)
+		outcome := r.discard(ctx, l, []block.ArenaRanges{{Arena: id, Ranges: gaps[:n]}}, r.metrics.orphanBytes)[id]
+		if freed, gaps = freed+outcome.freed, gaps[n:]; outcome.confirmed < len(record.Copies) {
+			err = fmt.Errorf("arena %d has a copy that is away: %w", id, paddock.ErrUnavailable)
+		}
+	}
+	return freed, err
+}
+
+// drop removes an arena that no piece is in, unless somebody may still write in it.
+// The record goes first, so that nobody can be lent the arena. The request to
+// sweep outlives it, and brings a new leader back here to drop the copies.
+func (r *reclaimer) drop(ctx context.Context, l layout, id paddock.ArenaID) (gone bool, err error) {
+	swept, holders := l.arenas[id], slices.Collect(maps.Keys(l.addrs))
+	if swept != nil {
+		holders = swept.Copies
+	}
+	err = r.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		if swept == nil {
+			gone = wasDeleted(tx, id)
+		} else if gone = swept.Owner == 0 && bytes.Equal(tx.Get(schema.ArenaKey(id)), schema.Encode(swept)); gone {
+			arena.Delete(tx, id)
+		}
+		return nil
+	})
+	if err != nil || !gone {
+		return false, err
+	}
+	if swept != nil {
+		r.metrics.droppedArenas.Inc()
+	}
+	for _, server := range holders {
+		_, failure := ask(ctx, r, l, server, block.Drop, &block.DropRequest{Arena: id})
+		err = errors.Join(err, failure)
+	}
+	return true, err
+}
+
+// wasDeleted tells an arena that was deleted from one whose record is merely lost.
+func wasDeleted(tx store.Tx, id paddock.ArenaID) bool {
+	if tx.Get(schema.ArenaKey(id)) != nil || int64(id) > schema.LastArena.Read(tx, paddock.Control) {
+		return false
+	}
+	tenures := schema.Scan[schema.Tenure](tx, schema.Tenures.In(paddock.Control), math.MaxInt32)
+	return !slices.ContainsFunc(tenures, func(t schema.Row[schema.Tenure]) bool { return t.Record.Arena == id })
+}

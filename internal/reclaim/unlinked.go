@@ -1,0 +1,162 @@
+package reclaim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// openGrace is how long an inode can still be opened after its last name goes,
+	// so that whoever looked the name up just before a rename replaced it does not fail.
+	openGrace = time.Second
+	// A round's transactions are spread over spreadOver, because a burst would delay the foreground.
+	spreadOver = time.Second
+	// inodesPerTransaction are freed together, and transactionsAtOnce overlap when the leader is behind.
+	inodesPerTransaction = 128
+	transactionsAtOnce   = 4
+)
+
+// An unlinked is a row of the list, as it was read before the census.
+type unlinked struct {
+	inode paddock.Inode
+	time  int64
+}
+
+// freeUnlinked frees p's unlinked inodes for as long as this server leads it.
+func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
+	b := r.watch.follow(term, r.store, p, schema.UnlinkedInodes)
+	b.drain(term, openGrace, func(keys []store.Key) {
+		listed, open, err := r.closeAndCount(term, p, keys)
+		if err != nil {
+			r.trouble(term, "list unlinked inodes", err)
+			b.add(keys...)
+			return
+		}
+		listed = slices.DeleteFunc(listed, func(u unlinked) bool {
+			if open[u.inode] {
+				b.add(schema.UnlinkedKey(u.inode))
+			}
+			return open[u.inode]
+		})
+		spread(term, listed, inodesPerTransaction, func(batch []unlinked) { b.add(r.free(term, p, batch)...) })
+	})
+}
+
+// closeAndCount finds out which of the inodes are still open. The order is what
+// makes the answer final: an inode is seen to be unlinked, then closed to new
+// opens, and only then is every mount asked. Times only name what was seen.
+func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys []store.Key) (listed []unlinked, open map[paddock.Inode]bool, err error) {
+	if listed, err = r.readUnlinked(ctx, p, keys); err != nil || len(listed) == 0 {
+		return nil, nil, err
+	}
+	var latest int64
+	for _, u := range listed {
+		latest = max(latest, u.time)
+	}
+	err = r.store.Update(ctx, p, func(tx store.Tx) error {
+		tx.Max(schema.ClosedThrough.Key(p), latest)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	census, err := route.Call(ctx, r.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: p})
+	if err != nil {
+		return nil, nil, err
+	}
+	open = make(map[paddock.Inode]bool, len(census.Open))
+	for _, inode := range census.Open {
+		open[inode] = true
+	}
+	return listed, open, nil
+}
+
+func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys []store.Key) (listed []unlinked, err error) {
+	snapshot, err := r.store.Snapshot(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	for _, k := range keys {
+		value, err := snapshot.Get(k)
+		if err != nil {
+			return nil, err
+		}
+		// A row that does not decode is left for the checker.
+		if row := (schema.Unlinked{}); value != nil && schema.Decode(value, &row) == nil {
+			listed = append(listed, unlinked{schema.Number[paddock.Inode](k, 0), row.Time})
+		}
+	}
+	return listed, nil
+}
+
+// free frees the inodes in one transaction, and returns the keys of those that need another round.
+func (r *reclaimer) free(ctx context.Context, p paddock.Partition, batch []unlinked) (left []store.Key) {
+	for len(batch) > 0 {
+		var unfinished []unlinked
+		err := r.store.Update(striking(ctx, schema.UnlinkedInodes), p, func(tx store.Tx) error {
+			unfinished = freeSome(tx, batch)
+			return nil
+		})
+		switch {
+		case err == nil:
+			r.metrics.freedInodes.Add(float64(len(batch) - len(unfinished)))
+			batch = unfinished
+		case len(batch) > 1 && !paddock.Transient(err):
+			// One damaged inode must not keep the others.
+			half := len(batch) / 2
+			return append(r.free(ctx, p, batch[:half]), r.free(ctx, p, batch[half:])...)
+		case !paddock.Transient(err):
+			r.trouble(ctx, "free an unlinked inode", err)
+			return nil
+		default:
+			for _, u := range batch {
+				left = append(left, schema.UnlinkedKey(u.inode))
+			}
+			return left
+		}
+	}
+	return nil
+}
+
+// freeSome stops at the first inode that is too big for one step, and returns it and those after it.
+func freeSome(tx store.Tx, batch []unlinked) (unfinished []unlinked) {
+	for i, u := range batch {
+		// A row with another time was listed after the census began.
+		if row := schema.Get[schema.Unlinked](tx, schema.UnlinkedKey(u.inode)); row == nil || row.Time != u.time {
+			continue
+		}
+		if !namespace.Free(tx, u.inode) {
+			return batch[i:]
+		}
+	}
+	return nil
+}
+
+// spread calls do with batches of the items, at an even pace over spreadOver, and waits for it.
+func spread[T any](ctx context.Context, items []T, size int, do func([]T)) {
+	var running errgroup.Group
+	running.SetLimit(transactionsAtOnce)
+	start := time.Now()
+	for i := 0; i < len(items); i += size {
+		due := start.Add(spreadOver * time.Duration(i) / time.Duration(len(items)))
+		if !sleep(ctx, time.Until(due)) {
+			break
+		}
+		running.Go(func() error {
+			do(items[i:min(i+size, len(items))])
+			return nil
+		})
+	}
+	running.Wait()
+}
