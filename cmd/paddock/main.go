@@ -37,6 +37,8 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Looking and mending:",
 		newStatusCommand(),
 		newFenceCommand(),
+		newFsckCommand(),
+		newScrubCommand(),
 	)
 	addGroup(root, "Load and faults:",
 		newBenchCommand(),

@@ -11,15 +11,22 @@ import (
 	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // ScrubOnce makes one whole pass beside live mounts, at full speed and data included.
 // It leaves the scrubber's own cursors alone.
-func ScrubOnce(ctx context.Context, router *route.Router, partitions int, options Options) (*Report, error) {
+func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Report, error) {
 	if options.Log == nil {
 		options.Log = slog.New(slog.DiscardHandler)
 	}
-	p, report := &pass{router: router, partitions: partitions, progress: options.Progress}, newReport()
+	reaching, cancel := context.WithTimeout(ctx, serverPatience)
+	defer cancel()
+	leads, err := route.Call(reaching, router, paddock.Control, route.GetMap, &wire.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	p, report := &pass{router: router, partitions: len(leads.Leads), progress: options.Progress}, newReport()
 	if err := p.plan(ctx); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock/internal/check"
+)
+
+// The exit statuses of fsck(8), besides 8 for a check that could not run and 16 for bad usage.
+const (
+	fsckRepaired     exitStatus = 1
+	fsckProblemsLeft exitStatus = 4
+)
+
+func newFsckCommand() *cobra.Command {
+	var (
+		target  target
+		output  output
+		options = check.Options{Progress: showProgress(), Found: showFinding}
+	)
+	command := &cobra.Command{
+		Use:   "fsck --dir DIR [--repair] [--verify-data]",
+		Short: "Check the filesystem while nothing is mounted, and repair it",
+		Long: `Fsck checks all metadata, and compares it with what the block servers hold. The servers do the
+work, and must be up. Every mount must be stopped or fenced; new ones wait until it has finished.
+
+With --repair it keeps all that can be kept. Files without a name go to lost+found. Files whose
+data is gone are listed by path, and fail to read until they are replaced. It is safe to kill.
+
+It exits with 0 if all is well, 1 if it repaired something, 4 if problems are left,
+8 if it could not run, and 16 for bad usage.`,
+		Example:     "  paddock fsck --dir /etc/paddock --repair",
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{usageStatus: "16", failureStatus: "8"},
+		RunE: func(command *cobra.Command, _ []string) error {
+			console, err := target.connect(command.Context())
+			if err != nil {
+				return err
+			}
+			defer console.close()
+			options.Log = newLogger()
+			began := time.Now()
+			report, err := check.Fsck(command.Context(), console.router, console.pool, options)
+			if err != nil {
+				return err
+			}
+			switch err := output.print(report, func(w io.Writer) { describeReport(w, report, began, "Run it again with --repair.") }); {
+			case err != nil:
+				return err
+			case report.Remaining > 0:
+				return fsckProblemsLeft
+			case report.Problems > 0:
+				return fsckRepaired
+			}
+			return nil
+		},
+	}
+	target.addFlags(command)
+	output.addFlags(command)
+	command.Flags().BoolVar(&options.Repair, "repair", false, "repair what is found; without it, nothing is changed")
+	command.Flags().BoolVar(&options.VerifyData, "verify-data", false, "also read every copy of every file against its checksums")
+	return command
+}
+
+func showFinding(f *check.Finding) { fmt.Fprintln(os.Stderr, f) }
+
+// showProgress returns a function that writes a line every few seconds, with the time that the step has left.
+func showProgress() func(check.Progress) {
+	const every = 3 * time.Second
+	var last check.Progress
+	began, shown, heard := time.Now(), time.Now(), time.Now()
+	return func(p check.Progress) {
+		if p.Step != last.Step || p.Done < last.Done {
+			began = heard
+		}
+		if last, heard = p, time.Now(); time.Since(shown) < every || p.Done <= 0 || p.Done >= p.Total {
+			return
+		}
+		shown = time.Now()
+		done := float64(p.Done) / float64(p.Total)
+		left := time.Duration(float64(time.Since(began)) * (1 - done) / done)
+		fmt.Fprintf(os.Stderr, "%s: %.0f%%, about %v left\n", p.Step, 100*done, left.Round(time.Second))
+	}
+}
+
+func describeReport(w io.Writer, report *check.Report, began time.Time, advice string) {
+	fmt.Fprintf(w, "Checked %s files in %v.\n", humanize.Comma(report.Files), time.Since(began).Round(10*time.Millisecond))
+	for kind := range check.KnownLoss {
+		if n := report.Kinds[kind]; n > 0 {
+			fmt.Fprintf(w, "%10s  %s\n", humanize.Comma(n), kind)
+		}
+	}
+	if report.ReclaimedBytes > 0 {
+		fmt.Fprintf(w, "Freed %s.\n", humanize.IBytes(report.ReclaimedBytes))
+	}
+	listPaths(w, "These files have lost data, and must be made again:", report.DamagedPaths)
+	listPaths(w, "These files are still without data that was lost earlier:", report.LostPaths)
+	for _, server := range report.Unexamined {
+		fmt.Fprintf(w, "Block server %s did not answer, so its copies were not checked.\n", server)
+	}
+	switch {
+	case report.Remaining > 0:
+		fmt.Fprintf(w, "Problems left: %d. %s\n", report.Remaining, advice)
+	case report.Problems > 0:
+		fmt.Fprintf(w, "Problems repaired: %d. None is left.\n", report.Problems)
+	default:
+		fmt.Fprintln(w, "No problems.")
+	}
+}
+
+func listPaths(w io.Writer, heading string, paths []string) {
+	if len(paths) > 0 {
+		fmt.Fprintln(w, heading)
+	}
+	for _, path := range paths {
+		fmt.Fprintf(w, "  %s\n", path)
+	}
+}
