@@ -34,10 +34,7 @@ func (t *term) sumSpace(fleet []member) *api.SpaceReply {
 
 // status probes afresh, so that a server which has just restarted is never shown as whole.
 func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
-	inParallel(t.fleet(), func(_ int, m member) error {
-		t.probe(ctx, m.name)
-		return nil
-	})
+	t.probeAll(ctx)
 	if err := t.reload(ctx); err != nil {
 		return nil, err
 	}
@@ -50,6 +47,7 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	status.AtRiskArenas, status.HealedArenas, status.PendingArenas = t.healer.atRisk, t.healer.healed, t.healer.pending
+	status.HeldUp = t.healer.heldUp
 	return status, nil
 }
 

@@ -155,6 +155,13 @@ func (t *term) probeLoop(name string, wanted chan struct{}) {
 	}
 }
 
+func (t *term) probeAll(ctx context.Context) {
+	inParallel(t.fleet(), func(_ int, m member) error {
+		t.probe(ctx, m.name)
+		return nil
+	})
+}
+
 // probe asks the server how it is, and tells the healer of any news.
 func (t *term) probe(ctx context.Context, name string) {
 	askedAt := time.Now()

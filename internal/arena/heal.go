@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,7 @@ type healer struct {
 	merged map[mergedCopy]bool
 
 	atRisk, healed, pending int
+	heldUp                  string
 }
 
 type mergedCopy struct {
@@ -88,6 +90,7 @@ func (t *term) healLoop() {
 	for wait := minHealPause; t.ctx.Err() == nil; {
 		p := t.newPass()
 		err := p.run()
+		p.noteOutcome(err)
 		var again <-chan time.Time
 		switch {
 		case err != nil && p.ctx.Err() == nil:
@@ -105,6 +108,14 @@ func (t *term) healLoop() {
 		case <-again:
 		case <-t.ctx.Done():
 		}
+	}
+}
+
+func (p *pass) noteOutcome(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.healer.heldUp = ""; err != nil && p.ctx.Err() == nil {
+		p.healer.heldUp, _, _ = strings.Cut(err.Error(), "\n")
 	}
 }
 
@@ -141,8 +152,8 @@ func (p *pass) plan() error {
 	for _, m := range p.began {
 		fleet[m.name] = m
 		// A lost server may come back without a restart, with copies that it should no longer have.
-		if m.lost() && m.record.Boot != 0 {
-			if err := p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) { s.Boot = 0 }); err != nil {
+		if m.lost() && (m.record.Boot != 0 || !m.record.Owed) {
+			if err := p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) { s.Boot, s.Owed = 0, true }); err != nil {
 				return err
 			}
 		}
@@ -267,11 +278,9 @@ func (p *pass) conclude(m member) error {
 		return p.ctx.Err()
 	}
 	if m.up && (m.behind() || m.record.State != schema.Active) {
-		strays, err := p.dismissStrays(m)
+		err := p.dismissStrays(m)
 		if err == nil && m.behind() {
-			err = p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) {
-				s.Boot, s.Disk, s.Owed = m.said.Boot, m.said.Disk, s.Owed || strays > 0
-			})
+			err = p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) { s.Boot, s.Disk = m.said.Boot, m.said.Disk })
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)

@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -181,20 +182,17 @@ func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) e
 }
 
 // dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.
-func (p *pass) dismissStrays(m member) (strays int, err error) {
+func (p *pass) dismissStrays(m member) error {
 	var first error
-	err = p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
+	err := p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
 		if record == nil {
-			first = errors.Join(first, p.update(p.ctx, func(tx store.Tx) error { tx.Add(schema.SweepKey(listed.Arena), 1); return nil }))
+			first = cmp.Or(first, p.update(p.ctx, func(tx store.Tx) error { tx.Add(schema.SweepKey(listed.Arena), 1); return nil }))
 		} else if !slices.Contains(record.Copies, m.name) {
-			strays++
-			if err := p.dismiss(m, listed.Arena, record); first == nil {
-				first = err
-			}
+			first = cmp.Or(first, p.dismiss(m, listed.Arena, record))
 		}
 		return p.ctx.Err() == nil
 	})
-	return strays, errors.Join(err, first, p.ctx.Err())
+	return errors.Join(err, first, p.ctx.Err())
 }
 
 // eachCopy visits what the server holds, with the arena's record or nil, for as long as visit returns true.

@@ -34,6 +34,8 @@ type Status struct {
 	// The healing that is under way has seen to HealedArenas, and has PendingArenas to go.
 	HealedArenas  int `json:"healed_arenas"`
 	PendingArenas int `json:"pending_arenas"`
+	// HeldUp says why the last try at healing left something undone.
+	HeldUp string `json:"held_up,omitempty"`
 }
 
 // A ServerStatus describes one block server.

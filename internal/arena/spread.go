@@ -12,11 +12,13 @@ import (
 // those that were emptied while they were away. Otherwise stored data is left where
 // it is, and only the placing of new arenas keeps the servers even.
 func (p *pass) spread() error {
-	fleet := slices.DeleteFunc(p.fleet(), func(m member) bool { return !m.available() || !m.whole() })
-	owed := slices.DeleteFunc(slices.Clone(fleet), func(m member) bool { return !m.record.Owed })
+	unfit := func(m member) bool { return !m.available() || !m.whole() }
+	owed := slices.DeleteFunc(p.fleet(), func(m member) bool { return unfit(m) || !m.record.Owed })
 	if len(owed) == 0 {
 		return nil
 	}
+	p.probeAll(p.ctx)
+	fleet := slices.DeleteFunc(p.fleet(), unfit)
 	excess := excessBytes(fleet)
 	donors := slices.DeleteFunc(fleet, func(m member) bool { return excess[m.name] <= 0 })
 	if err := errors.Join(inParallel(donors, func(_ int, m member) error { return p.donate(m, excess) })...); err != nil {

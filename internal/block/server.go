@@ -202,6 +202,9 @@ func (s *server) open(_ context.Context, request *OpenRequest) (*wire.Empty, err
 	if err := s.checkBoot(request.Boot); err != nil {
 		return nil, err
 	}
+	if err := s.volume.measureFree(); err != nil {
+		return nil, err
+	}
 	if s.volume.describe().FreeBytes < MinFreeBytes {
 		return nil, errFull
 	}

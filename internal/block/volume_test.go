@@ -1,0 +1,218 @@
+package block
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block/memdisk"
+)
+
+// emptyBytes is what a disk takes for its label and the journal's first chunk.
+const emptyBytes = pageBytes + chunkBytes
+
+func TestWhatWasConfirmedSurvivesLossOfPower(t *testing.T) {
+	for seed := range uint64(20) {
+		inRack(t, func(r *rack) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			n, story := r.fresh("block1"), &story{states: map[placed]error{}}
+			for run := range paddock.ArenaID(4) {
+				n.disk.SetSyncTime(time.Millisecond)
+				var writers sync.WaitGroup
+				for arena := 1 + 3*run; arena <= 3+3*run; arena++ {
+					n.open(arena, 1)
+					writers.Go(func() { story.churn(n, arena, rand.New(rand.NewPCG(seed, uint64(arena)))) })
+				}
+				time.Sleep(time.Duration(random.Int64N(int64(20 * time.Millisecond))))
+				disk := n.disk.LosePower(random)
+				writers.Wait()
+				n = n.restartOn(disk)
+				for p, want := range story.states {
+					r.expect(n.check(p.arena, p.bytes), want)
+				}
+			}
+		})
+	}
+}
+
+type placed struct {
+	arena paddock.ArenaID
+	bytes Range
+}
+
+// A story has what a read must give for each piece whose fate was confirmed.
+type story struct {
+	mu     sync.Mutex
+	states map[placed]error
+}
+
+func (s *story) note(p placed, confirmation, state error) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.states[p] = state; confirmation != nil {
+		delete(s.states, p)
+	}
+	return confirmation == nil
+}
+
+// churn writes pieces and discards most, so that chunks are reused, until a call fails.
+func (s *story) churn(n *node, arena paddock.ArenaID, random *rand.Rand) {
+	for p := (placed{arena: arena}); ; {
+		p.bytes = rangeAt(p.bytes.To+random.Uint64N(chunkBytes), 1+random.IntN(20_000))
+		if !s.note(p, n.tryWrite(arena, 1, p.bytes), nil) {
+			return
+		}
+		if random.IntN(3) > 0 {
+			_, err := try(n, Discard, DiscardRequest{[]ArenaRanges{{arena, []Range{p.bytes}}}})
+			if !s.note(p, err, paddock.ErrGone) {
+				return
+			}
+		}
+	}
+}
+
+func TestTheJournalIsRewrittenAndLosesNothing(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		n.open(1, 1)
+		kept, dead := Range{0, 3000}, Range{3000, 6000}
+		n.write(1, 1, kept, dead)
+		n.discard(1, dead)
+		crumbs := packed(chunkBytes/recordBytes, 1)
+		for round := range paddock.ArenaID(3 * minRewriteChunks) {
+			n.discard(100+round, crumbs...)
+			must(n, Drop, DropRequest{Arena: 100 + round})
+			if time.Sleep(time.Second); round%5 == 4 {
+				n = n.losePower()
+			}
+		}
+		n = n.losePower()
+		n.holds(1, kept)
+		if got := must(n, Survey, SurveyRequest{1}); !slices.Equal(got.Dead, []Range{dead}) {
+			r.Errorf("dead ranges are %v", got.Dead)
+		}
+		if got := must(n, List, ListRequest{}).Copies; len(got) != 1 {
+			r.Errorf("dropped arenas are back: %v", got)
+		}
+		if got := n.disk.Allocated(); got > (minRewriteChunks+1)*chunkBytes {
+			r.Errorf("the journal has grown to %d bytes", got)
+		}
+	})
+}
+
+func TestDiscardedNeighboursGiveBackTheirPages(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		n.open(1, 1)
+		pieces := packed(1500, 1000)
+		n.write(1, 1, pieces...)
+		for _, p := range pieces[1:] {
+			n.discard(1, p)
+		}
+		time.Sleep(time.Second)
+		if got := n.disk.Allocated(); got != emptyBytes+pageBytes {
+			r.Errorf("%d bytes are allocated for one small piece", got-emptyBytes)
+		}
+		n.holds(1, pieces[0])
+
+		reply := n.discard(1, wholeArena)
+		time.Sleep(time.Second)
+		if reply.FreedBytes != 1000 || reply.Copies[0] != (Listed{Arena: 1}) || n.disk.Allocated() != emptyBytes {
+			r.Errorf("got %+v, and %d bytes are still allocated", reply, n.disk.Allocated()-emptyBytes)
+		}
+	})
+}
+
+func TestTrimmingThatACrashCutShortIsFinished(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		n.open(1, 1)
+		n.write(1, 1, packed(3, chunkBytes)...)
+		n.discard(1, Range{0, 2*chunkBytes - pageBytes}, Range{2 * chunkBytes, ArenaBytes})
+		n = n.losePower()
+		time.Sleep(time.Second)
+		if got := n.disk.Allocated(); got != emptyBytes+pageBytes {
+			r.Errorf("%d bytes are allocated for one page", got-emptyBytes)
+		}
+	})
+}
+
+func TestAFullServerRefusesWritesUntilSomethingIsDiscarded(t *testing.T) {
+	ways := map[string]func(*rack) *node{
+		"disk": func(r *rack) *node { return r.start("block1", memdisk.New(16<<20)) },
+		"limit": func(r *rack) *node {
+			return r.start("block1", memdisk.New(diskBytes), func(c *Config) { c.CapacityBytes = 8 << 20 })
+		},
+	}
+	for name, start := range ways {
+		t.Run(name, func(t *testing.T) {
+			inRack(t, func(r *rack) {
+				n := start(r)
+				n.open(1, 1)
+				pieces := packed(16, chunkBytes)
+				refused := slices.IndexFunc(pieces, func(p Range) bool { return n.tryWrite(1, 1, p) != nil })
+				r.expect(n.tryWrite(1, 1, pieces[refused]), syscall.ENOSPC)
+				_, err := try(n, Open, n.opening(2, 2))
+				r.expect(err, syscall.ENOSPC)
+
+				n.discard(1, pieces[0])
+				n.write(1, 1, pieces[refused])
+				n.losePower().holds(1, pieces[1:refused+1]...)
+			})
+		})
+	}
+}
+
+func TestDiscardsGoOnWhenANeighbourTakesTheReserve(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		n.open(1, 1)
+		n.write(1, 1, Range{0, 10_000})
+		n.disk.SetCapacity(0)
+		r.expect(n.tryWrite(1, 1, Range{20_000, 30_000}), syscall.ENOSPC)
+		n.discard(1, packed(10_000, 1)...)
+	})
+}
+
+func TestAFailedSyncStopsTheServer(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		n.open(1, 1)
+		n.disk.FailSyncs()
+		r.expect(n.tryWrite(1, 1, Range{0, 10}), paddock.ErrUnavailable)
+		r.expect(<-n.stopped, syscall.EIO)
+	})
+}
+
+func TestAnothersDiskIsRefusedUntouched(t *testing.T) {
+	inRack(t, func(r *rack) {
+		owner := r.fresh("block1")
+		owner.stop()
+		foreign := memdisk.New(diskBytes)
+		foreign.WriteAt([]byte("an ext4 superblock"), 1024)
+		damaged := owner.disk.Clone()
+		damaged.Rot([]byte("block1"))
+		for want, c := range map[string]struct {
+			disk             *memdisk.Disk
+			filesystem, name string
+		}{
+			"belongs to block1":        {owner.disk.Clone(), "test", "block2"},
+			"another filesystem, test": {owner.disk.Clone(), "other", "block1"},
+			"not Paddock's":            {foreign, "test", "block1"},
+			"label is damaged":         {damaged, "test", "block1"},
+		} {
+			before, after := make([]byte, 2*chunkBytes), make([]byte, 2*chunkBytes)
+			c.disk.ReadAt(before, 0)
+			err := <-r.start(c.name, c.disk, func(config *Config) { config.Filesystem = c.filesystem }).stopped
+			c.disk.ReadAt(after, 0)
+			if err == nil || !strings.Contains(err.Error(), want) || !slices.Equal(before, after) {
+				r.Errorf("want %q and no change, got %v", want, err)
+			}
+		}
+	})
+}
