@@ -46,5 +46,6 @@ device, which must be blank the first time. To add a server, issue it a credenti
 	command.Flags().StringVar(&domain, "domain", "", "its failure domain, such as a rack; copies go to different ones")
 	command.Flags().Var(&capacity, "capacity", "hold no more than this (default all of the disk)")
 	command.Flags().Var(&rebuildRate, "rebuild-rate", "how much to copy from other servers each second, when catching up")
+	command.AddCommand(newBlockDrainCommand(), newBlockRemoveCommand())
 	return command
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block/memdisk"
 )
 
-func openTestVolume(t *testing.T, disk Disk) *volume {
+func openTestVolume(t testing.TB, disk Disk) *volume {
 	t.Helper()
 	v, err := openVolume(disk, "test", "block1", 0, newMetrics(nil))
 	if err != nil {
@@ -22,7 +22,7 @@ func openTestVolume(t *testing.T, disk Disk) *volume {
 	return v
 }
 
-func openTestFile(t *testing.T, dir string) *File {
+func openTestFile(t testing.TB, dir string) *File {
 	t.Helper()
 	file, err := OpenFile(dir)
 	if err != nil {
