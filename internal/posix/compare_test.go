@@ -1,0 +1,129 @@
+package posix
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of the comparison with the local filesystem")
+	seeds     = flag.Uint64("seeds", 4, "how many seeds to compare")
+)
+
+const callsPerSeed = 1500
+
+// A user is who makes a call.
+type user struct {
+	uid, gid int
+	groups   []uint32
+}
+
+// users has root, two users who share the supplementary group 2, and a stranger.
+var users = []user{{}, {1, 1, []uint32{2}}, {2, 2, nil}, {3, 3, []uint32{1, 4}}}
+
+// become changes this thread alone. Only root can be someone else.
+func (u user) become() {
+	if os.Geteuid() == 0 {
+		unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(u.groups)), uintptr(unsafe.Pointer(unsafe.SliceData(u.groups))), 0)
+		unix.Setfsgid(u.gid)
+		unix.Setfsuid(u.uid)
+	}
+}
+
+// A side is one of the two directories that are compared.
+type side struct {
+	root string
+	// held are descriptors that stay open from call to call, or -1.
+	held [4]int
+}
+
+func newSide(t *testing.T, root string) *side {
+	if err := os.Mkdir(root, 0); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Chmod(root, 0o777); err != nil {
+		t.Fatal(err)
+	}
+	s := &side{root: root, held: [4]int{-1, -1, -1, -1}}
+	t.Cleanup(func() {
+		for _, fd := range s.held {
+			unix.Close(fd)
+		}
+		// An ordinary user cannot remove what the calls have closed to it.
+		filepath.WalkDir(root, func(path string, entry os.DirEntry, _ error) error {
+			if entry.IsDir() {
+				os.Chmod(path, 0o700)
+			}
+			return nil
+		})
+	})
+	return s
+}
+
+// Odd seeds use one mount, and keep files open between calls. Even seeds send
+// each call through either of two, which must then be as good as one.
+func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		name := fmt.Sprint("seed", seed)
+		roots := []string{c.Mount(1, name), c.Mount(2, name)}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			local, ours := newSide(t, filepath.Join(clustertest.TempDir(t), name)), newSide(t, roots[0])
+			compare(t, local, ours, roots[:2-seed%2], rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand) {
+	runtime.LockOSThread() // for good: the thread has been other users
+	d := &dice{Rand: random, model: local.root, holds: len(roots) == 1}
+	var story []string
+	succeeded := 0
+	for range callsPerSeed {
+		who, call := users[max(random.IntN(len(users)+2)-2, 0)], d.call()
+		ours.root = roots[random.IntN(len(roots))]
+		who.become()
+		want, got := call.run(local), call.run(ours)
+		users[0].become()
+		story = append(story, fmt.Sprintf("user %d: %s = %s", who.uid, call.text, want))
+		if got != want {
+			t.Fatalf("%s\nbut Paddock said %s", strings.Join(story[max(len(story)-40, 0):], "\n"), got)
+		}
+		if strings.HasSuffix(want, "<nil>") {
+			succeeded++
+		}
+	}
+	if want, got := survey(local.root), survey(ours.root); !slices.Equal(got, want) {
+		t.Errorf("Paddock ends with\n%s\nand the local filesystem with\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+	t.Logf("%d of %d calls succeeded", succeeded, callsPerSeed)
+	if succeeded < callsPerSeed/4 {
+		t.Error("too few calls succeeded to show anything")
+	}
+}
+
+func survey(root string) (lines []string) {
+	filepath.WalkDir(root, func(path string, entry os.DirEntry, err error) error {
+		line := fmt.Sprint(path[len(root):], " ", lstat(path), " ", listXattrs(path), " ", err != nil)
+		if entry.Type().IsRegular() {
+			line += " " + withFile(path, unix.O_RDONLY, func(fd int) string { return read(fd, 0, 1<<22) })
+		}
+		lines = append(lines, line)
+		return nil
+	})
+	return lines
+}

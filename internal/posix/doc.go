@@ -1,0 +1,2 @@
+// Package posix has only tests. They hold real mounts to what a local filesystem does.
+package posix
