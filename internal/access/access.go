@@ -60,6 +60,20 @@ func RemoveEntry(dir, victim *api.Attr, c *api.Caller) error {
 	return allow(dir.Mode&syscall.S_ISVTX == 0 || owns(c, dir) || owns(c, victim), syscall.EPERM)
 }
 
+// Link says whether the caller may give the inode another name, as Linux does with
+// fs.protected_hardlinks. Otherwise anyone could keep a setuid program alive after its removal.
+func Link(a *api.Attr, c *api.Caller) error {
+	if owns(c, a) {
+		return nil
+	}
+	if a.Mode&syscall.S_IFMT == syscall.S_IFREG && withoutPrivileges(a.Mode) == a.Mode {
+		if err := Check(a, c, Read|Write); err != syscall.EACCES {
+			return err
+		}
+	}
+	return syscall.EPERM
+}
+
 // NewNode returns the mode and group of a node that the caller makes in dir, having asked for mode.
 func NewNode(dir *api.Attr, c *api.Caller, mode uint32) (newMode, gid uint32, err error) {
 	kind := mode & syscall.S_IFMT

@@ -78,18 +78,20 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.mayFill(p); err != nil {
-		return nil, err
-	}
 	n, err := load(c.Tx, r.Inode)
 	switch {
 	case err != nil || n.unlinked():
 		// Its path may name another file by now. ESTALE makes the kernel look again.
 		return nil, syscall.ESTALE
+	case p.entry != nil:
+		return nil, syscall.EEXIST
 	case n.IsDir():
 		return nil, syscall.EPERM
 	case len(n.Links) >= maxLinks:
 		return nil, syscall.EMLINK
+	}
+	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p)); err != nil {
+		return nil, err
 	}
 	c.attach(p, n)
 	c.settle(n)

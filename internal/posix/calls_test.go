@@ -35,15 +35,18 @@ func (d *dice) call() call {
 		d.look, d.look, d.look, d.xattr, d.use, d.use, d.use, d.use)()
 }
 
+// tops are directories that no call changes but by their entries, so that there is always somewhere to work.
+var tops = []string{"x", "y"}
+
 // path returns a path that mostly leads through directories, and is seldom anything but a short name in one.
 func (d *dice) path() string {
-	for path := ""; ; {
-		path = filepath.Join(path, pick(d, "a", "b", "c", "d", "e\xff"))
+	for path := pick(d, tops...); ; {
+		path = filepath.Join(path, pick(d, "a", "b", "c", "d\xff"))
 		info, err := os.Stat(filepath.Join(d.model, path))
 		switch {
 		case d.IntN(200) == 0:
 			return filepath.Join(path, strings.Repeat("n", 255+d.IntN(2)))
-		case d.IntN(20) > 0 && (err != nil || !info.IsDir() || d.IntN(4) == 0 || len(path) > 5):
+		case d.IntN(20) > 0 && (err != nil || !info.IsDir() || d.IntN(4) == 0 || len(path) > 7):
 			return path
 		}
 	}
@@ -82,8 +85,23 @@ func (d *dice) create() call {
 	return pick(d, mkdir, mkdir, mknod, mknod,
 		on(path, fmt.Sprintf("symlink to %.20q", target), func(p string) error { return unix.Symlink(target, p) }),
 		call{fmt.Sprintf("link %.20q %.20q", target, path), func(s *side) string {
+			if !linksAreProtected && !mine(filepath.Join(s.root, target)) {
+				return "Paddock protects links even where the machine does not"
+			}
 			return fmt.Sprint(unix.Link(filepath.Join(s.root, target), filepath.Join(s.root, path)))
 		}})
+}
+
+var linksAreProtected = func() bool {
+	setting, _ := os.ReadFile("/proc/sys/fs/protected_hardlinks")
+	return string(setting) == "1\n"
+}()
+
+// mine reports whether this thread is the node's owner, or root.
+func mine(path string) bool {
+	var stat unix.Stat_t
+	uid, _ := unix.SetfsuidRetUid(-1)
+	return uid == 0 || unix.Lstat(path, &stat) == nil && int(stat.Uid) == uid
 }
 
 func (d *dice) rename() call {

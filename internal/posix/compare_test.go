@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -45,18 +46,20 @@ func (u user) become() {
 // A side is one of the two directories that are compared.
 type side struct {
 	root string
-	// held are descriptors that stay open from call to call, or -1.
+	// held are descriptors that stay open from call to call.
 	held [4]int
 }
 
 func newSide(t *testing.T, root string) *side {
-	if err := os.Mkdir(root, 0); err != nil {
-		t.Fatal(err)
+	for _, dir := range append([]string{""}, tops...) {
+		expect(t, "mkdir", errors.Join(os.Mkdir(filepath.Join(root, dir), 0), os.Chmod(filepath.Join(root, dir), 0o777)), nil)
 	}
-	if err := os.Chmod(root, 0o777); err != nil {
-		t.Fatal(err)
+	s := &side{root: root}
+	for i := range s.held {
+		var err error
+		s.held[i], err = unix.Open(filepath.Join(root, tops[0], "a"), unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o666)
+		expect(t, "open", err, nil)
 	}
-	s := &side{root: root, held: [4]int{-1, -1, -1, -1}}
 	t.Cleanup(func() {
 		for _, fd := range s.held {
 			unix.Close(fd)
@@ -99,9 +102,13 @@ func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand)
 		who.become()
 		want, got := call.run(local), call.run(ours)
 		users[0].become()
+		if got != want && refusesPermission(want) && !strings.HasSuffix(got, "<nil>") {
+			// POSIX lets a call with two faults report either. The other is the one that stops root.
+			want = call.run(local)
+		}
 		story = append(story, fmt.Sprintf("user %d: %s = %s", who.uid, call.text, want))
 		if got != want {
-			t.Fatalf("%s\nbut Paddock said %s", strings.Join(story[max(len(story)-40, 0):], "\n"), got)
+			t.Fatalf("%s\nbut Paddock said %s", strings.Join(story[max(len(story)-25, 0):], "\n"), got)
 		}
 		if strings.HasSuffix(want, "<nil>") {
 			succeeded++
@@ -114,6 +121,10 @@ func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand)
 	if succeeded < callsPerSeed/4 {
 		t.Error("too few calls succeeded to show anything")
 	}
+}
+
+func refusesPermission(answer string) bool {
+	return strings.HasSuffix(answer, unix.EACCES.Error()) || strings.HasSuffix(answer, unix.EPERM.Error())
 }
 
 func survey(root string) (lines []string) {
