@@ -66,7 +66,7 @@ func Link(a *api.Attr, c *api.Caller) error {
 	if owns(c, a) {
 		return nil
 	}
-	if a.Mode&syscall.S_IFMT == syscall.S_IFREG && withoutPrivileges(a.Mode) == a.Mode {
+	if a.Mode&syscall.S_IFMT == syscall.S_IFREG && a.Mode&syscall.S_ISUID == 0 && !isSetgidProgram(a.Mode) {
 		if err := Check(a, c, Read|Write); err != syscall.EACCES {
 			return err
 		}
@@ -77,7 +77,6 @@ func Link(a *api.Attr, c *api.Caller) error {
 // NewNode returns the mode and group of a node that the caller makes in dir, having asked for mode.
 func NewNode(dir *api.Attr, c *api.Caller, mode uint32) (newMode, gid uint32, err error) {
 	kind := mode & syscall.S_IFMT
-	const setgidProgram = syscall.S_ISGID | syscall.S_IXGRP
 	switch {
 	case (kind == syscall.S_IFCHR || kind == syscall.S_IFBLK) && c.UID != root:
 		return 0, 0, syscall.EPERM
@@ -85,7 +84,7 @@ func NewNode(dir *api.Attr, c *api.Caller, mode uint32) (newMode, gid uint32, er
 		return mode, c.GID, nil
 	case kind == syscall.S_IFDIR:
 		return mode | syscall.S_ISGID, dir.GID, nil
-	case mode&setgidProgram == setgidProgram:
+	case isSetgidProgram(mode):
 		mode, err = limitSetgid(c, mode, dir.GID)
 	}
 	return mode, dir.GID, err
@@ -117,7 +116,7 @@ func Chown(a *api.Attr, c *api.Caller, uid, gid uint32) (uint32, error) {
 	if isDir(a) {
 		return a.Mode, nil
 	}
-	return withoutPrivileges(a.Mode), nil
+	return withoutPrivileges(a, c)
 }
 
 // SetTimes says whether the caller may give the inode times of the caller's choosing.
@@ -132,11 +131,11 @@ func Touch(a *api.Attr, c *api.Caller) error {
 }
 
 // AfterWrite returns what is left of a file's mode once the caller has changed its bytes.
-func AfterWrite(mode uint32, c *api.Caller) uint32 {
+func AfterWrite(a *api.Attr, c *api.Caller) (uint32, error) {
 	if c.UID == root {
-		return mode
+		return a.Mode, nil
 	}
-	return withoutPrivileges(mode)
+	return withoutPrivileges(a, c)
 }
 
 // SquashRoot returns the caller with nobody in the place of root, as user and as group.
@@ -154,13 +153,15 @@ func SquashRoot(c api.Caller) api.Caller {
 }
 
 // withoutPrivileges clears the bits that would run a program as someone else.
-// Setgid without group execution is not one of them.
-func withoutPrivileges(mode uint32) uint32 {
-	if mode&syscall.S_IXGRP != 0 {
-		mode &^= syscall.S_ISGID
+// Setgid without group execution does not yet, so a member of the group leaves it.
+func withoutPrivileges(a *api.Attr, c *api.Caller) (uint32, error) {
+	if isSetgidProgram(a.Mode) {
+		return a.Mode &^ (syscall.S_ISUID | syscall.S_ISGID), nil
 	}
-	return mode &^ syscall.S_ISUID
+	return limitSetgid(c, a.Mode&^syscall.S_ISUID, a.GID)
 }
+
+func isSetgidProgram(mode uint32) bool { return mode&syscall.S_ISGID != 0 && mode&syscall.S_IXGRP != 0 }
 
 // limitSetgid clears the setgid bit if it would lend a group that the caller is not in.
 func limitSetgid(c *api.Caller, mode, gid uint32) (uint32, error) {

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 )
@@ -119,12 +120,33 @@ func (d *draft) write(ctx context.Context, part Part) error {
 			return err
 		}
 	}
+	if err := d.dropPrivileges(ctx, &part); err != nil {
+		return err
+	}
 	if err := d.beginPart(&part); err != nil {
 		return err
 	}
-	unprivileged, err := d.endPart(&part, d.copyIn(ctx, part))
-	if err == nil && unprivileged {
-		return d.flush(ctx)
+	return d.endPart(&part, d.copyIn(ctx, part))
+}
+
+// dropPrivileges clears the setuid and setgid bits that the part will cost the
+// file, by publishing nothing in its author's name. They must not outlast the write(2).
+func (d *draft) dropPrivileges(ctx context.Context, part *Part) error {
+	f := d.file
+	f.mu.Lock()
+	attr := f.attr
+	f.mu.Unlock()
+	if part.Mapped || attr.Mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 {
+		return nil
+	}
+	var author api.Caller
+	var mode uint32
+	err := as(part.Author, &author, func() (err error) {
+		mode, err = access.AfterWrite(&attr, &author)
+		return err
+	})
+	if err == nil && mode != attr.Mode {
+		_, err = f.client.seen(changeUnder(ctx, f.client, d.session, part.Author, f.inode.Partition(), api.Publish, &api.PublishRequest{Inode: f.inode}))
 	}
 	return err
 }
@@ -163,9 +185,8 @@ func (d *draft) beginPart(part *Part) error {
 	return nil
 }
 
-// endPart reports whether the write has cost the file its setuid or setgid bit,
-// which only publishing it will show. A part that was not copied whole fails the draft.
-func (d *draft) endPart(part *Part, copyErr error) (unprivileged bool, err error) {
+// endPart fails the draft if the part was not copied whole.
+func (d *draft) endPart(part *Part, copyErr error) error {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.copying = false
@@ -173,7 +194,7 @@ func (d *draft) endPart(part *Part, copyErr error) (unprivileged bool, err error
 		d.fail(copyErr)
 	}
 	if err := d.failure(); err != nil {
-		return false, err
+		return err
 	}
 	if !part.Mapped {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
@@ -185,7 +206,7 @@ func (d *draft) endPart(part *Part, copyErr error) (unprivileged bool, err error
 		d.timer = time.AfterFunc(publishAfter, d.publishLate)
 	}
 	d.writtenAt = time.Now().UnixNano()
-	return d.call == nil && d.author.UID != 0 && d.file.attr.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0, nil
+	return nil
 }
 
 // copyIn moves the part's bytes into pieces. It never waits for memory while it

@@ -12,18 +12,19 @@ import (
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
 type filesystem struct {
 	fuse.RawFileSystem
-	client  *client.Client
-	server  *fuse.Server
-	log     *slog.Logger
-	threads *threads
-	files   table[*openFile]
-	dirs    table[*openDir]
+	client   *client.Client
+	server   *fuse.Server
+	log      *slog.Logger
+	threads  *threads
+	dirNames *dirNames
+	files    table[*openFile]
+	dirs     table[*openDir]
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads()}
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames()}
 }
 
 func (fs *filesystem) Init(server *fuse.Server) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -15,6 +16,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err == nil {
 		err = checkSpecial(&attr, r.caller, thread(in.Pid))
 	}
+	fs.found(&attr, schema.Link{Dir: r.inode, Name: name})
 	fillEntry(out, &attr)
 	return r.end(err)
 }
@@ -35,6 +37,7 @@ func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.M
 	r := fs.begin(cancel, in)
 	node.Dir = r.inode
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
+	fs.found(&attr, schema.Link{Dir: r.inode, Name: node.Name})
 	fillEntry(out, &attr)
 	return r.endChange(err)
 }
@@ -58,8 +61,12 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	return r.endChange(fs.client.Rename(r.ctx, r.caller, api.RenameRequest{
-		FromDir: r.inode, FromName: from, ToDir: paddock.Inode(in.Newdir), ToName: to, Flags: in.Flags}))
+	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: paddock.Inode(in.Newdir), ToName: to, Flags: in.Flags}
+	err := fs.client.Rename(r.ctx, r.caller, request)
+	if err == nil {
+		fs.dirNames.renamed(&request)
+	}
+	return r.endChange(err)
 }
 
 func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

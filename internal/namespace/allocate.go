@@ -16,7 +16,9 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	if err = firstOf(err, checkAllocation(r)); err != nil {
 		return nil, err
 	}
-	c.markWritten(file)
+	if err := c.markWritten(file); err != nil {
+		return nil, err
+	}
 	end := r.Offset + r.Length
 	if r.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 && !file.punch(c.Tx, r.Offset, end) {
 		file.save(c.Tx)

@@ -25,7 +25,9 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 			return nil, err
 		}
 	}
-	c.markWritten(file)
+	if err := c.markWritten(file); err != nil {
+		return nil, err
+	}
 	file.save(c.Tx)
 	return file.attr(), nil
 }
@@ -64,8 +66,9 @@ func (c *Call) checkPiece(p paddock.Partition, w *api.Write) error {
 }
 
 // markWritten does to a file's record what every change to its bytes does.
-func (c *Call) markWritten(file node) {
+func (c *Call) markWritten(file node) (err error) {
 	file.Version++
 	file.Mtime, file.Ctime = c.Now, c.Now
-	file.Mode = access.AfterWrite(file.Mode, &c.Caller)
+	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)
+	return err
 }

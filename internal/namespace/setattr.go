@@ -22,9 +22,8 @@ func (c *Call) SetAttr(r *api.SetAttrRequest) (*api.Attr, error) {
 	if err := firstOf(c.mayTruncate(n, r), c.maySetTimes(n, r.Set)); err != nil {
 		return nil, err
 	}
-	if r.Set&api.SetSize != 0 && !c.truncate(n, r.Size) {
-		n.save(c.Tx)
-		return nil, ErrUnfinished
+	if err := c.truncate(n, r); err != nil {
+		return nil, err
 	}
 	if err := firstOf(c.chown(n, r), c.chmod(n, r)); err != nil {
 		return nil, err
@@ -50,10 +49,15 @@ func (c *Call) mayTruncate(n node, r *api.SetAttrRequest) error {
 	return access.Check(n.attr(), &c.Caller, access.Write)
 }
 
-// truncate takes one step towards the size, and reports whether it got there.
-func (c *Call) truncate(n node, size uint64) bool {
-	c.markWritten(n)
-	return n.resize(c.Tx, size)
+func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
+	if r.Set&api.SetSize == 0 {
+		return nil
+	}
+	if err := c.markWritten(n); err != nil || n.resize(c.Tx, r.Size) {
+		return err
+	}
+	n.save(c.Tx)
+	return ErrUnfinished
 }
 
 func (c *Call) maySetTimes(n node, set api.Field) error {

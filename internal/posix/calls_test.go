@@ -63,11 +63,14 @@ func (d *dice) existing(kind uint32) (path string) {
 	return path
 }
 
+// mode is never both sticky and writable by all. The kernel has rules of its own
+// for such directories, fs.protected_symlinks among them, which it keeps from FUSE.
 func (d *dice) mode() uint32 {
-	if d.IntN(3) == 0 {
-		return d.Uint32N(0o10000)
+	mode := pick(d, 0o777, 0o777, 0o775, 0o1777, 0o2777, 0o6777, d.Uint32N(0o10000), d.Uint32N(0o10000))
+	if mode&unix.S_ISVTX != 0 {
+		mode &^= unix.S_IWOTH
 	}
-	return pick[uint32](d, 0o777, 0o777, 0o775, 0o1777, 0o2777, 0o6777)
+	return mode
 }
 
 func (d *dice) size() int { return d.IntN(pick(d, 10, 5000, 5000, 200_000)) }
@@ -205,6 +208,9 @@ func (d *dice) use() call {
 	flags := pick(d, unix.O_RDWR, unix.O_RDWR, unix.O_RDWR, unix.O_WRONLY, unix.O_RDONLY) |
 		pick(d, 0, 0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT|unix.O_EXCL) |
 		pick(d, 0, 0, 0, 0, unix.O_TRUNC, unix.O_APPEND, unix.O_SYNC)
+	if file, err := filepath.EvalSymlinks(filepath.Join(d.model, path)); err == nil && isSticky(filepath.Dir(file)) {
+		flags &^= unix.O_CREAT | unix.O_EXCL // fs.protected_regular is another such rule
+	}
 	text, work := d.work()
 	switch {
 	case !d.holds || d.IntN(4) == 0:
@@ -220,6 +226,11 @@ func (d *dice) use() call {
 		}
 		return fmt.Sprint(err)
 	}}
+}
+
+func isSticky(dir string) bool {
+	info, err := os.Stat(dir)
+	return err == nil && info.Mode()&os.ModeSticky != 0
 }
 
 func withFile(path string, flags int, work func(fd int) string) string {

@@ -38,7 +38,7 @@ func fcntl(f *os.File, command int, kind int16, start, length int64) error {
 }
 
 // To the kernel each mount is a filesystem of its own, so this process is a different owner on each.
-func TestLocksAndHolesOnTwoMounts(t *testing.T) {
+func TestTwoMountsActAsOneFilesystem(t *testing.T) {
 	c := clustertest.Start(t)
 	for name, test := range map[string]func(t *testing.T, here, there string){
 		"ranges conflict only where they overlap":   rangesConflictWhereTheyOverlap,
@@ -47,6 +47,7 @@ func TestLocksAndHolesOnTwoMounts(t *testing.T) {
 		"a lock shows what the last holder wrote":   aLockShowsWhatTheLastHolderWrote,
 		"a signal ends a wait":                      aSignalEndsAWait,
 		"holes are found and punched":               holesAreFoundAndPunched,
+		"a moved directory can be moved again":      aDirectoryMovedElsewhereCanBeMovedAgain,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c.Mount(1, name), c.Mount(2, name)) })
 	}
