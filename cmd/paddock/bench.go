@@ -35,6 +35,7 @@ its own --copy, and --json. Then give the files to "paddock bench merge".`,
 		newJobStartCommand(),
 		newFramesCommand(),
 		newAloneCommand(),
+		newPopulateCommand(),
 		newMergeCommand(),
 		newCompareCommand(),
 	)

@@ -74,18 +74,18 @@ func showFinding(f *check.Finding) { fmt.Fprintln(os.Stderr, f) }
 func showProgress() func(check.Progress) {
 	const every = 3 * time.Second
 	var last check.Progress
-	began, shown, heard := time.Now(), time.Now(), time.Now()
+	var began, shown time.Time
+	var before int64 // what was done when began was set
 	return func(p check.Progress) {
 		if p.Step != last.Step || p.Done < last.Done {
-			began = heard
+			began, shown, before = time.Now(), time.Now(), p.Done
 		}
-		if last, heard = p, time.Now(); time.Since(shown) < every || p.Done <= 0 || p.Done >= p.Total {
+		if last = p; time.Since(shown) < every || p.Done <= before || p.Done >= p.Total {
 			return
 		}
 		shown = time.Now()
-		done := float64(p.Done) / float64(p.Total)
-		left := time.Duration(float64(time.Since(began)) * (1 - done) / done)
-		fmt.Fprintf(os.Stderr, "%s: %.0f%%, about %v left\n", p.Step, 100*done, left.Round(time.Second))
+		left := time.Duration(float64(time.Since(began)) * float64(p.Total-p.Done) / float64(p.Done-before))
+		fmt.Fprintf(os.Stderr, "%s: %d%%, about %v left\n", p.Step, 100*p.Done/p.Total, left.Round(time.Second))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/populate"
 	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -62,6 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	assemble(cfg, s, pool, server)
 	reclaim.Start(reclaim.Config{Store: s, Watch: watch, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
+	populate.Serve(server, s)
 	if cfg.Prepare != nil {
 		cfg.Prepare(server)
 	}
