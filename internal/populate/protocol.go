@@ -9,7 +9,7 @@ import (
 //msgp:vartuple plantRequest shot
 
 // plant makes a whole shot in one transaction, on the leader of its directory's partition. It is safe to repeat.
-var plant = wire.Method[plantRequest, wire.Empty]{ID: 1000, Name: "populate.Plant", Roles: paddock.RoleAdmin}
+var plant = wire.Method[plantRequest, wire.Empty]{ID: 1100, Name: "populate.Plant", Roles: paddock.RoleAdmin}
 
 // A shot is a small tree, all of which follows from these two numbers.
 type shot struct {
