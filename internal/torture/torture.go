@@ -25,7 +25,7 @@ import (
 	"github.com/paddockfs/paddock/internal/history"
 )
 
-const roundLength = 90 * time.Second
+const roundLength = 60 * time.Second
 
 // A Config describes a run.
 type Config struct {
