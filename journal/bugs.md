@@ -6,3 +6,11 @@ Found by the random calls of `internal/posix`, sent through two mounts. `rename`
 still knew the directory by its old name. It moves such a name only if it can take its rename lock without waiting, and the
 `rename` that was asking held that lock. The mount now remembers each directory's name, and has the kernel drop the old one
 first (`mount/moved.go`).
+
+## Reading a log while appending to it hung the file
+
+Found by the torture's first run, with no fault at all. A `read` and an `O_APPEND` write of one file on one mount both hung until
+the mount's patience ran out. The read had locked the last page, and waited for the append to return so that it could be published
+whole. But a direct write ends by dropping the cached pages that it covers, so the append waited for that page. While a read is
+waiting, a writer that has sent a short part and sleeps uninterruptibly now counts as finished (`heldUpByRead`). That is wrong
+only for a `writev` of hundreds of buffers, or a write stalled for 2 s, whose source is being paged in at that moment.

@@ -42,7 +42,8 @@ type Call struct {
 	Thread uint32
 	Serial uint64
 	// Returned reports whether the call is known to be over. It may be slow.
-	Returned func() bool
+	// awaited says that a read of the file is waiting for the call, which may in turn be waiting for the read.
+	Returned func(awaited bool) bool
 }
 
 // A draft is what this mount has written to a file, under one epoch, and not yet published.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -19,6 +20,8 @@ type file struct {
 	client *Client
 	inode  paddock.Inode
 	uses   int // guarded by openFiles.mu
+	// waitingReads counts the reads that wait for appends to be published.
+	waitingReads atomic.Int32
 
 	mu        sync.Mutex
 	attr      api.Attr // its Version never falls

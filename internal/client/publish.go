@@ -85,7 +85,7 @@ func (d *draft) awaitCut() error {
 		switch {
 		case done:
 			return nil
-		case open != nil && open != returned && open.Returned():
+		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0):
 			returned = open
 		case !pause(ctx, wait) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)

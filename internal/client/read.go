@@ -29,7 +29,10 @@ func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *read
 		return 0, err
 	}
 	if f.appendsBefore(offset + uint64(len(into))) {
-		if err := f.flush(ctx); err != nil {
+		f.waitingReads.Add(1)
+		err := f.flush(ctx)
+		f.waitingReads.Add(-1)
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -57,13 +58,14 @@ func (ts *threads) callOf(writer thread, length int, direct bool) *client.Call {
 	count, err := ts.finishedWrites(writer)
 	switch {
 	case err == nil:
-		return &client.Call{Thread: uint32(writer), Serial: count, Returned: func() bool {
-			return ts.returned(writer, count, short, time.Since(began))
+		return &client.Call{Thread: uint32(writer), Serial: count, Returned: func(awaited bool) bool {
+			silence := time.Since(began)
+			return ts.returned(writer, count, short, silence) || awaited && heldUpByRead(writer, short, silence)
 		}}
 	case short:
 		return nil
 	}
-	return &client.Call{Thread: uint32(writer), Returned: func() bool { return time.Since(began) > uncountedSilence }}
+	return &client.Call{Thread: uint32(writer), Returned: func(bool) bool { return time.Since(began) > uncountedSilence }}
 }
 
 // returned reports whether the call that the writer made after count others is over.
@@ -78,6 +80,13 @@ func (ts *threads) returned(writer thread, count uint64, short bool, silence tim
 		return false
 	}
 	return blocked && short || silence > countedSilence
+}
+
+// heldUpByRead reports whether the writer has sent its last part, and cannot return.
+// A direct write ends by dropping the cached pages that it covers, and for that it
+// sleeps until no READ has one locked. Waiting for us is a lighter kind of sleep.
+func heldUpByRead(writer thread, short bool, silence time.Duration) bool {
+	return (short || silence > uncountedSilence) && strings.HasPrefix(field(writer.read("status"), "State"), "D")
 }
 
 func isWrite(call systemCall) bool {

@@ -21,19 +21,20 @@ import (
 
 func TestTwoMounts(t *testing.T) {
 	runScenarios(t, map[string]scenario{
-		"an open sees the last close":        openSeesLastClose,
-		"a writer sees its own writes":       writerSeesOwnWrites,
-		"an open log can be followed":        openLogCanBeFollowed,
-		"appends lose nothing":               appendsLoseNothing,
-		"writers keep each other's bytes":    writersKeepEachOthersBytes,
-		"a replaced file stays readable":     replacedFileStaysReadable,
-		"a time that was set survives close": setTimeSurvivesClose,
-		"O_SYNC publishes each write":        syncedWritesArePublished,
-		"a shared map is published":          sharedMapIsPublished,
-		"a terabyte can be sparse":           terabyteCanBeSparse,
-		"racing creates open one file":       racingCreatesOpenOneFile,
-		"a listing survives changes":         listingSurvivesChanges,
-		"permissions hold":                   permissionsHold,
+		"an open sees the last close":         openSeesLastClose,
+		"a writer sees its own writes":        writerSeesOwnWrites,
+		"an open log can be followed":         openLogCanBeFollowed,
+		"appends lose nothing":                appendsLoseNothing,
+		"a log can be read as it is appended": logCanBeReadAsItIsAppended,
+		"writers keep each other's bytes":     writersKeepEachOthersBytes,
+		"a replaced file stays readable":      replacedFileStaysReadable,
+		"a time that was set survives close":  setTimeSurvivesClose,
+		"O_SYNC publishes each write":         syncedWritesArePublished,
+		"a shared map is published":           sharedMapIsPublished,
+		"a terabyte can be sparse":            terabyteCanBeSparse,
+		"racing creates open one file":        racingCreatesOpenOneFile,
+		"a listing survives changes":          listingSurvivesChanges,
+		"permissions hold":                    permissionsHold,
 	})
 }
 
@@ -60,6 +61,31 @@ func writerSeesOwnWrites(t *testing.T, here, _ string) {
 		t.Fatalf("the size is %d, want %d", size, len(want)+3)
 	}
 	expectContent(t, here, "f", append(want, "end"...))
+}
+
+// The reader locks the last page and waits for the append, which then needs that page.
+func logCanBeReadAsItIsAppended(t *testing.T, here, _ string) {
+	const records, length = 500, 1000
+	want := randomBytes(records * length)
+	log, follower := open(t, here, "log", os.O_CREATE|os.O_WRONLY|os.O_APPEND), open(t, here, "log", os.O_RDONLY)
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	writing.Go(func() {
+		for record := range slices.Chunk(want, length) {
+			if _, err := log.Write(record); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(100 * time.Microsecond)
+		}
+	})
+	var got bytes.Buffer
+	for got.Len() < len(want) && !t.Failed() {
+		_, err := got.ReadFrom(follower)
+		must(t, err)
+	}
+	if !bytes.Equal(got.Bytes(), want) {
+		t.Fatal("the follower read other bytes")
+	}
 }
 
 func openLogCanBeFollowed(t *testing.T, here, there string) {
