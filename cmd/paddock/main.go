@@ -36,6 +36,8 @@ func newRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Looking and mending:",
 		newStatusCommand(),
+		newTopCommand(),
+		newInfoCommand(),
 		newFenceCommand(),
 		newFsckCommand(),
 		newScrubCommand(),
@@ -96,6 +98,10 @@ func noteBeginning(command *cobra.Command, began *bool) {
 			*began = true
 			return work(command, args)
 		}
+	}
+	if command.HasParent() && !command.Runnable() {
+		// Otherwise cobra answers a misspelt subcommand with the help, and success.
+		command.Args, command.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
 	}
 	for _, child := range command.Commands() {
 		noteBeginning(child, began)

@@ -102,6 +102,7 @@ func (m *mounter) prepare(mountpoint string) (err error) {
 	if err := m.start(cluster.MountName); err != nil {
 		return err
 	}
+	m.network.Label = m.name
 	if m.network.Credential().ReadOnly {
 		m.options = append(m.options, "ro")
 	}

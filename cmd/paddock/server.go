@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/traffic"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -115,6 +116,7 @@ func (b *boundNetwork) Accept() (net.Conn, error) {
 // prepare adds what every server does with its calls.
 func (s *server) prepare(calls *wire.Server) {
 	s.network.Serve(calls)
+	traffic.Serve(calls)
 	if s.metrics == nil {
 		return
 	}

@@ -77,7 +77,7 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		fmt.Fprintln(w)
 		table = newTable(w, "MOUNT\tEPOCH\tSTATE\tREASON")
 		for _, m := range shown {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", m.Name, m.Epoch, m.State, m.Reason)
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", printable(m.Name), m.Epoch, m.State, m.Reason)
 		}
 		table.Flush()
 	}

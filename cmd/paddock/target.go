@@ -22,9 +22,12 @@ import (
 // reachTimeout is how long a tool looks for a metadata server before it gives up.
 const reachTimeout = 3 * time.Second
 
+const systemConfig = "/etc/paddock/" + cluster.ConfigName
+
 // A target is the filesystem that a command is about, as its flags name it.
 type target struct {
 	dir, config, credential string
+	callsServers            bool
 }
 
 // addPlaceFlags is for commands that call no server.
@@ -36,7 +39,9 @@ func (t *target) addPlaceFlags(command *cobra.Command) {
 }
 
 func (t *target) addFlags(command *cobra.Command) {
+	t.callsServers = true
 	t.addPlaceFlags(command)
+	command.Flag("dir").Usage = "the cluster's `DIR`ectory (default $PADDOCK_DIR, or else " + filepath.Dir(systemConfig) + ")"
 	command.Flags().StringVar(&t.credential, "credential", "", "the `FILE` to prove oneself with, if it is not the usual one in DIR/credentials")
 	command.MarkFlagFilename("credential", "pem")
 }
@@ -51,6 +56,9 @@ func (t *target) path() (string, error) {
 		return filepath.Abs(t.config)
 	case dir != "":
 		return filepath.Abs(filepath.Join(dir, cluster.ConfigName))
+	}
+	if _, err := os.Stat(systemConfig); err == nil && t.callsServers {
+		return systemConfig, nil
 	}
 	return "", usagef("say which filesystem, with --dir DIR or --config FILE")
 }

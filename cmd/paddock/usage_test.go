@@ -113,7 +113,7 @@ func TestBadFlagsGetOneLineAndMakeNothing(t *testing.T) {
 func TestEveryCommandHasAnExampleAndTakesConfigWithDir(t *testing.T) {
 	var visit func(*cobra.Command)
 	visit = func(command *cobra.Command) {
-		if !command.HasSubCommands() && command.Example == "" {
+		if !command.HasSubCommands() && !command.Hidden && command.Example == "" && (command.Parent() == command.Root() || command.Parent().Example == "") {
 			t.Errorf("%s has no example", command.CommandPath())
 		}
 		if command.Flag("dir") != nil && command.Flag("config") == nil {

@@ -69,7 +69,7 @@ func LoadAuthority(path string) (*Authority, error) {
 // Encode returns the authority's certificate and its secret key.
 func (a *Authority) Encode() ([]byte, error) { return encode(a.key, a.certificate.Raw) }
 
-// Issue returns the text of a new credential for holder, whose Serial it chooses itself.
+// Issue returns the text of a new credential for holder.
 func (a *Authority) Issue(holder wire.Peer, lifetime time.Duration) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 
@@ -22,12 +23,18 @@ type conn struct {
 
 func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role) *conn {
 	c := &conn{socket: &socket{Conn: tcp}, network: n}
+	// A label travels as the name of an application protocol, which costs no round trip. Servers accept none, and so any.
+	var label string
 	c.Conn = side(c.socket, &tls.Config{
+		NextProtos:                  n.protocols(),
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			label = cmp.Or(hello.SupportedProtos...)
+			return &n.Credential().pair, nil
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },
 		// Both sides check the other's certificate below, for its role in place of a host name.
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
@@ -38,10 +45,18 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 			if err != nil {
 				return refusal(err.Error())
 			}
+			c.peer.Label = label
 			return nil
 		},
 	})
 	return c
+}
+
+func (n *Network) protocols() []string {
+	if n.Label == "" {
+		return nil
+	}
+	return []string{n.Label[:min(len(n.Label), math.MaxUint8)]}
 }
 
 // A refusal says why one side would not have the other.

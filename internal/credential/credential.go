@@ -105,7 +105,6 @@ func holderOf(certificate *x509.Certificate) (Holder, error) {
 	units := certificate.Subject.OrganizationalUnit
 	peer := wire.Peer{
 		Name:       certificate.Subject.CommonName,
-		Serial:     certificate.SerialNumber.Text(16),
 		ReadOnly:   slices.Contains(units, readOnlyUnit),
 		SquashRoot: slices.Contains(units, squashRootUnit),
 	}

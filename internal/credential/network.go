@@ -24,6 +24,8 @@ import (
 type Network struct {
 	// ConnectTo maps a peer's advertised address to the one to dial in its place. Set it before use.
 	ConnectTo map[string]string
+	// Label, if it is set before use, is passed to the servers that are dialled.
+	Label string
 	// Log, if it is set before use, hears of refused callers and of credentials that are near their end.
 	Log *slog.Logger
 	// Save, if it is set before use, keeps the revocations whenever they change.

@@ -85,10 +85,11 @@ func awaitHangUp(t *testing.T, c net.Conn) {
 func TestTheServerLearnsAllThatTheCredentialSays(t *testing.T) {
 	a := must(NewAuthority("farm"))
 	addr, callers := serve(t, join(t, a, aServer, time.Hour))
-	want := wire.Peer{Name: "review", Role: paddock.RoleMount, ReadOnly: true, SquashRoot: true}
-	mustGreet(t, join(t, a, want, time.Hour), addr)
-	got := <-callers
-	if want.Serial = got.Serial; got != want {
+	want := wire.Peer{Name: "review", Label: "desk4:/mnt/farm", Role: paddock.RoleMount, ReadOnly: true, SquashRoot: true}
+	mount := join(t, a, want, time.Hour)
+	mount.Label = want.Label
+	mustGreet(t, mount, addr)
+	if got := <-callers; got != want {
 		t.Errorf("got %+v", got)
 	}
 }

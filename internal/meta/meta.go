@@ -17,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock/internal/populate"
 	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/traffic"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -90,5 +91,6 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 			keeper.Lead(ctx)
 		}
 	})
+	traffic.ServePaths(server, s)
 	serveFiles(server, s, holders, arenas, cfg.Seed)
 }

@@ -22,7 +22,7 @@ type Node struct {
 // Node returns a node with a credential of the given name and role. To restart a
 // node, kill it and ask for the same name again.
 func (n *Net) Node(name string, role paddock.Role) *Node {
-	return n.NodeAs(wire.Peer{Name: name, Role: role, Serial: name})
+	return n.NodeAs(wire.Peer{Name: name, Role: role})
 }
 
 // NodeAs is Node for any credential.
