@@ -18,7 +18,7 @@ import (
 
 func writeFile(t *testing.T, path, content string) {
 	t.Helper()
-	check(t, os.WriteFile(path, []byte(content), 0o644))
+	must(t, os.WriteFile(path, []byte(content), 0o644))
 }
 
 func wantFile(t *testing.T, path, want string) {
@@ -45,9 +45,9 @@ func TestClusterJSONHasWhatScriptsRelyOn(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
 	text, err := os.ReadFile(filepath.Join(c.Dir(), "cluster.json"))
-	check(t, err)
+	must(t, err)
 	var description struct{ Nodes []map[string]any }
-	check(t, json.Unmarshal(text, &description))
+	must(t, json.Unmarshal(text, &description))
 	var got []string
 	for _, n := range description.Nodes {
 		got = append(got, fmt.Sprint(n["name"], " ", n["role"]))
@@ -78,8 +78,8 @@ func TestSIGTERMStopsEachKindOfNodeCleanly(t *testing.T) {
 	for _, n := range slices.Backward(c.Nodes) {
 		c.Kill(n.Name)
 		process, err := n.Start()
-		check(t, err)
-		check(t, process.Ready(t.Context()))
+		must(t, err)
+		must(t, process.Ready(t.Context()))
 		wantFile(t, n.Pidfile, fmt.Sprintln(n.Pid()))
 		epoch := c.Status().Live("mount1")
 		n.Signal(syscall.SIGTERM)
@@ -94,7 +94,7 @@ func TestSIGTERMStopsEachKindOfNodeCleanly(t *testing.T) {
 
 func mountedUnder(t *testing.T, dir string) bool {
 	table, err := os.ReadFile("/proc/self/mounts")
-	check(t, err)
+	must(t, err)
 	return strings.Contains(string(table), " "+dir+"/")
 }
 
@@ -105,13 +105,13 @@ func TestUpInTheForegroundTakesTheClusterDownWhenInterrupted(t *testing.T) {
 	log := filepath.Join(t.TempDir(), "log")
 	command := exec.CommandContext(t.Context(), clustertest.Program(t), "up", "--dir", c.Dir(), "--mounts", "1")
 	output, err := os.Create(log)
-	check(t, err)
+	must(t, err)
 	defer output.Close()
 	command.Stderr = output
-	check(t, command.Start())
+	must(t, command.Start())
 	clustertest.Eventually(t, "up is waiting", func() bool { return strings.Contains(cluster.LastWords(log).Error(), "Ctrl-C") })
-	check(t, command.Process.Signal(syscall.SIGINT))
-	check(t, command.Wait())
+	must(t, command.Process.Signal(syscall.SIGINT))
+	must(t, command.Wait())
 	if len(cluster.Stopped(c.Nodes)) != len(c.Nodes) || mountedUnder(t, c.Dir()) {
 		t.Error("something is still running or mounted")
 	}

@@ -61,10 +61,10 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 
 func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 	tuneMount()
-	if mountpoint, err = filepath.Abs(mountpoint); err != nil {
+	if m.mountpoint, err = filepath.Abs(mountpoint); err != nil {
 		return err
 	}
-	if err := m.prepare(mountpoint); err != nil {
+	if err := m.prepare(); err != nil {
 		return err
 	}
 	c, err := m.join(ctx)
@@ -75,7 +75,7 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		return err
 	}
 	go m.network.Keep(ctx, m.config.MetaAddrs(), mountComparePeriod)
-	err = mount.Run(ctx, c, mount.Config{Mountpoint: mountpoint, Options: m.options, Ready: m.ready, Log: m.log})
+	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Options: m.options, Ready: m.ready, Log: m.log})
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()
 	if closeErr := c.Close(farewell); closeErr != nil {
@@ -85,7 +85,7 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 }
 
 // prepare finds every local reason not to mount. Joining comes after, since it fences any mount of the same name.
-func (m *mounter) prepare(mountpoint string) (err error) {
+func (m *mounter) prepare() (err error) {
 	for _, option := range m.options {
 		if !slices.Contains(kernelOptions, option) {
 			return usagef("%q is not an option", option)
@@ -95,7 +95,7 @@ func (m *mounter) prepare(mountpoint string) (err error) {
 		return err
 	}
 	host, _ := os.Hostname()
-	m.name = cmp.Or(m.name, host+":"+mountpoint)
+	m.name = cmp.Or(m.name, host+":"+m.mountpoint)
 	if err := cluster.CheckFUSE(); err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (m *mounter) prepare(mountpoint string) (err error) {
 	if m.network.Credential().ReadOnly {
 		m.options = append(m.options, "ro")
 	}
-	return mount.Prepare(mountpoint)
+	return mount.Prepare(m.mountpoint)
 }
 
 func (m *mounter) join(ctx context.Context) (*client.Client, error) {

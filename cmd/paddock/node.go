@@ -27,6 +27,7 @@ import (
 type node struct {
 	target
 	name, pidfile, metricsAddr string
+	mountpoint                 string // of a mount
 	pprof                      bool
 	connectTo                  map[string]string
 
@@ -57,7 +58,7 @@ func (n *node) start(credentialName string) (err error) {
 	n.log = newLogger().With("node", n.name)
 	n.network.ConnectTo, n.network.Log = n.connectTo, n.log
 	if n.pidfile != "" {
-		if err := cluster.ClaimPidfile(n.pidfile); err != nil {
+		if err := cluster.ClaimPidfile(n.pidfile, n.mountpoint); err != nil {
 			return fmt.Errorf("%s: %w", n.name, err)
 		}
 	}

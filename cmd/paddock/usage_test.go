@@ -18,7 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/clustertest"
 )
 
-func check(t *testing.T, err error) {
+func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -37,7 +37,7 @@ func wantOneLine(t *testing.T, result clustertest.Result, advice string) {
 func wantUntouched(t *testing.T, dir string) func() {
 	survey := func() map[string][32]byte {
 		sums := map[string][32]byte{}
-		check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				var content []byte
 				content, err = os.ReadFile(path)
@@ -60,13 +60,13 @@ func wantUntouched(t *testing.T, dir string) func() {
 // initOne describes a filesystem with one server of each kind, and starts neither.
 func initOne(t *testing.T) *cluster.Config {
 	addrs, err := cluster.FreeAddrs(2)
-	check(t, err)
+	must(t, err)
 	dir := t.TempDir()
 	if result := clustertest.Run(t, "init", "--dir", dir, "--meta", addrs[0], "--block", addrs[1]); result.Code != 0 {
 		t.Fatal(result.Stderr)
 	}
 	config, err := cluster.Load(filepath.Join(dir, cluster.ConfigName))
-	check(t, err)
+	must(t, err)
 	return config
 }
 
@@ -129,7 +129,7 @@ func TestEveryCommandHasAnExampleAndTakesConfigWithDir(t *testing.T) {
 func TestADirectoryThatHoldsOtherFilesIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	check(t, os.WriteFile(filepath.Join(dir, "thesis"), []byte("the only copy"), 0o644))
+	must(t, os.WriteFile(filepath.Join(dir, "thesis"), []byte("the only copy"), 0o644))
 	defer wantUntouched(t, dir)()
 	wantOneLine(t, clustertest.Run(t, "up", "--dir", dir, "--mounts", "0", "--detach"), "new or empty directory")
 	wantOneLine(t, clustertest.Run(t, "init", "--dir", dir, "--meta", "m:1", "--block", "b:1"), "new or empty directory")
@@ -139,7 +139,7 @@ func TestAPortInUseIsNamedBeforeTheDiskIsTouched(t *testing.T) {
 	t.Parallel()
 	config := initOne(t)
 	squatter, err := net.Listen("tcp", config.Meta[0].Addr)
-	check(t, err)
+	must(t, err)
 	defer squatter.Close()
 	defer wantUntouched(t, config.Dir())()
 	wantOneLine(t, clustertest.Run(t, "meta", "--config", config.Path, "--name", "meta1", "--metrics", "off"), config.Meta[0].Addr+" is in use")
@@ -157,7 +157,7 @@ func TestADescriptionOfAnotherVersionIsNotGuessedAt(t *testing.T) {
 	t.Parallel()
 	config := initOne(t)
 	config.Version++
-	check(t, config.Save())
+	must(t, config.Save())
 	defer wantUntouched(t, config.Dir())()
 	wantOneLine(t, clustertest.Run(t, "up", "--dir", config.Dir(), "--detach"), "version 2")
 }
@@ -169,7 +169,7 @@ func TestAnotherFilesystemsDiskAndServersAreRefused(t *testing.T) {
 
 	misdirected := *ours
 	misdirected.Path, misdirected.Meta = filepath.Join(ours.Dir(), "misdirected.json"), theirs.Meta
-	check(t, misdirected.Save())
+	must(t, misdirected.Save())
 	for _, args := range [][]string{{"status"}, {"mount", "--wait", "0", t.TempDir()}} {
 		wantOneLine(t, clustertest.Run(t, append(args, "--config", misdirected.Path)...), fmt.Sprintf("belongs to filesystem %q", theirs.Filesystem))
 	}

@@ -75,7 +75,13 @@ func (n Node) end(limit time.Duration, signals ...syscall.Signal) bool {
 	for _, signal := range signals {
 		syscall.Kill(pid, signal)
 	}
-	if !poll(limit, func() bool { return n.Pid() != pid }) {
+	began := time.Now()
+	if !poll(limit, func() bool {
+		if time.Since(began) > time.Second {
+			release(pid, n.Mountpoint)
+		}
+		return n.Pid() != pid
+	}) {
 		return false
 	}
 	poll(reapTimeout, func() bool { return syscall.Kill(pid, 0) != nil })

@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/mount"
 )
 
 // A pidfile outlives its process, and the number in it may then be another's. So
@@ -16,13 +19,14 @@ const lockSuffix = ".lock"
 const Handover = 3 * time.Second
 
 // ClaimPidfile writes this process's id to path, unless a live process has the file.
-// The claim lasts until the process ends.
-func ClaimPidfile(path string) error {
+// The claim lasts until the process ends. A mount also gives its mount point.
+func ClaimPidfile(path, mountpoint string) error {
 	lock, err := syscall.Open(path+lockSuffix, syscall.O_RDWR|syscall.O_CREAT|syscall.O_CLOEXEC, 0o644)
 	if err != nil {
 		return fmt.Errorf("cannot write the pidfile %s: %w", path, err)
 	}
 	if !poll(Handover, func() bool {
+		release(holder(path), mountpoint)
 		return syscall.FcntlFlock(uintptr(lock), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}) == nil
 	}) {
 		syscall.Close(lock)
@@ -47,4 +51,15 @@ func holder(path string) int {
 		return 0
 	}
 	return int(query.Pid)
+}
+
+// release helps a killed mount to finish dying. One of its threads may be asleep in the
+// kernel, behind a request that it will now never answer. Only aborting the mount wakes it.
+func release(pid int, mountpoint string) {
+	if pid == 0 || mountpoint == "" {
+		return
+	}
+	if status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); bytes.Contains(status, []byte("\nState:\tZ")) {
+		mount.Detach(mountpoint)
+	}
 }
