@@ -13,9 +13,9 @@ import (
 
 var (
 	// Watch has any server count what it is asked for a while, and report.
-	Watch = wire.Method[WatchRequest, Report]{ID: 1100, Name: "traffic.Watch", Roles: paddock.RoleAdmin}
+	Watch = wire.Method[WatchRequest, Report]{ID: 1200, Name: "traffic.Watch", Roles: paddock.RoleAdmin}
 	// Paths has any metadata server name some inodes.
-	Paths = wire.Method[PathsRequest, PathsReply]{ID: 1101, Name: "traffic.Paths", Roles: paddock.RoleAdmin}
+	Paths = wire.Method[PathsRequest, PathsReply]{ID: 1201, Name: "traffic.Paths", Roles: paddock.RoleAdmin}
 )
 
 // A WatchRequest says for how long to count.

@@ -65,7 +65,7 @@ func (*Empty) UnmarshalMsg([]byte) ([]byte, error) { return nil, nil }
 //
 // IDs are part of the protocol. Each package has a hundred of its own: route 0,
 // store 100, block 200, api 300 and 400, arena 500, check 600, reclaim 700,
-// witness 800, grant 900, credential 1000, populate 1100, credential 1000, traffic 1100.
+// witness 800, grant 900, credential 1000, populate 1100, traffic 1200.
 type Method[Request, Reply any] struct {
 	ID   uint16
 	Name string
