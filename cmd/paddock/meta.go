@@ -33,7 +33,7 @@ func newMetaCommand() *cobra.Command {
 					Name: self.Name, Addr: self.Addr, Filesystem: s.config.Filesystem,
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
-					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace,
+					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
 				}
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})

@@ -48,6 +48,9 @@ type Config struct {
 	Lease    Duration `json:"lease"`
 	Meta     []Server `json:"meta_servers"`
 	Block    []Server `json:"block_servers"`
+	// RootUID and RootGID are the first owners of the top directory: those of whoever made the filesystem.
+	RootUID uint32 `json:"root_uid"`
+	RootGID uint32 `json:"root_gid"`
 	// Nodes are the processes that Up runs. A cluster on many machines has none.
 	Nodes []Node `json:"nodes,omitempty"`
 

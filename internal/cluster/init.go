@@ -29,6 +29,7 @@ func Init(c *Config) error {
 		return err
 	}
 	c.Version, c.Filesystem = configVersion, strings.ToLower(rand.Text()[:16])
+	c.RootUID, c.RootGID = uint32(os.Geteuid()), uint32(os.Getegid())
 	if err := os.Mkdir(filepath.Dir(c.CredentialPath(AuthorityName)), 0o700); err != nil {
 		return err
 	}

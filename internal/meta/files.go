@@ -44,10 +44,10 @@ type files struct {
 }
 
 // serveFiles registers the file calls. Call it before the store runs.
-func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, seed uint64) {
+func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, owner api.Caller, seed uint64) {
 	f := &files{store: s, holders: holders, arenas: arenas, serials: newSerials(s)}
 	f.directories.Store(seed)
-	s.WhileLeading(f.format)
+	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { f.format(ctx, p, owner) })
 
 	api.Lookup.Handle(server, f.lookup)
 	api.GetAttr.Handle(server, f.getAttr)
@@ -72,10 +72,10 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 }
 
 // format makes the root when the filesystem is new.
-func (f *files) format(ctx context.Context, p paddock.Partition) {
+func (f *files) format(ctx context.Context, p paddock.Partition, owner api.Caller) {
 	for p == paddock.Control && !f.formatted.Load() && ctx.Err() == nil {
 		err := f.store.Update(ctx, p, func(tx store.Tx) error {
-			namespace.Format(tx, time.Now().UnixNano())
+			namespace.Format(tx, owner, time.Now().UnixNano())
 			return nil
 		})
 		if f.formatted.Store(err == nil); err != nil {

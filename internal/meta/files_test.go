@@ -49,7 +49,7 @@ func withFileServer(t *testing.T, test func(*fileServer)) {
 		node := s.net.Node("meta1", paddock.RoleServer)
 		server := wire.NewServer(node)
 		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server = server })
-		serveFiles(server, s.store, lease.NewHolders(s.store), arenaOne{}, 0)
+		serveFiles(server, s.store, lease.NewHolders(s.store), arenaOne{}, api.Caller{}, 0)
 		storetest.Run(t, s.store)
 		listener, err := node.Listen("meta1")
 		s.expect("listen", err, nil)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/lease"
@@ -29,6 +30,8 @@ type Config struct {
 	Founders                     []store.Member
 	Partitions, Replicas, Copies int
 	Lease                        time.Duration
+	// RootUID and RootGID own the top directory when the filesystem is new.
+	RootUID, RootGID uint32
 	// Grace is how long a block server may be down before its copies are rebuilt. Zero means the default.
 	Grace time.Duration
 
@@ -92,5 +95,5 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 		}
 	})
 	traffic.ServePaths(server, s)
-	serveFiles(server, s, holders, arenas, cfg.Seed)
+	serveFiles(server, s, holders, arenas, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
 }

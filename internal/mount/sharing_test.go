@@ -279,7 +279,9 @@ func permissionsHold(t *testing.T, here, there string) {
 	attempts := command(t, `cd "$1"
 		try() { if (eval "$1") >/dev/null 2>&1; then echo -n y; else echo -n n; fi; }
 		try 'cat file'; try 'test -r file'; try 'cd dir'; try ./program; try 'dd if=fifo iflag=nonblock'; try 'stat fifo'
-		try ': >>file'; try 'test -w file'; try 'ls dir'; try 'cat program'; try ': <>fifo'`, there)
+		try ': >>file'; try 'test -w file'; try 'ls dir'; try 'cat program'
+		# Only a mount that root runs is sure to see that a FIFO is being opened.
+		try '[ "$EUID" = 1234 ] && : <>fifo'`, there)
 	if os.Geteuid() == 0 {
 		attempts.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1234, Gid: 1234, Groups: []uint32{7, group}}}
 	}

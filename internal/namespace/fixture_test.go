@@ -27,7 +27,7 @@ type tree struct {
 func newTree(t *testing.T, paths ...string) *tree {
 	tr := &tree{T: t, db: storetest.Start(t, partitions)}
 	tr.serial.Store(1)
-	tr.update(func(tx store.Tx) { Format(tx, 0) })
+	tr.update(func(tx store.Tx) { Format(tx, api.Caller{}, 0) })
 	for _, p := range paths {
 		tr.must(tr.create(p))
 	}

@@ -58,12 +58,12 @@ type Call struct {
 	SealedThrough paddock.Token
 }
 
-// Format makes the root, owned by root, if there is none.
-func Format(tx store.Tx, now int64) {
+// Format makes the root, if there is none.
+func Format(tx store.Tx, owner api.Caller, now int64) {
 	if tx.Get(schema.InodeKey(paddock.Root)) != nil {
 		return
 	}
-	root := schema.Inode{Mode: syscall.S_IFDIR | 0o755, Size: directoryBytes, Atime: now, Mtime: now, Ctime: now}
+	root := schema.Inode{Mode: syscall.S_IFDIR | 0o755, UID: owner.UID, GID: owner.GID, Size: directoryBytes, Atime: now, Mtime: now, Ctime: now}
 	schema.Put(tx, schema.InodeKey(paddock.Root), &root)
 	tx.Add(schema.InodeCount.Key(paddock.Control), 1)
 }
