@@ -22,6 +22,8 @@ type Config struct {
 	Founders   []Member
 	Partitions int
 	Replicas   int
+	// BlockServers are the addresses of some block servers, to be witnesses beside the founders.
+	BlockServers []string
 
 	Pool   *wire.Pool
 	Server *wire.Server
@@ -37,5 +39,11 @@ type Config struct {
 	Metrics prometheus.Registerer // may be nil
 }
 
-// DefaultMemoryBytes suits a server that shares a workstation with the rest of its cluster.
-const DefaultMemoryBytes = 1 << 30
+const (
+	// DefaultMemoryBytes suits a server that shares a workstation with the rest of its cluster.
+	DefaultMemoryBytes = 1 << 30
+	minMemoryBytes     = 4 << 20
+
+	// MaxPartitions bounds what servers must tell each other at every tick.
+	MaxPartitions = 1024
+)

@@ -11,6 +11,18 @@ func (k Key) Partition() paddock.Partition {
 	return paddock.Partition(k[0])<<8 | paddock.Partition(k[1])
 }
 
+// ownKey returns one of the store's own keys.
+func ownKey(p paddock.Partition, table byte, rest ...byte) Key {
+	return Key(append([]byte{byte(p >> 8), byte(p), 0, table}, rest...))
+}
+
+// The store's own tables. Package host has 'a'.
+const (
+	preparedTable = 'p' // a part that is prepared here, by txID
+	decidedTable  = 'd' // a decision, by txID
+	rosterTable   = 'r' // the roster, in the control partition
+)
+
 // A Range is the keys from From up to, but not including, To. It lies within one partition.
 type Range struct{ From, To Key }
 
@@ -54,7 +66,8 @@ type Tx interface {
 	Put(k Key, value []byte)
 	Delete(k Key)
 	// Add and Max change a counter without reading it, so they conflict with no
-	// other Add or Max. An absent counter is zero, and Add deletes one that reaches zero.
+	// other Add or Max, and Get does not see them. An absent counter is zero, and Add
+	// deletes one that reaches zero. Changes to one key take effect in the order made.
 	Add(k Key, delta int64)
 	Max(k Key, value int64)
 

@@ -1,32 +1,79 @@
 package store
 
 import (
-	"bytes"
-	"errors"
+	"context"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // A Snapshot is one partition as it stood at one moment. It is for scans too long
-// for a transaction. It holds back the freeing of disk space until it is closed,
-// which must be before the store's Run returns. Goroutines may share it.
-type Snapshot struct{ view *pebble.Snapshot }
+// for a transaction. It holds back the freeing of disk space, and the end of
+// the store's Run, until it is closed. Goroutines may share it.
+type Snapshot struct {
+	view *pebble.Snapshot
+	disk *disk.Disk
+}
 
-// Get returns k's value, or nil if it is absent.
-func (s *Snapshot) Get(k Key) ([]byte, error) {
-	value, closer, err := s.view.Get([]byte(k))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+// Snapshot returns p as it stood at one moment during the call. Only p's leader can.
+func (s *Store) Snapshot(ctx context.Context, p paddock.Partition) (snapshot *Snapshot, err error) {
+	l := s.leader(p)
+	if l == nil {
+		return nil, paddock.ErrNotLeader
 	}
+	var place ticket
+	for attempt := 0; snapshot == nil && err == nil; attempt++ {
+		if attempt == patientAttempts {
+			place = s.newTicket()
+		}
+		snapshot, err = l.trySnapshot(ctx, place)
+	}
+	l.releaseClaims(place)
 	if err != nil {
 		return nil, err
 	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
+	if err := l.term.Confirm(ctx); err != nil {
+		snapshot.Close()
+		return nil, err
+	}
+	return snapshot, nil
 }
 
+// trySnapshot returns nothing if a change was prepared in the partition, since it may have been committed.
+func (l *leader) trySnapshot(ctx context.Context, place ticket) (*Snapshot, error) {
+	p := l.term.Partition
+	whole := read{From: ownKey(p, 0), To: ownKey(p+1, 0)}
+	if err := l.lockToRead(ctx, whole, place); err != nil {
+		return nil, err
+	}
+	prepares, settled := l.prepares, l.locks.blocker(whole, shared, place, false) == nil
+	l.mu.Unlock()
+	if !settled {
+		return nil, nil
+	}
+	if err := l.term.Disk.Hold(); err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{l.term.Disk.State.NewSnapshot(), l.term.Disk}
+	l.mu.Lock()
+	settled = l.prepares == prepares
+	l.mu.Unlock()
+	if !settled {
+		return nil, snapshot.Close()
+	}
+	return snapshot, nil
+}
+
+// Get returns k's value, or nil if it is absent.
+func (s *Snapshot) Get(k Key) ([]byte, error) { return disk.Get(s.view, []byte(k)) }
+
 // Close releases the snapshot. Its iterators must be closed first.
-func (s *Snapshot) Close() error { return s.view.Close() }
+func (s *Snapshot) Close() error {
+	defer s.disk.Release()
+	return s.view.Close()
+}
 
 // Iterate returns an iterator that stands before the first pair of r.
 func (s *Snapshot) Iterate(r Range) *Iterator {

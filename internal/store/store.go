@@ -1,71 +1,90 @@
-// Package store is a sorted map, cut into partitions, changed by conditional transactions.
+// Package store is a sorted map, cut into partitions, replicated by Raft and
+// changed by conditional transactions. It knows nothing of files.
+//
+// A transaction is optimistic. Its function reads what the leaders have applied
+// and gathers changes (tx.go). The leader of its partition then checks the reads
+// against a window of recent writes, in memory, and puts only the changes in the
+// log (leader.go, window.go). One that spans partitions first prepares in the
+// others, and is decided by a single entry at home (coordinator.go,
+// participant.go). One that keeps losing takes a ticket, and others then wait for
+// it (locks.go). Package host does the replicating, and docs/store.md tells the whole story.
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"sync"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
-// A Store is one server's part of the store. For now the first founder holds every partition.
+// A Store is one server's part of the store, and its way to all the rest.
 type Store struct {
-	config  Config
-	db      *pebble.DB
-	router  *route.Router
-	turn    chan struct{}
-	leading []func(context.Context, paddock.Partition)
+	config   Config
+	founding *host.Roster
+	host     *host.Host
+	router   *route.Router
+
+	leaders      []atomic.Pointer[leader]
+	whileLeading []func(context.Context, paddock.Partition)
+	// nonce tells this server's tickets from each other, and from other servers'.
+	nonce atomic.Uint64
+
+	conflicts, crossings prometheus.Counter
 }
 
 // Open opens the data directory, or makes it, and registers the store's methods with the server.
 func Open(config Config) (*Store, error) {
-	db, err := pebble.Open(config.Dir, &pebble.Options{FS: config.FS, Logger: silent{}})
+	if len(config.Founders) == 0 || config.Partitions < 1 || config.Partitions > MaxPartitions {
+		return nil, fmt.Errorf("a store needs a founder, and from 1 to %d partitions", MaxPartitions)
+	}
+	config.Replicas = min(cmp.Or(config.Replicas, 3), len(config.Founders))
+	config.MemoryBytes = max(config.MemoryBytes, minMemoryBytes)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	var servers []host.Server
+	for _, m := range config.Founders {
+		servers = append(servers, host.Server{Name: m.Name, Addr: m.Addr})
+	}
+	s := &Store{
+		config: config, founding: host.Found(servers, config.Partitions, config.Replicas),
+		router: route.New(config.Pool, nil), leaders: make([]atomic.Pointer[leader], config.Partitions),
+	}
+	name := fnv.New64a()
+	name.Write([]byte(config.Name))
+	s.nonce.Store(name.Sum64() << 32)
+	var err error
+	s.host, err = host.Open(host.Config{
+		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
+		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},
+		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead,
+		Seed: config.Seed, Log: config.Log, Metrics: config.Metrics,
+	})
 	if err != nil {
 		return nil, err
 	}
-	first := config.Founders[0]
-	s := &Store{config: config, db: db, router: route.New(config.Pool, []string{first.Addr}), turn: make(chan struct{}, 1)}
-	m, status := &route.Map{Servers: []string{first.Addr}}, &Status{}
-	for _, f := range config.Founders {
-		status.Members = append(status.Members, MemberStatus{Name: f.Name, Addr: f.Addr, Up: true})
-	}
-	for range config.Partitions {
-		m.Leads = append(m.Leads, route.Lead{Addr: first.Addr, Term: 1})
-		status.Partitions = append(status.Partitions, PartitionStatus{Leader: first.Name, Replicas: []string{first.Name}})
-	}
-	s.router.Learn(m)
-	route.GetMap.Handle(config.Server, func(context.Context, *wire.Empty) (*route.Map, error) { return m, nil })
-	GetStatus.Handle(config.Server, func(context.Context, *wire.Empty) (*Status, error) { return status, nil })
+	metrics := promauto.With(config.Metrics)
+	s.conflicts = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "paddock_store_conflicts_total", Help: "Times that a transaction's function had to run again."})
+	s.crossings = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "paddock_store_cross_partition_commits_total", Help: "Transactions that spanned partitions and were committed here."})
+	s.serveLeaders()
+	s.serveOperators()
 	return s, nil
 }
 
-type silent struct{}
-
-func (silent) Infof(string, ...any)           {}
-func (silent) Errorf(string, ...any)          {}
-func (silent) Fatalf(format string, _ ...any) { panic(format) }
-
-// Run serves until ctx ends or the disk fails, and closes the store.
-func (s *Store) Run(ctx context.Context) error {
-	var running sync.WaitGroup
-	for p := range paddock.Partition(s.Partitions()) {
-		for _, fn := range s.leading {
-			if s.Leads(p) {
-				running.Go(func() { fn(ctx, p) })
-			}
-		}
-	}
-	<-ctx.Done()
-	running.Wait()
-	s.turn <- struct{}{}
-	return s.db.Close()
-}
+// Run serves until ctx ends or the disk refuses a write, and closes the store.
+func (s *Store) Run(ctx context.Context) error { return s.host.Run(ctx) }
 
 // Partitions implements DB.
 func (s *Store) Partitions() int { return s.config.Partitions }
@@ -74,107 +93,51 @@ func (s *Store) Partitions() int { return s.config.Partitions }
 func (s *Store) Router() *route.Router { return s.router }
 
 // Leads reports whether this server believes that it leads p, and has caught up. It is a hint.
-func (s *Store) Leads(paddock.Partition) bool { return s.config.Name == s.config.Founders[0].Name }
+func (s *Store) Leads(p paddock.Partition) bool { return s.leader(p) != nil }
+
+func (s *Store) leader(p paddock.Partition) *leader {
+	if int(p) >= len(s.leaders) {
+		return nil
+	}
+	if l := s.leaders[p].Load(); l != nil && l.ctx.Err() == nil {
+		return l
+	}
+	return nil
+}
 
 // Room returns ENOSPC if a disk that holds p is nearly full. Callers should then make no change that adds to p.
-func (s *Store) Room(paddock.Partition) error { return nil }
+func (s *Store) Room(p paddock.Partition) error {
+	if int(p) < len(s.leaders) && s.host.Cramped(p) {
+		return fmt.Errorf("a metadata server that holds partition %d is full: %w", p, syscall.ENOSPC)
+	}
+	return nil
+}
 
 // WhileLeading runs fn in a goroutine for each term in which this server leads a
 // partition. Its context ends when the term does. Call it before Run.
 func (s *Store) WhileLeading(fn func(ctx context.Context, p paddock.Partition)) {
-	s.leading = append(s.leading, fn)
+	s.whileLeading = append(s.whileLeading, fn)
 }
 
-// Snapshot returns p as it stood at one moment during the call. Only p's leader can.
-func (s *Store) Snapshot(ctx context.Context, p paddock.Partition) (*Snapshot, error) {
-	return &Snapshot{s.db.NewSnapshot()}, nil
-}
-
-// View implements DB.
-func (s *Store) View(ctx context.Context, home paddock.Partition, fn func(Tx) error) error {
-	return s.Update(ctx, home, fn)
-}
-
-// Update implements DB.
-func (s *Store) Update(ctx context.Context, home paddock.Partition, fn func(Tx) error) error {
-	if !s.Leads(home) {
-		return paddock.ErrNotLeader
-	}
-	select {
-	case s.turn <- struct{}{}:
-	case <-ctx.Done():
-		return paddock.ErrUnavailable
-	}
-	defer func() { <-s.turn }()
-	t := &tx{batch: s.db.NewIndexedBatch()}
-	defer t.batch.Close()
-	if err := fn(t); t.err != nil {
-		return t.err
-	} else if err != nil {
-		return err
-	}
-	if s.config.Gate != nil {
-		for p, keys := range t.changed {
-			leave, err := s.config.Gate.Enter(ctx, p, keys, originOf(ctx))
-			if err != nil {
-				return err
-			}
-			defer leave()
+// lead lasts as long as the term, and everything that was started for it.
+func (s *Store) lead(term *host.Term) {
+	l := newLeader(s, term)
+	defer l.wait()
+	if err := errors.Join(l.resumePrepared(), l.resumeDecided()); err != nil {
+		if !paddock.Transient(err) {
+			term.Disk.Fail(err)
 		}
-	}
-	return t.batch.Commit(pebble.Sync)
-}
-
-type tx struct {
-	batch   *pebble.Batch
-	changed map[paddock.Partition][]Key
-	err     error
-}
-
-func (t *tx) Get(k Key) []byte {
-	value, closer, err := t.batch.Get([]byte(k))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	defer closer.Close()
-	return bytes.Clone(value)
-}
-
-func (t *tx) Scan(r Range, limit int) (pairs []Pair) {
-	iter, _ := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(r.From), UpperBound: []byte(r.To)})
-	defer iter.Close()
-	for iter.First(); iter.Valid() && len(pairs) < limit; iter.Next() {
-		pairs = append(pairs, Pair{Key(iter.Key()), bytes.Clone(iter.Value())})
-	}
-	return pairs
-}
-
-func (t *tx) Put(k Key, value []byte) {
-	if t.changed == nil {
-		t.changed = map[paddock.Partition][]Key{}
-	}
-	t.changed[k.Partition()] = append(t.changed[k.Partition()], k)
-	if value == nil {
-		t.batch.Delete([]byte(k), nil)
 		return
 	}
-	t.batch.Set([]byte(k), value, nil)
-}
-
-func (t *tx) Delete(k Key) { t.Put(k, nil) }
-
-func (t *tx) Add(k Key, delta int64) {
-	if n := Counter(t.Get(k)) + delta; n != 0 {
-		t.Put(k, CounterValue(n))
-	} else {
-		t.Delete(k)
+	// A term that was slow to get here must not hide its successor.
+	for slot := &s.leaders[term.Partition]; ; {
+		if last := slot.Load(); l.ctx.Err() != nil || slot.CompareAndSwap(last, l) {
+			break
+		}
 	}
-}
-
-func (t *tx) Max(k Key, value int64) { t.Put(k, CounterValue(max(value, Counter(t.Get(k))))) }
-
-func (t *tx) Fail(err error) {
-	if t.err == nil {
-		t.err = err
+	defer s.leaders[term.Partition].CompareAndSwap(l, nil)
+	for _, fn := range s.whileLeading {
+		l.spawn(func() { fn(l.ctx, term.Partition) })
 	}
+	<-l.ctx.Done()
 }

@@ -1,0 +1,209 @@
+// Package disk is a metadata server's data directory: two Pebble databases, and
+// the rules for when they cannot be trusted.
+//
+//	STAMP     whose directory this is
+//	log/      every partition's Raft log. It is synced, and one sync serves them all.
+//	state/    every partition's keys. It has no journal of its own: after a crash
+//	          it is as of its last flush, and the Raft logs bring it forward.
+//	staging/  a snapshot that is still arriving
+//	damaged/  the last databases that failed a checksum, kept for a post-mortem
+//
+// The two are apart so that log entries, which die young, never cost the state a
+// compaction, and so that a stall in the state never delays a sync of the log.
+package disk
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock"
+)
+
+const (
+	logDir     = "log"
+	stateDir   = "state"
+	stagingDir = "staging"
+	damagedDir = "damaged"
+)
+
+var errClosed = fmt.Errorf("%w: the store is closed", paddock.ErrUnavailable)
+
+// Config says where a disk is, and how much memory it may use.
+type Config struct {
+	FS          vfs.FS
+	Dir         string
+	MemoryBytes int64
+	Log         *slog.Logger
+}
+
+// A Disk is an open data directory. Its first failure is its last: from then on
+// every write reports that failure, and nothing more reaches the directory.
+type Disk struct {
+	Log, State *Database
+
+	config  Config
+	fs      vfs.FS
+	healthy context.Context
+	fail    context.CancelCauseFunc
+
+	// users counts the owner and all who hold the disk open. It never rises from zero.
+	users   atomic.Int64
+	unused  chan struct{}
+	closing atomic.Bool
+}
+
+// A Database is one of a disk's two.
+type Database struct {
+	*pebble.DB
+	disk    *Disk
+	options *pebble.Options
+	// writers admits those who may be inside Pebble's commit path. The rest wait
+	// here, because waiting on Pebble's own mutex would stop virtual time.
+	writers chan struct{}
+}
+
+// Open opens a directory that has been claimed. Damage is reported as paddock.ErrCorrupt.
+func Open(config Config) (*Disk, error) {
+	d := &Disk{config: config, unused: make(chan struct{})}
+	d.healthy, d.fail = context.WithCancelCause(context.Background())
+	d.fs = breaker{config.FS, d}
+	d.users.Store(1)
+	if err := config.FS.RemoveAll(d.path(stagingDir)); err != nil {
+		return nil, err
+	}
+	cache := pebble.NewCache(config.MemoryBytes * 3 / 4)
+	defer cache.Unref()
+	var err error
+	if d.Log, err = d.open(logDir, d.logOptions(cache), 1); err != nil {
+		return nil, err
+	}
+	if d.State, err = d.open(stateDir, d.stateOptions(cache), d.parallelism()); err != nil {
+		d.Log.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *Disk) open(name string, options *pebble.Options, writers int) (*Database, error) {
+	options.EnsureDefaults()
+	db, err := pebble.Open(d.path(name), options)
+	switch {
+	case err == nil:
+		return &Database{db, d, options, make(chan struct{}, writers)}, nil
+	case d.Err() != nil:
+		return nil, d.Err()
+	case isEnvironment(err):
+		return nil, err
+	}
+	return nil, fmt.Errorf("%s: %w: %v", d.path(name), paddock.ErrCorrupt, err)
+}
+
+func (d *Disk) path(names ...string) string {
+	return d.config.FS.PathJoin(append([]string{d.config.Dir}, names...)...)
+}
+
+// Fail ends the disk's use. An error that is paddock.ErrCorrupt means that its contents are wrong.
+func (d *Disk) Fail(err error) { d.fail(err) }
+
+// Failed is closed once the disk has failed.
+func (d *Disk) Failed() <-chan struct{} { return d.healthy.Done() }
+
+// Err returns the disk's failure, or nil.
+func (d *Disk) Err() error { return context.Cause(d.healthy) }
+
+// Hold keeps the disk open until Release. Anyone whom its owner does not wait for must call it.
+func (d *Disk) Hold() error {
+	for !d.closing.Load() {
+		if users := d.users.Load(); users > 0 && d.users.CompareAndSwap(users, users+1) {
+			return nil
+		}
+	}
+	return errClosed
+}
+
+// Release undoes Hold.
+func (d *Disk) Release() {
+	if d.users.Add(-1) == 0 {
+		close(d.unused)
+	}
+}
+
+// Close waits for those who hold the disk, closes it, and returns its failure if it had one.
+func (d *Disk) Close() error {
+	d.closing.Store(true)
+	d.Release()
+	<-d.unused
+	// The flush only spares the next start from replaying the logs.
+	d.State.Flush()
+	d.State.Close()
+	d.Log.Close()
+	return d.Err()
+}
+
+// Usage returns the size of the filesystem and how much of it is free, or zeros if it will not say.
+func (d *Disk) Usage() (totalBytes, freeBytes int64) {
+	usage, err := d.config.FS.GetDiskUsage(d.config.Dir)
+	if err != nil {
+		return 0, 0
+	}
+	return int64(usage.TotalBytes), int64(usage.AvailBytes)
+}
+
+// Commit writes the batch and closes it.
+func (db *Database) Commit(batch *pebble.Batch, options *pebble.WriteOptions) error {
+	defer batch.Close()
+	return db.write(func() error { return batch.Commit(options) })
+}
+
+// Flush returns once all that has been committed is durable.
+func (db *Database) Flush() error {
+	var flushed <-chan struct{}
+	if err := db.write(func() (err error) { flushed, err = db.AsyncFlush(); return err }); err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-db.disk.Failed():
+	}
+	return db.disk.Err()
+}
+
+func (db *Database) write(do func() error) error {
+	db.writers <- struct{}{}
+	defer func() { <-db.writers }()
+	if db.disk.Err() == nil {
+		if err := do(); err != nil {
+			db.disk.Fail(err)
+		}
+	}
+	return db.disk.Err()
+}
+
+// Get returns a copy of the key's value, or nil if it is absent. It goes through
+// an iterator because Pebble's own Get skips the filters of the last level,
+// and most keys that get this far are absent.
+func Get(from pebble.Reader, key []byte) ([]byte, error) {
+	return get(from, key, &pebble.IterOptions{UseL6Filters: true})
+}
+
+// GetDurable is Get, but sees only what has been flushed.
+func GetDurable(from pebble.Reader, key []byte) ([]byte, error) {
+	return get(from, key, &pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+}
+
+func get(from pebble.Reader, key []byte, options *pebble.IterOptions) (value []byte, _ error) {
+	iter, err := from.NewIter(options)
+	if err != nil {
+		return nil, err
+	}
+	if iter.SeekPrefixGE(key) {
+		value = bytes.Clone(iter.Value())
+	}
+	return value, iter.Close()
+}

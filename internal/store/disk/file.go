@@ -1,0 +1,70 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const draftSuffix = ".new"
+
+// A File is a small file that is replaced whole.
+type File struct {
+	FS   vfs.FS
+	Path string
+}
+
+// Load returns the file's contents, or nil if there is no such file.
+func (f File) Load() ([]byte, error) {
+	file, err := f.FS.Open(f.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// Save replaces the file, atomically and durably.
+func (f File) Save(contents []byte) error {
+	file, err := f.FS.Create(f.Path+draftSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may scribble on what it is given.
+	_, err = file.Write(slices.Clone(contents))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := f.FS.Rename(f.Path+draftSuffix, f.Path); err != nil {
+		return err
+	}
+	return syncDir(f.FS, f.FS.PathDir(f.Path))
+}
+
+// makeDir makes dir and its parents, durably.
+func makeDir(files vfs.FS, dir string) error {
+	parent := files.PathDir(dir)
+	if _, err := files.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := makeDir(files, parent); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(files, parent)
+}
+
+func syncDir(files vfs.FS, name string) error {
+	dir, err := files.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,214 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/paddockfs/paddock"
+)
+
+// This file is Raft's ReadIndex, taken out of the loop.
+//
+// A leader may trust its state if a majority of the voters have seen no later term
+// at some moment after the read began. The library asks that with a heartbeat for
+// each group. Here one probe asks a peer about all groups at once, and both
+// the probe and its answer are handled on the goroutines that read the connections.
+// There is no index to wait for, because a write is confirmed only after the
+// leader has applied it.
+//
+// Reads that wait together form a round. A round is closed when a probe first
+// names it, so an answer can only vouch for reads that began before its question.
+
+// A quorum is a term's count of answers. The term's mutex guards it.
+type quorum struct {
+	// voters is every voter but this one. It is replaced, never changed in place.
+	voters []voter
+	// answered is the latest round that each has vouched for.
+	answered map[uint64]uint64
+	// rounds are waiting, oldest first. Only the last can be open.
+	rounds    []*round
+	lastRound uint64
+	open      bool
+}
+
+type voter struct {
+	id   uint64
+	peer *peer // nil if the roster does not name its server yet
+}
+
+type round struct {
+	number uint64
+	done   chan struct{}
+	err    error // set before done is closed
+}
+
+// Confirm returns nil if, at some moment during the call, no later term had a leader,
+// and nothing but this term's writes had touched the state before the call.
+func (t *Term) Confirm(ctx context.Context) error {
+	r, fresh, err := t.joinRound()
+	if r == nil {
+		return err
+	}
+	if fresh {
+		t.probeVoters()
+	}
+	select {
+	case <-r.done:
+		return r.err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+	}
+}
+
+func (t *Term) joinRound() (_ *round, fresh bool, _ error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q := &t.quorum
+	if t.ended {
+		return nil, false, paddock.ErrNotLeader
+	}
+	if len(q.voters) == 0 {
+		return nil, false, nil
+	}
+	if fresh = !q.open; fresh {
+		q.lastRound++
+		q.rounds, q.open = append(q.rounds, &round{number: q.lastRound, done: make(chan struct{})}), true
+	}
+	return q.rounds[len(q.rounds)-1], fresh, nil
+}
+
+// probeVoters has every voter asked, if any round is waiting.
+func (t *Term) probeVoters() {
+	t.mu.Lock()
+	voters, waiting := t.quorum.voters, len(t.quorum.rounds) > 0
+	t.mu.Unlock()
+	for _, v := range voters {
+		if waiting && v.peer != nil {
+			v.peer.want(t, v.id)
+		}
+	}
+}
+
+func (t *Term) closeRound() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.quorum.open = false
+	return t.quorum.lastRound
+}
+
+func (t *Term) vouched(replica, round uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.quorum.answered[replica] = max(t.quorum.answered[replica], round)
+	t.quorum.release()
+}
+
+func (t *Term) setVoters(voters []voter) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.quorum.voters = voters
+	t.quorum.release()
+}
+
+func (q *quorum) release() {
+	for ; len(q.rounds) > 0; q.rounds = q.rounds[1:] {
+		votes := 1
+		for _, v := range q.voters {
+			if q.answered[v.id] >= q.rounds[0].number {
+				votes++
+			}
+		}
+		if 2*votes <= len(q.voters)+1 {
+			return
+		}
+		close(q.rounds[0].done)
+	}
+	q.open = false
+}
+
+func (q *quorum) abandon() {
+	for _, r := range q.rounds {
+		r.err = paddock.ErrNotLeader
+		close(r.done)
+	}
+	q.rounds, q.open = nil, false
+}
+
+// A prober keeps one probe at a time on its way to a peer. The questions that
+// arise meanwhile go in the next, so the busier the server, the more reads share one.
+type prober struct {
+	mu     sync.Mutex
+	wanted []wanted
+	probe  probe // the last one sent
+	out    bool
+}
+
+type wanted struct {
+	term    *Term
+	replica uint64
+}
+
+func (p *peer) want(t *Term, replica uint64) {
+	p.prober.mu.Lock()
+	defer p.prober.mu.Unlock()
+	if w := (wanted{t, replica}); !slices.Contains(p.prober.wanted, w) {
+		p.prober.wanted = append(p.prober.wanted, w)
+	}
+	p.sendProbe()
+}
+
+// sendProbe needs the prober's mutex.
+func (p *peer) sendProbe() {
+	r := &p.prober
+	if r.out || len(r.wanted) == 0 {
+		return
+	}
+	r.probe = probe{From: p.us, Serial: r.probe.Serial + 1, Questions: r.probe.Questions[:0]}
+	for _, w := range r.wanted {
+		r.probe.Questions = append(r.probe.Questions, question{w.term.Partition, w.replica, w.term.Number, w.term.closeRound()})
+	}
+	clear(r.wanted)
+	r.wanted, r.out = r.wanted[:0], true
+	askTerms.Notify(p.client, &r.probe)
+}
+
+// nextProbe stops waiting for the probe with that serial, or for any if it is zero.
+func (p *peer) nextProbe(serial uint64) {
+	p.prober.mu.Lock()
+	defer p.prober.mu.Unlock()
+	if serial == 0 || serial == p.prober.probe.Serial {
+		p.prober.out = false
+		p.sendProbe()
+	}
+}
+
+func (n *node) answerProbe(asked *probe) {
+	from := n.peer(asked.From)
+	if from == nil {
+		return
+	}
+	asked.From, asked.Questions = from.us, slices.DeleteFunc(asked.Questions, func(q question) bool {
+		if int(q.Partition) >= len(n.slots) {
+			return true
+		}
+		seen := n.slots[q.Partition].seen.Load()
+		return seen == nil || seen.replica != q.Replica || seen.term > q.Term
+	})
+	tellTerms.Notify(from.client, asked)
+}
+
+func (n *node) probeAnswered(answer *probe) {
+	for _, q := range answer.Questions {
+		if int(q.Partition) >= len(n.slots) {
+			continue
+		}
+		if t := n.slots[q.Partition].term.Load(); t != nil && t.Number == q.Term {
+			t.vouched(q.Replica, q.Round)
+		}
+	}
+	if from := n.peer(answer.From); from != nil {
+		from.nextProbe(answer.Serial)
+	}
+}

@@ -1,0 +1,156 @@
+package host
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// electionTimeout is the silence after which a server counts as down.
+	electionTimeout tick = 8
+	// Followers stand for election in the order of the placement, this far apart.
+	standingGap tick = 2
+	// A replica that has not won stands again after retryTimeout, or longer if votes seem slow to sync.
+	retryTimeout    tick = 4
+	maxRetryTimeout      = 4 * second
+)
+
+// An election is a group's timers.
+//
+// Raft's own clock runs only on a leader that has something to see to: a
+// follower that is behind, or a majority that has gone quiet, in which case
+// CheckQuorum deposes it. The rest of the time the servers' reports stand in for
+// heartbeats, so an idle group costs a few bytes a tick. Followers are never
+// ticked. They keep time here, which also lets them stand in a fixed order instead
+// of at random, and a split vote is rare.
+type election struct {
+	heardAt tick
+	// notBefore is the earliest that this replica will stand again, and retry the wait after that.
+	notBefore, retry tick
+
+	// announced is the commit index as of the last heartbeat.
+	announced     uint64
+	owesHeartbeat bool
+	// oldCommit is the commit index of half a second to a second ago. A member that has it is keeping up.
+	oldCommit, recentCommit uint64
+}
+
+// beginElections lets the placement's first choice stand at once. If there is a leader, its pre-vote disturbs nobody.
+func (g *group) beginElections() {
+	g.heardLeader()
+	if n := g.node; n.roster.Placement[g.partition][0] == n.self || len(g.members().Voters) == 1 {
+		g.heardAt = longAgo
+		g.considerStanding()
+	}
+}
+
+func (g *group) heardLeader() { g.heardAt, g.retry = g.node.now, retryTimeout }
+
+// hearLeader treats a claim as the heartbeat that it stands for.
+func (g *group) hearLeader(c claim) {
+	status := g.raw.BasicStatus()
+	if c.Term < status.GetTerm() {
+		return
+	}
+	g.heardLeader()
+	if c.Term > status.GetTerm() || status.Lead != c.Leader {
+		g.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &c.Leader, To: &g.id, Term: &c.Term})
+	}
+}
+
+func (g *group) tick() {
+	g.wakeApplier()
+	g.trimLog()
+	if !g.leading {
+		g.considerStanding()
+		return
+	}
+	// The occasional heartbeat finds a follower that has lost what it acknowledged.
+	due := (g.node.now+tick(g.partition))%(second/2) == 0
+	if due {
+		g.oldCommit, g.recentCommit = g.recentCommit, g.log.hard.commit
+	}
+	if due || g.isRestless() {
+		g.raw.Tick()
+		g.stirred, g.owesHeartbeat, g.announced = true, false, g.log.hard.commit
+	}
+	if g.term != nil {
+		g.term.probeVoters()
+		g.steer()
+	}
+}
+
+func (g *group) considerStanding() {
+	n := g.node
+	silence := n.now - g.heardAt
+	if silence < electionTimeout {
+		return
+	}
+	g.raw.ForgetLeader()
+	g.stirred = true
+	if !g.isVoter() || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap {
+		return
+	}
+	if g.raw.BasicStatus().RaftState == raft.StateCandidate {
+		g.retry = min(2*g.retry, maxRetryTimeout)
+	}
+	g.notBefore = n.now + g.retry + tick(n.random.Int64N(int64(g.retry)))
+	g.raw.Campaign()
+}
+
+// rank counts the servers that are up and come before this one in the placement.
+func (g *group) rank() (rank tick) {
+	for _, id := range g.node.roster.Placement[g.partition] {
+		if id == g.node.self {
+			break
+		}
+		if g.node.isUp(id) {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (g *group) isRestless() bool {
+	restless := g.owesHeartbeat || g.announced != g.log.hard.commit || g.raw.BasicStatus().LeadTransferee != raft.None
+	heard := 0
+	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
+		if !g.node.isAlive(g.partition, id) {
+			return
+		}
+		restless = restless || member.Match < g.lastQueued || member.State != tracker.StateReplicate
+		if peer := g.node.peer(serverOf(id)); !member.IsLearner && (peer == nil || g.node.now-peer.heardAt <= 2) {
+			heard++
+		}
+	})
+	return restless || 2*heard <= len(g.members().Voters)
+}
+
+// isAwaited reports whether a follower that is up still needs the entry from this leader.
+func (g *group) isAwaited(index uint64) (awaited bool) {
+	if g.leading {
+		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
+			awaited = awaited || member.Match < index && g.node.isAlive(g.partition, id)
+		})
+	}
+	return awaited
+}
+
+// lagging returns the members that lack entries which were committed a while ago.
+func (g *group) lagging() (ids []uint64) {
+	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
+		if member.Match == 0 || member.Match < g.oldCommit || g.node.heldBy(serverOf(id), g.partition) != id {
+			ids = append(ids, id)
+		}
+	})
+	return ids
+}
+
+func (g *group) claim() claim {
+	c := claim{Partition: g.partition, Leader: g.id, Term: g.log.hard.term, Members: g.members(), Lagging: g.lagging()}
+	if g.term != nil {
+		c.Undecided = int(g.term.Undecided.Load())
+	}
+	return c
+}

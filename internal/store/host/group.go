@@ -1,0 +1,256 @@
+package host
+
+import (
+	"context"
+	"io"
+	"log"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/paddockfs/paddock"
+)
+
+// While an entry is on its way, the writes that follow gather in the next for up
+// to gatherTime. A lone write leaves at once, and a busy partition sends few, large entries.
+const gatherTime = 2 * time.Millisecond
+
+// A group is this server's replica of a partition, at work. It belongs to the loop.
+type group struct {
+	node      *node
+	slot      *slot
+	partition paddock.Partition
+	id        uint64
+	raw       *raft.RawNode
+	log       *raftLog
+	// stirred means that Raft may have something to be done.
+	stirred bool
+	// asked means that, in this turn, a follower has shown that it may have missed a message.
+	asked bool
+
+	// lastQueued is the last index of the log once the unsynced writes are done.
+	lastQueued uint64
+	unsynced   int
+
+	applyJobs       *mailbox[applyJob]
+	unappliedBytes  int
+	checkpoints     []position
+	sinceCheckpoint int
+	// streams counts the snapshots that are being sent.
+	streams int
+
+	election
+	leading    bool
+	term       *Term // nil until a leader has caught up
+	proposedAt time.Time
+
+	stopped     bool
+	stopApplier context.CancelFunc
+	// quiet is closed once the group has stopped and its log writes are done.
+	quiet       chan struct{}
+	applierDone chan struct{}
+}
+
+func newGroup(n *node, p paddock.Partition, storage *raftLog, stopApplier context.CancelFunc) *group {
+	g := &group{
+		node: n, slot: &n.slots[p], partition: p, id: storage.progress.Replica, log: storage,
+		stirred: true, lastQueued: storage.last(), applyJobs: newMailbox[applyJob](),
+		stopApplier: stopApplier, quiet: make(chan struct{}), applierDone: make(chan struct{}),
+	}
+	g.raw, _ = raft.NewRawNode(&raft.Config{ // it panics rather than fail
+		ID: g.id, Storage: storage, Applied: storage.progress.Applied.Index,
+		ElectionTick: int(electionTimeout) + 2, HeartbeatTick: 1,
+		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		AsyncStorageWrites: true,
+		MaxSizePerMsg:      entryBytes, MaxInflightMsgs: 256, MaxInflightBytes: 4 * entryBytes,
+		MaxCommittedSizePerReady: 16 * lazyBytes,
+		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	g.slot.seen.Store(&sighting{g.id, storage.hard.term})
+	g.beginElections()
+	return g
+}
+
+func (g *group) members() membership { return g.log.progress.Members }
+
+func (g *group) stop() {
+	g.endTerm()
+	g.stopApplier()
+	if g.stopped = true; g.unsynced == 0 {
+		close(g.quiet)
+	}
+}
+
+func (g *group) step(m *pb.Message) {
+	g.stirred = true
+	g.raw.Step(m) // it refuses only answers from replicas that have left
+}
+
+func (g *group) receive(m *message) {
+	current := m.Term >= g.log.hard.term
+	switch m.Type {
+	case pb.MsgHeartbeat:
+		// A leader names no commit index beyond what this replica has acknowledged.
+		if current && m.Commit > g.lastQueued {
+			g.node.disk.Fail(errBehind)
+			return
+		}
+		fallthrough
+	case pb.MsgApp:
+		if current {
+			g.heardLeader()
+		}
+	case pb.MsgHeartbeatResp:
+		g.asked = true
+	case pb.MsgVote, pb.MsgPreVote:
+		g.owesHeartbeat = true
+	}
+	g.step(m.unpack())
+}
+
+func (g *group) propose() {
+	if g.term == nil || !g.term.waiting.Load() {
+		return
+	}
+	now := time.Now()
+	if count := g.term.propose(now.Sub(g.proposedAt) >= gatherTime, g.raw.Propose); count > 0 {
+		g.stirred, g.proposedAt = true, now
+		g.node.metrics.entries.Add(float64(count))
+	}
+}
+
+// carryOut does what Raft has asked for, or hands it to whoever does.
+func (g *group) carryOut() {
+	for g.stirred && g.raw.HasReady() {
+		ready := g.raw.Ready()
+		voted := g.noteStanding(ready)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				g.queueWrite(m, voted)
+			case pb.MsgStorageApply:
+				g.handOver(m)
+			case pb.MsgSnap:
+				g.sendSnapshot(m.GetTo())
+			case pb.MsgApp:
+				// An empty append only brings news of a commit, which can wait for
+				// the next entry or heartbeat, unless it is how a follower is probed.
+				if len(m.GetEntries()) > 0 || g.asked {
+					g.node.send(g.partition, m)
+				}
+			default:
+				g.node.send(g.partition, m)
+			}
+		}
+	}
+	g.stirred, g.asked = false, false
+}
+
+// noteStanding follows changes of term and role, and reports whether the term or the vote changed.
+func (g *group) noteStanding(ready raft.Ready) (voted bool) {
+	if !raft.IsEmptyHardState(ready.HardState) {
+		was, now := g.log.hard, hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
+		g.log.hard, voted = now, now.term != was.term || now.vote != was.vote
+		if now.term != was.term {
+			g.endTerm()
+			g.slot.seen.Store(&sighting{g.id, now.term})
+		}
+		if voted && now.vote != raft.None && now.vote != g.id {
+			g.heardLeader() // give the candidate time to win
+		}
+	}
+	if ready.SoftState != nil {
+		was := g.leading
+		if g.leading = ready.RaftState == raft.StateLeader; was && !g.leading {
+			g.endTerm()
+			g.heardLeader()
+		}
+	}
+	return voted
+}
+
+// queueWrite writes nothing for a commit index alone: that goes along with the next entries.
+func (g *group) queueWrite(m *pb.Message, voted bool) {
+	w := logWrite{group: g, entries: m.GetEntries(), responses: m.GetResponses()}
+	if len(w.entries) > 0 || voted {
+		w.hard = g.log.hard
+	} else if g.unsynced == 0 || len(w.responses) == 0 {
+		g.respond(w.responses)
+		return
+	}
+	if len(w.entries) > 0 {
+		w.replaces = w.entries[0].GetIndex() <= g.lastQueued
+		g.lastQueued = w.entries[len(w.entries)-1].GetIndex()
+	}
+	g.unsynced++
+	g.node.unsynced++
+	g.node.logWrites.add(w)
+}
+
+func (g *group) synced(w logWrite) {
+	if g.unsynced--; g.stopped {
+		if g.unsynced == 0 {
+			close(g.quiet)
+		}
+		return
+	}
+	if len(w.entries) > 0 {
+		g.log.append(w.entries)
+	}
+	g.respond(w.responses)
+}
+
+func (g *group) respond(responses []*pb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == g.id {
+			g.step(m)
+		} else {
+			g.node.send(g.partition, m)
+		}
+	}
+}
+
+func (g *group) applied(through position, responses []*pb.Message) {
+	if g.stopped {
+		return
+	}
+	g.log.progress.Applied = through
+	g.respond(responses)
+	if g.leading && g.term == nil && through.Term == g.log.hard.term {
+		g.beginTerm()
+	}
+}
+
+func (g *group) beginTerm() {
+	n := g.node
+	t := &Term{Partition: g.partition, Number: g.log.hard.term, Disk: n.disk, node: n}
+	t.ctx, t.stop = context.WithCancel(n.ctx)
+	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
+	g.term, n.announce = t, true
+	g.slot.term.Store(t)
+	g.oldCommit, g.recentCommit = g.log.hard.commit, g.log.hard.commit
+	n.metrics.terms.Inc()
+	n.Log.Debug("leading", "partition", g.partition, "term", t.Number)
+	n.workers.Go(func() { n.Lead(t) })
+}
+
+func (g *group) endTerm() {
+	if g.term != nil {
+		g.slot.term.Store(nil)
+		g.term.end()
+		g.term = nil
+	}
+}
+
+func (g *group) otherVoters() (voters []voter) {
+	for _, id := range g.members().Voters {
+		if id != g.id {
+			voters = append(voters, voter{id, g.node.peer(serverOf(id))})
+		}
+	}
+	return voters
+}
+
+func (g *group) isVoter() bool { return slices.Contains(g.members().Voters, g.id) }

@@ -1,0 +1,171 @@
+// Package host runs the Raft groups of one metadata server. It knows keys and
+// values, and nothing of transactions.
+//
+// What it offers is the Term: for as long as this server leads a partition, the
+// right to append writes to it, to read it, and to confirm that it still leads.
+//
+// One goroutine, the node's loop, steps every group and never waits for a sync.
+// One more writes the logs of all groups, so they share their syncs. Each group
+// has an applier, which copies committed writes into the state. Whatever the
+// groups have to say to a peer in one turn of the loop leaves in one envelope.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
+)
+
+const ledgerFile = "witness"
+
+// Config describes a host.
+type Config struct {
+	Name       string
+	Filesystem string
+	// Founding is the roster that the filesystem was made with.
+	Founding *Roster
+	// BlockServers are the addresses of those that share a seat on the panel of witnesses.
+	BlockServers []string
+
+	Disk   disk.Config
+	Pool   *wire.Pool
+	Server *wire.Server
+	// Router is told of every leader that the host hears of.
+	Router *route.Router
+	// Lead runs in a goroutine of its own for each term that this server leads.
+	Lead func(*Term)
+
+	Seed    uint64
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Host is a metadata server's share of the Raft groups. It outlives its nodes:
+// when a disk turns out to be damaged or out of date, a new node takes over.
+type Host struct {
+	Config
+	lock    io.Closer
+	panel   *witness.Panel
+	metrics *metrics
+	node    atomic.Pointer[node]
+}
+
+// errBehind ends a node that has been shown to lack entries which it acknowledged.
+var errBehind = errors.New("this disk has lost entries that it once confirmed")
+
+// Open claims the data directory and registers the host's methods with the server.
+func Open(config Config) (*Host, error) {
+	lock, err := disk.Claim(config.Disk, disk.Stamp{
+		Filesystem: config.Filesystem, Server: config.Name, Partitions: len(config.Founding.Placement)})
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Config: config, lock: lock, metrics: newMetrics(config.Metrics)}
+	h.panel = witness.NewPanel(config.Pool, config.Name, config.Founding.addrsExcept(config.Name), config.BlockServers)
+	files := config.Disk.FS
+	if err = witness.Serve(config.Server, disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}); err == nil {
+		err = h.openNode(false)
+	}
+	if errors.Is(err, paddock.ErrCorrupt) {
+		err = h.startAfresh(err)
+	}
+	if err != nil {
+		lock.Close()
+		return nil, err
+	}
+	h.handle()
+	return h, nil
+}
+
+func (h *Host) openNode(behind bool) error {
+	d, err := disk.Open(h.Disk)
+	if err != nil {
+		return err
+	}
+	n, err := newNode(h, d, behind)
+	if err != nil {
+		d.Close()
+		return err
+	}
+	h.node.Store(n)
+	return nil
+}
+
+// startAfresh gives up a damaged disk, unless nobody else has what is on it.
+func (h *Host) startAfresh(damage error) error {
+	if len(h.Founding.Placement[0]) == 1 {
+		return fmt.Errorf("%w; there is no other replica to rebuild it from", damage)
+	}
+	h.Log.Error("the store is damaged, and will be rebuilt from the other servers", "damage", damage)
+	if err := disk.SetAside(h.Disk); err != nil {
+		return err
+	}
+	return h.openNode(true)
+}
+
+// Run serves until ctx ends or the disk refuses a write, and closes the directory.
+func (h *Host) Run(ctx context.Context) error {
+	defer h.lock.Close()
+	for {
+		err := h.node.Load().run(ctx)
+		switch {
+		case errors.Is(err, errBehind):
+			err = h.openNode(true)
+		case errors.Is(err, paddock.ErrCorrupt):
+			err = h.startAfresh(err)
+		default:
+			return err
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (h *Host) handle() {
+	route.GetMap.Handle(h.Server, func(context.Context, *wire.Empty) (*route.Map, error) {
+		return h.node.Load().routes.Load(), nil
+	})
+	deliver.Handle(h.Server, func(_ context.Context, e *envelope) (*wire.Empty, error) {
+		n := h.node.Load()
+		n.post(func() { n.receive(e) })
+		return nil, nil
+	})
+	askTerms.Handle(h.Server, func(_ context.Context, p *probe) (*wire.Empty, error) {
+		h.node.Load().answerProbe(p)
+		return nil, nil
+	})
+	tellTerms.Handle(h.Server, func(_ context.Context, p *probe) (*wire.Empty, error) {
+		h.node.Load().probeAnswered(p)
+		return nil, nil
+	})
+	sendChunk.Handle(h.Server, func(ctx context.Context, c *chunk) (*wire.Empty, error) {
+		return nil, h.node.Load().receiveChunk(ctx, c)
+	})
+}
+
+// Adopt makes a committed roster this server's, and soon every other's, unless it has a newer one.
+func (h *Host) Adopt(roster *Roster) {
+	n := h.node.Load()
+	n.post(func() { n.adopt(roster) })
+}
+
+// Cramped reports whether a disk that holds p is nearly full.
+func (h *Host) Cramped(p paddock.Partition) bool { return h.node.Load().slots[p].cramped.Load() }
+
+// Status returns this server's view of the store.
+func (h *Host) Status(ctx context.Context) (status *Status, err error) {
+	n := h.node.Load()
+	return ask(ctx, n, n.status)
+}

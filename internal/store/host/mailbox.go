@@ -1,0 +1,38 @@
+package host
+
+import "sync"
+
+// A mailbox is a queue that never makes its senders wait, and whose one reader takes
+// all that has gathered. Raft's flow control is what bounds it.
+type mailbox[T any] struct {
+	bell chan struct{}
+
+	mu    sync.Mutex
+	items []T
+}
+
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{bell: make(chan struct{}, 1)} }
+
+// add queues an item without waking the reader.
+func (m *mailbox[T]) add(item T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.items = append(m.items, item)
+}
+
+func (m *mailbox[T]) ring() {
+	select {
+	case m.bell <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the queued items. The reader hands back its last slice, to be used again.
+func (m *mailbox[T]) take(spent []T) []T {
+	clear(spent)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	items := m.items
+	m.items = spent[:0]
+	return items
+}

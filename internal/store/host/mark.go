@@ -1,0 +1,168 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/paddockfs/paddock"
+)
+
+const (
+	// A server whose log is growing raises its mark every markInterval. That is how
+	// recent a copy of a running server's disk can be and not be known for a copy.
+	markInterval = time.Second
+	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
+	reminderInterval = 10 * time.Second
+	// complaintDelay is how long a start waits for witnesses before it says so.
+	complaintDelay = 5 * time.Second
+)
+
+// keepMark finds out from the witnesses whether the disk can be believed, starts
+// the replicas, and then keeps the witnesses up to date.
+func (n *node) keepMark() error {
+	mark, err := n.takeOath()
+	if err != nil {
+		return err
+	}
+	replicas := make([]uint64, len(n.slots))
+	for p := range replicas {
+		if replicas[p], err = loadNumber(n.disk.Log, slotKey(paddock.Partition(p))); err != nil {
+			return err
+		}
+	}
+	n.post(func() { n.start(replicas) })
+	ticker := time.NewTicker(markInterval)
+	defer ticker.Stop()
+	for toldAt := time.Now(); ; {
+		select {
+		case <-ticker.C:
+		case <-n.ctx.Done():
+			return nil
+		}
+		if n.written.Swap(false) {
+			if mark, err = n.raiseMark(n.disk.Log.NewBatch(), mark); err != nil {
+				return err
+			}
+		} else if time.Since(toldAt) < reminderInterval {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(n.ctx, markInterval)
+		if n.panel.Record(ctx, mark) == nil {
+			toldAt = time.Now()
+		}
+		cancel()
+	}
+}
+
+// takeOath returns once the disk's replicas are ones that have forgotten nothing,
+// and the witnesses could tell this start from any before it.
+func (n *node) takeOath() (mark uint64, err error) {
+	ctx, cancel := n.untilVouched()
+	defer cancel()
+	if mark, err = loadNumber(n.disk.Log, markKey); err != nil {
+		return 0, err
+	}
+	highest, unanswered := n.panel.Ask(ctx)
+	if n.ctx.Err() != nil {
+		return 0, n.ctx.Err()
+	}
+	batch := n.disk.Log.NewBatch()
+	switch {
+	case highest > mark || n.behind:
+		n.Log.Warn("this disk is empty or out of date, so its replicas will be copied afresh before they vote")
+		err = n.retireReplicas(batch, max(mark, highest))
+	case mark == 0 && unanswered == nil:
+		// Nobody has heard of this server, so it has never voted.
+		n.foundReplicas(batch)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if mark, err = n.raiseMark(batch, max(mark, highest)); err != nil {
+		return 0, err
+	}
+	n.panel.Record(ctx, mark) // fails only if the operator has vouched, or the node has stopped
+	return mark, n.ctx.Err()
+}
+
+// untilVouched returns a context that ends if an operator answers for the disk.
+func (n *node) untilVouched() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	n.workers.Go(func() {
+		for complaint := time.After(complaintDelay); ctx.Err() == nil; {
+			select {
+			case <-complaint:
+				n.Log.Warn("waiting for other servers to say whether this disk is up to date; if too many are gone for good, run: paddock servers vouch " + n.Name)
+			case <-n.vouched:
+				cancel()
+			case <-ctx.Done():
+			}
+		}
+	})
+	return ctx, cancel
+}
+
+// raiseMark commits the batch with a new mark. Taking the time into account
+// makes two copies of one disk differ even if each is started just once.
+func (n *node) raiseMark(batch *pebble.Batch, above uint64) (uint64, error) {
+	mark := max(above+1, uint64(time.Now().UnixNano()))
+	batch.Set(markKey, encode(numbers{mark}), nil)
+	return mark, n.disk.Log.Commit(batch, pebble.Sync)
+}
+
+func (n *node) foundReplicas(batch *pebble.Batch) {
+	self := n.Founding.idOf(n.Name)
+	for i := range n.slots {
+		if p := paddock.Partition(i); n.Founding.places(p, self) {
+			batch.Set(slotKey(p), encode(numbers{self.foundingReplica()}), nil)
+		}
+	}
+}
+
+// retireReplicas gives each replica's slot to a new, empty one. The old replica's
+// votes and acknowledgements are then simply those of a member that has died.
+// Its data stays until a snapshot replaces it, in case there is nothing better left.
+func (n *node) retireReplicas(batch *pebble.Batch, seed uint64) error {
+	random := rand.New(rand.NewPCG(seed, uint64(time.Now().UnixNano())))
+	for i := range n.slots {
+		key := slotKey(paddock.Partition(i))
+		old, err := loadNumber(n.disk.Log, key)
+		if err != nil {
+			return err
+		}
+		if old != 0 {
+			batch.Set(key, encode(numbers{serverOf(old).newReplica(random)}), nil)
+		}
+	}
+	return nil
+}
+
+func (n *node) start(replicas []uint64) {
+	n.started, n.announce = true, true
+	for p, replica := range replicas {
+		if n.slots[p].replica = replica; replica != 0 {
+			n.rebuild(paddock.Partition(p), func() error { return nil })
+		}
+	}
+}
+
+// Vouch ends this server's wait for witnesses, on an operator's word that its
+// disk is the one that it last ran on. Any witness that says otherwise still counts.
+func (h *Host) Vouch(ctx context.Context) error {
+	n := h.node.Load()
+	started, err := ask(ctx, n, func() bool { return n.started })
+	if started {
+		return errors.New(h.Name + " is not waiting for witnesses")
+	}
+	if err == nil {
+		select {
+		case n.vouched <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}

@@ -1,0 +1,158 @@
+package host
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:limit arrays:1048576
+//msgp:vartuple envelope message entry report claim probe question chunk position progress membership Roster Server
+//msgp:replace paddock.Partition with:uint16
+//msgp:replace pb.MessageType with:int32
+//msgp:replace pb.EntryType with:int32
+
+var (
+	deliver   = wire.Method[envelope, wire.Empty]{ID: 110, Name: "host.Deliver", Roles: paddock.RoleServer}
+	askTerms  = wire.Method[probe, wire.Empty]{ID: 111, Name: "host.AskTerms", Roles: paddock.RoleServer}
+	tellTerms = wire.Method[probe, wire.Empty]{ID: 112, Name: "host.TellTerms", Roles: paddock.RoleServer}
+	sendChunk = wire.Method[chunk, wire.Empty]{ID: 113, Name: "host.SendChunk", Roles: paddock.RoleServer}
+)
+
+// A ServerID is a server's place in the roster, counting from 1.
+type ServerID uint16
+
+// A Roster lists the metadata servers, and where each partition's replicas belong.
+// It is never changed in place.
+type Roster struct {
+	// Version is 0 at founding, and rises with each change.
+	Version uint64
+	Servers []Server
+	// Placement lists each partition's servers. The first should lead.
+	Placement [][]ServerID
+}
+
+// A Server is an entry in the roster. It stays there when it is removed, so that IDs stay put.
+type Server struct {
+	Name, Addr        string
+	Draining, Removed bool
+}
+
+// An envelope is all that one server has to say to another in one turn of its loop.
+type envelope struct {
+	From     ServerID
+	Messages []message
+	Report   *report
+	// Roster is there only if the receiver may lack it.
+	Roster *Roster
+}
+
+// A message is a Raft message.
+type message struct {
+	Partition                    paddock.Partition
+	Type                         pb.MessageType
+	From, To                     uint64
+	Term, LogTerm, Index, Commit uint64
+	Reject                       bool
+	RejectHint                   uint64
+	Context                      []byte
+	Entries                      []entry
+}
+
+type entry struct {
+	Term, Index uint64
+	Type        pb.EntryType
+	Data        []byte `msg:",zerocopy"`
+}
+
+// A report is what each server tells every other at each tick. It stands in for
+// the heartbeats of all the groups that are idle.
+type report struct {
+	RosterVersion uint64
+	// Held is the ID of its replica of each partition, or zero. It is empty until the witnesses have spoken.
+	Held   []uint64
+	Claims []claim
+	// Full means that the disk is short of room, and Stalled that a sync is long overdue.
+	Full, Stalled bool
+}
+
+// A claim says that a replica leads its partition.
+type claim struct {
+	Partition    paddock.Partition
+	Leader, Term uint64
+	Members      membership
+	// Lagging are the members that lack entries which were committed a while ago.
+	Lagging   []uint64
+	Undecided int
+}
+
+// A membership is the replicas of a partition, as of the entry that last changed them.
+type membership struct {
+	Index            uint64
+	Voters, Learners []uint64
+}
+
+// A position names an entry of a log.
+type position struct{ Index, Term uint64 }
+
+// progress is stored among a partition's keys, and changes in the same batch as they do.
+type progress struct {
+	// Replica is whose state this is. Any other replica on this server must take it to be empty.
+	Replica uint64
+	Applied position
+	Members membership
+}
+
+// A probe asks whether replicas have seen later terms. It comes back with only the questions whose answer is no.
+type probe struct {
+	From      ServerID
+	Serial    uint64
+	Questions []question
+}
+
+type question struct {
+	Partition            paddock.Partition
+	Replica, Term, Round uint64
+}
+
+// A chunk is part of a snapshot.
+type chunk struct {
+	Partition paddock.Partition
+	// Progress is what the receiving replica's will be.
+	Progress progress
+	// Stream is the same for all chunks of a snapshot, and Number counts them from 0.
+	Stream, Number uint64
+	Writes         []byte `msg:",zerocopy"`
+	Last           bool
+}
+
+func pack(p paddock.Partition, m *pb.Message) message {
+	packed := message{
+		Partition: p, Type: m.GetType(), From: m.GetFrom(), To: m.GetTo(),
+		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.GetContext(),
+		Entries: make([]entry, len(m.GetEntries())),
+	}
+	for i, e := range m.GetEntries() {
+		packed.Entries[i] = entry{e.GetTerm(), e.GetIndex(), e.GetType(), e.GetData()}
+	}
+	return packed
+}
+
+func (m *message) unpack() *pb.Message {
+	entries := make([]*pb.Entry, len(m.Entries))
+	for i := range m.Entries {
+		entries[i] = m.Entries[i].unpack()
+	}
+	return &pb.Message{
+		Type: &m.Type, From: &m.From, To: &m.To,
+		Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
+		Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context, Entries: entries,
+	}
+}
+
+func (e *entry) unpack() *pb.Entry {
+	return &pb.Entry{Term: &e.Term, Index: &e.Index, Type: &e.Type, Data: e.Data}
+}

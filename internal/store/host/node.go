@@ -1,0 +1,258 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/store/disk"
+)
+
+// A tick is the unit of every timeout here. A node counts only the ticks that its
+// loop was there for, so a server that is starved or paused blames nobody else.
+type tick int64
+
+const (
+	tickInterval = 50 * time.Millisecond
+	second       = tick(time.Second / tickInterval)
+	// longAgo is before any timeout could have begun.
+	longAgo = -1000 * second
+)
+
+// A node is a host at work on one opening of its disk.
+type node struct {
+	*Host
+	disk *disk.Disk
+	// behind means that the disk is known to be out of date, whatever the witnesses say.
+	behind bool
+	// logBytes is how much log each replica keeps for peers that fall behind.
+	logBytes int
+
+	ctx       context.Context
+	stopped   chan struct{}
+	workers   sync.WaitGroup
+	inbox     *mailbox[func()]
+	logWrites *mailbox[logWrite]
+	// vouched is rung by an operator who answers for the disk when the witnesses cannot.
+	vouched chan struct{}
+	// sending admits the snapshots that may be streamed at once.
+	sending chan struct{}
+
+	slots   []slot
+	peers   atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
+	routes  atomic.Pointer[route.Map]
+	written atomic.Bool // the log has grown since the last mark
+	full    atomic.Bool
+
+	// The rest belongs to the loop.
+
+	now    tick
+	random *rand.Rand
+	roster *Roster
+	self   ServerID // zero until the roster names this server
+	// started means that the witnesses have spoken, and the slots say what this server holds.
+	started bool
+	// unsynced counts log writes under way, the last of which to finish did so at syncedAt.
+	unsynced int
+	syncedAt tick
+	// handedOverAt is when this server last gave away a lead that it was fit to keep.
+	handedOverAt tick
+	// announce asks for a report at the end of this turn.
+	announce bool
+}
+
+func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
+	partitions := len(h.Founding.Placement)
+	n := &node{
+		Host: h, disk: d, behind: behind, stopped: make(chan struct{}),
+		inbox: newMailbox[func()](), logWrites: newMailbox[logWrite](),
+		vouched: make(chan struct{}, 1), sending: make(chan struct{}, 2),
+		slots: make([]slot, partitions),
+	}
+	// Replica IDs come from here, so it must differ between starts with the same seed.
+	name := fnv.New64()
+	name.Write([]byte(h.Name))
+	n.random = rand.New(rand.NewPCG(h.Seed^name.Sum64(), uint64(time.Now().UnixNano())))
+	budget := h.Disk.MemoryBytes / 2
+	if total, _ := d.Usage(); total > 0 {
+		budget = min(budget, total/16)
+	}
+	n.logBytes = int(budget) / partitions
+	for p := range n.slots {
+		n.slots[p].claimedAt, n.slots[p].receiving = longAgo, make(chan struct{}, 1)
+	}
+	var saved Roster
+	if err := load(d.Log, rosterKey, &saved); err != nil {
+		return nil, err
+	}
+	n.peers.Store(new([]*peer))
+	if saved.Version > 0 {
+		n.useRoster(&saved)
+	} else {
+		n.useRoster(h.Founding)
+	}
+	return n, nil
+}
+
+// run returns nil when ctx ends, and otherwise why the disk cannot be used.
+func (n *node) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	n.ctx = ctx
+	n.workers.Go(func() { n.writeLogs(ctx) })
+	n.work(n.keepMark)
+	n.workers.Go(func() { n.watchSpace(ctx) })
+	n.loop()
+	close(n.stopped)
+	for p := range n.slots {
+		n.slots[p].stopGroup()
+	}
+	cancel()
+	n.workers.Wait()
+	for p := range n.slots {
+		n.slots[p].dropArrival()
+	}
+	return n.disk.Close()
+}
+
+// work runs a task that touches the disk. Its error is the disk's.
+func (n *node) work(task func() error) {
+	n.workers.Go(func() {
+		if err := task(); err != nil && n.ctx.Err() == nil {
+			n.disk.Fail(err)
+		}
+	})
+}
+
+// post has the loop run fn soon, unless the node has stopped.
+func (n *node) post(fn func()) {
+	select {
+	case <-n.stopped:
+	default:
+		n.inbox.add(fn)
+		n.inbox.ring()
+	}
+}
+
+// ask runs fn in the loop, and returns its result.
+func ask[T any](ctx context.Context, n *node, fn func() T) (none T, _ error) {
+	result := make(chan T, 1)
+	n.post(func() { result <- fn() })
+	return await(ctx, n, result)
+}
+
+func await[T any](ctx context.Context, n *node, result <-chan T) (none T, _ error) {
+	select {
+	case r := <-result:
+		return r, nil
+	case <-n.stopped:
+		return none, fmt.Errorf("%w: the store has stopped", paddock.ErrUnavailable)
+	case <-ctx.Done():
+		return none, errors.Join(paddock.ErrUnavailable, ctx.Err())
+	}
+}
+
+func (n *node) loop() {
+	defer func() {
+		if r := recover(); r != nil && r != (unreadable{}) {
+			panic(r)
+		}
+	}()
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var events []func()
+	for n.disk.Err() == nil {
+		ticked := false
+		select {
+		case <-n.inbox.bell:
+		case <-ticker.C:
+			ticked = true
+		case <-n.disk.Failed():
+			return
+		case <-n.ctx.Done():
+			return
+		}
+		events = n.inbox.take(events)
+		for _, event := range events {
+			event()
+		}
+		if ticked {
+			n.tick()
+		}
+		n.finishTurn()
+	}
+}
+
+func (n *node) tick() {
+	n.now++
+	n.announce = true
+	for _, peer := range *n.peers.Load() {
+		if peer != nil {
+			peer.judge(n.now)
+			peer.nextProbe(0)
+		}
+	}
+	for i := range n.slots {
+		p, slot := paddock.Partition(i), &n.slots[i]
+		if slot.group != nil {
+			slot.group.tick()
+		}
+		slot.cramped.Store(n.isCramped(p))
+		if n.started && !slot.rebuilding {
+			n.followRoster(p)
+		}
+	}
+}
+
+// finishTurn carries out whatever the groups now want done.
+func (n *node) finishTurn() {
+	unsynced := n.unsynced
+	for p := range n.slots {
+		if g := n.slots[p].group; g != nil && n.disk.Err() == nil {
+			g.propose()
+			g.carryOut()
+		}
+	}
+	if n.unsynced > unsynced {
+		if unsynced == 0 {
+			n.syncedAt = n.now
+		}
+		n.logWrites.ring()
+	}
+	n.sendEnvelopes()
+}
+
+// watchSpace notices a disk that is filling up, while there is still room for the
+// flushes and compactions that deletes need before they give any back.
+func (n *node) watchSpace(ctx context.Context) {
+	for pause := time.Second; ; {
+		total, free := n.disk.Usage()
+		reserve := min(total/4, n.Disk.MemoryBytes+total/100)
+		if full := free < reserve; n.full.Swap(full) != full && full {
+			n.Log.Warn("the disk is nearly full, so this server's partitions refuse to grow", "free_bytes", free, "wanted_bytes", reserve)
+		}
+		if pause = time.Second; free < 2*reserve {
+			pause /= 10
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *node) isCramped(p paddock.Partition) bool {
+	for _, id := range n.roster.Placement[p] {
+		if peer := n.peer(id); id == n.self && n.full.Load() || peer != nil && peer.up && peer.report.Full {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,245 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// An envelope leaves early once its entries come to envelopeBytes.
+	envelopeBytes = 1 << 20
+	// stallTimeout is how long a sync may take before the server gives up its leads.
+	stallTimeout = second
+	// A server must be well for its probation before it is handed leads. Each
+	// relapse lengthens it, so one that flaps is soon left alone.
+	minProbation = 2 * second
+	maxProbation = 300 * second
+)
+
+// A peer is another metadata server.
+type peer struct {
+	// us is this server's ID.
+	us     ServerID
+	addr   string
+	client *wire.Client
+	prober prober
+
+	// The rest belongs to the loop.
+
+	report  report
+	heardAt tick
+	up      bool
+	// wellSince is when it last came up with a working disk, or zero while it is unwell.
+	wellSince, probation tick
+	outbox               []message
+	outboxBytes          int
+}
+
+// peer returns nil for this server, and for one that is not in the roster. Any goroutine may call it.
+func (n *node) peer(id ServerID) *peer {
+	if peers := *n.peers.Load(); int(id) < len(peers) {
+		return peers[id]
+	}
+	return nil
+}
+
+func (p *peer) judge(now tick) {
+	p.up = now-p.heardAt < electionTimeout
+	switch well := p.up && len(p.report.Held) > 0 && !p.report.Stalled; {
+	case well && p.wellSince == 0:
+		p.wellSince = now
+	case !well && p.wellSince != 0:
+		if now-p.wellSince > maxProbation {
+			p.probation = minProbation
+		}
+		p.wellSince, p.probation = 0, min(4*p.probation, maxProbation)
+	}
+}
+
+func (p *peer) isTrusted(now tick) bool { return p.wellSince != 0 && now-p.wellSince >= p.probation }
+
+// heldBy returns the ID of the server's replica of p, as last reported, or zero.
+func (n *node) heldBy(id ServerID, p paddock.Partition) uint64 {
+	if id == n.self {
+		return n.slots[p].replica
+	}
+	if peer := n.peer(id); peer != nil && int(p) < len(peer.report.Held) {
+		return peer.report.Held[p]
+	}
+	return 0
+}
+
+func (n *node) isUp(id ServerID) bool {
+	peer := n.peer(id)
+	return id == n.self || peer != nil && peer.up
+}
+
+// isAlive reports whether the replica's server is up and still holds it.
+func (n *node) isAlive(p paddock.Partition, replica uint64) bool {
+	return n.isUp(serverOf(replica)) && n.heldBy(serverOf(replica), p) == replica
+}
+
+func (n *node) isStalled() bool { return n.unsynced > 0 && n.now-n.syncedAt > stallTimeout }
+
+// adopt takes up a roster if it is newer, and saves it so that a restart can find the other servers.
+func (n *node) adopt(roster *Roster) {
+	if roster.Version <= n.roster.Version || len(roster.Placement) != len(n.slots) {
+		return
+	}
+	n.useRoster(roster)
+	// If two saves pass each other, the peers will bring the newer roster back.
+	n.work(func() error {
+		batch := n.disk.Log.NewBatch()
+		batch.Set(rosterKey, encode(roster), nil)
+		return n.disk.Log.Commit(batch, pebble.Sync)
+	})
+}
+
+func (n *node) useRoster(roster *Roster) {
+	n.roster, n.self = roster, roster.idOf(n.Name)
+	peers := make([]*peer, len(roster.Servers)+1)
+	for i, server := range roster.Servers {
+		id := ServerID(i + 1)
+		if known := n.peer(id); server.Removed || id == n.self {
+			continue
+		} else if known != nil && known.us == n.self && known.addr == server.Addr {
+			peers[id] = known
+		} else {
+			peers[id] = &peer{us: n.self, addr: server.Addr, client: n.Pool.To(server.Addr), heardAt: longAgo, probation: minProbation}
+		}
+	}
+	n.peers.Store(&peers)
+	for p := range n.slots {
+		if g := n.slots[p].group; g != nil && g.term != nil {
+			g.term.setVoters(g.otherVoters())
+		}
+	}
+	n.publishRoutes()
+}
+
+func (n *node) publishRoutes() {
+	routes := &route.Map{Servers: n.roster.addrsExcept(""), Leads: make([]route.Lead, len(n.slots))}
+	for p := range n.slots {
+		claim := &n.slots[p].claim
+		if id := serverOf(claim.Leader); id != 0 && int(id) <= len(n.roster.Servers) {
+			routes.Leads[p] = route.Lead{Addr: n.roster.Servers[id-1].Addr, Term: claim.Term}
+		}
+	}
+	n.routes.Store(routes)
+	n.Router.Learn(routes)
+}
+
+func (n *node) send(p paddock.Partition, m *pb.Message) {
+	peer := n.peer(serverOf(m.GetTo()))
+	if peer == nil {
+		return
+	}
+	peer.outbox = append(peer.outbox, pack(p, m))
+	for _, e := range m.GetEntries() {
+		peer.outboxBytes += sizeOf(e)
+	}
+	if peer.outboxBytes >= envelopeBytes {
+		n.sendEnvelope(peer, nil)
+	}
+}
+
+func (n *node) sendEnvelopes() {
+	var news *report
+	if n.announce && n.self != 0 {
+		news = n.report()
+	}
+	n.announce = false
+	for _, peer := range *n.peers.Load() {
+		if peer != nil && (news != nil || len(peer.outbox) > 0) {
+			n.sendEnvelope(peer, news)
+		}
+	}
+}
+
+func (n *node) sendEnvelope(to *peer, news *report) {
+	e := &envelope{From: n.self, Messages: to.outbox, Report: news}
+	// A server that is silent may be a new one, waiting to learn who it is.
+	if news != nil && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
+		e.Roster = n.roster
+	}
+	if !deliver.Notify(to.client, e) {
+		for _, m := range to.outbox {
+			if g := n.slots[m.Partition].group; g != nil && m.Type == pb.MsgApp {
+				g.raw.ReportUnreachable(m.To)
+			}
+		}
+	}
+	clear(to.outbox)
+	to.outbox, to.outboxBytes = to.outbox[:0], 0
+}
+
+func (n *node) report() *report {
+	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Stalled: n.isStalled()}
+	if !n.started {
+		return r
+	}
+	r.Held = make([]uint64, len(n.slots))
+	for p := range n.slots {
+		r.Held[p] = n.slots[p].replica
+		if g := n.slots[p].group; g != nil && g.leading {
+			r.Claims = append(r.Claims, g.claim())
+		}
+	}
+	n.noteClaims(r.Claims)
+	n.metrics.leads.Set(float64(len(r.Claims)))
+	return r
+}
+
+func (n *node) receive(e *envelope) {
+	if e.Roster != nil {
+		n.adopt(e.Roster)
+	}
+	from := n.peer(e.From)
+	if from == nil {
+		return
+	}
+	from.heardAt, from.up = n.now, true
+	for i := range e.Messages {
+		if m := &e.Messages[i]; int(m.Partition) < len(n.slots) {
+			if g := n.slots[m.Partition].group; g != nil && g.id == m.To {
+				g.receive(m)
+			}
+		}
+	}
+	if e.Report != nil {
+		from.report = *e.Report
+		n.noteClaims(slices.DeleteFunc(e.Report.Claims, func(c claim) bool { return int(c.Partition) >= len(n.slots) }))
+	}
+}
+
+func (n *node) noteClaims(claims []claim) {
+	news := false
+	for _, c := range claims {
+		slot := &n.slots[c.Partition]
+		if c.Term < slot.claim.Term {
+			continue
+		}
+		news = news || c.Term > slot.claim.Term
+		slot.claim, slot.claimedAt = c, n.now
+		if slot.group != nil && c.Leader != slot.group.id {
+			slot.group.hearLeader(c)
+		}
+	}
+	if news {
+		n.publishRoutes()
+	}
+}
+
+// leaderOf returns the claim of p's leader, or nil if none has been heard lately.
+func (n *node) leaderOf(p paddock.Partition) *claim {
+	if slot := &n.slots[p]; n.now-slot.claimedAt < electionTimeout {
+		return &slot.claim
+	}
+	return nil
+}

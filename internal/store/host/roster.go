@@ -1,0 +1,153 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+)
+
+// A replica's ID is its server's, followed by 48 bits that the server chose when
+// it made the replica. They are zero only at founding. No ID is ever given to a
+// second replica, so Raft never meets a member that has forgotten anything.
+const serverShift = 48
+
+func serverOf(replica uint64) ServerID { return ServerID(replica >> serverShift) }
+
+func (s ServerID) foundingReplica() uint64 { return uint64(s) << serverShift }
+
+func (s ServerID) newReplica(random *rand.Rand) uint64 {
+	return s.foundingReplica() + 1 + random.Uint64N(1<<serverShift-1)
+}
+
+func (m membership) has(replica uint64) bool {
+	return slices.Contains(m.Voters, replica) || slices.Contains(m.Learners, replica)
+}
+
+// Found returns the roster of a new filesystem.
+func Found(servers []Server, partitions, replicas int) *Roster {
+	r, n := &Roster{Servers: servers}, len(servers)
+	for p := range partitions {
+		// The second choice differs from round to round, so that one server's loss is shared out.
+		place := []ServerID{ServerID(1 + p%n)}
+		for i := range replicas - 1 {
+			place = append(place, ServerID(1+(p+1+(p/n+i)%(n-1))%n))
+		}
+		r.Placement = append(r.Placement, place)
+	}
+	r.rebalance()
+	return r
+}
+
+func (r *Roster) idOf(name string) ServerID {
+	return ServerID(1 + slices.IndexFunc(r.Servers, func(s Server) bool { return s.Name == name }))
+}
+
+func (r *Roster) nameOf(id ServerID) string {
+	if id == 0 || int(id) > len(r.Servers) {
+		return fmt.Sprint("server ", id)
+	}
+	return r.Servers[id-1].Name
+}
+
+func (r *Roster) places(p paddock.Partition, id ServerID) bool {
+	return slices.Contains(r.Placement[p], id)
+}
+
+func (r *Roster) addrsExcept(name string) (addrs []string) {
+	for _, s := range r.Servers {
+		if s.Name != name && !s.Removed {
+			addrs = append(addrs, s.Addr)
+		}
+	}
+	return addrs
+}
+
+// active returns the servers that replicas may be placed on.
+func (r *Roster) active() (ids []ServerID) {
+	for i, s := range r.Servers {
+		if !s.Draining && !s.Removed {
+			ids = append(ids, ServerID(i+1))
+		}
+	}
+	return ids
+}
+
+// With returns the next roster, in which the server of that name is as given,
+// and replicas are spread evenly again by as few moves as it finds.
+func (r *Roster) With(server Server) (*Roster, error) {
+	next := &Roster{Version: r.Version + 1, Servers: slices.Clone(r.Servers)}
+	if id := r.idOf(server.Name); id != 0 {
+		next.Servers[id-1] = server
+	} else {
+		next.Servers = append(next.Servers, server)
+	}
+	if left, replicas := len(next.active()), len(r.Placement[0]); left < replicas {
+		return nil, fmt.Errorf("each partition needs %d servers, and only %d would be left; add one first", replicas, left)
+	}
+	for _, place := range r.Placement {
+		next.Placement = append(next.Placement, slices.Clone(place))
+	}
+	next.rebalance()
+	return next, nil
+}
+
+func (r *Roster) rebalance() {
+	active, held, led := r.active(), map[ServerID]int{}, map[ServerID]int{}
+	for _, place := range r.Placement {
+		for _, id := range place {
+			held[id]++
+		}
+	}
+	for moved := true; moved; {
+		moved = false
+		for _, place := range r.Placement {
+			moved = moveReplica(place, active, held) || moved
+		}
+	}
+	for _, place := range r.Placement {
+		led[place[0]]++
+	}
+	for _, id := range slices.Repeat(active, len(r.Placement)/len(active)+1) {
+		r.shedLead(id, led[id]-2, led, map[ServerID]bool{})
+	}
+}
+
+// moveReplica moves one of a partition's replicas, if it must or if that evens out the load.
+func moveReplica(place, active []ServerID, held map[ServerID]int) bool {
+	others := slices.DeleteFunc(slices.Clone(active), func(id ServerID) bool { return slices.Contains(place, id) })
+	if len(others) == 0 {
+		return false
+	}
+	byLoad := func(a, b ServerID) int { return cmp.Compare(held[a], held[b]) }
+	to := slices.MinFunc(others, byLoad)
+	from := slices.IndexFunc(place, func(id ServerID) bool { return !slices.Contains(active, id) })
+	if from < 0 {
+		if from = slices.Index(place, slices.MaxFunc(place, byLoad)); held[place[from]] <= held[to]+1 {
+			return false
+		}
+	}
+	held[place[from]]--
+	held[to]++
+	place[from] = to
+	return true
+}
+
+// shedLead passes one of a server's leads to a server that has no more than
+// most, along a chain of partitions if the two share none.
+func (r *Roster) shedLead(from ServerID, most int, led map[ServerID]int, tried map[ServerID]bool) bool {
+	tried[from] = true
+	for _, place := range r.Placement {
+		for i, to := range place {
+			if place[0] == from && !tried[to] && (led[to] <= most || r.shedLead(to, most, led, tried)) {
+				place[0], place[i] = to, from
+				led[from]--
+				led[to]++
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,86 @@
+package host
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/paddockfs/paddock"
+)
+
+// A salvaged replica leaps this far ahead in term and index, beyond anything that a
+// lost one can have reached. Whoever comes back must then follow it, and take a snapshot.
+const salvageLeap = 1 << 32
+
+// Salvage makes this server's copy the only one of every partition that has lost
+// its majority, and returns those partitions. Whatever that copy lacks is gone.
+func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ error) {
+	n := h.node.Load()
+	for i := range n.slots {
+		p, found := paddock.Partition(i), false
+		done, err := ask(ctx, n, func() <-chan struct{} {
+			if !n.started || n.slots[p].group == nil || n.mayRecover(p) {
+				return nil
+			}
+			self, replica := n.self, n.self.newReplica(n.random)
+			return n.rebuild(p, func() (err error) { found, err = n.salvage(p, self, replica); return err })
+		})
+		if done != nil {
+			_, err = await(ctx, n, done)
+		}
+		if err != nil {
+			return salvaged, err
+		}
+		if found {
+			h.Log.Warn("salvaged a partition from this server alone", "partition", p)
+			salvaged = append(salvaged, p)
+		}
+	}
+	if len(salvaged) == 0 {
+		return nil, errors.New(h.Name + " holds no partition that has lost its majority")
+	}
+	return salvaged, nil
+}
+
+// mayRecover reports whether p has a leader, or the voters to elect one.
+func (n *node) mayRecover(p paddock.Partition) bool {
+	voters, alive := n.slots[p].group.members().Voters, 0
+	for _, id := range voters {
+		if n.isAlive(p, id) {
+			alive++
+		}
+	}
+	return n.leaderOf(p) != nil || 2*alive > len(voters)
+}
+
+// salvage applies the whole log, committed or not, of whichever replica the state
+// belongs to, retired or not, and hands the result to a new replica that is its own majority.
+func (n *node) salvage(p paddock.Partition, self ServerID, replica uint64) (found bool, _ error) {
+	state, err := n.loadProgress(p, self)
+	if err != nil {
+		return false, err
+	}
+	log, err := openLog(n.disk, p, state, 0)
+	if err != nil || log.last() <= 1 {
+		return false, err
+	}
+	for state.Applied.Index < log.last() {
+		entries, err := log.read(state.Applied.Index+1, log.last()+1, lazyBytes)
+		if err != nil {
+			return false, err
+		}
+		batch, last := n.disk.State.NewBatch(), entries[len(entries)-1]
+		if _, err := addEntries(batch, entries); err != nil {
+			return false, err
+		}
+		state.Applied = position{last.GetIndex(), last.GetTerm()}
+		if err := n.disk.State.Commit(batch, pebble.NoSync); err != nil {
+			return false, err
+		}
+	}
+	at := position{state.Applied.Index + salvageLeap, log.hard.term + salvageLeap}
+	batch := n.disk.State.NewBatch()
+	batch.Set(progressKey(p), encode(&progress{replica, at, membership{Index: at.Index, Voters: []uint64{replica}}}), nil)
+	return true, errors.Join(n.disk.State.Commit(batch, pebble.NoSync), n.disk.State.Flush(), n.assign(p, replica), n.dropOtherLogs(p, replica))
+}

@@ -1,0 +1,160 @@
+package host
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/paddockfs/paddock"
+)
+
+// A slot is what a node knows and holds of one partition.
+type slot struct {
+	// seen is the latest term that the replica has heard of. It is set before any
+	// vote in that term can leave, and is nil while no group runs.
+	seen    atomic.Pointer[sighting]
+	term    atomic.Pointer[Term]
+	cramped atomic.Bool
+
+	// Whoever has filled receiving owns arrival.
+	receiving chan struct{}
+	arrival   *arrival
+
+	// The rest belongs to the loop.
+
+	// replica is the ID of this server's replica, or zero. Its group is nil while it is rebuilding.
+	replica    uint64
+	group      *group
+	rebuilding bool
+	claim      claim
+	claimedAt  tick
+}
+
+type sighting struct{ replica, term uint64 }
+
+func (s *slot) stopGroup() *group {
+	g := s.group
+	if g != nil {
+		s.group = nil
+		s.seen.Store(nil)
+		g.stop()
+	}
+	return g
+}
+
+// rebuild stops the slot's group, lets change do what it likes to the disk, and
+// starts whatever replica the disk then holds. Every change that Raft's log does
+// not make comes this way, so to Raft it looks like a restart, and whatever a crash
+// in the middle leaves behind is met by the same code.
+func (n *node) rebuild(p paddock.Partition, change func() error) (done <-chan struct{}) {
+	slot, finished := &n.slots[p], make(chan struct{})
+	old := slot.stopGroup()
+	slot.rebuilding = true
+	self := n.self
+	n.work(func() error {
+		if old != nil {
+			if _, err := await(n.ctx, n, old.quiet); err != nil {
+				return nil
+			}
+			<-old.applierDone
+		}
+		if err := change(); err != nil {
+			return err
+		}
+		log, err := n.openReplica(p, self)
+		if err == nil {
+			n.post(func() {
+				n.startGroup(p, log)
+				close(finished)
+			})
+		}
+		return err
+	})
+	return finished
+}
+
+// openReplica returns nil if this server has no replica of p.
+func (n *node) openReplica(p paddock.Partition, self ServerID) (*raftLog, error) {
+	replica, err := loadNumber(n.disk.Log, slotKey(p))
+	if replica == 0 {
+		return nil, err
+	}
+	state, err := n.loadProgress(p, self)
+	if err != nil {
+		return nil, err
+	}
+	if state.Replica != replica {
+		state = progress{Replica: replica}
+	}
+	return openLog(n.disk, p, state, n.logBytes/16)
+}
+
+// loadProgress says whose state p's keys are. A founder's begins as if from a snapshot of nothing.
+func (n *node) loadProgress(p paddock.Partition, self ServerID) (state progress, err error) {
+	if err = load(n.disk.State, progressKey(p), &state); state.Replica == 0 {
+		state = progress{Replica: self.foundingReplica(), Applied: position{1, 1}}
+		for _, id := range n.Founding.Placement[p] {
+			state.Members.Voters = append(state.Members.Voters, id.foundingReplica())
+		}
+	}
+	return state, err
+}
+
+// followRoster makes an empty replica where one belongs, which the leader will
+// notice and fill, and destroys one that the leader has let go.
+func (n *node) followRoster(p paddock.Partition) {
+	slot, belongs := &n.slots[p], n.roster.places(p, n.self)
+	if slot.replica == 0 && belongs {
+		replica := n.self.newReplica(n.random)
+		n.rebuild(p, func() error { return n.assign(p, replica) })
+	}
+	if slot.replica == 0 || belongs {
+		return
+	}
+	if leader := n.leaderOf(p); leader != nil && !leader.Members.has(slot.replica) && leader.Members.Index >= slot.group.members().Index {
+		placeholder := n.self.newReplica(n.random)
+		n.rebuild(p, func() error { return n.destroy(p, placeholder) })
+	}
+}
+
+// assign makes replica this server's replica of p. Its predecessor never speaks again.
+func (n *node) assign(p paddock.Partition, replica uint64) error {
+	batch := n.disk.Log.NewBatch()
+	batch.Set(slotKey(p), encode(numbers{replica}), nil)
+	return n.disk.Log.Commit(batch, pebble.Sync)
+}
+
+// destroy deletes all that this server has of p. The placeholder keeps the slot
+// meanwhile, so that after a crash the work is taken up again.
+func (n *node) destroy(p paddock.Partition, placeholder uint64) error {
+	if err := n.assign(p, placeholder); err != nil {
+		return err
+	}
+	start, end := stateSpan(p)
+	nothing := n.disk.Stage(stagingName(p, 0), start, end)
+	defer nothing.Close()
+	if err := nothing.Commit(); err != nil {
+		return err
+	}
+	batch := n.disk.Log.NewBatch()
+	start, end = logsSpan(p)
+	batch.DeleteRange(start, end, nil)
+	batch.Delete(slotKey(p), nil)
+	return n.disk.Log.Commit(batch, pebble.Sync)
+}
+
+func (n *node) startGroup(p paddock.Partition, log *raftLog) {
+	slot := &n.slots[p]
+	slot.rebuilding, slot.replica = false, 0
+	if log == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	g := newGroup(n, p, log, cancel)
+	slot.replica, slot.group = g.id, g
+	n.workers.Go(func() {
+		defer close(g.applierDone)
+		g.apply(ctx)
+	})
+}

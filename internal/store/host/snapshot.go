@@ -1,0 +1,202 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
+)
+
+const (
+	// chunkTimeout allows for the last chunk, whose answer waits for the whole to be put in place.
+	chunkTimeout = 30 * time.Second
+	// snapshotRetryPause keeps a snapshot that fails at once from being tried in a tight loop.
+	snapshotRetryPause = 200 * time.Millisecond
+)
+
+var errUnwanted = errors.New("snapshot is not wanted")
+
+// sendSnapshot streams the partition to a replica that the log can no longer bring up to date.
+func (g *group) sendSnapshot(to uint64) {
+	n, term, peer := g.node, g.term, g.node.peer(serverOf(to))
+	if term == nil || peer == nil {
+		g.raw.ReportSnapshot(to, raft.SnapshotFailure)
+		return
+	}
+	g.streams++
+	first := chunk{Partition: g.partition, Stream: 1 + n.random.Uint64N(1<<63)}
+	n.workers.Go(func() {
+		outcome := raft.SnapshotFinish
+		if err := n.stream(term.ctx, peer, to, first); err != nil {
+			outcome = raft.SnapshotFailure
+			n.Log.Debug("snapshot failed", "partition", g.partition, "to", peer.addr, "error", err)
+			select {
+			case <-time.After(snapshotRetryPause):
+			case <-term.ctx.Done():
+			}
+		}
+		n.post(func() {
+			if g.streams--; g.term == term {
+				g.raw.ReportSnapshot(to, outcome)
+				g.stirred = true
+			}
+		})
+	})
+}
+
+func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error {
+	select {
+	case n.sending <- struct{}{}:
+		defer func() { <-n.sending }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	start, end := stateSpan(c.Partition)
+	iter, err := n.disk.State.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	defer iter.Close()
+	// One iterator sees one moment, so this progress describes these keys.
+	if key := progressKey(c.Partition); !iter.SeekGE(key) || !bytes.Equal(iter.Key(), key) {
+		return errors.Join(errors.New("no state to send"), iter.Error())
+	}
+	if err := decode(iter.Value(), &c.Progress); err != nil {
+		return err
+	}
+	c.Progress.Replica = to
+	chunkBytes := int(min(n.Disk.MemoryBytes/256, 1<<20))
+	for iter.First(); !c.Last; c.Number++ {
+		for c.Writes = c.Writes[:0]; iter.Valid() && len(c.Writes) < chunkBytes; iter.Next() {
+			c.Writes = Writes(c.Writes).Append(string(iter.Key()), iter.Value())
+		}
+		if c.Last = !iter.Valid(); iter.Error() != nil {
+			return iter.Error()
+		}
+		call, cancel := context.WithTimeout(ctx, chunkTimeout)
+		_, err := sendChunk.Call(call, peer.client, &c)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// An arrival is a snapshot that has come in part. It is staged on disk, where a crash leaves nothing of it.
+type arrival struct {
+	stream, next uint64
+	staging      *disk.Staging
+}
+
+func stagingName(p paddock.Partition, stream uint64) string { return fmt.Sprintf("%d-%x", p, stream) }
+
+func (s *slot) dropArrival() {
+	s.receiving <- struct{}{}
+	defer func() { <-s.receiving }()
+	s.replaceArrival(nil)
+}
+
+func (s *slot) replaceArrival(next *arrival) {
+	if s.arrival != nil {
+		s.arrival.staging.Close()
+	}
+	s.arrival = next
+}
+
+func (n *node) receiveChunk(ctx context.Context, c *chunk) error {
+	if int(c.Partition) >= len(n.slots) {
+		return errUnwanted
+	}
+	slot := &n.slots[c.Partition]
+	select {
+	case slot.receiving <- struct{}{}:
+		defer func() { <-slot.receiving }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// Asking after the slot is taken means that a node which has stopped stages nothing more.
+	if wanted, err := ask(ctx, n, func() bool { return n.wants(c) }); !wanted {
+		return errors.Join(errUnwanted, err)
+	}
+	if c.Number == 0 {
+		start, end := stateSpan(c.Partition)
+		slot.replaceArrival(nil)
+		slot.arrival = &arrival{stream: c.Stream, staging: n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)}
+	}
+	a := slot.arrival
+	if a == nil || a.stream != c.Stream || a.next != c.Number {
+		return errUnwanted
+	}
+	a.next++
+	if err := a.add(c); err != nil {
+		slot.replaceArrival(nil)
+		return err
+	}
+	if !c.Last {
+		return nil
+	}
+	return n.install(ctx, c, slot)
+}
+
+// wants reports whether the snapshot is for a replica that is here, and would bring it forward.
+// It may come from any leader of any term, since a state holds only what was committed.
+func (n *node) wants(c *chunk) bool {
+	g := n.slots[c.Partition].group
+	return g != nil && g.id == c.Progress.Replica && !g.leading && !n.full.Load() &&
+		c.Progress.Members.has(g.id) && c.Progress.Applied.Index > g.log.hard.commit
+}
+
+func (a *arrival) add(c *chunk) error {
+	own := progressKey(c.Partition)
+	return Writes(c.Writes).each(func(key, value []byte) error {
+		if bytes.Equal(key, own) {
+			value = encode(&c.Progress)
+		}
+		return a.staging.Add(key, value)
+	})
+}
+
+func (n *node) install(ctx context.Context, c *chunk, slot *slot) error {
+	staging := slot.arrival.staging
+	// Once the loop has begun, the staging is the rebuild's, whatever becomes of this call.
+	done, err := ask(context.WithoutCancel(ctx), n, func() <-chan struct{} {
+		if !n.wants(c) {
+			return nil
+		}
+		slot.arrival = nil
+		return n.rebuild(c.Partition, func() error {
+			defer staging.Close()
+			if err := staging.Commit(); err != nil {
+				return err
+			}
+			n.metrics.snapshots.Inc()
+			return n.dropOtherLogs(c.Partition, c.Progress.Replica)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if done == nil {
+		slot.replaceArrival(nil)
+		return errUnwanted
+	}
+	_, err = await(ctx, n, done)
+	return err
+}
+
+// dropOtherLogs deletes the logs of this replica's predecessors, whose state has just been replaced.
+func (n *node) dropOtherLogs(p paddock.Partition, replica uint64) error {
+	batch, keys := n.disk.Log.NewBatch(), logKeysOf(p, replica)
+	start, end := logsSpan(p)
+	batch.DeleteRange(start, []byte(keys), nil)
+	batch.DeleteRange(keys.end(), end, nil)
+	return n.disk.Log.Commit(batch, pebble.NoSync)
+}

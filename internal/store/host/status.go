@@ -1,0 +1,105 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/paddockfs/paddock"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+
+// A Status is one server's view of the store, from what the others last told it.
+type Status struct {
+	Members    []MemberStatus
+	Partitions []PartitionStatus
+	// Moves is how many replicas have yet to reach the server where they belong.
+	Moves int
+}
+
+// A MemberStatus describes a metadata server.
+type MemberStatus struct {
+	Name, Addr string
+	// Up means that it has been heard from lately.
+	Up bool
+	// CatchingUp means that it lacks something that it should hold.
+	CatchingUp bool
+	// Waiting means that it is up, and has yet to hear from its witnesses.
+	Waiting  bool
+	Draining bool
+	// Full means that its disk is so full that its partitions refuse to grow.
+	Full bool
+}
+
+// A PartitionStatus describes a partition. Servers are given by name.
+type PartitionStatus struct {
+	// Leader is empty if there is none. Of two reports, the one with the greater Term is newer.
+	Leader string
+	Term   uint64
+	// Replicas vote. Learners will, once they have caught up.
+	Replicas, Learners []string
+	// Undecided is how many cross-partition transactions are prepared here and not yet finished.
+	Undecided int
+}
+
+func (n *node) status() *Status {
+	status, lacking := &Status{}, map[ServerID]bool{}
+	for i := range n.slots {
+		p := paddock.Partition(i)
+		last := n.slots[p].claim
+		if g := n.slots[p].group; g != nil && g.members().Index >= last.Members.Index && len(g.members().Voters) > 0 {
+			last.Members = g.members()
+		}
+		status.Partitions = append(status.Partitions, n.describe(p, last))
+		for _, server := range n.roster.Placement[p] {
+			held := n.heldBy(server, p)
+			if n.isUp(server) && !slices.Contains(last.Members.Voters, held) || countOn(server, last.Members.Voters) != 1 {
+				status.Moves++
+				lacking[server] = true
+			}
+		}
+		for _, replica := range last.Lagging {
+			lacking[serverOf(replica)] = true
+		}
+	}
+	for i, server := range n.roster.Servers {
+		id := ServerID(i + 1)
+		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining}
+		if peer := n.peer(id); id == n.self {
+			m.Waiting, m.Full = !n.started, n.full.Load()
+		} else if m.Up {
+			m.Waiting, m.Full = len(peer.report.Held) == 0, peer.report.Full
+		}
+		if !server.Removed {
+			status.Members = append(status.Members, m)
+		}
+	}
+	return status
+}
+
+func (n *node) describe(p paddock.Partition, last claim) PartitionStatus {
+	status := PartitionStatus{Term: last.Term, Replicas: n.names(last.Members.Voters), Learners: n.names(last.Members.Learners), Undecided: last.Undecided}
+	if n.leaderOf(p) != nil {
+		status.Leader = n.roster.nameOf(serverOf(last.Leader))
+	}
+	if t := n.slots[p].term.Load(); t != nil {
+		status.Undecided = int(t.Undecided.Load())
+	}
+	return status
+}
+
+func (n *node) names(replicas []uint64) (names []string) {
+	for _, replica := range slices.Sorted(slices.Values(replicas)) {
+		names = append(names, n.roster.nameOf(serverOf(replica)))
+	}
+	return slices.Compact(names)
+}
+
+func countOn(server ServerID, replicas []uint64) (count int) {
+	for _, replica := range replicas {
+		if serverOf(replica) == server {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,102 @@
+package host
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// handOverPause spaces out the leads that a server gives away only for the sake of balance.
+const handOverPause = second / 2
+
+// steer takes the leader's next step from the members that it has towards those
+// that the roster asks for. A replica joins as a learner and votes once it has
+// caught up, and only then does another leave. Moving a replica, and replacing one
+// whose server lost its disk, are the same steps.
+func (g *group) steer() {
+	if g.log.progress.Applied.Index < g.members().Index || g.node.now%2 != 0 || g.raw.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	lagging := g.lagging()
+	fit := func(id uint64) bool { return g.node.isAlive(g.partition, id) && !slices.Contains(lagging, id) }
+	if !g.enlist() && !g.settleLearners(fit) && !g.dismiss(fit) {
+		g.considerHandingOver(fit)
+	}
+}
+
+func (g *group) change(kind pb.ConfChangeType, replica uint64) bool {
+	g.node.Log.Debug("changing replicas", "partition", g.partition, "change", kind, "server", g.node.roster.nameOf(serverOf(replica)))
+	// Raft turns this into an empty entry if another change is under way.
+	g.raw.ProposeConfChange(&pb.ConfChange{Type: &kind, NodeId: &replica})
+	g.stirred = true
+	return true
+}
+
+// belongs reports whether the roster wants the member, and its server has not put another in its place.
+func (g *group) belongs(replica uint64) bool {
+	n, server := g.node, serverOf(replica)
+	held := n.heldBy(server, g.partition)
+	return n.roster.places(g.partition, server) && (held == replica || !g.members().has(held) || !n.isUp(server))
+}
+
+func (g *group) enlist() bool {
+	for _, server := range g.node.roster.Placement[g.partition] {
+		if held := g.node.heldBy(server, g.partition); held != 0 && g.node.isUp(server) && !g.members().has(held) {
+			return g.change(pb.ConfChangeAddLearnerNode, held)
+		}
+	}
+	return false
+}
+
+func (g *group) settleLearners(fit func(uint64) bool) bool {
+	for _, id := range g.members().Learners {
+		if !g.belongs(id) {
+			return g.change(pb.ConfChangeRemoveNode, id)
+		} else if fit(id) {
+			return g.change(pb.ConfChangeAddNode, id)
+		}
+	}
+	return false
+}
+
+// dismiss removes a voter that does not belong, if there are too many and a majority of the rest is fit.
+func (g *group) dismiss(fit func(uint64) bool) bool {
+	voters := g.members().Voters
+	surplus := slices.DeleteFunc(slices.Clone(voters), g.belongs)
+	if len(voters) <= len(g.node.roster.Placement[g.partition]) || len(surplus) == 0 {
+		return false
+	}
+	leaver := surplus[max(slices.IndexFunc(surplus, func(id uint64) bool { return !fit(id) }), 0)]
+	stayers := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == leaver || !fit(id) })
+	if 2*len(stayers) <= len(voters)-1 {
+		return false
+	}
+	if leaver != g.id {
+		return g.change(pb.ConfChangeRemoveNode, leaver)
+	}
+	g.handLeadTo(stayers[max(slices.IndexFunc(stayers, g.belongs), 0)])
+	return true
+}
+
+// considerHandingOver gives the lead to the placement's first choice once that is
+// to be trusted, or to anyone who is well if this server's disk has stalled.
+func (g *group) considerHandingOver(fit func(uint64) bool) {
+	n := g.node
+	for rank, server := range n.roster.Placement[g.partition] {
+		peer, replica := n.peer(server), n.heldBy(server, g.partition)
+		if peer == nil || !fit(replica) || !slices.Contains(g.members().Voters, replica) {
+			continue
+		}
+		if n.isStalled() && peer.wellSince != 0 || rank == 0 && peer.isTrusted(n.now) && n.now-n.handedOverAt >= handOverPause {
+			n.handedOverAt = n.now
+			g.handLeadTo(replica)
+			return
+		}
+	}
+}
+
+func (g *group) handLeadTo(replica uint64) {
+	g.raw.TransferLeader(replica)
+	g.stirred = true
+}

@@ -1,0 +1,68 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A logWrite is what one group must have on disk before it may send some responses.
+type logWrite struct {
+	group   *group
+	hard    hardState
+	entries []*pb.Entry
+	// replaces means that the log goes on beyond the first of the entries.
+	replaces  bool
+	responses []*pb.Message
+}
+
+// writeLogs syncs, in one go, whatever all the groups have asked for since the last sync.
+func (n *node) writeLogs(ctx context.Context) {
+	var writes []logWrite
+	var scratch []byte
+	for {
+		select {
+		case <-n.logWrites.bell:
+		case <-ctx.Done():
+			return
+		}
+		if writes = n.logWrites.take(writes); len(writes) == 0 {
+			continue
+		}
+		batch, began := n.disk.Log.NewBatch(), time.Now()
+		for _, w := range writes {
+			scratch = w.addTo(batch, scratch)
+		}
+		if n.disk.Log.Commit(batch, pebble.Sync) != nil {
+			return
+		}
+		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
+		n.written.Store(true)
+		synced := slices.Clone(writes)
+		n.post(func() {
+			for _, w := range synced {
+				w.group.synced(w)
+			}
+			n.unsynced -= len(synced)
+			n.syncedAt = n.now
+		})
+	}
+}
+
+func (w logWrite) addTo(batch *pebble.Batch, scratch []byte) []byte {
+	keys := w.group.log.keys
+	if w.replaces {
+		batch.DeleteRange(keys.entry(w.entries[0].GetIndex()), keys.entriesEnd(), nil)
+	}
+	for _, e := range w.entries {
+		scratch, _ = (&entry{e.GetTerm(), e.GetIndex(), e.GetType(), e.GetData()}).MarshalMsg(scratch[:0])
+		batch.Set(keys.entry(e.GetIndex()), scratch, nil)
+	}
+	if w.hard != (hardState{}) {
+		batch.Set(keys.hardState(), w.hard.encode(), nil)
+	}
+	return scratch
+}

@@ -1,0 +1,274 @@
+package store
+
+import (
+	"context"
+	"sync"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host"
+)
+
+// A leader decides one partition's transactions for one term.
+//
+// Admitting a transaction is one short step under the mutex: check it against the
+// window and the locks, turn its changes into plain writes, and give those to the
+// log. The order of admission is therefore the order of the log, and the next
+// transaction is checked against this one's writes without waiting for them to commit.
+type leader struct {
+	store *Store
+	term  *host.Term
+	ctx   context.Context
+	tasks sync.WaitGroup
+
+	mu     sync.Mutex
+	over   bool // the term has ended, and tasks takes no more
+	window window
+	locks  lockTable
+	claims map[ticket]*holder
+	// prepared holds the parts of other homes' transactions, and prepares counts all that there have been.
+	prepared map[txID]*holder
+	prepares uint64
+	// attempts are this partition's own transactions that others may have prepared, until their outcome can be read.
+	attempts    map[txID]*attempt
+	lastAttempt uint64
+	// writes and resolved are scratch.
+	writes   host.Writes
+	resolved []pair
+}
+
+// The windows take an eighth of the memory if the server leads its share of the partitions.
+func newLeader(s *Store, term *host.Term) *leader {
+	share := (s.Partitions() + len(s.config.Founders) - 1) / len(s.config.Founders)
+	return &leader{
+		store: s, term: term, ctx: term.Context(),
+		window: window{generationBytes: int(s.config.MemoryBytes) / 16 / max(share, 4)},
+		claims: map[ticket]*holder{}, prepared: map[txID]*holder{}, attempts: map[txID]*attempt{},
+	}
+}
+
+// spawn runs a task that ends with the term. If that is already over, there is nothing for the task to wait for.
+func (l *leader) spawn(task func()) {
+	l.mu.Lock()
+	over := l.over
+	if !over {
+		l.tasks.Go(task)
+	}
+	l.mu.Unlock()
+	if over {
+		task()
+	}
+}
+
+func (l *leader) wait() {
+	<-l.ctx.Done()
+	l.mu.Lock()
+	l.over = true
+	l.mu.Unlock()
+	l.tasks.Wait()
+}
+
+// An obstacle is what a transaction that lost should wait for before it runs again. It may be nothing.
+type obstacle struct {
+	holder *holder
+	entry  host.Seq
+}
+
+// obstacleTo checks a part against the locks, and its reads against the writes up to through. It needs the mutex.
+func (l *leader) obstacleTo(p *part, through host.Seq, place ticket, preparing bool) (_ obstacle, blocked bool) {
+	if len(p.Reads) > 0 && p.Term != l.term.Number {
+		return obstacle{}, true
+	}
+	if h := l.locks.blockerOf(p, place, preparing); h != nil {
+		// Its reads are claimed already. A blind write needs its turn too.
+		for i := 0; place != (ticket{}) && i < len(p.Changes); i++ {
+			l.claim(place, read{From: p.Changes[i].Key})
+		}
+		return obstacle{holder: h}, true
+	}
+	for _, r := range p.Reads {
+		if seq := l.window.overwriter(r, through); seq != 0 {
+			return obstacle{entry: seq}, true
+		}
+	}
+	return obstacle{}, false
+}
+
+func (l *leader) outwait(ctx context.Context, o obstacle) error {
+	l.term.Await(ctx, o.entry)
+	if o.holder != nil {
+		select {
+		case <-o.holder.released:
+		case <-l.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
+	if l.ctx.Err() != nil {
+		return paddock.ErrNotLeader
+	} else if ctx.Err() != nil {
+		return interrupted(ctx)
+	}
+	return nil
+}
+
+// lose returns errConflict once it is worth running the transaction again.
+func (l *leader) lose(ctx context.Context, o obstacle) error {
+	if err := l.outwait(ctx, o); err != nil {
+		return err
+	}
+	return errConflict
+}
+
+func (l *leader) commit(ctx context.Context, request commitRequest) error {
+	home := &request.Parts[0]
+	leave, err := l.enterGate(ctx, home, request.Origin)
+	if err != nil {
+		return err
+	}
+	if len(request.Parts) > 1 {
+		return l.coordinate(ctx, request, leave)
+	}
+	entry, o, err := l.admit(ctx, home, request.Ticket, nil)
+	if err != nil {
+		if leave(); err == errConflict {
+			return l.lose(ctx, o)
+		}
+		return err
+	}
+	return l.settle(ctx, entry, leave)
+}
+
+func (l *leader) serveCommit(ctx context.Context, request *commitRequest) (*verdict, error) {
+	return judge(l.commit(ctx, *request))
+}
+
+func (l *leader) enterGate(ctx context.Context, p *part, origin uint64) (leave func(), _ error) {
+	gate := l.store.config.Gate
+	if gate == nil || len(p.Changes) == 0 {
+		return func() {}, nil
+	}
+	keys := make([]Key, len(p.Changes))
+	for i := range keys {
+		keys[i] = p.Changes[i].Key
+	}
+	return gate.Enter(ctx, p.Partition, keys, origin)
+}
+
+// settle waits for the entry, and calls then once it is applied or the term is over, even if ctx ends first.
+func (l *leader) settle(ctx context.Context, entry *host.Entry, then func()) error {
+	err := entry.Wait(ctx)
+	if err == nil {
+		then()
+		return nil
+	}
+	l.spawn(func() {
+		entry.Wait(context.Background())
+		then()
+	})
+	return err
+}
+
+// admit puts the part's changes in the log, along with some of the store's own, if its compares hold.
+func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writes) (*host.Entry, obstacle, error) {
+	if l.term.Throttle(ctx); ctx.Err() != nil {
+		return nil, obstacle{}, interrupted(ctx)
+	}
+	if err := l.lockWithCounters(p.Changes); err != nil {
+		return nil, obstacle{}, err
+	}
+	defer l.mu.Unlock()
+	if o, blocked := l.obstacleTo(p, l.window.latest, place, false); blocked {
+		return nil, o, errConflict
+	}
+	entry, err := l.write(p.Changes, own)
+	return entry, obstacle{}, err
+}
+
+// lockWithCounters takes the mutex at a moment when the window has every counter that the changes need.
+func (l *leader) lockWithCounters(changes []change) error {
+	for l.mu.Lock(); ; {
+		var cold []pair
+		for i := range changes {
+			if c := &changes[i]; c.Op != opPut {
+				if _, known := l.window.peek(c.Key); !known {
+					cold = append(cold, pair{Key: c.Key})
+				}
+			}
+		}
+		if cold == nil {
+			return nil
+		}
+		at := l.term.Applied()
+		l.mu.Unlock()
+		for i := range cold {
+			var err error
+			if cold[i].Value, err = l.load(cold[i].Key); err != nil {
+				return err
+			}
+		}
+		l.mu.Lock()
+		for _, counter := range cold {
+			l.window.fill(counter.Key, counter.Value, at)
+		}
+	}
+}
+
+// write gives changes to the log and the window. It needs lockWithCounters.
+func (l *leader) write(changes []change, own host.Writes) (*host.Entry, error) {
+	l.writes, l.resolved = append(l.writes[:0], own...), l.resolve(l.resolved[:0], changes)
+	defer clear(l.resolved)
+	for _, p := range l.resolved {
+		l.writes = l.writes.Append(string(p.Key), p.Value)
+	}
+	entry, err := l.term.Write(l.writes)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range l.resolved {
+		l.window.write(p.Key, p.Value, entry.Seq)
+	}
+	l.ageWindow()
+	return entry, nil
+}
+
+// resolve turns changes into the values that they leave, so that followers have nothing to read.
+func (l *leader) resolve(resolved []pair, changes []change) []pair {
+	for i := range changes {
+		c := &changes[i]
+		if c.Op == opPut {
+			resolved = append(resolved, pair{c.Key, c.Value})
+			continue
+		}
+		// A counter is changed in place, so that one changed many times is written once.
+		earlier := len(resolved) - 1
+		for earlier >= 0 && resolved[earlier].Key != c.Key {
+			earlier--
+		}
+		if earlier < 0 {
+			v, _ := l.window.peek(c.Key)
+			earlier, resolved = len(resolved), append(resolved, pair{c.Key, v.value})
+		}
+		resolved[earlier].Value = c.applyTo(Counter(resolved[earlier].Value))
+	}
+	return resolved
+}
+
+func (c *change) applyTo(counter int64) []byte {
+	if c.Op == opMax {
+		return CounterValue(max(counter, c.Number))
+	} else if counter+c.Number == 0 {
+		return nil
+	}
+	return CounterValue(counter + c.Number)
+}
+
+// ageWindow keeps the writes that are not yet applied, and those that a ticket's reads will be checked against.
+func (l *leader) ageWindow() {
+	if !l.window.isFull() {
+		return
+	}
+	keep := l.term.Applied()
+	for _, h := range l.claims {
+		keep = min(keep, h.since)
+	}
+	l.window.age(keep)
+}

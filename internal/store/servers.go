@@ -1,0 +1,147 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// What operators ask of metadata servers.
+var (
+	// GetStatus asks any server how the store stands. It needs no majority, and waits for nobody.
+	GetStatus = wire.Method[wire.Empty, Status]{ID: 100, Name: "store.GetStatus", Roles: paddock.AnyRole}
+	// ChangeServers asks the control partition's leader to change the list of metadata servers.
+	ChangeServers = wire.Method[ServerChange, wire.Empty]{ID: 101, Name: "store.ChangeServers", Roles: paddock.RoleAdmin}
+	// Vouch tells a server that is waiting for witnesses to trust its disk.
+	Vouch = wire.Method[wire.Empty, wire.Empty]{ID: 102, Name: "store.Vouch", Roles: paddock.RoleAdmin}
+	// Salvage tells a server to take over, alone, the partitions that have lost their majority for good.
+	Salvage = wire.Method[wire.Empty, Salvaged]{ID: 103, Name: "store.Salvage", Roles: paddock.RoleAdmin}
+)
+
+// The parts of a server's view of the store.
+type (
+	Status          = host.Status
+	MemberStatus    = host.MemberStatus
+	PartitionStatus = host.PartitionStatus
+)
+
+var rosterKey = ownKey(paddock.Control, rosterTable)
+
+func (s *Store) serveOperators() {
+	server := s.config.Server
+	GetStatus.Handle(server, func(ctx context.Context, _ *wire.Empty) (*Status, error) { return s.host.Status(ctx) })
+	Vouch.Handle(server, func(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) { return nil, s.host.Vouch(ctx) })
+	Salvage.Handle(server, func(ctx context.Context, _ *wire.Empty) (*Salvaged, error) {
+		partitions, err := s.host.Salvage(ctx)
+		return &Salvaged{partitions}, err
+	})
+	offer(s, ChangeServers, (*leader).serveChangeServers, func(*ServerChange) paddock.Partition { return paddock.Control })
+	// The leader that committed the last roster may have died before it told anyone.
+	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
+		if p == paddock.Control {
+			s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return r, nil })
+		}
+	})
+}
+
+// changeRoster stores what change makes of the roster, and has the host spread it.
+func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*host.Roster, error)) error {
+	var next *host.Roster
+	err := s.Update(ctx, paddock.Control, func(tx Tx) (err error) {
+		roster := s.founding
+		if value := tx.Get(rosterKey); value != nil {
+			roster = new(host.Roster)
+			if _, err := roster.UnmarshalMsg(value); err != nil {
+				return fmt.Errorf("the roster: %w: %v", paddock.ErrCorrupt, err)
+			}
+		}
+		if next, err = change(roster); err == nil && next != roster {
+			tx.Put(rosterKey, encode(next))
+		}
+		return err
+	})
+	if err == nil {
+		s.host.Adopt(next)
+	}
+	return err
+}
+
+// serveChangeServers ignores its caller's going away, so that a roster that commits is always spread.
+func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.Empty, error) {
+	status, err := l.store.host.Status(l.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return nil, l.store.changeRoster(l.ctx, func(r *host.Roster) (*host.Roster, error) {
+		at := slices.IndexFunc(r.Servers, func(s host.Server) bool { return s.Name == c.Name })
+		if at < 0 && c.Action != AddServer {
+			return nil, fmt.Errorf("there is no metadata server named %s", c.Name)
+		}
+		var was host.Server
+		if at >= 0 {
+			was = r.Servers[at]
+		}
+		server, err := c.apply(was, r, status)
+		if err != nil || server == was {
+			return r, err
+		}
+		return r.With(server)
+	})
+}
+
+// apply returns the server's next entry in the roster, or the reason why that would be unsafe.
+func (c *ServerChange) apply(server host.Server, r *host.Roster, status *Status) (host.Server, error) {
+	switch c.Action {
+	case AddServer:
+		return host.Server{Name: c.Name, Addr: c.Addr}, mayAdd(c, r)
+	case DrainServer:
+		server.Draining = true
+		return server, mayDrain(c.Name, len(r.Placement[0]), status)
+	case RemoveServer:
+		err := mayRemove(server, status)
+		server.Removed = true
+		return server, err
+	}
+	return server, fmt.Errorf("action %d: %w", c.Action, paddock.ErrVersion)
+}
+
+func mayAdd(c *ServerChange, r *host.Roster) error {
+	for _, s := range r.Servers {
+		if !s.Removed && (s.Name == c.Name) != (s.Addr == c.Addr) {
+			return fmt.Errorf("%s is already at %s; drain and remove it first, or choose another name and address", s.Name, s.Addr)
+		}
+	}
+	return nil
+}
+
+func mayDrain(name string, replicas int, status *Status) error {
+	fit := 0
+	for _, m := range status.Members {
+		if m.Name != name && m.Up && !m.Draining && !m.Full {
+			fit++
+		}
+	}
+	if fit < replicas {
+		return fmt.Errorf("each partition needs %d servers, and besides %s only %d are up, staying and not full; add or start one first", replicas, name, fit)
+	}
+	return nil
+}
+
+func mayRemove(server host.Server, status *Status) error {
+	if !server.Draining {
+		return fmt.Errorf("%s still has its replicas; drain it first", server.Name)
+	}
+	for p, partition := range status.Partitions {
+		if partition.Leader == "" {
+			return fmt.Errorf("partition %d has no leader to say whether it still needs %s", p, server.Name)
+		}
+		if slices.Contains(partition.Replicas, server.Name) || slices.Contains(partition.Learners, server.Name) {
+			return fmt.Errorf("%s still holds partition %d; wait for its drain to finish", server.Name, p)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+)
+
+const (
+	// maxChangeBytes bounds what one transaction may change, so that it fits in a message.
+	maxChangeBytes = 8 << 20
+	// Beyond searchedChanges, a transaction finds its own changes by an index.
+	searchedChanges = 32
+)
+
+// A tx is the Tx of one Update or View, through all its attempts.
+type tx struct {
+	ctx   context.Context
+	store *Store
+	// home is set if this server led home at the start. The transaction then ends with that term.
+	home   *leader
+	ticket ticket
+	// visited is where the ticket may have claims.
+	visited []paddock.Partition
+
+	// parts begins with home's.
+	parts       []part
+	changeBytes int
+	// puts is the latest put of each key, once there are too many to search.
+	puts map[Key][]byte
+	// broken is why a read failed, and failure what Fail was given.
+	broken, failure error
+
+	// room saves most transactions any further allocation.
+	room struct {
+		parts [1]part
+		reads [6]read
+	}
+}
+
+func newTx(ctx context.Context, s *Store, home paddock.Partition) *tx {
+	t := &tx{ctx: ctx, store: s, home: s.leader(home)}
+	t.room.parts[0].Partition = home
+	return t
+}
+
+// reset leaves the last attempt's other parts alone, since a leader on this server may have kept them as prepared.
+func (t *tx) reset() {
+	t.room.parts[0] = part{Partition: t.room.parts[0].Partition, Reads: t.room.reads[:0]}
+	t.parts, t.changeBytes, t.puts, t.broken, t.failure = t.room.parts[:], 0, nil, nil, nil
+}
+
+func (t *tx) close() {
+	if t.ticket != (ticket{}) {
+		t.releaseClaims()
+	}
+}
+
+// partOf returns nil if the transaction is doomed.
+func (t *tx) partOf(k Key) *part {
+	p := k.Partition()
+	if t.broken != nil || t.failure != nil {
+		return nil
+	}
+	if t.ticket != (ticket{}) && !slices.Contains(t.visited, p) {
+		t.visited = append(t.visited, p)
+	}
+	for i := range t.parts {
+		if t.parts[i].Partition == p {
+			return &t.parts[i]
+		}
+	}
+	if t.failure = t.store.check(p); t.failure != nil {
+		return nil
+	}
+	t.parts = append(t.parts, part{Partition: p})
+	return &t.parts[len(t.parts)-1]
+}
+
+func (t *tx) Get(k Key) []byte {
+	p := t.partOf(k)
+	if p == nil {
+		return nil
+	}
+	if value, own := t.ownPut(p, k); own {
+		return value
+	}
+	if t.home != nil && p == &t.parts[0] {
+		value, at, err := t.home.get(t.ctx, k, t.ticket)
+		t.record(p, t.home.term.Number, read{From: k, At: at}, err)
+		return value
+	}
+	if reply := t.read(p, &readRequest{From: k}); reply != nil && len(reply.Pairs) > 0 {
+		return reply.Pairs[0].Value
+	}
+	return nil
+}
+
+func (t *tx) ownPut(p *part, k Key) (value []byte, own bool) {
+	if t.puts == nil && len(p.Changes) > searchedChanges {
+		t.puts = map[Key][]byte{}
+		for _, p := range t.parts {
+			for _, c := range p.Changes {
+				t.index(c)
+			}
+		}
+	}
+	if t.puts != nil {
+		value, own = t.puts[k]
+		return value, own
+	}
+	for i := len(p.Changes) - 1; i >= 0; i-- {
+		if c := &p.Changes[i]; c.Op == opPut && c.Key == k {
+			return c.Value, true
+		}
+	}
+	return nil, false
+}
+
+func (t *tx) index(c change) {
+	if t.puts != nil && c.Op == opPut {
+		t.puts[c.Key] = c.Value
+	}
+}
+
+// read returns nil if it has doomed the transaction.
+func (t *tx) read(p *part, request *readRequest) (reply *readReply) {
+	request.Partition, request.Ticket = p.Partition, t.ticket
+	var err error
+	if t.home != nil && p == &t.parts[0] {
+		reply, err = t.home.serveRead(t.ctx, request)
+	} else {
+		reply, err = ask(t.ctx, t.store, p.Partition, readCall, (*leader).serveRead, request)
+	}
+	if t.broken = err; err == nil {
+		t.record(p, reply.Term, reply.Read, nil)
+	}
+	if t.broken != nil {
+		return nil
+	}
+	return reply
+}
+
+func (t *tx) record(p *part, term uint64, r read, err error) {
+	if t.broken = err; err == nil && len(p.Reads) > 0 && p.Term != term {
+		t.broken = errConflict
+	}
+	p.Term, p.Reads = term, append(p.Reads, r)
+}
+
+func (t *tx) Scan(r Range, limit int) (pairs []Pair) {
+	if r.From >= r.To {
+		return nil
+	}
+	p := t.partOf(r.From)
+	for p != nil && len(pairs) < limit && r.From < r.To {
+		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: limit - len(pairs)})
+		if reply == nil {
+			return nil
+		}
+		pairs = slices.Grow(pairs, len(reply.Pairs))
+		for _, stored := range overlay(reply.Pairs, p.Changes, Range{r.From, reply.Read.To}) {
+			pairs = append(pairs, Pair(stored))
+		}
+		r.From = reply.Read.To
+	}
+	return pairs[:max(min(len(pairs), limit), 0)]
+}
+
+// overlay returns the stored pairs of a range as a transaction's own puts and deletes leave them.
+func overlay(pairs []pair, changes []change, r Range) []pair {
+	for i := range changes {
+		c := &changes[i]
+		if c.Op != opPut || !r.Contains(c.Key) {
+			continue
+		}
+		at, stored := slices.BinarySearchFunc(pairs, c.Key, func(p pair, k Key) int { return cmp.Compare(p.Key, k) })
+		if stored {
+			pairs = slices.Delete(pairs, at, at+1)
+		}
+		if c.Value != nil {
+			pairs = slices.Insert(pairs, at, pair{c.Key, c.Value})
+		}
+	}
+	return pairs
+}
+
+func (t *tx) Put(k Key, value []byte) {
+	if len(value) == 0 {
+		t.Fail(errors.New("a value must not be empty"))
+	}
+	t.change(change{Key: k, Value: bytes.Clone(value)})
+}
+
+func (t *tx) Delete(k Key)           { t.change(change{Key: k}) }
+func (t *tx) Add(k Key, delta int64) { t.change(change{Key: k, Op: opAdd, Number: delta}) }
+func (t *tx) Max(k Key, value int64) { t.change(change{Key: k, Op: opMax, Number: value}) }
+
+func (t *tx) change(c change) {
+	p := t.partOf(c.Key)
+	if p == nil {
+		return
+	}
+	if p.Changes == nil {
+		p.Changes = make([]change, 0, 8)
+	}
+	p.Changes = append(p.Changes, c)
+	t.index(c)
+	if t.changeBytes += len(c.Key) + len(c.Value) + 16; t.changeBytes > maxChangeBytes {
+		t.Fail(fmt.Errorf("a transaction may change %d bytes at most: %w", maxChangeBytes, syscall.E2BIG))
+	}
+}
+
+func (t *tx) Fail(err error) {
+	if t.failure == nil {
+		t.failure = err
+	}
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/paddockfs/paddock/internal/store/host"
+)
+
+// A window is a leader's memory of the writes that it has lately let through,
+// including those that are not yet applied. Compares are decided against it, so
+// deciding one never reads the disk. It also keeps values that were lately read,
+// which makes it the leader's cache.
+//
+// It has two generations. When the young one is full, the old one is dropped,
+// and the floor rises to the last write that it had. The window knows every write
+// after the floor, and a read that is older than the floor must be made again.
+type window struct {
+	young, old generation
+	floor      host.Seq
+	// latest is the entry of the last write.
+	latest          host.Seq
+	generationBytes int
+}
+
+type generation struct {
+	values map[Key]version
+	// writes is in the order of their entries.
+	writes []write
+	bytes  int
+}
+
+// A version is a key's newest value, and the entry that wrote it. That is zero if the value was read from the disk.
+type version struct {
+	value []byte
+	seq   host.Seq
+}
+
+type write struct {
+	key Key
+	seq host.Seq
+}
+
+// versionOverhead is roughly what remembering a key costs, besides the key and its value.
+const versionOverhead = 120
+
+func (w *window) remember(k Key, v version) {
+	if w.young.values == nil {
+		w.young.values = map[Key]version{}
+	}
+	w.young.values[k] = v
+	w.young.bytes += len(k) + len(v.value) + versionOverhead
+}
+
+func (w *window) peek(k Key) (version, bool) {
+	if v, ok := w.young.values[k]; ok {
+		return v, true
+	}
+	v, ok := w.old.values[k]
+	return v, ok
+}
+
+// lookup is peek for a key that is in use, and should stay.
+func (w *window) lookup(k Key) (version, bool) {
+	v, ok := w.young.values[k]
+	if !ok {
+		if v, ok = w.old.values[k]; ok {
+			w.remember(k, v)
+		}
+	}
+	return v, ok
+}
+
+// fill caches a value that was read from the disk no earlier than the entry at, unless it may since have been written.
+func (w *window) fill(k Key, value []byte, at host.Seq) {
+	if _, known := w.peek(k); !known && at >= w.floor {
+		w.remember(k, version{value: value})
+	}
+}
+
+func (w *window) write(k Key, value []byte, seq host.Seq) {
+	w.remember(k, version{value, seq})
+	w.young.writes, w.latest = append(w.young.writes, write{k, seq}), seq
+}
+
+func (w *window) isFull() bool { return w.young.bytes >= w.generationBytes }
+
+// age drops the old generation, unless that would raise the floor beyond keep.
+func (w *window) age(keep host.Seq) {
+	if n := len(w.old.writes); n > 0 {
+		if w.old.writes[n-1].seq > keep {
+			return
+		}
+		w.floor = w.old.writes[n-1].seq
+	}
+	clear(w.old.values)
+	clear(w.old.writes)
+	w.old, w.young = w.young, generation{values: w.old.values, writes: w.old.writes[:0]}
+}
+
+// overwriter returns the last entry, no later than through, that may have written
+// what r read. It returns zero if there is none.
+func (w *window) overwriter(r read, through host.Seq) host.Seq {
+	if r.At >= through {
+		return 0
+	}
+	if r.To == "" {
+		if v, known := w.peek(r.From); known && v.seq > r.At && v.seq <= through {
+			return v.seq
+		} else if r.At >= w.floor && (!known || v.seq <= r.At) {
+			return 0
+		}
+	}
+	for _, writes := range [][]write{w.young.writes, w.old.writes} {
+		for _, written := range slices.Backward(writes) {
+			if written.seq <= r.At {
+				break
+			}
+			if written.seq <= through && r.covers(written.key) {
+				return written.seq
+			}
+		}
+	}
+	if r.At < w.floor {
+		return w.floor
+	}
+	return 0
+}
+
+func (r read) covers(k Key) bool { return k == r.From || r.From < k && k < r.To }
