@@ -14,6 +14,9 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
+// The first few block servers are witnesses to the metadata servers' disks. More would only add syncs.
+const maxBlockWitnesses = 5
+
 func newMetaCommand() *cobra.Command {
 	var (
 		s      server
@@ -37,6 +40,9 @@ func newMetaCommand() *cobra.Command {
 				}
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})
+				}
+				for _, witness := range s.config.Block[:min(len(s.config.Block), maxBlockWitnesses)] {
+					config.BlockServers = append(config.BlockServers, witness.Addr)
 				}
 				return meta.Run(ctx, config)
 			})

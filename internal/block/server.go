@@ -25,6 +25,7 @@ import (
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 const (
@@ -92,9 +93,12 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(s.volume.life, cancel)
+	w := s.handlers(config.Network)
+	if err := witness.Serve(w, &ledger{volume: s.volume}); err != nil {
+		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
+	}
 	var registering sync.WaitGroup
 	registering.Go(func() { s.register(ctx, config) })
-	w := s.handlers(config.Network)
 	if config.Prepare != nil {
 		config.Prepare(w)
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	Lease                        time.Duration
 	// RootUID and RootGID own the top directory when the filesystem is new.
 	RootUID, RootGID uint32
+	// BlockServers are the addresses of those that are witnesses. See store.Config.
+	BlockServers []string
 	// Grace is how long a block server may be down before its copies are rebuilt. Zero means the default.
 	Grace time.Duration
 
@@ -59,7 +61,7 @@ func Run(ctx context.Context, cfg Config) error {
 	s, err := store.Open(store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes,
-		Gate: watch, Log: cfg.Log, Metrics: cfg.Metrics,
+		BlockServers: cfg.BlockServers, Gate: watch, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return err

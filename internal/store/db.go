@@ -14,6 +14,8 @@ type DB interface {
 	// If fn fails or changes nothing, Update returns its result once what it read is
 	// known to have held at one moment during the call. ErrUnavailable means that the
 	// outcome is unknown. Update works on any server, and is fastest on home's leader.
+	// There it is bound to the term in which it began, and fails if that ends:
+	// with ErrNotLeader if nothing was done.
 	Update(ctx context.Context, home paddock.Partition, fn func(Tx) error) error
 	// View is Update for a function that only reads.
 	View(ctx context.Context, home paddock.Partition, fn func(Tx) error) error
@@ -22,7 +24,8 @@ type DB interface {
 }
 
 // A Gate is asked before keys change, on the leader of their partition. It is how
-// those who have cached a key come to hear of the change first.
+// those who have cached a key come to hear of the change first. A change is
+// committed or prepared in the term in which it passed the gate, or not at all.
 type Gate interface {
 	// Enter returns once the keys may change. The store calls leave when reads can
 	// no longer see their old values without waiting, or the change is known to have failed.

@@ -114,9 +114,24 @@ func (s *Store) Room(p paddock.Partition) error {
 }
 
 // WhileLeading runs fn in a goroutine for each term in which this server leads a
-// partition. Its context ends when the term does. Call it before Run.
+// partition. Call it before Run.
+//
+// The context ends when the term does, before any transaction of a later term
+// reaches this server's Gate. A transaction under that context whose home is the
+// partition runs in that term or not at all.
 func (s *Store) WhileLeading(fn func(ctx context.Context, p paddock.Partition)) {
 	s.whileLeading = append(s.whileLeading, fn)
+}
+
+// leaderKey is how a context that WhileLeading gave out carries its leader.
+type leaderKey struct{}
+
+// homeLeader returns the leader on this server that a transaction is bound to, if there is one.
+func (s *Store) homeLeader(ctx context.Context, home paddock.Partition) *leader {
+	if l, _ := ctx.Value(leaderKey{}).(*leader); l != nil && l.store == s && l.term.Partition == home {
+		return l
+	}
+	return s.leader(home)
 }
 
 // lead lasts as long as the term, and everything that was started for it.
@@ -136,8 +151,9 @@ func (s *Store) lead(term *host.Term) {
 		}
 	}
 	defer s.leaders[term.Partition].CompareAndSwap(l, nil)
+	ctx := context.WithValue(l.ctx, leaderKey{}, l)
 	for _, fn := range s.whileLeading {
-		l.spawn(func() { fn(l.ctx, term.Partition) })
+		l.spawn(func() { fn(ctx, term.Partition) })
 	}
 	<-l.ctx.Done()
 }

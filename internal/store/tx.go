@@ -45,7 +45,7 @@ type tx struct {
 }
 
 func newTx(ctx context.Context, s *Store, home paddock.Partition) *tx {
-	t := &tx{ctx: ctx, store: s, home: s.leader(home)}
+	t := &tx{ctx: ctx, store: s, home: s.homeLeader(ctx, home)}
 	t.room.parts[0].Partition = home
 	return t
 }

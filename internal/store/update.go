@@ -39,11 +39,11 @@ func (s *Store) run(ctx context.Context, home paddock.Partition, fn func(Tx) err
 	t := newTx(ctx, s, home)
 	defer t.close()
 	for attempt := 1; ; attempt++ {
-		if err := t.attempt(fn, mayChange); err != errConflict {
-			return err
-		}
 		if ctx.Err() != nil {
 			return interrupted(ctx)
+		}
+		if err := t.attempt(fn, mayChange); err != errConflict {
+			return err
 		}
 		s.conflicts.Inc()
 		if attempt == patientAttempts {

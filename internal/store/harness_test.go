@@ -1,0 +1,326 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
+)
+
+// A cluster is some servers on a simulated network, with a witness to stand for the block servers.
+type cluster struct {
+	t       *testing.T
+	net     *simnet.Net
+	random  *rand.Rand
+	config  Config
+	servers []*server
+	// prepare, if set, sees each store before it runs.
+	prepare func(*server, *Store)
+
+	admin       *wire.Pool
+	router      *route.Router
+	stopWitness func()
+}
+
+// A server is a name and a disk, and perhaps a store running on them.
+type server struct {
+	name string
+	fs   *vfs.MemFS
+	// onSync, if set, runs before each sync of the log while the store runs, and may fail it.
+	// Pebble makes other syncs under a mutex, where a sleep would stop virtual time.
+	onSync atomic.Pointer[func() error]
+	life   atomic.Pointer[life]
+}
+
+type life struct {
+	*Store
+	node    *simnet.Node
+	metrics *prometheus.Registry
+	ctx     context.Context
+	cancel  context.CancelFunc
+	done    chan struct{}
+	err     error // what Run returned
+}
+
+// simulate runs a test on virtual time, with a cluster that has yet to be started.
+func simulate(t *testing.T, founders, partitions int, test func(*testing.T, *cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{t: t, net: simnet.New(), random: rand.New(rand.NewPCG(1, 1))}
+		c.config = Config{Filesystem: "test", Partitions: partitions, Dir: "data", BlockServers: []string{"block"}}
+		c.net.Delay(simnet.Everyone, simnet.Everyone, 400*time.Microsecond)
+		for range founders {
+			s := c.newServer()
+			c.config.Founders = append(c.config.Founders, Member{s.name, s.name})
+		}
+		c.admin = wire.NewPool(c.net.Node("admin", paddock.RoleAdmin))
+		c.router = route.New(c.admin, []string{"meta1", "meta2", "meta3"}[:min(founders, 3)])
+		c.startWitness()
+		defer c.close()
+		test(t, c)
+	})
+}
+
+func (c *cluster) close() {
+	for _, s := range c.servers {
+		c.stop(s)
+	}
+	c.stopWitness()
+	c.admin.Close()
+	time.Sleep(time.Minute) // for connections to time out
+}
+
+func (c *cluster) startWitness() {
+	node := c.net.Node("block", paddock.RoleServer)
+	server := wire.NewServer(node)
+	c.must(witness.Serve(server, disk.File{FS: vfs.NewMem(), Path: "witness"}))
+	listener, err := node.Listen("block")
+	c.must(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	go server.Serve(ctx, listener)
+	c.stopWitness = func() { node.Kill(); cancel() }
+}
+
+func (c *cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) newServer() *server {
+	s := &server{name: fmt.Sprint("meta", len(c.servers)+1), fs: vfs.NewCrashableMem()}
+	c.servers = append(c.servers, s)
+	return s
+}
+
+func (s *server) MaybeError(op errorfs.Op) error {
+	running := s.life.Load() != nil
+	if hook := s.onSync.Load(); hook != nil && running && strings.HasSuffix(op.Path, ".log") && op.Kind == errorfs.OpFileSyncData {
+		return (*hook)()
+	}
+	return nil
+}
+
+func (s *server) String() string { return s.name }
+
+func (c *cluster) start(servers ...*server) {
+	c.t.Helper()
+	for _, s := range servers {
+		c.must(c.tryStart(s))
+	}
+}
+
+func (c *cluster) tryStart(s *server) (err error) {
+	l := &life{node: c.net.Node(s.name, paddock.RoleServer), metrics: prometheus.NewRegistry(), done: make(chan struct{})}
+	config := c.config
+	config.Name, config.FS, config.Metrics = s.name, errorfs.Wrap(s.fs, s), l.metrics
+	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
+	if os.Getenv("PADDOCK_LOG") != "" {
+		config.Log = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("server", s.name)
+	}
+	if l.Store, err = Open(config); err != nil {
+		l.node.Kill()
+		return err
+	}
+	if c.prepare != nil {
+		c.prepare(s, l.Store)
+	}
+	listener, err := l.node.Listen(s.name)
+	c.must(err)
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	s.life.Store(l)
+	go func() {
+		defer close(l.done)
+		defer config.Pool.Close()
+		var serving sync.WaitGroup
+		serving.Go(func() { config.Server.Serve(l.ctx, listener) })
+		l.err = l.Run(l.ctx)
+		l.cancel()
+		l.node.Kill()
+		serving.Wait()
+	}()
+	return nil
+}
+
+// boot starts every server, and waits until all is well.
+func (c *cluster) boot() {
+	c.t.Helper()
+	c.start(c.servers...)
+	c.awaitHealth()
+}
+
+func (c *cluster) stop(s *server) {
+	c.t.Helper()
+	if l := s.life.Swap(nil); l != nil {
+		l.cancel()
+		if <-l.done; l.err != nil {
+			c.t.Errorf("%s: %v", s.name, l.err)
+		}
+	}
+}
+
+// crash cuts the servers' power. Some of what they had not synced survives.
+func (c *cluster) crash(servers ...*server) {
+	for _, s := range servers {
+		if l := s.life.Load(); l != nil {
+			l.node.Vanish()
+		}
+	}
+	for _, s := range servers {
+		s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.random.IntN(2) * 50, RNG: c.random})
+		c.stop(s)
+	}
+}
+
+func (s *server) copyDisk() *vfs.MemFS {
+	return s.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+func (s *server) store() *Store { return s.life.Load().Store }
+
+// count returns the value of one of the server's counters.
+func (s *server) count(name string) float64 {
+	families, _ := s.life.Load().metrics.Gather()
+	for _, family := range families {
+		if family.GetName() == "paddock_store_"+name+"_total" {
+			return family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	panic("no counter " + name)
+}
+
+func (c *cluster) running() []*server {
+	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s.life.Load() == nil })
+}
+
+func (c *cluster) except(s *server) []*server {
+	return slices.DeleteFunc(slices.Clone(c.servers), func(other *server) bool { return other == s })
+}
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for _, s := range c.running() {
+				c.t.Logf("%s: %+v", s.name, c.status(s))
+			}
+			c.t.Fatal("never saw that " + what)
+		}
+	}
+}
+
+// leader waits until just one server believes that it leads p.
+func (c *cluster) leader(p paddock.Partition) (leader *server) {
+	c.t.Helper()
+	c.eventually(fmt.Sprint("partition ", p, " had one leader"), func() bool {
+		leaders := slices.DeleteFunc(c.running(), func(s *server) bool { return !s.store().Leads(p) })
+		if len(leaders) == 1 {
+			leader = leaders[0]
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+func (c *cluster) status(s *server) *Status {
+	status, err := s.store().host.Status(context.Background())
+	if err != nil {
+		return &Status{Moves: -1}
+	}
+	return status
+}
+
+// awaitReplicas waits until every running server sees every partition led, and its replicas where they belong.
+func (c *cluster) awaitReplicas() {
+	c.t.Helper()
+	c.awaitStatus("the replicas were in place", func(status *Status) bool {
+		return status.Moves == 0 &&
+			!slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return m.Up && (m.CatchingUp || m.Waiting) }) &&
+			!slices.ContainsFunc(status.Partitions, func(p PartitionStatus) bool { return p.Leader == "" })
+	})
+}
+
+// awaitHealth is awaitReplicas, and then waits until nothing is undecided.
+func (c *cluster) awaitHealth() {
+	c.t.Helper()
+	c.awaitReplicas()
+	c.awaitStatus("nothing was undecided", func(status *Status) bool {
+		return !slices.ContainsFunc(status.Partitions, func(p PartitionStatus) bool { return p.Undecided > 0 })
+	})
+}
+
+func (c *cluster) awaitStatus(what string, good func(*Status) bool) {
+	c.t.Helper()
+	c.eventually(what, func() bool {
+		return !slices.ContainsFunc(c.running(), func(s *server) bool { return !good(c.status(s)) })
+	})
+}
+
+func (c *cluster) changeServers(action ServerAction, s *server) error {
+	_, err := route.Call(within(c.t, time.Minute), c.router, paddock.Control, ChangeServers, &ServerChange{action, s.name, s.name})
+	return err
+}
+
+func within(t *testing.T, limit time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func key(p paddock.Partition, name any) Key {
+	return Key([]byte{byte(p >> 8), byte(p), 'k'}) + Key(fmt.Sprint(name))
+}
+
+func table(p paddock.Partition) Range { return Prefix(key(p, "")) }
+
+// update runs fn, which must be safe to repeat, on any running server until it succeeds.
+func (c *cluster) update(home paddock.Partition, fn func(Tx) error) {
+	c.t.Helper()
+	turn := 0
+	c.eventually("a transaction succeeded", func() bool {
+		running := c.running()
+		turn++
+		err := running[turn%len(running)].store().Update(within(c.t, time.Second), home, fn)
+		if err != nil && !paddock.Transient(err) {
+			c.t.Fatal(err)
+		}
+		return err == nil
+	})
+}
+
+func (c *cluster) put(k Key, value string) {
+	c.t.Helper()
+	c.update(k.Partition(), put(k, value))
+}
+
+func put(k Key, value string) func(Tx) error {
+	return func(tx Tx) error { tx.Put(k, []byte(value)); return nil }
+}
+
+func (c *cluster) expect(k Key, want string) {
+	c.t.Helper()
+	var got []byte
+	c.update(k.Partition(), func(tx Tx) error { got = tx.Get(k); return nil })
+	if string(got) != want {
+		c.t.Fatalf("%q is %q, want %q", k, got, want)
+	}
+}
