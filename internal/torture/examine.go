@@ -10,9 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/cluster"
 )
 
@@ -127,24 +129,15 @@ func (t *torture) checkWhole(ctx context.Context) error {
 	return nil
 }
 
-// findings are what fsck and the scrubber report.
-type findings struct {
-	Files       int64 `json:"files"`
-	Dangling    int64 `json:"dangling_entries"`
-	DoubleOwned int64 `json:"double_owned_extents"`
-	Leaked      int64 `json:"leaked_bytes"`
-	Damaged     int64 `json:"damaged_files"`
-}
-
-// keepScrubbing runs one pass after another. Faults may break a pass off, but none may find a damaged file.
+// keepScrubbing runs one pass after another. Faults may break a pass off, but none may find a problem.
 func (t *torture) keepScrubbing(ctx context.Context) {
 	for sleep(ctx, 200*time.Millisecond) {
-		var found findings
+		var found check.Report
 		if _, err := t.tool(ctx, healTimeout, &found, "scrub", "--once"); err != nil {
 			continue
 		}
-		if found.Damaged > 0 {
-			t.broke(ruleRepairable, "the scrubber found %d damaged files", found.Damaged)
+		if found.Problems > 0 {
+			t.broke(ruleRepairable, "the scrubber found %s", describe(&found))
 		}
 		t.mu.Lock()
 		t.report.Scrubs++
@@ -173,25 +166,24 @@ func (t *torture) examine(ctx context.Context) error {
 	return t.checkReclaimed(ctx)
 }
 
-// checkOffline allows the first pass only what crashes may leave, which is leaked space.
+// checkOffline wants both passes clean. What a crash leaves behind is reclaimed in the ordinary way, and needs no repair.
 func (t *torture) checkOffline(ctx context.Context) error {
-	var first, second findings
-	exit, err := t.tool(ctx, checkTimeout, &first, "fsck", "--repair", "--verify-data")
-	if err != nil {
-		return err
-	}
-	t.say("fsck --repair: exit %d, %+v", exit, first)
-	if exit > 1 || first.Dangling+first.DoubleOwned+first.Damaged > 0 {
-		return fmt.Errorf("fsck --repair exited with %d, and found %+v", exit, first)
-	}
-	if exit, err = t.tool(ctx, checkTimeout, &second, "fsck", "--verify-data"); err != nil {
-		return err
-	}
-	t.say("fsck: exit %d, %+v", exit, second)
-	if exit != 0 || second != (findings{Files: second.Files}) {
-		return fmt.Errorf("after repair, fsck exited with %d, and found %+v", exit, second)
+	for _, command := range [][]string{{"fsck", "--repair", "--verify-data"}, {"fsck", "--verify-data"}} {
+		var found check.Report
+		exit, err := t.tool(ctx, checkTimeout, &found, command...)
+		if err != nil {
+			return err
+		}
+		if exit != 0 || found.Problems > 0 {
+			return fmt.Errorf("%s exited with %d: %s", strings.Join(command, " "), exit, describe(&found))
+		}
+		t.say("%s: %d files, clean", strings.Join(command, " "), found.Files)
 	}
 	return nil
+}
+
+func describe(found *check.Report) string {
+	return fmt.Sprintf("%d problems, such as %+v", found.Problems, found.Findings[:min(len(found.Findings), 5)])
 }
 
 func (t *torture) checkReclaimed(ctx context.Context) error {

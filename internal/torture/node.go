@@ -40,7 +40,12 @@ func (n *node) start() {
 	if info, err := os.Stat(n.Log); err == nil {
 		logged = info.Size()
 	}
-	process, err := n.Start(n.t.network.flags(n.Name)...)
+	flags := n.t.network.flags(n.Name)
+	if n.Role == cluster.RoleMeta {
+		// The longer outages of a block server then start a rebuild, which races with its return.
+		flags = append(flags, "--rebuild-after", n.t.lease().String())
+	}
+	process, err := n.Start(flags...)
 	if err != nil {
 		n.t.broke(ruleAlive, "%s cannot be started: %v", n.Name, err)
 		return

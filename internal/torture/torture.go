@@ -6,8 +6,8 @@
 // cluster must become whole by itself, and the round's record is judged. Rounds
 // bound the memory and disk that a long run needs, and stop it soon after a failure.
 //
-// After the last round the checker must find nothing that a crash may not leave,
-// a second pass must be clean, and deleting every file must empty the block servers.
+// After the last round the mounts are killed. The checker must then find nothing,
+// and deleting every file must empty the block servers.
 package torture
 
 import (
