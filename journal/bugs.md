@@ -14,3 +14,11 @@ the mount's patience ran out. The read had locked the last page, and waited for 
 whole. But a direct write ends by dropping the cached pages that it covers, so the append waited for that page. While a read is
 waiting, a writer that has sent a short part and sleeps uninterruptibly now counts as finished (`heldUpByRead`). That is wrong
 only for a `writev` of hundreds of buffers, or a write stalled for 2 s, whose source is being paged in at that moment.
+
+## A reader of a growing file got zeros
+
+Found by the torture, with no fault, about once in ten seconds. One thread read a log that other mounts were appending to, while a
+second called `stat`. The kernel stored the new size, and only then dropped the file's pages, starting from the first. Meanwhile the
+reader was given the zeros that pad the old last page. Dropping that page before we answer would only narrow the gap, and can leave a killed
+mount unkillable. So a file that has changed lately is now read without the page cache (`mayBeGrowing`). What remains: a file
+that had lain still when it was opened, then grows, and is used by two threads of one mount at that instant; and kernels before 6.6.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 )
 
@@ -43,7 +45,7 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 
 // opened chooses how the kernel treats a file. It drops the file's pages in every case.
 //
-// Readers use the page cache. Writers bypass it, which saves a copy, and keeps
+// Most readers use the page cache. Writers bypass it, which saves a copy, and keeps
 // the kernel from cutting writes at pages and from caching an append at the wrong offset.
 // There are two exceptions. Only a cached O_SYNC write is followed by an FSYNC,
 // which marks its end exactly. And before Linux 6.6 only cached files can be mapped shared.
@@ -55,10 +57,22 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 		if !handle.MayBeLocked() {
 			out.OpenFlags = fuse.FOPEN_NOFLUSH
 		}
+		if fs.mapsDirectFiles && mayBeGrowing(new(handle.LastAttr())) {
+			out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
+		}
 	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
 		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
 	}
 	out.Fh = fs.files.add(f)
+}
+
+// mayBeGrowing picks the files whose readers bypass the page cache. A cached last page is
+// padded with zeros, and the kernel takes in a greater size before it drops that page. If
+// one thread learns the size while another reads, the reader gets the padding as data.
+// The more often a file has changed, the longer it must lie still to be taken as finished.
+func mayBeGrowing(attr *api.Attr) bool {
+	const longestSeconds = 60
+	return time.Since(time.Unix(0, attr.Mtime)) < time.Duration(min(attr.Version+1, longestSeconds))*time.Second
 }
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {

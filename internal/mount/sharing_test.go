@@ -67,7 +67,9 @@ func writerSeesOwnWrites(t *testing.T, here, _ string) {
 func logCanBeReadAsItIsAppended(t *testing.T, here, _ string) {
 	const records, length = 500, 1000
 	want := randomBytes(records * length)
-	log, follower := open(t, here, "log", os.O_CREATE|os.O_WRONLY|os.O_APPEND), open(t, here, "log", os.O_RDONLY)
+	log := open(t, here, "log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	must(t, os.Chtimes(log.Name(), time.Time{}, time.Unix(1, 0))) // only an old file is read through the page cache
+	follower := open(t, here, "log", os.O_RDONLY)
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	writing.Go(func() {
