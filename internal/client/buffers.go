@@ -14,7 +14,7 @@ const (
 	maxBufferShift = 20
 )
 
-// buffers lends memory for file data, up to a limit.
+// buffers lends memory for written bytes, up to a limit.
 type buffers struct {
 	room *semaphore.Weighted
 	free [maxBufferShift + 1]sync.Pool

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/data"
@@ -61,8 +62,9 @@ type Client struct {
 	lockers *lockers
 	metrics *metrics
 
+	writeBuffers *buffers
 	// Reading ahead has memory of its own, so that it never holds up a writer.
-	writeBuffers, readBuffers *buffers
+	aheadRoom *semaphore.Weighted
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -85,7 +87,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		files:        newOpenFiles(),
 		lockers:      &lockers{byInode: map[paddock.Inode][]*locker{}},
 		writeBuffers: newBuffers(config.BufferBytes / 4 * 3),
-		readBuffers:  newBuffers(config.BufferBytes / 4),
+		aheadRoom:    semaphore.NewWeighted(config.BufferBytes / 4),
 		rejoined:     make(chan struct{}),
 	}
 	c.router = route.New(c.pool, config.Meta)

@@ -39,6 +39,11 @@ type prefetch struct {
 	dropped bool
 }
 
+// cost is the most memory that the extent's bytes can take.
+func (p *prefetch) cost() int64 {
+	return int64(min(p.extent.Length+2*schema.SumBytes, p.extent.Piece.Length))
+}
+
 // advance notes a read, and fetches what is likely to follow it.
 func (r *readAhead) advance(f *file, offset uint64, length int) {
 	r.mu.Lock()
@@ -68,13 +73,12 @@ func (r *readAhead) advance(f *file, offset uint64, length int) {
 
 func (r *readAhead) start(c *Client, extents []schema.Extent) {
 	for _, extent := range extents[:min(len(extents), maxPrefetches-len(r.prefetches))] {
-		buffer := c.readBuffers.tryTake(int(extent.Length))
-		if buffer == nil {
+		p := &prefetch{extent: extent, done: make(chan struct{})}
+		if !c.aheadRoom.TryAcquire(p.cost()) {
 			return
 		}
-		p := &prefetch{extent: extent, done: make(chan struct{})}
 		r.prefetches = append(r.prefetches, p)
-		c.spawn(func() { r.fetch(c, p, buffer[:extent.Length]) })
+		c.spawn(func() { r.fetch(c, p) })
 		if r.idle == nil {
 			r.idle = time.AfterFunc(aheadIdle, func() { r.stop(c) })
 		}
@@ -83,18 +87,18 @@ func (r *readAhead) start(c *Client, extents []schema.Extent) {
 }
 
 // fetch keeps quiet about a failure. The read that needs the bytes will meet it too.
-func (r *readAhead) fetch(c *Client, p *prefetch, buffer []byte) {
+func (r *readAhead) fetch(c *Client, p *prefetch) {
 	defer close(p.done)
 	ctx, cancel := context.WithTimeout(c.ctx, aheadIdle)
 	defer cancel()
-	err := c.reader.Read(ctx, p.extent, p.extent.Start, buffer)
+	bytes, err := c.reader.Bytes(ctx, p.extent, p.extent.Start, int(p.extent.Length))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil || p.dropped {
-		c.readBuffers.giveBack(buffer)
+		c.aheadRoom.Release(p.cost())
 		return
 	}
-	p.bytes = buffer
+	p.bytes = bytes
 }
 
 // fill serves the fetch from what was read ahead, and reports whether it could.
@@ -148,7 +152,7 @@ func (r *readAhead) reset(c *Client) {
 
 func (p *prefetch) drop(c *Client) {
 	if p.bytes != nil {
-		c.readBuffers.giveBack(p.bytes)
+		c.aheadRoom.Release(p.cost())
 	}
 	p.bytes, p.dropped = nil, true
 }

@@ -53,17 +53,23 @@ func (r *Reader) Learn(hints []api.Placement) {
 // ErrGone and ErrCorrupt mean that the extent may be stale: look it up again. If
 // the error is ErrUnavailable too, a copy that did not answer may yet have the bytes.
 func (r *Reader) Read(ctx context.Context, extent schema.Extent, from uint64, into []byte) error {
+	bytes, err := r.Bytes(ctx, extent, from, len(into))
+	copy(into, bytes)
+	return err
+}
+
+// Bytes is Read without the copy. What it returns keeps up to schema.SumBytes more on each side in memory.
+func (r *Reader) Bytes(ctx context.Context, extent schema.Extent, from uint64, length int) ([]byte, error) {
 	start := uint64(extent.Skip) + from - extent.Start
-	part, ok := covering(&extent.Piece, start, start+uint64(len(into)))
+	part, ok := covering(&extent.Piece, start, start+uint64(length))
 	if !ok || from < extent.Start {
-		return fmt.Errorf("extent at %d passes its piece: %w", extent.Start, paddock.ErrCorrupt)
+		return nil, fmt.Errorf("extent at %d passes its piece: %w", extent.Start, paddock.ErrCorrupt)
 	}
 	bytes, err := r.fetch(ctx, part)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	copy(into, bytes[extent.Piece.Offset+start-part.Offset:])
-	return nil
+	return bytes[extent.Piece.Offset+start-part.Offset:][:length], nil
 }
 
 // covering returns the least part of the piece that has checksums of its own and holds the bytes from start to end.
