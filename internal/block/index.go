@@ -68,6 +68,18 @@ func (h *holding) locate(spans []span, r Range) []span {
 	return spans
 }
 
+// forgetUnplaced returns how many held bytes had no chunk. There are some only if
+// damage has cut the journal short of a rewrite that its head relies on.
+func (h *holding) forgetUnplaced() (lost uint64) {
+	for c := range (Range{0, h.held.end()}).cells() {
+		if h.chunkOf(c) == 0 {
+			lost += h.held.remove(c.bytes())
+		}
+	}
+	h.heldBytes -= lost
+	return lost
+}
+
 // missing returns the parts of r that are neither held nor dead.
 func (h *holding) missing(r Range) (parts []Range) {
 	for _, gap := range h.held.gaps(r) {

@@ -2,6 +2,7 @@ package block
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,6 +43,16 @@ func (r record) appendTo(b []byte) []byte {
 func decodeRecord(b []byte) record {
 	le := binary.LittleEndian
 	return record{recordKind(b[0]), paddock.ArenaID(le.Uint64(b[1:])), le.Uint32(b[9:]), le.Uint32(b[13:])}
+}
+
+func (r record) valid(disk Disk) bool {
+	switch r.kind {
+	case recordPlace:
+		return cell(r.a).bytes().check() == nil && chunk(r.b).offset() < disk.Size()
+	case recordHold, recordBury:
+		return Range{uint64(r.a), uint64(r.b)}.check() == nil
+	}
+	return r.kind == recordStart || r.kind == recordDrop
 }
 
 // The journal is a chain of frames, which runs through chunks like any others:
@@ -99,7 +110,11 @@ func replay(disk Disk, start position, apply func(record)) (end position, chain 
 			return at, chain, nil
 		}
 		for encoded := range slices.Chunk(records, recordBytes) {
-			apply(decodeRecord(encoded))
+			r := decodeRecord(encoded)
+			if !r.valid(disk) {
+				return at, nil, fmt.Errorf("its journal has the record %v: %w", r, paddock.ErrCorrupt)
+			}
+			apply(r)
 		}
 		at = next
 	}

@@ -99,6 +99,7 @@ func (v *volume) load(filesystem, name string) (err error) {
 	}
 	v.log(record{kind: recordStart, arena: paddock.ArenaID(randomID())})
 	for arena, h := range v.holdings {
+		v.heldBytes -= h.forgetUnplaced()
 		v.tidy(arena, h, wholeArena) // the last run may have left trimming undone
 	}
 	return v.measureFree()
