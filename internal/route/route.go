@@ -55,10 +55,15 @@ func Call[Request, Reply any](ctx context.Context, r *Router, p paddock.Partitio
 // Do runs attempt against p's leader until it gives an answer that is not
 // transient, or ctx ends. An attempt is cancelled if its leader is deposed.
 func (r *Router) Do(ctx context.Context, p paddock.Partition, attempt func(context.Context, *wire.Client) error) error {
+	return r.DoHeld(ctx, p, 0, attempt)
+}
+
+// DoHeld is Do for a call that a healthy leader may sit on for as long as hold.
+func (r *Router) DoHeld(ctx context.Context, p paddock.Partition, hold time.Duration, attempt func(context.Context, *wire.Client) error) error {
 	for pause := time.Millisecond; ; pause = min(2*pause, maxRetryPause) {
 		addr, changed, err := r.leader(p)
 		if addr != "" {
-			if err = r.try(ctx, p, addr, attempt); !paddock.Transient(err) {
+			if err = r.try(ctx, p, addr, hold, attempt); !paddock.Transient(err) {
 				return err
 			}
 		}
@@ -74,7 +79,7 @@ func (r *Router) Do(ctx context.Context, p paddock.Partition, attempt func(conte
 	}
 }
 
-func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, attempt func(context.Context, *wire.Client) error) error {
+func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, hold time.Duration, attempt func(context.Context, *wire.Client) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(patience, func() {
@@ -84,10 +89,13 @@ func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, atte
 			if leader != addr {
 				return
 			}
-			r.refresh()
+			if hold == 0 {
+				r.refresh()
+			}
 			select {
 			case <-changed:
-			case <-time.After(patience / 2):
+			case <-time.After(max(hold, patience/2)):
+				hold = 0
 			case <-ctx.Done():
 			}
 		}

@@ -15,6 +15,8 @@
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
 //	s epoch            Standing  the epoch's fence and seal, as installed here
 //	r epoch slot       Receipt   the answer to the slot's latest call
+//	g key              mark      some mount may have the key cached
+//	w watch            name      the credential of a mount that caches from this partition
 //	c name             counter   see Counter
 //
 // An inode's entries, extents and reverse map live in the inode's partition.
@@ -55,6 +57,8 @@ const (
 	DeadPieces     Table = 'd'
 	Standings      Table = 's'
 	Receipts       Table = 'r'
+	GrantMarks     Table = 'g'
+	WatchMarks     Table = 'w'
 	Counters       Table = 'c'
 
 	Epochs       Table = 'E'
@@ -184,6 +188,15 @@ func ReceiptKey(p paddock.Partition, e paddock.Epoch, slot uint16) store.Key {
 func ReceiptsOf(p paddock.Partition, e paddock.Epoch) store.Range {
 	return store.Prefix(Receipts.key(p, "", uint64(e)))
 }
+
+// GrantMarkKey names the mark of a key that mounts may have cached.
+func GrantMarkKey(k store.Key) store.Key { return GrantMarks.key(k.Partition(), string(k[2:])) }
+
+// Marked is the inverse of GrantMarkKey.
+func Marked(mark store.Key) store.Key { return mark[:2] + mark[fieldsStart:] }
+
+// WatchMarkKey names the mark of a watch.
+func WatchMarkKey(p paddock.Partition, watch uint64) store.Key { return WatchMarks.key(p, "", watch) }
 
 // A Counter is a named number.
 type Counter string

@@ -1,0 +1,177 @@
+// Package cache is a mount's side of package grant: the keys that it has been granted.
+//
+// It holds raw keys of the store, and offers them as a read-only transaction. The
+// mount answers a call by running the very rule that a server would, and asks a
+// server only if the rule needs a key that is not here. A mount's own changes get
+// no special treatment: they recall its keys as anybody's do.
+package cache
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/grant"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// maxKeys bounds the cache. A watch that would pass it starts afresh.
+	maxKeys = 1 << 17
+	// sightings is how many misses are remembered, to tell which of them repeat.
+	sightings = 1 << 15
+)
+
+var errMiss = errors.New("not cached")
+
+// A Cache is safe for concurrent use. A nil Cache holds nothing.
+type Cache struct {
+	router  *route.Router
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	seed    maphash.Seed
+
+	mu       sync.Mutex
+	watches  map[paddock.Partition]*watch
+	keys     int
+	sighted  []uint32
+	recalled func(store.Key)
+}
+
+// New returns an empty cache. It sends nothing until a key is wanted.
+func New(router *route.Router) *Cache {
+	c := &Cache{router: router, seed: maphash.MakeSeed(), watches: map[paddock.Partition]*watch{}, recalled: func(store.Key) {}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// OnRecall names a function that must have returned for each recalled key before the recall is confirmed.
+func (c *Cache) OnRecall(recalled func(store.Key)) {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.recalled = recalled
+	}
+}
+
+// Close drops everything. Until ctx ends it tries to tell the servers, so that no
+// change has to wait for this mount. Whoever was lent a key must be gone.
+func (c *Cache) Close(ctx context.Context) {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	c.cancel()
+	watches := c.watches
+	c.watches = nil
+	c.mu.Unlock()
+	c.running.Wait()
+	var goodbyes sync.WaitGroup
+	for _, w := range watches {
+		goodbyes.Go(func() { w.sayGoodbye(ctx) })
+	}
+	goodbyes.Wait()
+}
+
+// Read runs rule on the cached keys, all as of one moment. If it reports false,
+// the rule needed more than is here, and whatever it concluded is void.
+func (c *Cache) Read(rule func(*Tx)) (hit bool) {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tx := &Tx{cache: c, now: time.Now()}
+	rule(tx)
+	return tx.err == nil
+}
+
+// Repeats notes that a server had to be asked about k, and reports whether it gave
+// the same answer last time. A key that is asked for only once, or that keeps
+// changing, costs more to cache than it saves.
+func (c *Cache) Repeats(k store.Key, answer uint64) bool {
+	if c == nil {
+		return false
+	}
+	hash := maphash.String(c.seed, string(k))
+	sighting := uint32(maphash.Comparable(c.seed, hash^answer)) | 1
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sighted == nil {
+		c.sighted = make([]uint32, sightings)
+	}
+	last := &c.sighted[hash%sightings]
+	if *last == sighting {
+		*last = 0
+		return true
+	}
+	*last = sighting
+	return false
+}
+
+// Want fetches the key in the background, if it is not here. See grant.Wanted for onPath.
+func (c *Cache) Want(k store.Key, onPath bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return
+	}
+	w := c.watches[k.Partition()]
+	if w == nil {
+		w = newWatch(c, k.Partition())
+		c.watches[w.partition] = w
+		c.running.Go(w.run)
+	}
+	w.want(grant.Wanted{Key: string(k), OnPath: onPath})
+}
+
+// A Tx is a store.Tx that can only get cached keys.
+type Tx struct {
+	cache *Cache
+	now   time.Time
+	err   error
+	read  []*item
+	// closes is the earliest end of a window that the reads rest on.
+	closes time.Time
+	first  [6]*item
+}
+
+// Get implements store.Tx.
+func (tx *Tx) Get(k store.Key) []byte {
+	w := tx.cache.watches[k.Partition()]
+	if w == nil || !w.open(tx.now) || w.items[k] == nil {
+		tx.Fail(errMiss)
+		return nil
+	}
+	if tx.read == nil {
+		tx.read, tx.closes = tx.first[:0], w.closes
+	} else if w.closes.Before(tx.closes) {
+		tx.closes = w.closes
+	}
+	it := w.items[k]
+	w.used, tx.read = tx.now, append(tx.read, it)
+	return it.value
+}
+
+// Fail implements store.Tx.
+func (tx *Tx) Fail(err error) { tx.err = err }
+
+// Scan implements store.Tx. Ranges are not cached.
+func (tx *Tx) Scan(store.Range, int) []store.Pair { tx.Fail(errMiss); return nil }
+
+// Put implements store.Tx. Like every change, it needs a server.
+func (tx *Tx) Put(store.Key, []byte) { tx.Fail(errMiss) }
+
+// Delete implements store.Tx.
+func (tx *Tx) Delete(store.Key) { tx.Fail(errMiss) }
+
+// Add implements store.Tx.
+func (tx *Tx) Add(store.Key, int64) { tx.Fail(errMiss) }
+
+// Max implements store.Tx.
+func (tx *Tx) Max(store.Key, int64) { tx.Fail(errMiss) }

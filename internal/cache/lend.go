@@ -1,0 +1,64 @@
+package cache
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// Slack is how long after a loan is made its borrower may start counting.
+	Slack = 500 * time.Millisecond
+	// maxLoan, with Slack, bounds how long a recall has to wait for a borrower.
+	maxLoan = time.Second
+
+	// A key is lent only during a streak: it has been in steady use for minStreak.
+	minStreak    = 2 * time.Second
+	maxStreakGap = 5 * time.Second
+)
+
+// An item is a granted key.
+type item struct {
+	value []byte
+	// lentUntil is when no borrower can be using it any more.
+	lentUntil              time.Time
+	streakBegan, streakHit time.Time
+}
+
+// Lend passes on what the transaction has read to a borrower that cannot be made to
+// give it back, and returns for how long. The kernel's cache of names is such a
+// borrower: taking a name out of it needs a lock that the very call which causes the
+// recall may hold, and misses look-ups that are on their way. So a recall simply waits.
+//
+// To keep that rare, the loan grows with the time for which k has been in steady
+// use. A directory that is made, filled and renamed in a moment is never lent.
+func (tx *Tx) Lend(k store.Key) time.Duration {
+	if tx.Get(k); tx.err != nil {
+		return 0
+	}
+	it := tx.read[len(tx.read)-1]
+	if tx.now.Sub(it.streakHit) > maxStreakGap {
+		it.streakBegan = tx.now
+	}
+	it.streakHit = tx.now
+	streak := tx.now.Sub(it.streakBegan)
+	loan := min(streak/4, tx.Lasts())
+	if streak < minStreak || loan == 0 {
+		return 0
+	}
+	until := tx.now.Add(loan + Slack)
+	for _, it := range tx.read {
+		it.lentUntil = later(it.lentUntil, until)
+	}
+	return loan
+}
+
+// Lasts returns how long a borrower that heeds recalls may keep what the transaction has read.
+func (tx *Tx) Lasts() time.Duration { return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan) }
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

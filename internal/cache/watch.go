@@ -1,0 +1,211 @@
+package cache
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/grant"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// maxIdle is how long a watch is kept up while none of its keys is read.
+	maxIdle = 2 * time.Minute
+	// A poll that takes longer than this has outlived any window.
+	pollTimeout = 5 * time.Second
+)
+
+// A watch is the keys of one partition, and the polling that keeps them good. The cache's lock guards it.
+type watch struct {
+	cache     *Cache
+	partition paddock.Partition
+	id        grant.WatchID
+	wake      chan struct{} // keys are wanted
+
+	items  map[store.Key]*item
+	closes time.Time // of the window
+	used   time.Time
+	wanted map[store.Key]grant.Wanted
+	// fetching has the keys of the one fetch that is under way, less those that were recalled meanwhile.
+	fetching map[store.Key]struct{}
+	full     bool
+}
+
+func newWatch(c *Cache, p paddock.Partition) *watch {
+	// The id is not drawn from a seed, which a restarted process might repeat.
+	var id [8]byte
+	rand.Read(id[:])
+	return &watch{cache: c, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: make(chan struct{}, 1),
+		items: map[store.Key]*item{}, wanted: map[store.Key]grant.Wanted{}, used: time.Now()}
+}
+
+// open reports whether the window is. It asks the wall clock too, because the
+// steady one stands still while a machine is suspended.
+func (w *watch) open(now time.Time) bool {
+	return now.Before(w.closes) && now.UnixNano() < w.closes.UnixNano()
+}
+
+func (w *watch) want(wanted grant.Wanted) {
+	if k := store.Key(wanted.Key); w.items[k] == nil && len(w.wanted) < 4*grant.MaxFetch {
+		w.wanted[k] = wanted
+		w.stir()
+	}
+}
+
+func (w *watch) stir() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+// run polls until the watch lapses, is no longer worth keeping, or the cache is closed.
+func (w *watch) run() {
+	ctx, cancel := context.WithCancel(w.cache.ctx)
+	var fetcher sync.WaitGroup
+	request := &grant.PollRequest{Partition: w.partition, Watch: w.id, Stage: grant.Begin}
+	for w.poll(ctx, request) {
+		if request.Stage == grant.Begin {
+			request.Stage = grant.Continue
+			fetcher.Go(func() { w.fetchWanted(ctx) })
+		}
+	}
+	cancel()
+	fetcher.Wait()
+	if lentUntil, mine := w.dropAll(); mine && sleepUntil(w.cache.ctx, lentUntil) {
+		w.sayGoodbye(w.cache.ctx)
+	}
+}
+
+// poll makes one call and carries out its recalls. It reports whether to go on.
+func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var sent time.Time
+	var reply *grant.PollReply
+	err := w.cache.router.DoHeld(ctx, w.partition, grant.PollHold, func(ctx context.Context, leader *wire.Client) (err error) {
+		sent = time.Now()
+		reply, err = grant.Poll.Call(ctx, leader, request)
+		return err
+	})
+	if err != nil || reply.Lapsed {
+		return false
+	}
+	lentUntil, recalled, keep := w.heed(reply, sent, request.Stage == grant.Begin)
+	for _, k := range reply.Recalled {
+		recalled(store.Key(k))
+	}
+	request.Done = reply.Position
+	return keep && sleepUntil(w.cache.ctx, lentUntil)
+}
+
+// heed drops what the reply recalls and extends the window, in one step. If the window
+// closed before the reply came, changes may have gone ahead unannounced, so it stays closed.
+func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (lentUntil time.Time, recalled func(store.Key), keep bool) {
+	c := w.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range reply.Recalled {
+		delete(w.fetching, store.Key(k))
+		if it := w.items[store.Key(k)]; it != nil {
+			lentUntil = later(lentUntil, it.lentUntil)
+			delete(w.items, store.Key(k))
+			c.keys--
+		}
+	}
+	now := time.Now()
+	if !first && !w.open(now) {
+		return lentUntil, c.recalled, false
+	}
+	w.closes = later(w.closes, sent.Add(reply.Window))
+	return lentUntil, c.recalled, !w.full && now.Sub(w.used) < maxIdle
+}
+
+// dropAll takes the watch out of the cache, unless Close has, and says when its last loan ends.
+func (w *watch) dropAll() (lentUntil time.Time, mine bool) {
+	c := w.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.watches[w.partition] != w {
+		return lentUntil, false
+	}
+	delete(c.watches, w.partition)
+	c.keys -= len(w.items)
+	return w.used.Add(maxLoan + Slack), true
+}
+
+// sayGoodbye spares later changes the wait for this watch's window. It may fail.
+func (w *watch) sayGoodbye(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	route.Call(ctx, w.cache.router, w.partition, grant.Poll, &grant.PollRequest{Partition: w.partition, Watch: w.id, Stage: grant.End})
+}
+
+func (w *watch) fetchWanted(ctx context.Context) {
+	for {
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+			return
+		}
+		if request := w.beginFetch(); len(request.Keys) > 0 {
+			if reply, err := route.Call(ctx, w.cache.router, w.partition, grant.Fetch, request); err == nil {
+				w.keep(reply)
+			}
+		}
+	}
+}
+
+func (w *watch) beginFetch() *grant.FetchRequest {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	request := &grant.FetchRequest{Partition: w.partition, Watch: w.id}
+	w.fetching = map[store.Key]struct{}{}
+	for k, wanted := range w.wanted {
+		if len(request.Keys) == grant.MaxFetch {
+			w.stir()
+			break
+		}
+		if delete(w.wanted, k); w.items[k] == nil {
+			request.Keys, w.fetching[k] = append(request.Keys, wanted), struct{}{}
+		}
+	}
+	return request
+}
+
+func (w *watch) keep(reply *grant.FetchReply) {
+	c := w.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, granted := range reply.Granted {
+		k := store.Key(granted.Key)
+		if _, standing := w.fetching[k]; !standing {
+			continue
+		}
+		if delete(w.fetching, k); c.keys >= maxKeys {
+			w.full = true
+			return
+		}
+		c.keys++
+		if w.items[k] = (&item{}); len(granted.Value) > 0 {
+			w.items[k].value = granted.Value
+		}
+	}
+}
+
+// sleepUntil reports false if ctx ends first.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	if wait := time.Until(t); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,115 @@
+package grant
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// Window returns how long grants outlast the last word from their holder, which is always less than a lease.
+func Window(lease time.Duration) time.Duration { return min(4*time.Second, lease*3/4) }
+
+// Cacheable reports whether k is of a table that mounts may cache.
+func Cacheable(k store.Key) bool {
+	switch schema.TableOf(k) {
+	case schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories:
+		return true
+	}
+	return false
+}
+
+// A Grantor gives out and recalls the grants of the partitions that one server leads. It is the store's Gate.
+type Grantor struct {
+	window time.Duration
+
+	mu      sync.Mutex
+	ledgers map[paddock.Partition]*ledger
+	opened  chan struct{} // closed, and replaced, when a ledger is added
+}
+
+// NewGrantor returns a grantor whose methods are on the server. Every server must be given the same window.
+func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
+	g := &Grantor{window: window, ledgers: map[paddock.Partition]*ledger{}, opened: make(chan struct{})}
+	Poll.Handle(server, func(ctx context.Context, r *PollRequest) (*PollReply, error) {
+		if l, _ := g.ledger(r.Partition); l != nil {
+			return l.poll(ctx, r)
+		}
+		return nil, paddock.ErrNotLeader
+	})
+	Fetch.Handle(server, func(ctx context.Context, r *FetchRequest) (*FetchReply, error) {
+		if l, _ := g.ledger(r.Partition); l != nil {
+			return l.fetch(ctx, r)
+		}
+		return nil, paddock.ErrNotLeader
+	})
+	return g
+}
+
+// Lead keeps p's grants until ctx ends. Run it for each term of leadership, since no cacheable key changes without it.
+func (g *Grantor) Lead(ctx context.Context, db store.DB, p paddock.Partition) {
+	l := newLedger(ctx, db, p, g.window)
+	for l.inherit() != nil {
+		if !l.pause() {
+			return
+		}
+	}
+	g.mu.Lock()
+	if ctx.Err() == nil {
+		g.ledgers[p] = l
+		close(g.opened)
+		g.opened = make(chan struct{})
+	}
+	g.mu.Unlock()
+
+	for l.pause() {
+		l.tidy()
+	}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ledgers[p] == l {
+		delete(g.ledgers, p)
+	}
+}
+
+// ledger returns the ledger of the present term, or else a channel that says when to look again.
+func (g *Grantor) ledger(p paddock.Partition) (*ledger, <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l := g.ledgers[p]; l != nil && l.ctx.Err() == nil {
+		return l, nil
+	}
+	return nil, g.opened
+}
+
+// Enter implements store.Gate. It returns once no mount can still use the keys.
+func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, _ uint64) (leave func(), err error) {
+	cacheable := make([]store.Key, 0, len(keys))
+	for _, k := range keys {
+		if Cacheable(k) {
+			cacheable = append(cacheable, k)
+		}
+	}
+	if len(cacheable) == 0 {
+		return func() {}, nil
+	}
+	for {
+		l, opened := g.ledger(p)
+		if l != nil {
+			return l.enter(ctx, cacheable)
+		}
+		select {
+		case <-opened:
+		case <-time.After(time.Second):
+			return nil, fmt.Errorf("the grants of partition %d are not known here: %w", p, paddock.ErrNotLeader)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,102 @@
+// Package grant lets mounts cache keys of the store, and takes them back before they change.
+//
+// A mount keeps a watch on each partition that it caches from. Under the watch it
+// is granted keys, one by one, which it may use until they are recalled, but only
+// while the watch's window is open. Each poll pushes the window a few seconds on.
+// A change waits until every holder of its keys has confirmed the recall or seen
+// its window close. A window that closes never reopens: both sides forget the watch.
+//
+// So one small call a second keeps any number of keys cached, and a mount that
+// dies delays only changes to the very keys that it held, for one window at most.
+//
+// Who holds what is kept in memory. The store has only marks: which watches there
+// are, and which keys are granted to any of them. A new leader assumes that every
+// marked watch holds every marked key, and lets all other changes through at once.
+//
+// Windows are measured on two machines, so this rests on their clocks running at
+// nearly the same rate. Nothing but the freshness of cached reads does.
+package grant
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple PollRequest PollReply Position FetchRequest Wanted FetchReply Granted
+
+// These calls go to the leader of the request's partition. Both are safe to repeat.
+var (
+	// Poll confirms recalls, waits up to PollHold for more, and extends the window.
+	Poll = wire.Method[PollRequest, PollReply]{ID: 900, Name: "grant.Poll", Roles: paddock.AnyRole}
+	// Fetch grants keys and returns their values. It leaves out those that are not worth caching now.
+	Fetch = wire.Method[FetchRequest, FetchReply]{ID: 901, Name: "grant.Fetch", Roles: paddock.AnyRole}
+)
+
+const (
+	// PollHold is how long a poll waits for something to recall.
+	PollHold = time.Second
+	// MaxFetch bounds the keys of one fetch.
+	MaxFetch = 256
+)
+
+// A WatchID is drawn at random by the mount.
+type WatchID uint64
+
+// A Stage says where in the life of its watch a poll comes.
+type Stage uint8
+
+// The stages.
+const (
+	Continue Stage = iota
+	Begin          // the watch is new, and holds nothing
+	End            // the mount, and its kernel, have dropped everything
+)
+
+// A Position counts one leader's recalls to one watch.
+type Position struct{ Leader, Recalls uint64 }
+
+// A PollRequest keeps a watch going.
+type PollRequest struct {
+	Partition paddock.Partition
+	Watch     WatchID
+	Stage     Stage
+	// Done is that of the last reply whose recalls have all taken effect.
+	Done Position
+}
+
+// A PollReply has keys to drop.
+type PollReply struct {
+	// Lapsed says that the watch is over.
+	Lapsed   bool
+	Recalled []string
+	Position Position
+	// Window is how long the grants stay good, counted from when the request was sent.
+	Window time.Duration
+}
+
+// A FetchRequest asks for keys.
+type FetchRequest struct {
+	Partition paddock.Partition
+	Watch     WatchID
+	Keys      []Wanted
+}
+
+// A Wanted is a key to be granted.
+type Wanted struct {
+	Key string
+	// OnPath says that paths lead through it, which makes it worth caching even if it is brand new.
+	OnPath bool
+}
+
+// A FetchReply has the keys that were granted. A recall may overtake it, and then wins.
+type FetchReply struct{ Granted []Granted }
+
+// A Granted is a key and its value, which is empty if the key is absent.
+type Granted struct {
+	Key   string
+	Value []byte
+}
