@@ -43,6 +43,8 @@ type JoinReply struct {
 	Epoch      paddock.Epoch
 	Lease      time.Duration
 	Partitions int
+	// SquashRoot says that root on this mount counts as nobody, which its cache must know.
+	SquashRoot bool
 }
 
 // A RenewRequest keeps an epoch alive, and reports what it holds open.

@@ -376,8 +376,8 @@ func (z *FenceRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -385,6 +385,7 @@ func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Lease)
 	o = msgp.AppendInt(o, z.Partitions)
+	o = msgp.AppendBool(o, z.SquashRoot)
 	return
 }
 
@@ -421,6 +422,14 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SquashRoot, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SquashRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -435,7 +444,7 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinReply) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize
+	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -6,8 +6,8 @@
 // told. A change that fails with anything but a syscall.Errno may or may not have
 // taken effect.
 //
-// A read goes through ask and a change through change, both in calls.go. Bytes
-// that are written wait in a draft until they are published.
+// A read goes to the cache (cached.go) or through ask, and a change through change
+// (calls.go). Bytes that are written wait in a draft until they are published.
 package client
 
 import (
@@ -17,12 +17,14 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -48,8 +50,10 @@ type Config struct {
 	Patience time.Duration
 	// BufferBytes bounds the file data in memory: what is written but not yet stored, and what is read ahead.
 	BufferBytes int64
-	Log         *slog.Logger
-	Metrics     prometheus.Registerer
+	// NoCache asks a server at every call, so that no answer rests on the rate of a clock.
+	NoCache bool
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Client is one mount's use of the filesystem, through any number of epochs.
@@ -58,11 +62,14 @@ type Client struct {
 	pool    *wire.Pool
 	router  *route.Router
 	reader  *data.Reader
+	cache   *cache.Cache // nil if there is none
 	files   *openFiles
 	lockers *lockers
 	metrics *metrics
 
 	writeBuffers *buffers
+	squashRoot   atomic.Bool
+
 	// Reading ahead has memory of its own, so that it never holds up a writer.
 	aheadRoom *semaphore.Weighted
 
@@ -98,6 +105,9 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.session = first
+	if !config.NoCache {
+		c.cache = cache.New(c.router)
+	}
 	c.metrics = newMetrics(c, config.Metrics)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.running.Go(func() { c.stayJoined(first) })
@@ -114,6 +124,7 @@ func (c *Client) Close(ctx context.Context) error {
 	}
 	c.stop()
 	defer c.pool.Close()
+	c.cache.Close(ctx)
 	return errors.Join(append(errs, c.session.lease.Leave(ctx))...)
 }
 
@@ -121,6 +132,7 @@ func (c *Client) Close(ctx context.Context) error {
 func (c *Client) Abandon() {
 	c.pool.Close()
 	c.stop()
+	c.cache.Close(c.ctx)
 }
 
 func (c *Client) stop() {

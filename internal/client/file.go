@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
 )
 
@@ -28,6 +29,7 @@ type file struct {
 	checkedAt time.Time
 	windows   []window // of the extent map, all as of attr.Version
 	draft     *draft   // nil unless it has been opened for writing, and after a failure
+	written   bool     // it has been opened for writing
 	// heldUnder is the session whose reports have kept the file from being freed.
 	heldUnder *session
 }
@@ -76,6 +78,10 @@ func (f *file) recent(ctx context.Context) (api.Attr, error) {
 
 // open asks whether the caller may use the file, and learns its present state.
 func (f *file) open(ctx context.Context, s *session, who Caller, want uint32) error {
+	if attr, ok := f.client.cachedRecord(f.inode); ok && want&access.Write == 0 {
+		f.see(&attr) // the extents can wait: the kernel may well have the bytes
+		return f.client.May(who, &attr, want)
+	}
 	f.mu.Lock()
 	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == s}
 	f.mu.Unlock()

@@ -97,7 +97,7 @@ func newHandle(f *file, s *session, who Caller, flags int) *Handle {
 	defer f.mu.Unlock()
 	f.heldUnder = s
 	if Wants(flags)&access.Write != 0 {
-		h.draft = f.draftUnder(s)
+		h.draft, f.written = f.draftUnder(s), true
 	}
 	return h
 }
@@ -113,6 +113,14 @@ func (h *Handle) LastAttr() api.Attr {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	return h.file.visible()
+}
+
+// Pristine reports whether all that has been read of the file was published, as
+// it is unless this mount has had the file open for writing at the same time.
+func (h *Handle) Pristine() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return !h.file.written
 }
 
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	calls                     *prometheus.CounterVec
+	cacheHits                 prometheus.Counter
 	fences, lostDrafts        prometheus.Counter
 	readBytes, publishedBytes prometheus.Counter
 }
@@ -21,6 +22,7 @@ func newMetrics(c *Client, registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		calls: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_mount_calls_total", Help: "Calls to metadata servers, without their retries."}, []string{"method"}),
+		cacheHits:      counter("paddock_mount_cache_hits_total", "Calls that were answered from the cache."),
 		fences:         counter("paddock_mount_fences_total", "Epochs of this mount that were fenced."),
 		lostDrafts:     counter("paddock_mount_failed_files_total", "Files whose unpublished writes were dropped."),
 		readBytes:      counter("paddock_mount_read_bytes_total", "Bytes of files that were read."),

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"syscall"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/access"
@@ -11,13 +13,21 @@ import (
 
 // Lookup returns what a name in dir refers to.
 func (c *Client) Lookup(ctx context.Context, who Caller, dir paddock.Inode, name string) (api.Attr, error) {
-	request := &api.LookupRequest{Dir: dir, Name: name}
-	return c.seen(askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller))
+	answer, err := c.Walk(ctx, who, dir, name)
+	if err != nil || !answer.partial {
+		return answer.Attr, err
+	}
+	attr, err := c.GetAttr(ctx, answer.Inode)
+	if errors.Is(err, syscall.ESTALE) {
+		return c.Lookup(ctx, who, dir, name) // it was removed just now
+	}
+	return attr, err
 }
 
 // GetAttr is stat(2).
 func (c *Client) GetAttr(ctx context.Context, inode paddock.Inode) (api.Attr, error) {
-	return c.seen(ask(ctx, c, inode.Partition(), api.GetAttr, &api.InodeRequest{Inode: inode}))
+	answer, err := c.Stat(ctx, inode)
+	return answer.Attr, err
 }
 
 // seen takes note of a server's answer, and adds to it what this mount has written but not published.
@@ -33,17 +43,20 @@ func (c *Client) seen(attr *api.Attr, err error) (api.Attr, error) {
 
 // Access is access(2). Want has the bits of package access.
 func (c *Client) Access(ctx context.Context, who Caller, inode paddock.Inode, want uint32) error {
-	attr, err := c.GetAttr(ctx, inode)
-	if err != nil {
-		return err
+	attr, ok := c.cachedRecord(inode)
+	if !ok {
+		var err error
+		if attr, err = c.GetAttr(ctx, inode); err != nil {
+			return err
+		}
 	}
-	return who.May(&attr, want)
+	return c.May(who, &attr, want)
 }
 
 // May returns EACCES unless the attributes give the caller all that it wants.
-func (who Caller) May(attr *api.Attr, want uint32) error {
+func (c *Client) May(who Caller, attr *api.Attr, want uint32) error {
 	var known api.Caller
-	return as(who, &known, func() error { return access.Check(attr, &known, want) })
+	return as(who, &known, func() error { return access.Check(attr, new(c.countsAs(known)), want) })
 }
 
 // Make is mkdir(2), mknod(2) or symlink(2), by the type in the request's mode.

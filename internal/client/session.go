@@ -29,6 +29,7 @@ func (c *Client) join(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.squashRoot.Store(l.SquashesRoot())
 	return &session{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log)}, nil
 }
 

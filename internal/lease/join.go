@@ -37,7 +37,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 			return nil, err
 		}
 	}
-	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions()}, nil
+	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot}, nil
 }
 
 func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {

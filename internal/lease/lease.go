@@ -84,6 +84,9 @@ func (l *Lease) Epoch() paddock.Epoch { return l.granted.Epoch }
 // Partitions returns how many partitions the filesystem has.
 func (l *Lease) Partitions() int { return l.granted.Partitions }
 
+// SquashesRoot reports whether the servers take root on this mount for nobody.
+func (l *Lease) SquashesRoot() bool { return l.granted.SquashRoot }
+
 // Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
 func (l *Lease) Context() context.Context { return l.ctx }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 )
 
 const (
@@ -20,16 +21,20 @@ const (
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	var attr api.Attr
+	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
 	if f := fs.files.get(in.Fh()); f != nil {
-		attr, err = f.Attr(r.ctx)
+		answer.Attr, err = f.Attr(r.ctx)
 	} else {
-		attr, err = fs.client.GetAttr(r.ctx, r.inode)
+		answer, err = fs.client.Stat(r.ctx, r.inode)
 	}
-	fillAttr(&out.Attr, &attr)
-	return r.end(err)
+	fillAttr(&out.Attr, &answer.Attr)
+	status := r.end(err)
+	if r.prompt() {
+		out.SetTimeout(answer.AttrLasts)
+	}
+	return status
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

@@ -19,6 +19,8 @@ type openFile struct {
 	direct bool
 	// lockedAt is the file's version when a lock was last taken through the handle.
 	lockedAt atomic.Uint64
+	// version is the file's when it was opened.
+	version uint64
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -43,14 +45,14 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	return r.endChange(err)
 }
 
-// opened chooses how the kernel treats a file. It drops the file's pages in every case.
+// opened chooses how the kernel treats a file.
 //
 // Most readers use the page cache. Writers bypass it, which saves a copy, and keeps
 // the kernel from cutting writes at pages and from caching an append at the wrong offset.
 // There are two exceptions. Only a cached O_SYNC write is followed by an FSYNC,
 // which marks its end exactly. And before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.OpenOut) {
-	f := &openFile{Handle: handle}
+	f := &openFile{Handle: handle, version: handle.LastAttr().Version}
 	switch mode := flags & syscall.O_ACCMODE; {
 	case mode == syscall.O_RDONLY:
 		// A reader's close has nothing to do, unless it is to drop its process's locks.
@@ -62,6 +64,9 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 		}
 	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
 		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
+	}
+	if fs.pages.keep(f) {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	out.Fh = fs.files.add(f)
 }
@@ -137,5 +142,7 @@ func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 }
 
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	fs.files.remove(in.Fh).Release()
+	f := fs.files.remove(in.Fh)
+	fs.pages.closed(f)
+	f.Release()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 )
 
@@ -17,6 +18,7 @@ type filesystem struct {
 	log      *slog.Logger
 	threads  *threads
 	dirNames *dirNames
+	pages    *pages
 	files    table[*openFile]
 	dirs     table[*openDir]
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
@@ -24,12 +26,14 @@ type filesystem struct {
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames()}
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames(), pages: newPages()}
 }
 
 func (fs *filesystem) Init(server *fuse.Server) {
 	fs.server = server
 	fs.mapsDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	// A negative offset leaves the pages alone, and so waits for no lock.
+	fs.client.OnRecall(func(inode paddock.Inode) { server.InodeNotify(uint64(inode), -1, 0) })
 }
 
 // A table gives numbers to the handles that the kernel holds.

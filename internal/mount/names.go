@@ -12,13 +12,18 @@ import (
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
-	attr, err := fs.client.Lookup(r.ctx, r.caller, r.inode, name)
+	answer, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	if err == nil {
-		err = checkSpecial(&attr, r.caller, thread(in.Pid))
+		err = fs.checkSpecial(&answer.Attr, r.caller, thread(in.Pid))
 	}
-	fs.found(&attr, schema.Link{Dir: r.inode, Name: name})
-	fillEntry(out, &attr)
-	return r.end(err)
+	fs.found(&answer.Attr, schema.Link{Dir: r.inode, Name: name})
+	fillEntry(out, &answer.Attr)
+	status := r.end(err)
+	if r.prompt() {
+		out.SetEntryTimeout(answer.NameLasts)
+		out.SetAttrTimeout(answer.AttrLasts)
+	}
+	return status
 }
 
 func (fs *filesystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
 )
 
@@ -30,6 +31,7 @@ type request struct {
 	inode  paddock.Inode
 	caller client.Caller
 
+	began  time.Time
 	log    *slog.Logger
 	cancel context.CancelFunc
 	watch  *time.Timer
@@ -42,6 +44,7 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 		ctx:    ctx,
 		inode:  paddock.Inode(header.NodeId),
 		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.groups, Within: caller.within},
+		began:  time.Now(),
 		log:    fs.log,
 		cancel: cancel,
 		watch: time.AfterFunc(uninterruptibleFor, func() {
@@ -61,6 +64,10 @@ func awaitStop(ctx context.Context, interrupted <-chan struct{}, caller thread) 
 		time.Sleep(signalPollInterval)
 	}
 }
+
+// prompt reports whether the reply may carry timeouts. The kernel counts them from
+// when it gets the reply, so one that was held up, as by a pause, would outlast its grant.
+func (r *request) prompt() bool { return time.Since(r.began) < cache.Slack/5 }
 
 // end finishes a request that changes nothing, and so can be made again after EINTR.
 func (r *request) end(err error) fuse.Status {

@@ -20,15 +20,15 @@ func isSpecial(attr *api.Attr) bool {
 
 // checkSpecial refuses the look-up of a FIFO, socket or device if the caller is
 // about to use it without permission. The kernel opens those itself, with no further request.
-func checkSpecial(attr *api.Attr, who client.Caller, caller thread) error {
-	if !isSpecial(attr) || who.May(attr, access.Read|access.Write) == nil {
+func (fs *filesystem) checkSpecial(attr *api.Attr, who client.Caller, caller thread) error {
+	if !isSpecial(attr) || fs.client.May(who, attr, access.Read|access.Write) == nil {
 		return nil
 	}
 	call, ok := caller.awaitBlocked()
 	if !ok {
 		return nil
 	}
-	return who.May(attr, wantedBy(call))
+	return fs.client.May(who, attr, wantedBy(call))
 }
 
 // wantedBy returns the permissions that a system call needs on the last component of its path.

@@ -38,6 +38,16 @@ func (c *Call) GetAttr(r *api.InodeRequest) (*api.Attr, error) {
 	return n.stat(c.Tx), nil
 }
 
+// Record is GetAttr without what a directory keeps outside its record: its latest
+// times and its count of subdirectories. It is enough to check permissions.
+func (c *Call) Record(id paddock.Inode) (api.Attr, error) {
+	n, err := load(c.Tx, id)
+	if err != nil {
+		return api.Attr{}, err
+	}
+	return *n.attr(), nil
+}
+
 // Open is open(2) of a node that exists. It changes nothing, and returns the first extents.
 func (c *Call) Open(r *api.OpenRequest) (*api.ExtentsReply, error) {
 	n, err := load(c.Tx, r.Inode)

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cache"
+	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// youngFor is how long after a change a file is taken for output, and not worth caching.
+const youngFor = 2 * time.Second
+
+// An Answer is an inode's attributes, and how long the kernel may go on trusting them.
+type Answer struct {
+	api.Attr
+	// AttrLasts holds unless the function given to OnRecall is told otherwise. NameLasts holds regardless.
+	// Both must start to run within cache.Slack of the call.
+	AttrLasts, NameLasts time.Duration
+	partial              bool // see Walk
+}
+
+// OnRecall names a function that must make the kernel forget an inode's attributes before it returns.
+func (c *Client) OnRecall(forget func(paddock.Inode)) {
+	c.cache.OnRecall(func(k store.Key) {
+		if schema.TableOf(k) != schema.Entries {
+			forget(schema.Number[paddock.Inode](k, 0))
+		}
+	})
+}
+
+// Walk is Lookup as one step along a path. Of a directory it may leave out the
+// times and the link count, which change with every create in it.
+//
+// Only the names of directories are lent to the kernel. A file's name is looked up
+// here at each use, so replacing a file never has to wait for a kernel.
+func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
+	request := &api.LookupRequest{Dir: dir, Name: name}
+	entry := schema.EntryKey(dir, name)
+	var answer Answer
+	hit, err := c.recall(who, &request.Caller, func(call *namespace.Call, tx *cache.Tx) error {
+		child, err := call.Lookup(request)
+		if err != nil {
+			return err
+		}
+		if answer.Attr, err = call.Record(child); err != nil {
+			return err
+		}
+		if answer.partial = isDir(&answer.Attr); !answer.partial {
+			answer.AttrLasts = tx.Lasts()
+		} else if parent, _ := call.Record(dir); parent.Mode&0o111 == 0o111 {
+			// The kernel checks no permissions on names that it holds, so they must be everybody's to see.
+			answer.NameLasts = tx.Lend(entry)
+		}
+		return nil
+	})
+	if hit {
+		return c.seenFor(answer, err)
+	}
+	attr, err := askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller)
+	switch {
+	case errors.Is(err, syscall.ENOENT) && c.cache.Repeats(entry, 0):
+		c.cache.Want(schema.InodeKey(dir), true)
+		c.cache.Want(entry, false)
+	case err == nil && (isDir(attr) && c.cache.Repeats(entry, uint64(attr.Inode)) || !isDir(attr) && c.settled(entry, attr)):
+		c.cache.Want(schema.InodeKey(dir), true)
+		c.cache.Want(entry, isDir(attr))
+		c.cache.Want(schema.InodeKey(attr.Inode), isDir(attr))
+	}
+	answer = Answer{}
+	answer.Attr, err = c.seen(attr, err)
+	return answer, err
+}
+
+// Stat is GetAttr for the kernel.
+func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) {
+	request := &api.InodeRequest{Inode: inode}
+	var answer Answer
+	hit, err := c.recall(Caller{}, new(api.Caller), func(call *namespace.Call, tx *cache.Tx) error {
+		attr, err := call.GetAttr(request)
+		// A directory's are never lent, since Walk may overwrite them with less.
+		if err == nil {
+			if answer.Attr = *attr; !isDir(attr) {
+				answer.AttrLasts = tx.Lasts()
+			}
+		}
+		return err
+	})
+	if hit {
+		return c.seenFor(answer, err)
+	}
+	attr, err := ask(ctx, c, inode.Partition(), api.GetAttr, request)
+	if err == nil && isDir(attr) && c.settled(schema.ChangeTimeKey(inode), attr) {
+		c.cache.Want(schema.InodeKey(inode), true)
+		c.cache.Want(schema.ChangeTimeKey(inode), false)
+		c.cache.Want(schema.SubdirectoriesKey(inode), false)
+	}
+	answer = Answer{}
+	answer.Attr, err = c.seen(attr, err)
+	return answer, err
+}
+
+// cachedRecord returns enough of the attributes to check permissions, if the inode is cached and has a name.
+func (c *Client) cachedRecord(inode paddock.Inode) (attr api.Attr, ok bool) {
+	hit, err := c.recall(Caller{}, new(api.Caller), func(call *namespace.Call, _ *cache.Tx) (err error) {
+		attr, err = call.Record(inode)
+		return err
+	})
+	return attr, hit && err == nil && attr.Links > 0
+}
+
+// recall runs a rule on the cache, and reports whether that had all that the rule needed.
+func (c *Client) recall(who Caller, sent *api.Caller, rule func(*namespace.Call, *cache.Tx) error) (hit bool, err error) {
+	err = as(who, sent, func() (err error) {
+		hit = c.cache.Read(func(tx *cache.Tx) { err = rule(&namespace.Call{Tx: tx, Caller: c.countsAs(*sent)}, tx) })
+		if !hit {
+			return nil
+		}
+		return err
+	})
+	if hit {
+		c.metrics.cacheHits.Inc()
+	}
+	return hit, err
+}
+
+// countsAs returns who the servers would take the caller for.
+func (c *Client) countsAs(caller api.Caller) api.Caller {
+	if c.squashRoot.Load() {
+		return access.SquashRoot(caller)
+	}
+	return caller
+}
+
+// seenFor is seen for an answer from the cache. What this mount has yet to publish is not lent.
+func (c *Client) seenFor(answer Answer, err error) (Answer, error) {
+	attr, err := c.seen(&answer.Attr, err)
+	if attr != answer.Attr {
+		answer.AttrLasts = 0
+	}
+	answer.Attr = attr
+	return answer, err
+}
+
+// settled reports whether the inode has not changed lately, and is asked about again and again.
+func (c *Client) settled(k store.Key, attr *api.Attr) bool {
+	return time.Since(time.Unix(0, attr.Ctime)).Abs() > youngFor && c.cache.Repeats(k, uint64(attr.Inode)^uint64(attr.Ctime))
+}
+
+func isDir(attr *api.Attr) bool { return attr.Mode&syscall.S_IFMT == syscall.S_IFDIR }
