@@ -1,0 +1,218 @@
+package lease_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/storetest"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	length     = 10 * time.Second
+	partitions = 3
+)
+
+// A farm is a keeper on a real store that can be made to stop answering.
+type farm struct {
+	*testing.T
+	store.DB
+	net    *simnet.Net
+	keeper *lease.Keeper
+	depose func()
+	// storeDown fails every transaction. arenasStuck holds up fences between revoking and recording.
+	storeDown, arenasStuck atomic.Bool
+}
+
+func (f *farm) View(ctx context.Context, home paddock.Partition, fn func(store.Tx) error) error {
+	return f.Update(ctx, home, fn)
+}
+
+func (f *farm) Update(ctx context.Context, home paddock.Partition, fn func(store.Tx) error) error {
+	if f.storeDown.Load() {
+		return paddock.ErrUnavailable
+	}
+	return f.DB.Update(ctx, home, fn)
+}
+
+func onFarm(t *testing.T, test func(*farm)) {
+	storetest.Bubble(t, func(t *testing.T) {
+		f := &farm{T: t, net: simnet.New(), depose: func() {}}
+		node := f.net.Node("meta1", paddock.RoleServer)
+		server := wire.NewServer(node)
+		f.DB = storetest.Start(t, partitions, func(c *store.Config) { c.Server = server })
+		f.keeper = lease.NewKeeper(lease.Config{DB: f, Server: server, Length: length, Log: slog.New(slog.DiscardHandler),
+			FenceArenas: func(ctx context.Context, _ paddock.Epoch) {
+				for f.arenasStuck.Load() && ctx.Err() == nil {
+					time.Sleep(time.Millisecond)
+				}
+			}})
+		listener, _ := node.Listen("meta1")
+		var serving sync.WaitGroup
+		serving.Go(func() { server.Serve(t.Context(), listener) })
+		t.Cleanup(serving.Wait)
+		f.elect()
+		defer func() { f.depose() }()
+		test(f)
+	})
+}
+
+func (f *farm) elect() {
+	f.depose()
+	ctx, cancel := context.WithCancel(f.Context())
+	var leading sync.WaitGroup
+	leading.Go(func() { f.keeper.Lead(ctx) })
+	f.depose = func() { cancel(); leading.Wait() }
+}
+
+func (f *farm) router(name string, role paddock.Role) *route.Router {
+	pool := wire.NewPool(f.net.Node(name, role))
+	f.Cleanup(pool.Close)
+	return route.New(pool, []string{"meta1"})
+}
+
+func (f *farm) take(router *route.Router, request lease.Request) *lease.Lease {
+	f.Helper()
+	l, err := lease.Take(f.Context(), router, request)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(l.Abandon)
+	return l
+}
+
+func (f *farm) mount(name string) *lease.Lease {
+	return f.take(f.router(name, paddock.RoleMount), lease.Request{Name: name})
+}
+
+// expect checks the epoch's state, and that a recorded fence is in every partition.
+func (f *farm) expect(l *lease.Lease, want schema.EpochState) {
+	f.Helper()
+	err := f.DB.View(f.Context(), paddock.Control, func(tx store.Tx) error {
+		if got := schema.Get[schema.Epoch](tx, schema.EpochKey(l.Epoch())).State; got != want {
+			return errors.New("it is " + got.String())
+		}
+		for p := range paddock.Partition(partitions) {
+			if s := schema.Get[schema.Standing](tx, schema.StandingKey(p, l.Epoch())); want == schema.Fenced && (s == nil || !s.Fenced) {
+				return errors.New("a partition lacks the fence")
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		f.Errorf("epoch %d should be %v: %v", l.Epoch(), want, err)
+	}
+}
+
+func TestOnlyTheSilentMountIsFenced(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		silent, healthy := f.mount("a"), f.mount("b")
+		mend := f.net.Isolate("a")
+		time.Sleep(length - 2*time.Second)
+		f.expect(silent, schema.Live)
+		time.Sleep(3 * time.Second)
+		f.expect(silent, schema.Fenced)
+		f.expect(healthy, schema.Live)
+		mend()
+		time.Sleep(length)
+		if !errors.Is(context.Cause(silent.Context()), paddock.ErrFenced) {
+			f.Error("the holder never heard of its fence")
+		}
+	})
+}
+
+func TestOutageOfTheStoreEndsNoLease(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		l := f.mount("a")
+		mend := f.net.Isolate("a")
+		f.storeDown.Store(true)
+		time.Sleep(10 * length)
+		f.storeDown.Store(false)
+		time.Sleep(time.Second)
+		mend()
+		time.Sleep(2 * length)
+		f.expect(l, schema.Live)
+	})
+}
+
+func TestNextLeaderFinishesAFenceThoughItsHolderRenews(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		l := f.mount("a")
+		f.arenasStuck.Store(true)
+		mend := f.net.Isolate("a")
+		time.Sleep(length + time.Second)
+		f.expect(l, schema.Fencing)
+		f.depose()
+		mend()
+		f.arenasStuck.Store(false)
+		f.elect()
+		time.Sleep(time.Second)
+		f.expect(l, schema.Fenced)
+	})
+}
+
+func TestRestartFencesItsOwnEarlierEpochButNoNamesake(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		router := f.router("a", paddock.RoleMount)
+		first := f.take(router, lease.Request{Name: "a"})
+		namesake := f.take(f.router("b", paddock.RoleMount), lease.Request{Name: "a"})
+		second := f.take(router, lease.Request{Name: "a"})
+		time.Sleep(time.Second)
+		f.expect(first, schema.Fenced)
+		f.expect(namesake, schema.Live)
+		f.expect(second, schema.Live)
+	})
+}
+
+func TestCheckerAndMountsKeepEachOtherOut(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		mount, admin := f.mount("a"), f.router("admin", paddock.RoleAdmin)
+		check := lease.Request{Name: "fsck", Purpose: schema.ForCheck}
+		if _, err := lease.Take(f.Context(), admin, check); !errors.Is(err, syscall.EBUSY) {
+			f.Fatalf("a check began beside a mount: %v", err)
+		}
+		if err := mount.Leave(f.Context()); err != nil {
+			f.Fatal(err)
+		}
+		checker := f.take(admin, check)
+		checker.Abandon()
+		f.mount("b") // waits
+		f.expect(checker, schema.Fenced)
+	})
+}
+
+func TestCensusWaitsForEveryEpochToReportOrBeFenced(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		file := paddock.MakeInode(1, 7)
+		var opened atomic.Bool
+		f.take(f.router("a", paddock.RoleMount), lease.Request{Name: "a", Open: func(time.Time) ([]paddock.Inode, bool) {
+			if opened.Load() {
+				return []paddock.Inode{paddock.MakeInode(2, 7), file}, true
+			}
+			return nil, true
+		}})
+		silent := f.mount("b")
+		time.Sleep(length / 2)
+		opened.Store(true)
+		defer f.net.Isolate("b")()
+		reply, err := route.Call(f.Context(), f.router("admin", paddock.RoleAdmin), paddock.Control, api.Census, &api.CensusRequest{Partition: 1})
+		if err != nil || !slices.Equal(reply.Open, []paddock.Inode{file}) {
+			f.Errorf("got %v, %v", reply, err)
+		}
+		f.expect(silent, schema.Fenced)
+	})
+}
