@@ -124,7 +124,7 @@ func (l *library) Access(name string) error {
 	if err != nil {
 		return err
 	}
-	return superuser.May(&attr, access.Read)
+	return l.client.May(superuser, &attr, access.Read)
 }
 
 func (l *library) Open(name string, flags int) (io.ReadWriteCloser, error) {
