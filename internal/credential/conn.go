@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/rawio"
 )
 
 // A conn is a TLS connection, and what its handshake proved.
@@ -22,7 +23,7 @@ type conn struct {
 }
 
 func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role) *conn {
-	c := &conn{socket: &socket{Conn: tcp}, network: n}
+	c := &conn{socket: &socket{Conn: rawio.Socket(tcp)}, network: n}
 	// A label travels as the name of an application protocol, which costs no round trip. Servers accept none, and so any.
 	var label string
 	c.Conn = side(c.socket, &tls.Config{

@@ -7,14 +7,16 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fusedev"
 )
 
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
 type filesystem struct {
 	fuse.RawFileSystem
 	client   *client.Client
-	server   *fuse.Server
+	device   *fusedev.Device
 	log      *slog.Logger
 	threads  *threads
 	dirNames *dirNames
@@ -29,11 +31,11 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames(), pages: newPages()}
 }
 
-func (fs *filesystem) Init(server *fuse.Server) {
-	fs.server = server
-	fs.mapsDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
-	// A negative offset leaves the pages alone, and so waits for no lock.
-	fs.client.OnRecall(func(inode paddock.Inode) { server.InodeNotify(uint64(inode), -1, 0) })
+// attach must be called before the first request is served.
+func (fs *filesystem) attach(device *fusedev.Device) {
+	fs.device, device.Overdue = device, cache.Slack
+	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	fs.client.OnRecall(func(inode paddock.Inode) { device.ForgetAttributes(uint64(inode)) })
 }
 
 // A table gives numbers to the handles that the kernel holds.

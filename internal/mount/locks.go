@@ -53,7 +53,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	}
 	if version := f.LastAttr().Version; err == nil && f.lockedAt.Swap(version) != version {
 		// The last holder's bytes must not hide behind cached pages, or mapped ones.
-		fs.server.InodeNotify(in.NodeId, 0, 0)
+		fs.device.ForgetPages(in.NodeId)
 	}
 	return r.endChange(err)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fusedev"
 )
 
 const (
@@ -50,26 +51,22 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 	fs := newFilesystem(c, log)
 	defer fs.threads.close()
-	server, err := fuse.NewServer(fs, config.Mountpoint, options(config, log))
+	device, err := fusedev.Mount(config.Mountpoint, fs, options(config, log))
 	if err != nil {
 		return fmt.Errorf("mounting %s: %w (is fuse3 installed, and may this user open /dev/fuse?)", config.Mountpoint, err)
 	}
-	served := make(chan struct{})
-	go func() {
-		defer close(served)
-		server.Serve()
-	}()
-	if err = server.WaitMount(); err == nil {
-		if config.Ready != nil {
-			config.Ready()
-		}
-		select {
-		case <-served:
-			return nil
-		case <-ctx.Done():
-		}
+	fs.attach(device)
+	served := make(chan error, 1)
+	go func() { served <- device.Serve() }()
+	if config.Ready != nil {
+		config.Ready()
 	}
-	err = cmp.Or(err, Detach(config.Mountpoint))
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	err = Detach(config.Mountpoint)
 	select {
 	case <-served:
 	case <-time.After(lingerFor):
@@ -78,22 +75,14 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 }
 
 func options(config Config, log *slog.Logger) *fuse.MountOptions {
-	root := os.Geteuid() == 0
-	var extra []string
-	if root {
-		extra = []string{"suid", "dev"}
-	}
 	return &fuse.MountOptions{
-		FsName:             subtype,
 		Name:               subtype,
-		Options:            append(extra, config.Options...),
-		AllowOther:         root,
-		DirectMount:        root,
+		Options:            config.Options,
+		AllowOther:         os.Geteuid() == 0,
 		MaxWrite:           maxPartBytes,
 		MaxBackground:      maxBackground,
 		EnableLocks:        true,
 		DisableReadDirPlus: true,
-		DisableSplice:      true,
 		// The servers clear setuid bits, which spares each write a request for security.capability.
 		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2 |
 			fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,

@@ -77,7 +77,7 @@ func (fs *filesystem) found(attr *api.Attr, name schema.Link) {
 	dropped := make(chan struct{})
 	go func() {
 		defer close(dropped)
-		fs.server.EntryNotify(uint64(old.Dir), old.Name) // fails if the kernel has forgotten it already
+		fs.device.ForgetName(uint64(old.Dir), old.Name)
 	}()
 	select {
 	case <-dropped:

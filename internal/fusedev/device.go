@@ -1,0 +1,199 @@
+// Package fusedev carries requests between /dev/fuse and go-fuse's protocol server.
+//
+// go-fuse's own loop parks threads in blocking reads, so that a request which needs the
+// network passes through three or four threads, and waking those is most of what it
+// costs. Here the device is one more descriptor in the runtime's poller. A request, its
+// calls and their replies can then all be served by the one thread that is awake.
+//
+// Owning the loop also shows when a reply really reached the kernel, which
+// matters because its timeouts run from then.
+package fusedev
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/rawio"
+)
+
+// The operations whose frames this package looks into.
+const (
+	opLookup      = 1
+	opGetAttr     = 3
+	opRead        = 15
+	opGetXattr    = 22
+	opListXattr   = 23
+	opReadDir     = 28
+	opIoctl       = 39
+	opReadDirPlus = 44
+)
+
+const (
+	inHeaderBytes  = int(unsafe.Sizeof(fuse.InHeader{}))
+	outHeaderBytes = int(unsafe.Sizeof(fuse.OutHeader{}))
+	// smallBytes holds any request but a write, and any reply but those of isBulky.
+	smallBytes = 8 << 10
+	// largeBytes holds any at all. Only the pages that are touched take memory.
+	largeBytes     = 1<<20 + smallBytes
+	maxIdleWorkers = 16
+)
+
+type large [largeBytes]byte
+
+// A Device is one mounted FUSE connection.
+type Device struct {
+	// Overdue is how long a reply may take to reach the kernel before its timeouts are revoked.
+	Overdue time.Duration
+
+	file     *os.File
+	raw      syscall.RawConn
+	reader   *rawio.Reader
+	protocol *fuse.ProtocolServer
+	offered  uint64
+
+	larges  sync.Pool
+	work    chan request
+	idle    atomic.Int32
+	workers sync.WaitGroup
+}
+
+// A request is a frame from the kernel.
+type request struct {
+	frame    []byte
+	borrowed *large // what frame lies in, if it is large
+}
+
+func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
+
+// Mount mounts fs, and returns once the kernel and it have agreed on a protocol. Calls wait until Serve.
+func Mount(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+	fd, err := attach(mountpoint, options)
+	if err != nil {
+		return nil, err
+	}
+	d := &Device{protocol: fuse.NewProtocolServer(fs, options), work: make(chan request)}
+	d.larges.New = func() any { return new(large) }
+	if err := d.greet(fd); err != nil {
+		d.file.Close()
+		return nil, fmt.Errorf("greeting the kernel: %w", err)
+	}
+	return d, nil
+}
+
+func (d *Device) greet(fd int) error {
+	err := syscall.SetNonblock(fd, true)
+	if d.file = os.NewFile(uintptr(fd), "/dev/fuse"); err != nil {
+		return err
+	}
+	if d.raw, err = d.file.SyscallConn(); err != nil {
+		return err
+	}
+	d.reader = rawio.NewReader(d.raw)
+	buffer := d.larges.Get().(*large)
+	n, err := d.reader.Read(buffer[:])
+	if err != nil {
+		return err
+	}
+	d.offered = (*fuse.InitIn)(unsafe.Pointer(buffer)).Flags64()
+	d.answer(request{frame: buffer[:n], borrowed: buffer}, make([]byte, smallBytes))
+	return nil
+}
+
+// Offers reports whether the kernel has a capability.
+func (d *Device) Offers(capability uint64) bool { return d.offered&capability != 0 }
+
+// Serve answers requests until the filesystem is unmounted.
+func (d *Device) Serve() error {
+	defer d.file.Close()
+	defer d.workers.Wait()
+	defer close(d.work)
+	buffer := d.larges.Get().(*large)
+	for {
+		n, err := d.reader.Read(buffer[:])
+		switch {
+		case errors.Is(err, syscall.ENOENT): // the request was withdrawn
+		case err != nil:
+			return d.whyStopped(buffer[:])
+		case n <= smallBytes:
+			d.dispatch(request{frame: append(make([]byte, 0, max(n, inHeaderBytes)), buffer[:n]...)})
+		default:
+			d.dispatch(request{frame: buffer[:n], borrowed: buffer})
+			buffer = d.larges.Get().(*large)
+		}
+	}
+}
+
+// whyStopped asks the device itself, since the poller reports an unmount as just some error.
+func (d *Device) whyStopped(buffer []byte) (err error) {
+	d.raw.Control(func(fd uintptr) { _, err = syscall.Read(int(fd), buffer) })
+	if errors.Is(err, syscall.ENODEV) || errors.Is(err, syscall.ECONNABORTED) {
+		return nil
+	}
+	return fmt.Errorf("reading /dev/fuse: %w", err)
+}
+
+// dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
+func (d *Device) dispatch(r request) {
+	select {
+	case d.work <- r:
+		return
+	default:
+	}
+	d.workers.Go(func() {
+		scratch := make([]byte, smallBytes)
+		for more := true; more; {
+			d.answer(r, scratch)
+			if more = d.idle.Add(1) <= maxIdleWorkers; more {
+				r, more = <-d.work
+			}
+			d.idle.Add(-1)
+		}
+	})
+}
+
+func isBulky(opcode uint32) bool {
+	switch opcode {
+	case opRead, opReadDir, opReadDirPlus, opGetXattr, opListXattr, opIoctl:
+		return true
+	}
+	return false
+}
+
+func (d *Device) answer(r request, reply []byte) {
+	if r.borrowed != nil {
+		defer d.larges.Put(r.borrowed)
+	}
+	if isBulky(r.header().Opcode) {
+		borrowed := d.larges.Get().(*large)
+		defer d.larges.Put(borrowed)
+		reply = borrowed[:]
+	}
+	began := time.Now()
+	n, status := d.protocol.HandleRequest([][]byte{r.frame}, [][]byte{reply})
+	if !status.Ok() {
+		n = len(appendOutHeader(reply[:0], outHeaderBytes, -int32(status), r.header().Unique))
+	}
+	if n == 0 {
+		return // it wants no reply
+	}
+	// This fails only if the request was withdrawn or the mount is gone.
+	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })
+	if time.Since(began) > d.Overdue && n > outHeaderBytes {
+		d.revoke(r, reply[outHeaderBytes:n])
+	}
+}
+
+func appendOutHeader(b []byte, length int, status int32, unique uint64) []byte {
+	b = binary.NativeEndian.AppendUint32(b, uint32(length))
+	b = binary.NativeEndian.AppendUint32(b, uint32(status))
+	return binary.NativeEndian.AppendUint64(b, unique)
+}

@@ -1,0 +1,62 @@
+package fusedev
+
+import (
+	"encoding/binary"
+	"math"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// revokeAgainAfter gives the caller that got a reply time to put it in the kernel's cache.
+const revokeAgainAfter = 10 * time.Millisecond
+
+// ForgetAttributes makes the kernel ask again for the node's attributes, and ignore those on their way. It waits for no lock.
+func (d *Device) ForgetAttributes(node uint64) { d.invalidate(node, math.MaxUint64) }
+
+// ForgetPages is ForgetAttributes that also drops the node's pages. It waits for reads and writes of them.
+func (d *Device) ForgetPages(node uint64) { d.invalidate(node, 0) }
+
+func (d *Device) invalidate(node, from uint64) {
+	body := binary.NativeEndian.AppendUint64(nil, node)
+	body = binary.NativeEndian.AppendUint64(body, from)
+	d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
+}
+
+// ForgetName takes a name out of the kernel's cache. It waits for the directory's lock.
+func (d *Device) ForgetName(dir uint64, name string) {
+	body := binary.NativeEndian.AppendUint64(nil, dir)
+	body = binary.NativeEndian.AppendUint32(body, uint32(len(name)))
+	body = binary.NativeEndian.AppendUint32(body, 0)
+	d.notify(-fuse.NOTIFY_INVAL_ENTRY, append(append(body, name...), 0))
+}
+
+// notify fails only if the kernel has nothing to forget.
+func (d *Device) notify(code int32, body []byte) {
+	frame := append(appendOutHeader(nil, outHeaderBytes+len(body), code, 0), body...)
+	d.raw.Control(func(fd uintptr) { syscall.Write(int(fd), frame) })
+}
+
+// revoke undoes the timeouts in a reply. Whoever set them checked that it was in
+// good time, so the process must have been stopped in the instant before it was written.
+func (d *Device) revoke(r request, reply []byte) {
+	switch header := r.header(); header.Opcode {
+	case opGetAttr:
+		if (*fuse.AttrOut)(unsafe.Pointer(&reply[0])).Timeout() > 0 {
+			d.ForgetAttributes(header.NodeId)
+		}
+	case opLookup:
+		entry := (*fuse.EntryOut)(unsafe.Pointer(&reply[0]))
+		if entry.AttrTimeout() > 0 {
+			d.ForgetAttributes(entry.NodeId)
+		}
+		if entry.EntryTimeout() > 0 {
+			name := string(r.frame[inHeaderBytes : len(r.frame)-1])
+			d.ForgetName(header.NodeId, name)
+			time.Sleep(revokeAgainAfter)
+			d.ForgetName(header.NodeId, name)
+		}
+	}
+}
