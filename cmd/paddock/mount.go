@@ -34,6 +34,7 @@ type mounter struct {
 	wait, patience time.Duration
 	buffer         byteCount
 	options        []string
+	noCache        bool
 }
 
 func newMountCommand() *cobra.Command {
@@ -55,6 +56,7 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.DurationVar(&m.wait, "wait", 15*time.Second, "how long to wait for the servers at the start; 0 is for ever")
 	flags.DurationVar(&m.patience, "patience", client.DefaultPatience, "how long a call waits for servers before it fails")
 	flags.Var(&m.buffer, "buffer", "memory for file data that is on its way in or out")
+	flags.BoolVar(&m.noCache, "no-cache", false, "ask a server at every call, so that no answer rests on the rate of a clock")
 	m.addFlags(command)
 	return command
 }
@@ -120,7 +122,7 @@ func (m *mounter) join(ctx context.Context) (*client.Client, error) {
 	}
 	c, err := client.Start(ctx, client.Config{
 		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.buffer),
-		Log: m.log, Metrics: m.metrics,
+		NoCache: m.noCache, Log: m.log, Metrics: m.metrics,
 	})
 	switch {
 	case errors.Is(err, paddock.ErrOffline):
