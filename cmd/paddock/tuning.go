@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"syscall"
+	"time"
 )
 
 // ballast is never touched, so it takes no memory. It counts as live, so the collector
@@ -25,6 +27,39 @@ func tuneMount() {
 		debug.SetGCPercent(200)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0)))
+		go fitProcessorsToLoad(min(maxMountProcessors, runtime.GOMAXPROCS(1)))
 	}
+}
+
+const (
+	maxMountProcessors = 8
+	fittingPeriod      = 200 * time.Millisecond
+	// Processors are doubled when they are busier than this, and halved when half as many would be well below it.
+	busyShare = 0.7
+)
+
+// fitProcessorsToLoad keeps GOMAXPROCS as low as the work allows. While a processor is
+// idle, each goroutine that becomes ready wakes a thread to look for it, which on
+// a virtual machine costs more than serving a small request does.
+func fitProcessorsToLoad(most int) {
+	processors, spent, since := 1, cpuTime(), time.Now()
+	for range time.Tick(fittingPeriod) {
+		before, elapsed := spent, time.Since(since)
+		spent, since = cpuTime(), time.Now()
+		switch busy := float64(spent-before) / float64(elapsed) / float64(processors); {
+		case busy > busyShare && processors < most:
+			processors = min(2*processors, most)
+		case busy < busyShare/3 && processors > 1:
+			processors /= 2
+		default:
+			continue
+		}
+		runtime.GOMAXPROCS(processors)
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
