@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/populate"
 	"github.com/paddockfs/paddock/internal/reclaim"
@@ -57,7 +58,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer listener.Close()
 	pool, server := wire.NewPool(cfg.Network), wire.NewServer(cfg.Network)
 	defer pool.Close()
-	watch := reclaim.NewWatch(nil)
+	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
+	watch := reclaim.NewWatch(grantor)
 	s, err := store.Open(store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes,
@@ -66,6 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { grantor.Lead(ctx, s, p) })
 	assemble(cfg, s, pool, server)
 	reclaim.Start(reclaim.Config{Store: s, Watch: watch, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
