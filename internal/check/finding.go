@@ -94,11 +94,12 @@ func (q *inquiry) apply(subject Subject) {
 			q.holdings(n)
 		}
 	case namesRule:
-		q.names(inodeOf(k), q.inode(inodeOf(k)))
+		q.names(inodeOf(k), q.inode(inodeOf(k)), q.tx.Get(schema.UnlinkedKey(inodeOf(k))) != nil)
 	case ancestryRule:
 		q.ancestry(inodeOf(k))
 	case entryRule:
-		q.entry(k, q.tx.Get(k))
+		dir := q.inode(inodeOf(k))
+		q.entry(k, q.tx.Get(k), dir != nil && dir.IsDir())
 	case ownerRule:
 		q.owner(k, q.tx.Get(k))
 	case fenceRule:

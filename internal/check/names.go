@@ -23,14 +23,14 @@ const (
 func entryKey(link schema.Link) store.Key { return schema.EntryKey(link.Dir, link.Name) }
 
 // entry is the rule that an entry lies in a directory, and names an inode that links back to it.
-func (q *inquiry) entry(k store.Key, value []byte) {
+func (q *inquiry) entry(k store.Key, value []byte, inDirectory bool) {
 	if value == nil {
 		return
 	}
 	link, entry := schema.Link{Dir: inodeOf(k), Name: schema.Name(k)}, decodeEntry(value)
 	var f *fault
-	switch dir, target := q.inode(link.Dir), q.inode(entry.Inode); {
-	case dir == nil || !dir.IsDir():
+	switch target := q.inode(entry.Inode); {
+	case !inDirectory:
 		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it is in inode %d, which is no directory", link.Dir)
 	case target == nil || entry.Inode == paddock.Root:
 		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it names inode %d, which does not exist or can have no name", entry.Inode)
@@ -47,7 +47,7 @@ func (q *inquiry) entry(k store.Key, value []byte) {
 }
 
 // names is the rule that an inode's links are exactly its entries, and that it has none only if it is listed as unlinked.
-func (q *inquiry) names(id paddock.Inode, record *schema.Inode) {
+func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 	if record == nil {
 		return
 	}
@@ -57,7 +57,6 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode) {
 			sound = append(sound, link)
 		}
 	}
-	listed := q.tx.Get(schema.UnlinkedKey(id)) != nil
 	var f *fault
 	switch nameless := len(sound) == 0 && id != paddock.Root; {
 	case nameless && (len(record.Links) > 0 || !listed || len(q.tx.Scan(schema.Entries.Of(id), 1)) > 0):

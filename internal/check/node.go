@@ -35,6 +35,8 @@ func (n *node) reset(id paddock.Inode) {
 		extents: n.extents[:0], badExtents: n.badExtents[:0], trimmings: n.trimmings[:0]}
 }
 
+func (n *node) isDir() bool { return n.recorded && n.record.IsDir() }
+
 // absorb takes in a row whose key is well formed. It returns the Entry, if the row is a sound one.
 func (n *node) absorb(k store.Key, value []byte) (entry schema.Entry) {
 	switch table := schema.TableOf(k); table {

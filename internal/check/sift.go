@@ -21,6 +21,7 @@ const maxSuspects = 2048
 type sieve struct {
 	*examination
 	snapshot *store.Snapshot
+	view     *store.SnapshotTx
 	tally    *tally
 	suspects []Subject
 	// branches are the directories that have subdirectories. No other can be in a cycle.
@@ -33,7 +34,7 @@ func (x *examination) sift(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &sieve{examination: x, snapshot: snapshot, tally: newTally(x.slice)}
+	s := &sieve{examination: x, snapshot: snapshot, view: snapshot.Tx(x.Partition), tally: newTally(x.slice)}
 	switch x.Part {
 	case nodesPart:
 		err = s.nodes(ctx)
@@ -57,9 +58,9 @@ func (s *sieve) suspect(r rule, k store.Key) { s.suspects = append(s.suspects, S
 
 // try applies a rule to the snapshot. A rule that needs another partition clears nothing.
 func (s *sieve) try(r rule, k store.Key, apply func(*inquiry)) {
-	tx := s.snapshot.Tx(s.Partition)
-	q := s.inquire(tx)
-	if apply(q); len(q.faults) > 0 || tx.Err() != nil {
+	s.view.Reset()
+	q := s.inquire(s.view)
+	if apply(q); len(q.faults) > 0 || s.view.Err() != nil {
 		s.suspect(r, k)
 	}
 }
@@ -125,8 +126,8 @@ func (s *sieve) row(n *node, k store.Key, value []byte) {
 	entry := n.absorb(k, value)
 	switch table := schema.TableOf(k); {
 	case table == schema.Entries:
-		if s.tally.name(forward, schema.Link{Dir: n.id, Name: schema.Name(k)}, entry) || !n.recorded || !n.record.IsDir() {
-			s.try(entryRule, k, func(q *inquiry) { q.entry(k, value) })
+		if s.tally.name(forward, schema.Link{Dir: n.id, Name: schema.Name(k)}, entry) || !n.isDir() {
+			s.try(entryRule, k, func(q *inquiry) { q.entry(k, value, n.isDir()) })
 		}
 	case forms[table].decodes != nil:
 		s.try(recordRule, k, func(q *inquiry) { q.record(k, value) })
@@ -155,7 +156,7 @@ func (s *sieve) node(n *node) {
 		doubted = s.tally.name(reverse, link, schema.Entry{Inode: n.id, Type: typeOf(&n.record)}) || doubted
 	}
 	if doubted {
-		s.try(namesRule, schema.InodeKey(n.id), func(q *inquiry) { q.names(n.id, &n.record) })
+		s.try(namesRule, schema.InodeKey(n.id), func(q *inquiry) { q.names(n.id, &n.record, n.listed) })
 	}
 }
 

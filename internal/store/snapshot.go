@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,6 +16,9 @@ import (
 type Snapshot struct {
 	view *pebble.Snapshot
 	disk *disk.Disk
+
+	mu   sync.Mutex
+	lent []*pebble.Iterator // to SnapshotTxs
 }
 
 // Snapshot returns p as it stood at one moment during the call. Only p's leader can.
@@ -56,7 +60,7 @@ func (l *leader) trySnapshot(ctx context.Context, place ticket) (*Snapshot, erro
 	if err := l.term.Disk.Hold(); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{l.term.Disk.State.NewSnapshot(), l.term.Disk}
+	snapshot := &Snapshot{view: l.term.Disk.State.NewSnapshot(), disk: l.term.Disk}
 	l.mu.Lock()
 	settled = l.prepares == prepares
 	l.mu.Unlock()
@@ -72,6 +76,9 @@ func (s *Snapshot) Get(k Key) ([]byte, error) { return disk.Get(s.view, []byte(k
 // Close releases the snapshot. Its iterators must be closed first.
 func (s *Snapshot) Close() error {
 	defer s.disk.Release()
+	for _, iter := range s.lent {
+		iter.Close() // any failure was reported by the read that met it
+	}
 	return s.view.Close()
 }
 

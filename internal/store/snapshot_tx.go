@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/paddockfs/paddock"
 )
 
@@ -12,46 +14,76 @@ var ErrBeyondSnapshot = errors.New("a snapshot can only read its own partition")
 
 // A SnapshotTx lets a function that was written for View read a snapshot instead.
 // It compares nothing, so nothing that happens later can make it run again.
+//
+// It keeps an iterator for each three-byte prefix, so a read near the last one of
+// its kind costs far less than a Get. Make one for a whole scan, and not one for each read.
 type SnapshotTx struct {
 	snapshot  *Snapshot
 	partition paddock.Partition
+	iterators map[Key]*pebble.Iterator
+	bounds    []byte
 	err       error
 }
 
 // Tx returns a transaction on the snapshot, which must be of p. What it reads counts only if Err is then nil.
-func (s *Snapshot) Tx(p paddock.Partition) *SnapshotTx { return &SnapshotTx{snapshot: s, partition: p} }
+func (s *Snapshot) Tx(p paddock.Partition) *SnapshotTx {
+	return &SnapshotTx{snapshot: s, partition: p, iterators: map[Key]*pebble.Iterator{}}
+}
 
 // Err returns what doomed the transaction, if anything did.
 func (t *SnapshotTx) Err() error { return t.err }
 
+// Reset forgets any failure, so that the next function can use the transaction.
+func (t *SnapshotTx) Reset() { t.err = nil }
+
 // Get implements Tx.
-func (t *SnapshotTx) Get(k Key) []byte {
-	if !t.holds(k) {
-		return nil
-	}
-	value, err := t.snapshot.Get(k)
-	t.Fail(err)
+func (t *SnapshotTx) Get(k Key) (value []byte) {
+	t.walk(Range{k, k + "\x00"}, 1, func(iter *pebble.Iterator) { value = bytes.Clone(iter.Value()) })
 	return value
 }
 
 // Scan implements Tx.
 func (t *SnapshotTx) Scan(r Range, limit int) (pairs []Pair) {
-	if !t.holds(r.From) {
-		return nil
-	}
-	rows := t.snapshot.Iterate(r)
-	for len(pairs) < limit && rows.Next() {
-		pairs = append(pairs, Pair{rows.Key(), bytes.Clone(rows.Value())})
-	}
-	t.Fail(rows.Close())
+	t.walk(r, limit, func(iter *pebble.Iterator) { pairs = append(pairs, Pair{Key(iter.Key()), bytes.Clone(iter.Value())}) })
 	return pairs
 }
 
-func (t *SnapshotTx) holds(k Key) bool {
+func (t *SnapshotTx) walk(r Range, limit int, visit func(*pebble.Iterator)) {
+	iter := t.iteratorFor(r.From)
+	if iter == nil || limit <= 0 || r.From >= r.To {
+		return
+	}
+	t.bounds = append(append(t.bounds[:0], r.From...), r.To...)
+	from, to := t.bounds[:len(r.From)], t.bounds[len(r.From):]
+	// The limit keeps the iterator out of the tombstones beyond r, but it may still stop on a key there.
+	for state := iter.SeekGEWithLimit(from, to); state == pebble.IterValid && bytes.Compare(iter.Key(), to) < 0; state = iter.NextWithLimit(to) {
+		if visit(iter); limit == 1 {
+			break
+		}
+		limit--
+	}
+	t.Fail(iter.Error())
+}
+
+func (t *SnapshotTx) iteratorFor(k Key) *pebble.Iterator {
 	if k.Partition() != t.partition {
 		t.Fail(ErrBeyondSnapshot)
 	}
-	return t.err == nil
+	if t.err != nil {
+		return nil
+	}
+	prefix := k[:min(len(k), 3)]
+	if t.iterators[prefix] == nil {
+		iter, err := t.snapshot.view.NewIter(nil)
+		if t.Fail(err); err != nil {
+			return nil
+		}
+		t.iterators[prefix] = iter
+		t.snapshot.mu.Lock()
+		defer t.snapshot.mu.Unlock()
+		t.snapshot.lent = append(t.snapshot.lent, iter)
+	}
+	return t.iterators[prefix]
 }
 
 // Put dooms the transaction.
