@@ -1,11 +1,14 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net"
+	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,10 +25,16 @@ const (
 	maxIdleWorkers = 256
 )
 
+// A Served describes a method that a server answers.
+type Served struct {
+	Method[Empty, Empty]
+	// Request and Reply are the real types of its messages.
+	Request, Reply reflect.Type
+}
+
 type method struct {
-	name  string
-	roles paddock.Role
-	run   func(context.Context, []byte) (Message, error)
+	Served
+	run func(context.Context, []byte) (Message, error)
 }
 
 // A Server answers calls. Methods may be added while it runs; until then their callers are told ErrBusy.
@@ -55,10 +64,19 @@ func (s *Server) register(id uint16, m method) {
 	defer s.registering.Unlock()
 	methods := maps.Clone(*s.methods.Load())
 	if other, taken := methods[id]; taken {
-		panic(fmt.Sprintf("wire: %s and %s share the id %d", other.name, m.name, id))
+		panic(fmt.Sprintf("wire: %s and %s share the id %d", other.Name, m.Name, id))
 	}
 	methods[id] = m
 	s.methods.Store(&methods)
+}
+
+// Methods lists what the server answers, in the order of their ids, so that tests can try every one.
+func (s *Server) Methods() (list []Served) {
+	for _, m := range *s.methods.Load() {
+		list = append(list, m.Served)
+	}
+	slices.SortFunc(list, func(a, b Served) int { return cmp.Compare(a.ID, b.ID) })
+	return list
 }
 
 // Serve answers connections until ctx ends. It closes the listener, and returns once every handler has.
@@ -126,10 +144,10 @@ func (s *Server) run(ctx context.Context, peer Peer, id uint16, body []byte) (_ 
 		return nil, fmt.Errorf("method %d is not served here yet: %w", id, paddock.ErrBusy)
 	}
 	if s.Observe != nil {
-		defer func(start time.Time) { s.Observe(m.name, peer, time.Since(start), err) }(time.Now())
+		defer func(start time.Time) { s.Observe(m.Name, peer, time.Since(start), err) }(time.Now())
 	}
-	if m.roles&peer.Role == 0 {
-		return nil, fmt.Errorf("%s by %s: %w", m.name, peer.Name, paddock.ErrDenied)
+	if m.Roles&peer.Role == 0 {
+		return nil, fmt.Errorf("%s by %s: %w", m.Name, peer.Name, paddock.ErrDenied)
 	}
 	return m.run(ctx, body)
 }

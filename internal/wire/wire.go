@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"reflect"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -110,7 +111,7 @@ func (m Method[Request, Reply]) Notify(c *Client, request *Request) bool {
 // is handled on its connection's reading goroutine, so its handler must not wait.
 // The context ends when the connection does. The handler owns the request.
 func (m Method[Request, Reply]) Handle(s *Server, handler func(context.Context, *Request) (*Reply, error)) {
-	s.register(m.ID, method{name: m.Name, roles: m.Roles,
+	s.register(m.ID, method{Served: Served{Method[Empty, Empty](m), reflect.TypeFor[Request](), reflect.TypeFor[Reply]()},
 		run: func(ctx context.Context, body []byte) (Message, error) {
 			request, err := decode[Request](m.Name, body)
 			if err != nil {
