@@ -81,7 +81,10 @@ func TestSIGTERMStopsEachKindOfNodeCleanly(t *testing.T) {
 		must(t, err)
 		must(t, process.Ready(t.Context()))
 		wantFile(t, n.Pidfile, fmt.Sprintln(n.Pid()))
-		epoch := c.Status().Live("mount1")
+		var epoch uint64
+		if n.Role == cluster.RoleMount {
+			epoch = c.Status().Live(n.Name)
+		}
 		n.Signal(syscall.SIGTERM)
 		if <-process.Ended(); process.ExitCode() != 0 {
 			t.Errorf("%s exited with %d", n.Name, process.ExitCode())

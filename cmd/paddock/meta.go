@@ -44,6 +44,9 @@ func newMetaCommand() *cobra.Command {
 				for _, witness := range s.config.Block[:min(len(s.config.Block), maxBlockWitnesses)] {
 					config.BlockServers = append(config.BlockServers, witness.Addr)
 				}
+				if s.metrics != nil {
+					s.metrics.MustRegister(&healthCollector{console: newConsole(s.config, s.network)})
+				}
 				return meta.Run(ctx, config)
 			})
 		},

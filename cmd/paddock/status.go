@@ -66,12 +66,8 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 	if s.Leader == "" {
 		return
 	}
-	count := map[string]int{}
-	for _, m := range s.Mounts {
-		count[m.State]++
-	}
 	fmt.Fprintf(w, "\nSpace:  %s of %s used\n", humanize.IBytes(s.UsedBytes), humanize.IBytes(s.CapacityBytes))
-	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d fenced lately\n", count[stateLive], count[stateFencing], count[stateFenced])
+	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d fenced lately\n", s.count(stateLive), s.count(stateFencing), s.count(stateFenced))
 	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != stateFencing })
 	if len(shown) > 0 {
 		fmt.Fprintln(w)

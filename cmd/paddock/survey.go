@@ -74,9 +74,26 @@ type serverStatus struct {
 
 // serving reports whether every partition has a leader and every server is up.
 func (s *status) serving() bool {
-	return s.Leader != "" &&
-		!slices.ContainsFunc(s.Partitions, func(p partitionStatus) bool { return p.Leader == "" }) &&
-		!slices.ContainsFunc(s.Servers, func(server serverStatus) bool { return !server.Up })
+	return len(s.leaderless()) == 0 && !slices.ContainsFunc(s.Servers, func(server serverStatus) bool { return !server.Up })
+}
+
+func (s *status) leaderless() (ids []int) {
+	for _, p := range s.Partitions {
+		if p.Leader == "" {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// count returns how many mounts are in the state.
+func (s *status) count(state string) (n int) {
+	for _, m := range s.Mounts {
+		if m.State == state {
+			n++
+		}
+	}
+	return n
 }
 
 // survey gathers what can be learned in a few seconds, whatever is down.
@@ -214,13 +231,7 @@ func (c *console) memberViews(ctx context.Context) map[string]*store.Status {
 // diagnose lists the problems, gravest first.
 func (c *console) diagnose(s *status, leaderErr error) {
 	report := func(format string, args ...any) { s.Problems = append(s.Problems, fmt.Sprintf(format, args...)) }
-	var leaderless []int
-	for _, p := range s.Partitions {
-		if p.Leader == "" {
-			leaderless = append(leaderless, p.ID)
-		}
-	}
-	if len(leaderless) > 0 {
+	if leaderless := s.leaderless(); len(leaderless) > 0 {
 		report("Partitions %v have no leader that answers, so calls on their files wait. Bring back a majority of their metadata servers.", leaderless)
 	}
 	if leaderErr != nil {

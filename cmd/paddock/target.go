@@ -108,8 +108,15 @@ func (t *target) open() (*console, error) {
 	if err != nil {
 		return nil, err
 	}
+	if own := network.Credential(); own.Role == paddock.RoleMount {
+		return nil, fmt.Errorf("the credential of %q is a mount's; this command needs an administrator's", own.Name)
+	}
+	return newConsole(config, network), nil
+}
+
+func newConsole(config *cluster.Config, network *credential.Network) *console {
 	pool := wire.NewPool(network)
-	return &console{config, network, pool, route.New(pool, config.MetaAddrs())}, nil
+	return &console{config, network, pool, route.New(pool, config.MetaAddrs())}
 }
 
 // connect is open, but returns only once some metadata server has answered.

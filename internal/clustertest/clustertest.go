@@ -61,6 +61,14 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	c := &Cluster{Config: &cluster.Config{Path: filepath.Join(TempDir(t), cluster.ConfigName)}, t: t}
 	t.Cleanup(c.finish)
+	if test, ok := t.(*testing.T); ok {
+		// A test binary that runs out of time does not clean up, and the nodes would outlive it.
+		if deadline, ok := test.Deadline(); ok {
+			program, path := Program(t), c.Path
+			lastResort := time.AfterFunc(time.Until(deadline)-5*time.Second, func() { exec.Command(program, "down", "--config", path).Run() })
+			t.Cleanup(func() { lastResort.Stop() })
+		}
+	}
 	c.Up(append([]string{"--mounts", "2", "--lease", "5s"}, flags...)...)
 	return c
 }

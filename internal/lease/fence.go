@@ -109,6 +109,7 @@ func (t *term) fence(e paddock.Epoch, log *slog.Logger, reason string) bool {
 		}
 		log.Log(t.ctx, level, step.done, "because", reason, "after", time.Since(start).Round(time.Millisecond))
 	}
+	t.recorded.WithLabelValues(reason).Inc()
 	return true
 }
 

@@ -12,6 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -28,6 +31,9 @@ type Config struct {
 	// FenceArenas installs a fence on the block servers that are up.
 	FenceArenas func(context.Context, paddock.Epoch)
 	Log         *slog.Logger
+	Metrics     prometheus.Registerer // may be nil
+
+	recorded *prometheus.CounterVec // made by NewKeeper
 }
 
 // A Keeper answers the calls of api/lease.go while Lead runs.
@@ -39,6 +45,8 @@ type Keeper struct {
 // NewKeeper returns a keeper whose methods are on the server.
 func NewKeeper(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg}
+	k.recorded = promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "paddock_fences_total", Help: "Fences that this server has recorded."}, []string{"reason"})
 	handle(k, api.Join, (*term).join)
 	handle(k, api.Renew, (*term).renew)
 	handle(k, api.Leave, (*term).leave)

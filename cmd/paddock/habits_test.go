@@ -1,0 +1,101 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/mount"
+)
+
+func TestTheMountHelperLeavesAUsableMountThatEndsWhenUnmounted(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
+	writeFile(t, c.Mount(1, "frame"), "pixels")
+	dir, mountpoint := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { mount.Detach(mountpoint) })
+	helper := filepath.Join(dir, helperName)
+	must(t, os.Symlink(clustertest.Program(t), helper))
+	run := func(options string) (string, error) {
+		output, err := exec.Command(helper, c.Dir(), mountpoint, "-n", "-o", "_netdev,x-systemd.automount,log="+filepath.Join(dir, "log")+","+options).CombinedOutput()
+		return string(output), err
+	}
+	for options, advice := range map[string]string{"nfsvers=3": "unknown option", "credential=/nowhere": "no credential at"} {
+		if output, err := run(options); err == nil || err.(*exec.ExitError).ExitCode() != mountFailure || !strings.Contains(output, advice) {
+			t.Errorf("%s gave %v: %s", options, err, output)
+		}
+	}
+	if output, err := run("ro,patience=1m"); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	wantFile(t, filepath.Join(mountpoint, "frame"), "pixels")
+	if err := syscall.Mkdir(filepath.Join(mountpoint, "new"), 0o755); err != syscall.EROFS {
+		t.Errorf("mkdir gave %v", err)
+	}
+	host, _ := os.Hostname()
+	name := host + ":" + mountpoint
+	first := c.Status().Live(name)
+	c.Must("fence", host) // as a scheduler would
+	clustertest.Eventually(t, "it has a new epoch", func() bool { return c.Status().Live(name) > first })
+	must(t, mount.Detach(mountpoint))
+	clustertest.Eventually(t, "it has given that back", func() bool { return c.Status().Live(name) == 0 })
+}
+
+func TestTopNamesTheBusiestMountAndDirectory(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1")
+	must(t, os.MkdirAll(c.Mount(1, "shots", "010"), 0o755))
+	done, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for frame := c.Mount(2, "shots", "010", "frame"); !closed(done); os.Remove(frame) {
+			os.WriteFile(frame, []byte("pixels"), 0o644)
+		}
+	}()
+	var got sample
+	c.JSON(&got, "top")
+	close(done)
+	<-stopped
+	if len(got.Mounts) != 1 || got.Mounts[0].Name != "mount2" || got.Mounts[0].Changes == 0 || got.Mounts[0].WrittenBytes == 0 {
+		t.Errorf("the mounts are %+v", got.Mounts)
+	}
+	changed := slices.DeleteFunc(got.Directories, func(d busyDirectory) bool { return d.Changes == 0 })
+	if len(changed) != 1 || changed[0].Path != "/shots/010" {
+		t.Errorf("the directories that changed are %+v", changed)
+	}
+}
+
+func TestInfoNamesTheServersThatAFileNeeds(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--copies", "1")
+	content := randomContent(100 << 10)
+	must(t, os.Mkdir(c.Mount(1, "shots"), 0o755))
+	writeFile(t, c.Mount(1, "shots", "frame"), content)
+	if local, inside := c.Must("info", c.Mount(2, "shots", "frame")), c.Must("info", "/shots/frame"); local != inside {
+		t.Errorf("through a mount it is\n%s\nand otherwise\n%s", local, inside)
+	}
+	wantOneLine(t, c.Run("info", "/shots/missing"), "no such file")
+	var got fileInfo
+	c.JSON(&got, "info", "/shots/frame")
+	if got.Path != "/shots/frame" || len(got.Extents) != 1 || got.Extents[0].Length != 100<<10 {
+		t.Fatalf("got %+v", got)
+	}
+	for _, server := range c.Block {
+		if !slices.Contains(got.Extents[0].Servers, server.Name) {
+			c.Kill(server.Name)
+		}
+	}
+	wantFile(t, c.Mount(2, "shots", "frame"), content)
+}
+
+func TestShellsCanCompleteCommandsAndFlags(t *testing.T) {
+	t.Parallel()
+	if result := clustertest.Run(t, "__complete", "credential", "issue", "--sq"); !strings.Contains(result.Stdout, "--squash-root") {
+		t.Errorf("got %+v", result)
+	}
+}

@@ -1,0 +1,214 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// remount starts the second mount again, with the named credential.
+func remount(t *testing.T, c *clustertest.Cluster, name string) error {
+	c.Stop("mount2")
+	process, err := c.Node("mount2").Start("--credential", c.CredentialPath(name))
+	must(t, err)
+	return process.Ready(t.Context())
+}
+
+// connectAs returns a way to make calls with the named credential, past any check in the mount.
+func connectAs(t *testing.T, c *clustertest.Cluster, name string) *route.Router {
+	network, err := credential.NewNetwork(c.CredentialPath(name))
+	must(t, err)
+	pool := wire.NewPool(network)
+	t.Cleanup(pool.Close)
+	return route.New(pool, c.MetaAddrs())
+}
+
+// makeAsRoot creates a file in dir, under a new epoch, and claims to be root.
+func makeAsRoot(t *testing.T, router *route.Router, dir paddock.Inode, mode uint32) (*api.MakeReply, error) {
+	joined, err := route.Call(t.Context(), router, paddock.Control, api.Join, &api.JoinRequest{Name: rand.Text()})
+	must(t, err)
+	change := api.Change{ID: api.CallID{Epoch: joined.Epoch, Sequence: 1}, Caller: api.Caller{HasGroups: true}}
+	return route.Call(t.Context(), router, dir.Partition(), api.Make, &api.MakeRequest{Change: change, Dir: dir, Name: rand.Text(), Mode: mode})
+}
+
+func TestAMountsCredentialIsNoUseToAnAdministratorOrAServer(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
+	epoch := c.Status().Live("mount1")
+	for _, args := range [][]string{{"fence", "mount1"}, {"scrub", "--once"}, {"fsck", "--repair"}, {"status"}, {"top", "--once"}} {
+		wantOneLine(t, c.Run(append(args, "--credential", c.CredentialPath(cluster.MountName))...), "credential")
+	}
+	wantOneLine(t, c.Run("block", "--name", "rogue", "--addr", "127.0.0.1:1", "--metrics", "off", "--credential", c.CredentialPath(cluster.MountName)), "--role server")
+	if c.Status().Live("mount1") != epoch {
+		t.Error("mount1 was fenced")
+	}
+}
+
+func TestAReadOnlyCredentialChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1")
+	writeFile(t, c.Mount(1, "frame"), "approved")
+	c.Must("credential", "issue", "review", "--read-only")
+	must(t, remount(t, c, "review"))
+	wantFile(t, c.Mount(2, "frame"), "approved")
+	if err := os.Remove(c.Mount(2, "frame")); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("through the mount: %v", err)
+	}
+	if _, err := makeAsRoot(t, connectAs(t, c, "review"), paddock.Root, syscall.S_IFREG); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("past the mount: %v", err)
+	}
+}
+
+func TestASquashedRootIsNobody(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	c.Must("credential", "issue", "desk", "--squash-root")
+	trusted, squashed := connectAs(t, c, cluster.MountName), connectAs(t, c, "desk")
+	if _, err := makeAsRoot(t, squashed, paddock.Root, syscall.S_IFREG); !errors.Is(err, syscall.EACCES) {
+		t.Errorf("in another's directory: %v", err)
+	}
+	scratch, err := makeAsRoot(t, trusted, paddock.Root, syscall.S_IFDIR|0o777)
+	must(t, err)
+	made, err := makeAsRoot(t, squashed, scratch.Attr.Inode, syscall.S_IFREG)
+	must(t, err)
+	if made.Attr.UID != 65534 || made.Attr.GID != 65534 {
+		t.Errorf("its file belongs to %d:%d", made.Attr.UID, made.Attr.GID)
+	}
+}
+
+func TestARevokedMountIsFencedAndStaysOutAfterEveryServerRestarts(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	c.Must("credential", "issue", "stolen")
+	must(t, remount(t, c, "stolen"))
+	epoch := c.Status().Live("mount2")
+	c.Kill("meta3")
+	c.Must("credential", "revoke", "stolen")
+	clustertest.Eventually(t, "the mount is fenced", func() bool { return c.Status().Fenced(epoch) })
+	writeFile(t, c.Mount(1, "frame"), "others carry on")
+
+	c.Restart("meta3")
+	clustertest.Eventually(t, "the server that was down has heard", func() bool {
+		_, err := os.Stat(filepath.Join(c.Node("meta3").Data, "revocations"))
+		return err == nil
+	})
+	c.Kill(names(c.Nodes)...)
+	c.Restart("meta3") // alone, so that it has only its own disk to go by
+	if err := remount(t, c, "stolen"); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("mounting again gave %v", err)
+	}
+}
+
+func TestEveryCredentialIsReplacedUnderLoadWithNoError(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--lease", "10s")
+	before := c.Status()
+	old := filepath.Join(t.TempDir(), "old.pem")
+	must(t, exec.Command("cp", c.CredentialPath(cluster.AdminName), old).Run())
+	load := startFarm(t, c, nil)
+	for _, name := range append(names(cluster.WithRole(c.Nodes, cluster.RoleMeta, cluster.RoleBlock)), cluster.MountName, cluster.AdminName) {
+		c.Must("credential", "renew", name)
+		if result := c.Run("credential", "revoke", name, "--keep-newest"); result.Code != 0 {
+			t.Fatal(result.Stderr)
+		}
+		load.awaitProgress(t)
+	}
+	load.verify(t, c.Mount(1))
+	wantOneLine(t, c.Run("status", "--credential", old), "revoked")
+	if after := c.Status(); !slices.Equal(after.Mounts, before.Mounts) {
+		t.Errorf("the mounts were %v, and are now %v", before.Mounts, after.Mounts)
+	}
+}
+
+func TestExpiryIsWarnedOfAndThenRefused(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	c.Must("credential", "renew", "block1", "--lifetime", "48h")
+	clustertest.Eventually(t, "the server warns", func() bool { return strings.Contains(c.Log("block1"), "expires soon") })
+	if problems := fmt.Sprint(c.Status().Problems); !strings.Contains(problems, "paddock credential renew block1") {
+		t.Errorf("status says %s", problems)
+	}
+	c.Must("credential", "issue", "brief", "--lifetime", "1ns")
+	wantOneLine(t, c.Run("mount", t.TempDir(), "--credential", c.CredentialPath("brief")), "expired")
+}
+
+func TestFloodsOfConnectionsAndGarbageDisturbNoMount(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--lease", "10s")
+	before := c.Status()
+	load := startFarm(t, c, nil)
+	garbage := [][]byte{nil, []byte("GET / HTTP/1.1\r\n\r\n"), []byte("\x16\x03\x01\xff\xff"), bytes.Repeat([]byte{0xff}, 1<<12)}
+	for _, addr := range []string{c.Node(before.Leader).Addr, c.Node("block1").Addr} {
+		var held []net.Conn
+		for i := range 1000 {
+			conn, err := net.Dial("tcp", addr)
+			must(t, err)
+			conn.Write(garbage[i%len(garbage)])
+			held = append(held, conn)
+		}
+		load.awaitProgress(t)
+		c.Status() // a newcomer
+		for _, conn := range held {
+			conn.(*net.TCPConn).SetLinger(0)
+			conn.Close()
+		}
+	}
+	load.verify(t, c.Mount(1))
+	if after := c.Status(); !slices.Equal(after.Mounts, before.Mounts) || len(cluster.Stopped(c.Nodes)) > 0 {
+		t.Errorf("the mounts were %v, and are now %v; stopped: %v", before.Mounts, after.Mounts, names(cluster.Stopped(c.Nodes)))
+	}
+}
+
+func TestARunawayNodeCostsOthersNoLeaseAndNoError(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	before := c.Status()
+	load := startFarm(t, c, nil)
+	// For longer than a lease, it keeps more calls under way than a connection is allowed.
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	router := connectAs(t, c, cluster.MountName)
+	var (
+		runaway  sync.WaitGroup
+		answered atomic.Int64
+	)
+	for range 3000 {
+		runaway.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := route.Call(ctx, router, paddock.Control, api.List, &api.ListRequest{Dir: paddock.Root}); err == nil {
+					answered.Add(1)
+				}
+			}
+		})
+	}
+	published := load.count()
+	runaway.Wait()
+	if answered.Load() == 0 || load.count() == published {
+		t.Errorf("the runaway had %d answers, and the others published %d files", answered.Load(), load.count()-published)
+	}
+	load.verify(t, c.Mount(1))
+	if after := c.Status(); !slices.Equal(after.Mounts, before.Mounts) {
+		t.Errorf("the mounts were %v, and are now %v", before.Mounts, after.Mounts)
+	}
+}
