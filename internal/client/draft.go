@@ -15,6 +15,9 @@ const (
 	publishAfter = 2 * time.Second
 	// A draft of crowdedPieces is published before it takes another call.
 	crowdedPieces = 256
+	// So is one that covers crowdedOverwriteBytes of the file. That may be thousands of
+	// extents, and the servers can drop only so many at one stroke.
+	crowdedOverwriteBytes = 32 << 20
 	// No write(2) is long enough to bring a draft to overfullPieces. It gets there
 	// only if the ends of its calls cannot be told, and is then published regardless.
 	overfullPieces = api.MaxWrites - 2
@@ -160,11 +163,24 @@ func (d *draft) endCallBefore(part *Part) (crowded bool) {
 	if d.call != nil && !part.Mapped && !d.mayContinue(part) {
 		d.call = nil
 	}
-	crowded = d.call == nil && len(d.pieces) >= crowdedPieces || len(d.pieces) >= overfullPieces
+	crowded = d.call == nil && (len(d.pieces) >= crowdedPieces || d.overwritesMuch()) || len(d.pieces) >= overfullPieces
 	if crowded || d.call == nil && d.cutWanted {
 		d.send(d.cut())
 	}
 	return crowded
+}
+
+func (d *draft) overwritesMuch() bool {
+	if d.length < crowdedOverwriteBytes || d.file.attr.Allocated == 0 {
+		return false
+	}
+	covered := 0
+	for _, p := range d.pieces {
+		if p.start < d.file.attr.Size {
+			covered += p.length
+		}
+	}
+	return covered >= crowdedOverwriteBytes
 }
 
 func (d *draft) mayContinue(part *Part) bool {

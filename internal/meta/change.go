@@ -26,6 +26,8 @@ type rule[Reply any] func(*namespace.Call) (*Reply, error)
 // log. But if an earlier attempt went unanswered, that one may yet arrive and
 // succeed after the caller was told of failure. The refusal is then stored by a
 // second transaction, which either shuts the straggler out or finds its receipt.
+//
+// A rule with too much to do takes several transactions, and keeps its place in the receipt.
 func change[Reply any](ctx context.Context, f *files, home paddock.Partition, request *api.Change, run rule[Reply]) (*Reply, error) {
 	if err := f.admit(ctx, home, request.ID); err != nil {
 		return nil, err
@@ -71,28 +73,44 @@ type attempt[Reply any] struct {
 	verdict error
 }
 
-func (a *attempt[Reply]) transact(tx store.Tx) (err error) {
+func (a *attempt[Reply]) transact(tx store.Tx) error {
 	a.reply, a.verdict = nil, nil
 	standing := namespace.StandingOf(tx, a.home, a.id.Epoch)
 	if standing.Fenced {
 		return paddock.ErrFenced
 	}
+	call := &namespace.Call{Tx: tx, Caller: a.caller, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
 	key := schema.ReceiptKey(a.home, a.id.Epoch, a.id.Slot)
-	if a.receipt = schema.Get[schema.Receipt](tx, key); a.receipt != nil && a.receipt.Sequence >= a.id.Sequence {
+	switch a.receipt = schema.Get[schema.Receipt](tx, key); {
+	case a.receipt == nil || a.receipt.Sequence < a.id.Sequence:
+	case a.receipt.Sequence == a.id.Sequence && a.receipt.Cursor != 0:
+		call.Cursor = a.receipt.Cursor
+	default:
 		return nil
 	}
-	a.receipt = &schema.Receipt{Sequence: a.id.Sequence, Errno: uint32(a.refusal)}
-	if a.refusal == 0 {
-		call := &namespace.Call{Tx: tx, Caller: a.caller, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
-		if a.reply, a.verdict = a.run(call); a.verdict == namespace.ErrUnfinished {
-			return nil
-		} else if a.verdict != nil {
-			return a.verdict
-		}
-		a.receipt.Reply, err = any(a.reply).(wire.Message).MarshalMsg(nil)
+	a.receipt = &schema.Receipt{Sequence: a.id.Sequence}
+	if err := a.step(call); err != nil {
+		return err
 	}
 	schema.Put(tx, key, a.receipt)
-	return err
+	return nil
+}
+
+// step runs the rule once, and fills in the receipt.
+func (a *attempt[Reply]) step(call *namespace.Call) (err error) {
+	if a.refusal != 0 {
+		a.receipt.Errno = uint32(a.refusal)
+		return nil
+	}
+	switch a.reply, a.verdict = a.run(call); a.verdict {
+	case nil:
+		a.receipt.Reply, err = any(a.reply).(wire.Message).MarshalMsg(nil)
+		return err
+	case namespace.ErrUnfinished:
+		a.receipt.Cursor = call.Cursor
+		return nil
+	}
+	return a.verdict
 }
 
 func (a *attempt[Reply]) answer() (*Reply, error) {

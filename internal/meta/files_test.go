@@ -171,6 +171,26 @@ func TestAStoredRefusalKeepsNoneOfTheRulesChanges(t *testing.T) {
 	})
 }
 
+func TestACallOfManyStepsIsFinishedAndAnsweredOnce(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		const size = 3000
+		m := s.mount(wire.Peer{})
+		fill := api.PublishRequest{Inode: m.made(creation(m.next(), "f"))}
+		for range size {
+			fill.Change = m.next()
+			fill.Writes = append(fill.Writes, appending(fill.Change, fill.Inode, 1, 1).Writes...)
+		}
+		s.expect("publish", send(m, api.Publish, fill), nil)
+		truncate := api.SetAttrRequest{Change: m.next(), Inode: fill.Inode, Set: api.SetSize, Size: 1}
+		first, err := api.SetAttr.Call(s.Context(), m.client, &truncate)
+		s.expect("truncate", err, nil)
+		truncate.ID.Retry = true
+		if again, err := api.SetAttr.Call(s.Context(), m.client, &truncate); err != nil || first.Size != 1 || *again != *first {
+			s.Errorf("got %+v, and then %+v, %v", first, again, err)
+		}
+	})
+}
+
 func TestAskingForGroupsIsNotTheCallsAnswer(t *testing.T) {
 	withFileServer(t, func(s *fileServer) {
 		m := s.mount(wire.Peer{})

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // Allocate is fallocate(2). Every write goes to fresh space, so there is none to
@@ -20,9 +19,11 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 		return nil, err
 	}
 	end := r.Offset + r.Length
-	if r.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 && !file.punch(c.Tx, r.Offset, end) {
-		file.save(c.Tx)
-		return nil, ErrUnfinished
+	if r.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
+		budget := extentsPerStep
+		if reached := file.punch(c.Tx, max(r.Offset, c.Cursor), end, &budget); reached < end {
+			return nil, c.pauseAt(file, reached)
+		}
 	}
 	if r.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 		file.Size = max(file.Size, end)
@@ -41,13 +42,4 @@ func checkAllocation(r *api.AllocateRequest) error {
 		return syscall.EFBIG
 	}
 	return nil
-}
-
-// punch takes one step in making a hole, and reports whether it is whole.
-func (n node) punch(tx store.Tx, from, to uint64) bool {
-	rows := n.scanExtents(tx, from, to, extentsPerStep)
-	for _, row := range rows {
-		n.cut(tx, row.Record, from, to)
-	}
-	return len(rows) < extentsPerStep
 }

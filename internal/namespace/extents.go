@@ -46,16 +46,26 @@ func (n node) putExtent(tx store.Tx, e *schema.Extent) {
 	schema.Put(tx, schema.ExtentKey(n.id, e.End()), e)
 }
 
-// insert maps a whole piece into a hole in the file, and enters it in the reverse map.
-func (n node) insert(tx store.Tx, start uint64, piece schema.Piece) {
-	p := n.id.Partition()
-	e := &schema.Extent{Start: start, Length: piece.Length, Piece: piece}
+// insert maps e into a hole in the file, and counts it in its piece's owner.
+func (n node) insert(tx store.Tx, e *schema.Extent, owner *schema.Owner) {
 	n.putExtent(tx, e)
-	owner := &schema.Owner{Inode: n.id, Start: start, Length: piece.Length, Live: piece.Length}
-	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), owner)
-	tx.Add(schema.OwnedBytes.Key(p), int64(piece.Length))
-	n.Allocated += uint64(piece.Length)
+	owner.Live += e.Length
+	schema.Put(tx, schema.OwnerKey(n.id.Partition(), e.Piece.Arena, e.Piece.Offset), owner)
+	n.Allocated += uint64(e.Length)
 	n.Size = max(n.Size, e.End())
+}
+
+// punch makes a hole that starts at from, and returns where it ends: at to, unless
+// the budget runs out first. Each extent that it cuts takes one from the budget.
+func (n node) punch(tx store.Tx, from, to uint64, budget *int) uint64 {
+	for e := range n.extents(tx, from, to) {
+		if *budget == 0 {
+			return max(from, e.Start)
+		}
+		*budget--
+		n.cut(tx, e, from, to)
+	}
+	return to
 }
 
 // cut takes the bytes between from and to out of e, which holds some of them.

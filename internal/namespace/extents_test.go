@@ -129,21 +129,41 @@ func TestAFileOfManyExtentsShrinksFromItsEndInBoundedSteps(t *testing.T) {
 	}
 	f.must(f.publish(writes...))
 	whole := f.read()
-	for done := false; !done; {
-		step := f.watch(func(c *Call) error {
-			_, err := c.SetAttr(&api.SetAttrRequest{Inode: f.id, Set: api.SetSize, Size: 4})
-			if done = err != ErrUnfinished; done {
-				return err
-			}
-			return nil
-		})
+	steps := 0
+	_, err := runSteps(f.tree, (*Call).SetAttr, api.SetAttrRequest{Inode: f.id, Set: api.SetSize, Size: 4}, func(step *spy) {
+		steps++
 		if left := f.read(); len(step.written) > 4*extentsPerStep+2 || !slices.Equal(left, whole[:len(left)]) {
 			t.Fatalf("a step wrote %d keys and left %d bytes, which must be a prefix", len(step.written), len(left))
 		}
+	})
+	if left := f.read(); err != nil || len(left) != 4 || steps < 4 {
+		t.Errorf("%d bytes are left after %d steps, want 4: %v", len(left), steps, err)
 	}
-	if left := f.read(); len(left) != 4 {
-		t.Errorf("%d bytes are left, want 4", len(left))
+}
+
+func TestWritesOverTooManyExtentsShowAsAGrowingPrefix(t *testing.T) {
+	const size = extentsPerPublication + api.MaxWrites
+	f := newFile(t)
+	var crumbs []api.Write
+	for i := range uint64(size) {
+		crumbs = append(crumbs, f.store(i, 1))
 	}
+	for writes := range slices.Chunk(crumbs, api.MaxWrites) {
+		f.must(f.publish(writes...))
+	}
+	want, first := f.read(), f.tail
+	check := func(done int) {
+		for i := range done {
+			want[i] = first + uint64(i)
+		}
+		if !slices.Equal(f.read(), want) {
+			t.Fatalf("the file is not the first %d new bytes and then the old ones", done)
+		}
+	}
+	request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(0, 10), f.store(10, size-10)}}
+	_, err := runSteps(f.tree, (*Call).Publish, request, func(*spy) { check(extentsPerPublication) })
+	f.must(err)
+	check(size)
 }
 
 func TestAHugeSparseFileIsPunchedAndFreed(t *testing.T) {

@@ -25,6 +25,7 @@ type tree struct {
 }
 
 func newTree(t *testing.T, paths ...string) *tree {
+	t.Parallel()
 	tr := &tree{T: t, db: storetest.Start(t, partitions)}
 	tr.serial.Store(1)
 	tr.update(func(tx store.Tx) { Format(tx, api.Caller{}, 0) })
@@ -54,17 +55,28 @@ func (tr *tree) update(fn func(store.Tx)) {
 }
 
 // run takes a rule through all its steps.
-func run[Request, Reply any](tr *tree, rule func(*Call, *Request) (Reply, error), request Request) (reply Reply, err error) {
-	for unfinished := true; unfinished && err == nil; {
-		err = tr.db.Update(tr.Context(), paddock.Control, func(tx store.Tx) (err error) {
-			reply, err = rule(&Call{Tx: tx, Now: tr.clock.Add(1)}, &request)
-			if unfinished = err == ErrUnfinished; unfinished {
+func run[Request, Reply any](tr *tree, rule func(*Call, *Request) (Reply, error), request Request) (Reply, error) {
+	return runSteps(tr, rule, request, func(*spy) {})
+}
+
+// runSteps is run, and shows each step that was not the last to between.
+func runSteps[Request, Reply any](tr *tree, rule func(*Call, *Request) (Reply, error), request Request, between func(*spy)) (reply Reply, _ error) {
+	for cursor := uint64(0); ; {
+		var call Call
+		var verdict error
+		err := tr.db.Update(tr.Context(), paddock.Control, func(tx store.Tx) error {
+			call = Call{Tx: &spy{Tx: tx}, Now: tr.clock.Add(1), Cursor: cursor}
+			if reply, verdict = rule(&call, &request); verdict == ErrUnfinished {
 				return nil
 			}
-			return err
+			return verdict
 		})
+		if err != nil || verdict == nil {
+			return reply, err
+		}
+		cursor = call.Cursor
+		between(call.Tx.(*spy))
 	}
-	return reply, err
 }
 
 func try[Request, Reply any](tr *tree, rule func(*Call, *Request) (Reply, error), request Request) error {

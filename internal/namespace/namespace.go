@@ -56,6 +56,8 @@ type Call struct {
 	Now int64
 	// SealedThrough comes from the caller's Standing, read in this transaction.
 	SealedThrough paddock.Token
+	// Cursor is zero at first. A rule that returns ErrUnfinished sets it to something else, for its next step.
+	Cursor uint64
 }
 
 // Format makes the root, if there is none.
@@ -73,6 +75,13 @@ func ReserveSerials(tx store.Tx, p paddock.Partition, count int64) uint64 {
 	last := max(schema.LastSerial.Read(tx, p), int64(paddock.Root.Serial()))
 	tx.Put(schema.LastSerial.Key(p), store.CounterValue(last+count))
 	return uint64(last + 1)
+}
+
+// pauseAt ends a step.
+func (c *Call) pauseAt(n node, cursor uint64) error {
+	n.save(c.Tx)
+	c.Cursor = cursor
+	return ErrUnfinished
 }
 
 // A node is an inode's record with its number.

@@ -56,8 +56,7 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if err := c.markWritten(n); err != nil || n.resize(c.Tx, r.Size) {
 		return err
 	}
-	n.save(c.Tx)
-	return ErrUnfinished
+	return c.pauseAt(n, n.Size)
 }
 
 func (c *Call) maySetTimes(n node, set api.Field) error {

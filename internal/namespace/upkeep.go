@@ -50,8 +50,12 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 		return paddock.ErrFenced
 	}
 	call := Call{Tx: tx, SealedThrough: standing.SealedThrough}
-	if err := call.checkPiece(p, moved); err != nil {
+	if err := call.checkPiece(moved); err != nil {
 		return err
+	}
+	movedKey := schema.OwnerKey(p, moved.Piece.Arena, moved.Piece.Offset)
+	if tx.Get(movedKey) != nil {
+		return errPublished
 	}
 	owner := schema.Get[schema.Owner](tx, schema.OwnerKey(p, arena, offset))
 	if owner == nil {
@@ -67,7 +71,7 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 		return syscall.EINVAL // not a true copy, or the reverse map is wrong
 	}
 	file.bury(tx, &original)
-	schema.Put(tx, schema.OwnerKey(p, moved.Piece.Arena, moved.Piece.Offset), owner)
+	schema.Put(tx, movedKey, owner)
 	return nil
 }
 

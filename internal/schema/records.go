@@ -117,6 +117,8 @@ type Receipt struct {
 	Sequence uint64
 	Errno    uint32
 	Reply    []byte
+	// Cursor, unless it is zero, says that the call has no answer yet, and how far its steps have come.
+	Cursor uint64
 }
 
 // An EpochState is a step in the life of an epoch. It only moves forward.

@@ -1193,11 +1193,12 @@ func (z Purpose) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.Errno)
 	o = msgp.AppendBytes(o, z.Reply)
+	o = msgp.AppendUint64(o, z.Cursor)
 	return
 }
 
@@ -1250,6 +1251,14 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Cursor, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1264,7 +1273,7 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Receipt) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Reply)
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Reply) + msgp.Uint64Size
 	return
 }
 
