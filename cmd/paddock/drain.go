@@ -43,7 +43,8 @@ func newBlockRemoveCommand() *cobra.Command {
 		Use:   "remove --dir DIR NAME",
 		Short: "Drain a block server, or rebuild a dead one's copies now, and forget it",
 		Long: `Remove drains the block server and then forgets it. If it is down, its copies are rebuilt from the
-others at once. Stop the server afterwards: one that is started again joins as a new one.`,
+others at once. Afterwards stop the server and take it out of cluster.json, or status will miss it.
+One that is started again joins as a new one.`,
 		Example: "  paddock block remove --dir /etc/paddock block3",
 	})
 	order.addVariant(command, schema.Abandoned, "force", "if the server is down, give up for good the data that only it holds")

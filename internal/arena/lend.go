@@ -155,25 +155,27 @@ func lend(tx store.Tx, o *order) error {
 	if epoch := schema.Get[schema.Epoch](tx, schema.EpochKey(o.epoch)); epoch == nil || epoch.State != schema.Live {
 		return fmt.Errorf("epoch %d: %w", o.epoch, paddock.ErrFenced)
 	}
-	id, record := o.site.arena, &schema.Arena{Copies: o.site.names(), Version: 1}
-	if !allActive(tx, record.Copies...) {
+	if !allActive(tx, o.site.names()...) {
 		return errStale
 	}
-	if id == 0 {
-		id = paddock.ArenaID(schema.LastArena.Next(tx, paddock.Control, 1))
-	} else {
-		record = getArena(tx, id)
-		if record == nil || tx.Get(schema.SpareKey(id)) == nil || !slices.Equal(record.Copies, o.site.names()) {
-			return errStale
-		}
-		tx.Delete(schema.SpareKey(id))
-	}
+	id, record := occupy(tx, o.site)
 	o.token = paddock.Token(schema.LastToken.Next(tx, paddock.Control, 1))
 	o.tenure = schema.Tenure{Arena: id, Start: record.Sealed}
 	record.Owner, record.Token = o.epoch, o.token
 	schema.Put(tx, schema.ArenaKey(id), record)
 	schema.Put(tx, schema.TenureKey(o.epoch, o.token), &o.tenure)
 	return nil
+}
+
+// occupy takes the site's spare. If it has none, or that has since been moved or deleted, it makes a new arena.
+func occupy(tx store.Tx, s site) (paddock.ArenaID, *schema.Arena) {
+	if s.arena != 0 && tx.Get(schema.SpareKey(s.arena)) != nil {
+		if record := getArena(tx, s.arena); record != nil && slices.Equal(record.Copies, s.names()) {
+			tx.Delete(schema.SpareKey(s.arena))
+			return s.arena, record
+		}
+	}
+	return paddock.ArenaID(schema.LastArena.Next(tx, paddock.Control, 1)), &schema.Arena{Copies: s.names(), Version: 1}
 }
 
 // allActive is compared by whatever lists a server in an arena, so that none is added behind a drain's scan.

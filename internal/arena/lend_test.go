@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/block/memdisk"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -130,6 +131,21 @@ func TestASealIsInEveryPartitionAndSparesLaterTenures(t *testing.T) {
 		f.awaitNoOwner(tenures[0].Arena)
 		f.awaitNoOwner(tenures[1].Arena)
 		m.write(tenures[2], noise(1))
+	})
+}
+
+func TestDeletedSparesAreNeitherLentNorWaitedFor(t *testing.T) {
+	inFarm(t, 2, 2, func(f *farm) {
+		m := f.mount("mount1")
+		tenures := m.fill(100)
+		m.seal(tenures[99])
+		for _, tenure := range tenures {
+			f.awaitNoOwner(tenure.Arena)
+			f.expect(f.store.Update(f.Context(), paddock.Control, func(tx store.Tx) error { arena.Delete(tx, tenure.Arena); return nil }), nil)
+		}
+		if next := m.take(); next.Arena <= tenures[99].Arena {
+			f.Fatalf("got %+v", next)
+		}
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -51,9 +52,10 @@ type Config struct {
 	Holders Holders
 	Copies  int
 	// Grace is how long a block server may be down before its copies are rebuilt elsewhere. Zero means the default.
-	Grace time.Duration
-	Seed  uint64
-	Log   *slog.Logger
+	Grace   time.Duration
+	Seed    uint64
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
 }
 
 // A Manager is the arenas' part of one metadata server.
@@ -72,6 +74,7 @@ func New(config Config) *Manager {
 	m.hints, _ = lru.New[paddock.ArenaID, hint](cacheEntries) // fails only for a size below 1
 	m.tenures, _ = lru.New[tenureID, schema.Tenure](cacheEntries)
 
+	m.exportGauges()
 	handle(m, api.TakeArena, (*term).take)
 	handle(m, api.Seal, (*term).seal)
 	handle(m, api.Locate, (*term).locate)
@@ -109,6 +112,7 @@ type term struct {
 
 	mu      sync.Mutex
 	running sync.WaitGroup
+	over    bool // nothing more may be added to running
 	random  *rand.Rand
 	members map[string]*member
 	spares  []spare // the most lately handed on last
@@ -135,14 +139,14 @@ func (m *Manager) lead(ctx context.Context) {
 	<-ctx.Done()
 	m.term.CompareAndSwap(t, nil)
 	t.mu.Lock()
-	t.spares = nil // taking the lock also waits out any spawn that saw the term alive
+	t.over = true
 	t.mu.Unlock()
 	t.running.Wait()
 }
 
 // spawn runs fn until the term ends. The caller holds the lock.
 func (t *term) spawn(fn func()) {
-	if t.ctx.Err() == nil {
+	if !t.over {
 		t.running.Go(fn)
 	}
 }

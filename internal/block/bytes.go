@@ -51,7 +51,7 @@ func (v *volume) vacate(arena paddock.ArenaID, h *holding, c cell) {
 // place finds room for claimed ranges.
 func (v *volume) place(arena paddock.ArenaID, h *holding, ranges ...Range) (spans []span, err error) {
 	for _, r := range ranges {
-		if v.freeBytes() < r.Length() {
+		if v.freeBytes() < r.Length() && !h.held.covers(r) {
 			return nil, errFull
 		}
 		for c := range r.cells() {

@@ -37,14 +37,19 @@ type File struct {
 	sparse      bool
 }
 
-// OpenFile opens the block device at path, or else the sparse file in the directory
-// at path, making both if need be. It keeps other servers out until Close.
+// OpenFile opens the block device or the file at path. Otherwise path is a directory, and
+// it opens the file in that, making both if need be. It keeps other servers out until Close.
 func OpenFile(path string) (_ *File, err error) {
 	f := &File{largeWrites: make(chan struct{}, maxLargeWrites)}
-	if info, statErr := os.Stat(path); statErr == nil && info.Mode().Type() == fs.ModeDevice {
-		err = f.openDevice(path)
-	} else {
+	switch info, statErr := os.Stat(path); {
+	case statErr != nil || info.IsDir():
+		err = f.openSparse(filepath.Join(path, FileName))
+	case info.Mode().IsRegular():
 		err = f.openSparse(path)
+	case info.Mode().Type() == fs.ModeDevice:
+		err = f.openDevice(path)
+	default:
+		err = fmt.Errorf("%s is not a directory, a file or a block device; choose another", path)
 	}
 	if err == nil {
 		err = unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
@@ -70,11 +75,12 @@ func (f *File) openDevice(path string) (err error) {
 	return err
 }
 
-func (f *File) openSparse(dir string) (err error) {
+func (f *File) openSparse(path string) (err error) {
+	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if f.file, err = os.OpenFile(filepath.Join(dir, FileName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return err
 	}
 	var host unix.Statfs_t
@@ -86,7 +92,10 @@ func (f *File) openSparse(dir string) (err error) {
 	if host.Type == unix.EXT4_SUPER_MAGIC {
 		f.size = maxExt4FileBytes
 	}
-	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+	if err := syncDir(filepath.Dir(dir)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err // a directory that we cannot read is not one that we added to
+	}
+	return syncDir(dir)
 }
 
 func syncDir(path string) error {
@@ -151,6 +160,12 @@ func (f *File) Free() (int64, error) {
 
 // Trim implements Disk. Where no hole can be punched, the room stays with the file and is used again.
 func (f *File) Trim(offset, length int64) error {
+	info, err := f.file.Stat()
+	if err != nil || offset >= info.Size() {
+		return err
+	}
+	// A hole that passed the filesystem's longest file would be refused.
+	length = min(length, info.Size()-offset+pageBytes)
 	for {
 		switch err := unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length); err {
 		case unix.EINTR:
