@@ -39,9 +39,7 @@ func TestTransactionsAreStrictlySerializableUnderFaults(t *testing.T) {
 				c.random = rand.New(rand.NewPCG(seed, 0))
 				c.net.Seed(seed)
 				c.newServer()
-				for _, s := range c.servers {
-					s.onSync.Store(new(func() error { time.Sleep(time.Millisecond); return nil }))
-				}
+				c.slowSyncs(time.Millisecond)
 				c.start(c.servers...)
 				c.must(c.changeServers(AddServer, c.servers[3]))
 				b.run(c, seed, func() {

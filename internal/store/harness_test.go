@@ -48,6 +48,7 @@ type server struct {
 	// onSync, if set, runs before each sync of the log while the store runs, and may fail it.
 	// Pebble makes other syncs under a mutex, where a sleep would stop virtual time.
 	onSync atomic.Pointer[func() error]
+	usage  atomic.Pointer[vfs.DiskUsage]
 	life   atomic.Pointer[life]
 }
 
@@ -122,6 +123,24 @@ func (s *server) MaybeError(op errorfs.Op) error {
 
 func (s *server) String() string { return s.name }
 
+type sizedFS struct {
+	vfs.FS
+	server *server
+}
+
+func (f sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if usage := f.server.usage.Load(); usage != nil {
+		return *usage, nil
+	}
+	return vfs.DiskUsage{}, vfs.ErrUnsupported
+}
+
+func (c *cluster) slowSyncs(each time.Duration) {
+	for _, s := range c.servers {
+		s.onSync.Store(new(func() error { time.Sleep(each); return nil }))
+	}
+}
+
 func (c *cluster) start(servers ...*server) {
 	c.t.Helper()
 	for _, s := range servers {
@@ -132,7 +151,7 @@ func (c *cluster) start(servers ...*server) {
 func (c *cluster) tryStart(s *server) (err error) {
 	l := &life{node: c.net.Node(s.name, paddock.RoleServer), metrics: prometheus.NewRegistry(), done: make(chan struct{})}
 	config := c.config
-	config.Name, config.FS, config.Metrics = s.name, errorfs.Wrap(s.fs, s), l.metrics
+	config.Name, config.FS, config.Metrics = s.name, sizedFS{errorfs.Wrap(s.fs, s), s}, l.metrics
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
 	if os.Getenv("PADDOCK_LOG") != "" {
 		config.Log = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("server", s.name)

@@ -15,11 +15,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -60,9 +60,7 @@ func Open(config Config) (*Store, error) {
 		config: config, founding: host.Found(servers, config.Partitions, config.Replicas),
 		router: route.New(config.Pool, nil), leaders: make([]atomic.Pointer[leader], config.Partitions),
 	}
-	name := fnv.New64a()
-	name.Write([]byte(config.Name))
-	s.nonce.Store(name.Sum64() << 32)
+	s.nonce.Store(xxhash.Sum64String(config.Name) << 32)
 	var err error
 	s.host, err = host.Open(host.Config{
 		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,

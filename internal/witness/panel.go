@@ -26,29 +26,30 @@ const (
 //
 // A Panel is for one goroutine.
 type Panel struct {
-	pool          *wire.Pool
-	name          string
-	peers, blocks []string
-	known         testimony
+	pool   *wire.Pool
+	name   string
+	blocks []string
+	known  testimony
+	// Peers are the addresses of the metadata servers that have seats. They may change
+	// between calls, a few at a time, since every call tells them all every mark.
+	Peers []string
 }
 
-// NewPanel returns the panel of the named server, given the addresses of the
-// other metadata servers and of the block servers.
-func NewPanel(pool *wire.Pool, name string, peers, blocks []string) *Panel {
-	return &Panel{pool, name, peers, blocks, testimony{map[string]uint64{}}}
+// NewPanel returns the panel of the named server, given the addresses of the block servers.
+func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
+	return &Panel{pool: pool, name: name, blocks: blocks, known: testimony{map[string]uint64{}}}
 }
 
-// Ask returns the highest mark that the witnesses have for this server, or zero
-// if it has never run. If ctx ends before a quorum has answered, it returns the
-// highest that it did hear, and an error.
-func (p *Panel) Ask(ctx context.Context) (uint64, error) {
-	err := p.consult(ctx, grace)
-	return p.known.Marks[p.name], err
-}
+// Ask returns once a quorum has said what it knows.
+func (p *Panel) Ask(ctx context.Context) error { return p.consult(ctx, grace) }
+
+// Highest returns the highest mark that any witness has been heard to have for
+// this server. If that is zero after Ask, the server has never run.
+func (p *Panel) Highest() uint64 { return p.known.Marks[p.name] }
 
 // Record returns once a quorum has recorded the mark, which must be on this server's disk already.
 func (p *Panel) Record(ctx context.Context, mark uint64) error {
-	p.known.Marks[p.name] = max(p.known.Marks[p.name], mark)
+	p.known.Marks[p.name] = max(p.Highest(), mark)
 	return p.consult(ctx, 0)
 }
 
@@ -65,7 +66,7 @@ func (p *Panel) consult(ctx context.Context, linger time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	told, answers := &testimony{maps.Clone(p.known.Marks)}, make(chan answer)
-	everyone := slices.Concat(p.peers, p.blocks)
+	everyone := slices.Concat(p.Peers, p.blocks)
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })
 	}
@@ -115,7 +116,7 @@ func (p *Panel) isQuorum(answered map[string]bool) bool {
 		}
 		return n
 	}
-	seats, filled := len(p.peers), count(p.peers)
+	seats, filled := len(p.Peers), count(p.Peers)
 	if len(p.blocks) > 0 {
 		seats++
 		if 2*count(p.blocks) > len(p.blocks) {

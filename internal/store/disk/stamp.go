@@ -25,7 +25,8 @@ type Stamp struct {
 	Format     int    `json:"format"`
 	Filesystem string `json:"filesystem"`
 	Server     string `json:"server"`
-	Partitions int    `json:"partitions"`
+	// Founding is the settings that the filesystem was made with, in words.
+	Founding string `json:"founding"`
 }
 
 // Claim locks the directory, and stamps it if it is new or empty. Anything that
@@ -71,8 +72,8 @@ func checkStamp(files vfs.FS, dir string, ours Stamp) (stamped bool, _ error) {
 		return false, fmt.Errorf("%s belongs to another filesystem (%s); give this server an empty directory", dir, theirs.Filesystem)
 	case theirs.Server != ours.Server:
 		return false, fmt.Errorf("%s belongs to %s, not %s; give this server its own directory", dir, theirs.Server, ours.Server)
-	case theirs.Partitions != ours.Partitions:
-		return false, fmt.Errorf("%s was made with %d partitions, not %d; restore that setting, which cannot change", dir, theirs.Partitions, ours.Partitions)
+	case theirs.Founding != ours.Founding:
+		return false, fmt.Errorf("%s was made for %s, not %s; restore those settings, and use \"paddock meta add\" for new servers", dir, theirs.Founding, ours.Founding)
 	}
 	return true, nil
 }

@@ -65,6 +65,8 @@ func (g *group) changeMembers(e *pb.Entry) {
 	}
 	conf := g.raw.ApplyConfChange(&change)
 	g.log.progress.Members = membership{e.GetIndex(), conf.GetVoters(), conf.GetLearners()}
+	// A restart must not go back to members whose majority may be gone by then.
+	g.write(logWrite{hard: g.log.hard})
 	if g.term != nil {
 		g.term.setVoters(g.otherVoters())
 	}

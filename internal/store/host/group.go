@@ -173,7 +173,7 @@ func (g *group) noteStanding(ready raft.Ready) (voted bool) {
 
 // queueWrite writes nothing for a commit index alone: that goes along with the next entries.
 func (g *group) queueWrite(m *pb.Message, voted bool) {
-	w := logWrite{group: g, entries: m.GetEntries(), responses: m.GetResponses()}
+	w := logWrite{entries: m.GetEntries(), responses: m.GetResponses()}
 	if len(w.entries) > 0 || voted {
 		w.hard = g.log.hard
 	} else if g.unsynced == 0 || len(w.responses) == 0 {
@@ -184,6 +184,11 @@ func (g *group) queueWrite(m *pb.Message, voted bool) {
 		w.replaces = w.entries[0].GetIndex() <= g.lastQueued
 		g.lastQueued = w.entries[len(w.entries)-1].GetIndex()
 	}
+	g.write(w)
+}
+
+func (g *group) write(w logWrite) {
+	w.group = g
 	g.unsynced++
 	g.node.unsynced++
 	g.node.logWrites.add(w)

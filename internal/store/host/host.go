@@ -11,13 +11,16 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
@@ -55,10 +58,12 @@ type Config struct {
 // when a disk turns out to be damaged or out of date, a new node takes over.
 type Host struct {
 	Config
-	lock    io.Closer
-	panel   *witness.Panel
-	metrics *metrics
-	node    atomic.Pointer[node]
+	fingerprint uint64
+	complaint   sync.Once
+	lock        io.Closer
+	panel       *witness.Panel
+	metrics     *metrics
+	node        atomic.Pointer[node]
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -66,13 +71,13 @@ var errBehind = errors.New("this disk has lost entries that it once confirmed")
 
 // Open claims the data directory and registers the host's methods with the server.
 func Open(config Config) (*Host, error) {
-	lock, err := disk.Claim(config.Disk, disk.Stamp{
-		Filesystem: config.Filesystem, Server: config.Name, Partitions: len(config.Founding.Placement)})
+	founding := config.Founding.describe()
+	lock, err := disk.Claim(config.Disk, disk.Stamp{Filesystem: config.Filesystem, Server: config.Name, Founding: founding})
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: config, lock: lock, metrics: newMetrics(config.Metrics)}
-	h.panel = witness.NewPanel(config.Pool, config.Name, config.Founding.addrsExcept(config.Name), config.BlockServers)
+	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), lock: lock, metrics: newMetrics(config.Metrics)}
+	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
 	files := config.Disk.FS
 	if err = witness.Serve(config.Server, disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}); err == nil {
 		err = h.openNode(false)
@@ -95,8 +100,7 @@ func (h *Host) openNode(behind bool) error {
 	}
 	n, err := newNode(h, d, behind)
 	if err != nil {
-		d.Close()
-		return err
+		return cmp.Or(d.Close(), err)
 	}
 	h.node.Store(n)
 	return nil
@@ -150,8 +154,8 @@ func (h *Host) handle() {
 		h.node.Load().probeAnswered(p)
 		return nil, nil
 	})
-	sendChunk.Handle(h.Server, func(ctx context.Context, c *chunk) (*wire.Empty, error) {
-		return nil, h.node.Load().receiveChunk(ctx, c)
+	sendChunk.Handle(h.Server, func(ctx context.Context, c *chunk) (*chunkReceipt, error) {
+		return h.node.Load().receiveChunk(ctx, c)
 	})
 }
 

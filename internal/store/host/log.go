@@ -50,6 +50,8 @@ func openLog(d *disk.Disk, p paddock.Partition, state progress, maxBytes int) (*
 	}
 	if follows, err := l.contains(state.Applied); err != nil {
 		return nil, err
+	} else if !follows && !state.Transplanted {
+		return nil, fmt.Errorf("partition %d: %w: entry %d was applied, and is no longer in the log", p, paddock.ErrCorrupt, state.Applied.Index)
 	} else if !follows {
 		if err := l.restartAt(state.Applied); err != nil {
 			return nil, err

@@ -17,6 +17,8 @@ const (
 	markInterval = time.Second
 	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
 	reminderInterval = 10 * time.Second
+	// witnessSeats bounds how many other metadata servers are witnesses, and so how many syncs a mark costs.
+	witnessSeats = 6
 	// complaintDelay is how long a start waits for witnesses before it says so.
 	complaintDelay = 5 * time.Second
 )
@@ -51,7 +53,7 @@ func (n *node) keepMark() error {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(n.ctx, markInterval)
-		if n.panel.Record(ctx, mark) == nil {
+		if n.panel.Peers = *n.witnesses.Load(); n.panel.Record(ctx, mark) == nil {
 			toldAt = time.Now()
 		}
 		cancel()
@@ -66,7 +68,8 @@ func (n *node) takeOath() (mark uint64, err error) {
 	if mark, err = loadNumber(n.disk.Log, markKey); err != nil {
 		return 0, err
 	}
-	highest, unanswered := n.panel.Ask(ctx)
+	unanswered := n.consult(ctx, n.panel.Ask)
+	highest := n.panel.Highest()
 	if n.ctx.Err() != nil {
 		return 0, n.ctx.Err()
 	}
@@ -85,8 +88,32 @@ func (n *node) takeOath() (mark uint64, err error) {
 	if mark, err = n.raiseMark(batch, max(mark, highest)); err != nil {
 		return 0, err
 	}
-	n.panel.Record(ctx, mark) // fails only if the operator has vouched, or the node has stopped
+	// This fails only if the operator has vouched, or the node has stopped.
+	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })
 	return mark, n.ctx.Err()
+}
+
+// consult begins again whenever the roster changes. An old or empty disk may name
+// only servers that are long gone, and learns of the others when they report to it.
+func (n *node) consult(ctx context.Context, call func(context.Context) error) error {
+	for {
+		round, cancel := context.WithCancel(ctx)
+		n.panel.Peers = *n.witnesses.Load()
+		watched := make(chan struct{})
+		go func() {
+			defer close(watched)
+			select {
+			case <-n.rosterChanged:
+				cancel()
+			case <-round.Done():
+			}
+		}()
+		err := call(round)
+		cancel()
+		if <-watched; err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // untilVouched returns a context that ends if an operator answers for the disk.
@@ -96,7 +123,7 @@ func (n *node) untilVouched() (context.Context, context.CancelFunc) {
 		for complaint := time.After(complaintDelay); ctx.Err() == nil; {
 			select {
 			case <-complaint:
-				n.Log.Warn("waiting for other servers to say whether this disk is up to date; if too many are gone for good, run: paddock servers vouch " + n.Name)
+				n.Log.Warn("waiting for other servers to say whether this disk is up to date; if too many are gone for good, run: paddock meta vouch " + n.Name)
 			case <-n.vouched:
 				cancel()
 			case <-ctx.Done():
@@ -159,10 +186,7 @@ func (h *Host) Vouch(ctx context.Context) error {
 		return errors.New(h.Name + " is not waiting for witnesses")
 	}
 	if err == nil {
-		select {
-		case n.vouched <- struct{}{}:
-		default:
-		}
+		n.vouched.ring()
 	}
 	return err
 }

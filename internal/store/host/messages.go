@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple envelope message entry report claim probe question chunk position progress membership Roster Server
+//msgp:vartuple envelope message entry report claim probe question chunk chunkReceipt position progress membership Roster Server
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
 //msgp:replace pb.EntryType with:int32
@@ -18,7 +18,7 @@ var (
 	deliver   = wire.Method[envelope, wire.Empty]{ID: 110, Name: "host.Deliver", Roles: paddock.RoleServer}
 	askTerms  = wire.Method[probe, wire.Empty]{ID: 111, Name: "host.AskTerms", Roles: paddock.RoleServer}
 	tellTerms = wire.Method[probe, wire.Empty]{ID: 112, Name: "host.TellTerms", Roles: paddock.RoleServer}
-	sendChunk = wire.Method[chunk, wire.Empty]{ID: 113, Name: "host.SendChunk", Roles: paddock.RoleServer}
+	sendChunk = wire.Method[chunk, chunkReceipt]{ID: 113, Name: "host.SendChunk", Roles: paddock.RoleServer}
 )
 
 // A ServerID is a server's place in the roster, counting from 1.
@@ -42,6 +42,8 @@ type Server struct {
 
 // An envelope is all that one server has to say to another in one turn of its loop.
 type envelope struct {
+	// Founding tells a server that was given other founders, and so would be of other groups.
+	Founding uint64
 	From     ServerID
 	Messages []message
 	Report   *report
@@ -74,8 +76,10 @@ type report struct {
 	// Held is the ID of its replica of each partition, or zero. It is empty until the witnesses have spoken.
 	Held   []uint64
 	Claims []claim
-	// Full means that the disk is short of room, and Stalled that a sync is long overdue.
-	Full, Stalled bool
+	// Hears is how many other servers it hears from.
+	Hears int
+	// Full means that the disk is short of room, and Unwell that the server should not lead.
+	Full, Unwell bool
 }
 
 // A claim says that a replica leads its partition.
@@ -103,6 +107,8 @@ type progress struct {
 	Replica uint64
 	Applied position
 	Members membership
+	// Transplanted means that the state did not come from the replica's own log, as after a snapshot.
+	Transplanted bool
 }
 
 // A probe asks whether replicas have seen later terms. It comes back with only the questions whose answer is no.
@@ -127,6 +133,9 @@ type chunk struct {
 	Writes         []byte `msg:",zerocopy"`
 	Last           bool
 }
+
+// A chunkReceipt says whether the replica now has all that the snapshot holds.
+type chunkReceipt struct{ CaughtUp bool }
 
 func pack(p paddock.Partition, m *pb.Message) message {
 	packed := message{

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/route"
@@ -41,15 +42,17 @@ type node struct {
 	inbox     *mailbox[func()]
 	logWrites *mailbox[logWrite]
 	// vouched is rung by an operator who answers for the disk when the witnesses cannot.
-	vouched chan struct{}
+	vouched       bell
+	rosterChanged bell
 	// sending admits the snapshots that may be streamed at once.
 	sending chan struct{}
 
-	slots   []slot
-	peers   atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
-	routes  atomic.Pointer[route.Map]
-	written atomic.Bool // the log has grown since the last mark
-	full    atomic.Bool
+	slots     []slot
+	peers     atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
+	routes    atomic.Pointer[route.Map]
+	witnesses atomic.Pointer[[]string]
+	written   atomic.Bool // the log has grown since the last mark
+	full      atomic.Bool
 
 	// The rest belongs to the loop.
 
@@ -62,6 +65,9 @@ type node struct {
 	// unsynced counts log writes under way, the last of which to finish did so at syncedAt.
 	unsynced int
 	syncedAt tick
+	// hears counts the peers that are up. At heardAllAt, none of them heard more.
+	hears      int
+	heardAllAt tick
 	// handedOverAt is when this server last gave away a lead that it was fit to keep.
 	handedOverAt tick
 	// announce asks for a report at the end of this turn.
@@ -73,13 +79,11 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 	n := &node{
 		Host: h, disk: d, behind: behind, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), logWrites: newMailbox[logWrite](),
-		vouched: make(chan struct{}, 1), sending: make(chan struct{}, 2),
+		vouched: newBell(), rosterChanged: newBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions),
 	}
 	// Replica IDs come from here, so it must differ between starts with the same seed.
-	name := fnv.New64()
-	name.Write([]byte(h.Name))
-	n.random = rand.New(rand.NewPCG(h.Seed^name.Sum64(), uint64(time.Now().UnixNano())))
+	n.random = rand.New(rand.NewPCG(h.Seed^xxhash.Sum64String(h.Name), uint64(time.Now().UnixNano())))
 	budget := h.Disk.MemoryBytes / 2
 	if total, _ := d.Usage(); total > 0 {
 		budget = min(budget, total/16)
@@ -192,12 +196,7 @@ func (n *node) loop() {
 func (n *node) tick() {
 	n.now++
 	n.announce = true
-	for _, peer := range *n.peers.Load() {
-		if peer != nil {
-			peer.judge(n.now)
-			peer.nextProbe(0)
-		}
-	}
+	n.judgePeers()
 	for i := range n.slots {
 		p, slot := paddock.Partition(i), &n.slots[i]
 		if slot.group != nil {

@@ -51,7 +51,7 @@ func (n *node) peer(id ServerID) *peer {
 
 func (p *peer) judge(now tick) {
 	p.up = now-p.heardAt < electionTimeout
-	switch well := p.up && len(p.report.Held) > 0 && !p.report.Stalled; {
+	switch well := p.up && len(p.report.Held) > 0 && !p.report.Unwell; {
 	case well && p.wellSince == 0:
 		p.wellSince = now
 	case !well && p.wellSince != 0:
@@ -85,7 +85,30 @@ func (n *node) isAlive(p paddock.Partition, replica uint64) bool {
 	return n.isUp(serverOf(replica)) && n.heldBy(serverOf(replica), p) == replica
 }
 
-func (n *node) isStalled() bool { return n.unsynced > 0 && n.now-n.syncedAt > stallTimeout }
+// judgePeers runs at each tick.
+func (n *node) judgePeers() {
+	most := 0
+	n.hears = 0
+	for _, peer := range *n.peers.Load() {
+		if peer == nil {
+			continue
+		}
+		peer.nextProbe(0)
+		if peer.judge(n.now); peer.up {
+			n.hears, most = n.hears+1, max(most, peer.report.Hears)
+		}
+	}
+	if n.hears >= most {
+		n.heardAllAt = n.now
+	}
+}
+
+// isUnwell reports whether another server would make a better leader: this one's
+// disk has stalled, or it cannot hear a server that others can. Raft would let it
+// lead on, while transactions that need both servers waited for the cut to heal.
+func (n *node) isUnwell() bool {
+	return n.unsynced > 0 && n.now-n.syncedAt > stallTimeout || n.now-n.heardAllAt > electionTimeout
+}
 
 // adopt takes up a roster if it is newer, and saves it so that a restart can find the other servers.
 func (n *node) adopt(roster *Roster) {
@@ -93,6 +116,7 @@ func (n *node) adopt(roster *Roster) {
 		return
 	}
 	n.useRoster(roster)
+	n.rosterChanged.ring()
 	// If two saves pass each other, the peers will bring the newer roster back.
 	n.work(func() error {
 		batch := n.disk.Log.NewBatch()
@@ -115,6 +139,8 @@ func (n *node) useRoster(roster *Roster) {
 		}
 	}
 	n.peers.Store(&peers)
+	others := roster.addrsExcept(n.Name)
+	n.witnesses.Store(new(others[:min(len(others), witnessSeats)]))
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && g.term != nil {
 			g.term.setVoters(g.otherVoters())
@@ -163,7 +189,7 @@ func (n *node) sendEnvelopes() {
 }
 
 func (n *node) sendEnvelope(to *peer, news *report) {
-	e := &envelope{From: n.self, Messages: to.outbox, Report: news}
+	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news}
 	// A server that is silent may be a new one, waiting to learn who it is.
 	if news != nil && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
 		e.Roster = n.roster
@@ -180,7 +206,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 }
 
 func (n *node) report() *report {
-	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Stalled: n.isStalled()}
+	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell()}
 	if !n.started {
 		return r
 	}
@@ -197,6 +223,12 @@ func (n *node) report() *report {
 }
 
 func (n *node) receive(e *envelope) {
+	if e.Founding != n.fingerprint {
+		n.complaint.Do(func() {
+			n.Log.Error("ignoring a server that was given other founders, partitions or replicas; those must be the same everywhere, for good")
+		})
+		return
+	}
 	if e.Roster != nil {
 		n.adopt(e.Roster)
 	}

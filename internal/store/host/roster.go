@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/paddockfs/paddock"
 )
@@ -39,6 +40,15 @@ func Found(servers []Server, partitions, replicas int) *Roster {
 	}
 	r.rebalance()
 	return r
+}
+
+// describe says all that a founding roster depends on. Addresses are left out, so they may change.
+func (r *Roster) describe() string {
+	var names []string
+	for _, s := range r.Servers {
+		names = append(names, s.Name)
+	}
+	return fmt.Sprintf("%d partitions of %d replicas on %s", len(r.Placement), len(r.Placement[0]), strings.Join(names, ", "))
 }
 
 func (r *Roster) idOf(name string) ServerID {

@@ -45,7 +45,7 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 
 // mayRecover reports whether p has a leader, or the voters to elect one.
 func (n *node) mayRecover(p paddock.Partition) bool {
-	voters, alive := n.slots[p].group.members().Voters, 0
+	voters, alive := n.lastKnown(p).Members.Voters, 0
 	for _, id := range voters {
 		if n.isAlive(p, id) {
 			alive++
@@ -81,6 +81,6 @@ func (n *node) salvage(p paddock.Partition, self ServerID, replica uint64) (foun
 	}
 	at := position{state.Applied.Index + salvageLeap, log.hard.term + salvageLeap}
 	batch := n.disk.State.NewBatch()
-	batch.Set(progressKey(p), encode(&progress{replica, at, membership{Index: at.Index, Voters: []uint64{replica}}}), nil)
+	batch.Set(progressKey(p), encode(&progress{replica, at, membership{Index: at.Index, Voters: []uint64{replica}}, true}), nil)
 	return true, errors.Join(n.disk.State.Commit(batch, pebble.NoSync), n.disk.State.Flush(), n.assign(p, replica), n.dropOtherLogs(p, replica))
 }

@@ -93,7 +93,7 @@ func (n *node) openReplica(p paddock.Partition, self ServerID) (*raftLog, error)
 // loadProgress says whose state p's keys are. A founder's begins as if from a snapshot of nothing.
 func (n *node) loadProgress(p paddock.Partition, self ServerID) (state progress, err error) {
 	if err = load(n.disk.State, progressKey(p), &state); state.Replica == 0 {
-		state = progress{Replica: self.foundingReplica(), Applied: position{1, 1}}
+		state = progress{Replica: self.foundingReplica(), Applied: position{1, 1}, Transplanted: true}
 		for _, id := range n.Founding.Placement[p] {
 			state.Members.Voters = append(state.Members.Voters, id.foundingReplica())
 		}

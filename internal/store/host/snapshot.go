@@ -24,9 +24,10 @@ const (
 var errUnwanted = errors.New("snapshot is not wanted")
 
 // sendSnapshot streams the partition to a replica that the log can no longer bring up to date.
+// It must not wait for the Term to begin, which may need that very replica for its majority.
 func (g *group) sendSnapshot(to uint64) {
-	n, term, peer := g.node, g.term, g.node.peer(serverOf(to))
-	if term == nil || peer == nil {
+	n, term, peer := g.node, g.log.hard.term, g.node.peer(serverOf(to))
+	if peer == nil {
 		g.raw.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
@@ -34,16 +35,16 @@ func (g *group) sendSnapshot(to uint64) {
 	first := chunk{Partition: g.partition, Stream: 1 + n.random.Uint64N(1<<63)}
 	n.workers.Go(func() {
 		outcome := raft.SnapshotFinish
-		if err := n.stream(term.ctx, peer, to, first); err != nil {
+		if err := n.stream(n.ctx, peer, to, first); err != nil {
 			outcome = raft.SnapshotFailure
 			n.Log.Debug("snapshot failed", "partition", g.partition, "to", peer.addr, "error", err)
 			select {
 			case <-time.After(snapshotRetryPause):
-			case <-term.ctx.Done():
+			case <-n.ctx.Done():
 			}
 		}
 		n.post(func() {
-			if g.streams--; g.term == term {
+			if g.streams--; g.leading && g.log.hard.term == term {
 				g.raw.ReportSnapshot(to, outcome)
 				g.stirred = true
 			}
@@ -71,7 +72,7 @@ func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error
 	if err := decode(iter.Value(), &c.Progress); err != nil {
 		return err
 	}
-	c.Progress.Replica = to
+	c.Progress.Replica, c.Progress.Transplanted = to, true
 	chunkBytes := int(min(n.Disk.MemoryBytes/256, 1<<20))
 	for iter.First(); !c.Last; c.Number++ {
 		for c.Writes = c.Writes[:0]; iter.Valid() && len(c.Writes) < chunkBytes; iter.Next() {
@@ -81,13 +82,13 @@ func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error
 			return iter.Error()
 		}
 		call, cancel := context.WithTimeout(ctx, chunkTimeout)
-		_, err := sendChunk.Call(call, peer.client, &c)
+		receipt, err := sendChunk.Call(call, peer.client, &c)
 		cancel()
-		if err != nil {
+		if err != nil || receipt.CaughtUp {
 			return err
 		}
 	}
-	return nil
+	return errUnwanted
 }
 
 // An arrival is a snapshot that has come in part. It is staged on disk, where a crash leaves nothing of it.
@@ -111,7 +112,23 @@ func (s *slot) replaceArrival(next *arrival) {
 	s.arrival = next
 }
 
-func (n *node) receiveChunk(ctx context.Context, c *chunk) error {
+// receiveChunk answers by where the replica now stands. The sender may have missed
+// the answer to an earlier snapshot, and would otherwise never learn that it worked.
+func (n *node) receiveChunk(ctx context.Context, c *chunk) (*chunkReceipt, error) {
+	err := n.stage(ctx, c)
+	if err == nil && !c.Last || int(c.Partition) >= len(n.slots) {
+		return &chunkReceipt{}, err
+	}
+	if caughtUp, _ := ask(ctx, n, func() bool {
+		g := n.slots[c.Partition].group
+		return g != nil && g.id == c.Progress.Replica && g.log.hard.commit >= c.Progress.Applied.Index
+	}); caughtUp {
+		return &chunkReceipt{CaughtUp: true}, nil
+	}
+	return &chunkReceipt{}, err
+}
+
+func (n *node) stage(ctx context.Context, c *chunk) error {
 	if int(c.Partition) >= len(n.slots) {
 		return errUnwanted
 	}

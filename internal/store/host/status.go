@@ -46,18 +46,16 @@ func (n *node) status() *Status {
 	status, lacking := &Status{}, map[ServerID]bool{}
 	for i := range n.slots {
 		p := paddock.Partition(i)
-		last := n.slots[p].claim
-		if g := n.slots[p].group; g != nil && g.members().Index >= last.Members.Index && len(g.members().Voters) > 0 {
-			last.Members = g.members()
-		}
+		last := n.lastKnown(p)
 		status.Partitions = append(status.Partitions, n.describe(p, last))
-		for _, server := range n.roster.Placement[p] {
-			held := n.heldBy(server, p)
-			if n.isUp(server) && !slices.Contains(last.Members.Voters, held) || countOn(server, last.Members.Voters) != 1 {
-				status.Moves++
+		place, missing := n.roster.Placement[p], 0
+		for _, server := range place {
+			if n.isUp(server) && !slices.Contains(last.Members.Voters, n.heldBy(server, p)) || countOn(server, last.Members.Voters) != 1 {
+				missing++
 				lacking[server] = true
 			}
 		}
+		status.Moves += max(missing, len(last.Members.Voters)-len(place))
 		for _, replica := range last.Lagging {
 			lacking[serverOf(replica)] = true
 		}
@@ -75,6 +73,15 @@ func (n *node) status() *Status {
 		}
 	}
 	return status
+}
+
+// lastKnown returns the last claim to p, with this server's own list of members if that is newer.
+func (n *node) lastKnown(p paddock.Partition) claim {
+	last := n.slots[p].claim
+	if g := n.slots[p].group; g != nil && g.members().Index >= last.Members.Index && len(g.members().Voters) > 0 {
+		last.Members = g.members()
+	}
+	return last
 }
 
 func (n *node) describe(p paddock.Partition, last claim) PartitionStatus {

@@ -80,7 +80,7 @@ func (g *group) dismiss(fit func(uint64) bool) bool {
 }
 
 // considerHandingOver gives the lead to the placement's first choice once that is
-// to be trusted, or to anyone who is well if this server's disk has stalled.
+// to be trusted, or to anyone who is well if this server is not.
 func (g *group) considerHandingOver(fit func(uint64) bool) {
 	n := g.node
 	for rank, server := range n.roster.Placement[g.partition] {
@@ -88,7 +88,7 @@ func (g *group) considerHandingOver(fit func(uint64) bool) {
 		if peer == nil || !fit(replica) || !slices.Contains(g.members().Voters, replica) {
 			continue
 		}
-		if n.isStalled() && peer.wellSince != 0 || rank == 0 && peer.isTrusted(n.now) && n.now-n.handedOverAt >= handOverPause {
+		if n.isUnwell() && peer.wellSince != 0 || rank == 0 && peer.isTrusted(n.now) && n.now-n.handedOverAt >= handOverPause {
 			n.handedOverAt = n.now
 			g.handLeadTo(replica)
 			return

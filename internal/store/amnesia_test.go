@@ -1,0 +1,234 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// expectSilence checks that for a long while no running server answers a read or commits a write.
+func (c *cluster) expectSilence() {
+	c.t.Helper()
+	for _, s := range c.running() {
+		for _, fn := range []func(Tx) error{func(Tx) error { return nil }, put(key(0, "k"), "wrong")} {
+			if err := s.store().Update(within(c.t, 5*time.Second), 0, fn); !paddock.Transient(err) {
+				c.t.Fatalf("%s answered: %v", s.name, err)
+			}
+		}
+	}
+}
+
+func TestFoundersMayStartInAnyOrderAndALateOneIsNotTakenForEmptied(t *testing.T) {
+	for late := range 3 {
+		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+			for _, s := range c.except(c.servers[late]) {
+				time.Sleep(7 * time.Second)
+				c.start(s)
+			}
+			c.put(key(0, "k"), "v")
+			// It can make a majority with just one other, so it must be a voter from the start.
+			c.crash(c.running()[0])
+			c.start(c.servers[late])
+			c.expect(key(0, "k"), "v")
+		})
+	}
+}
+
+// C is down, A and B commit, A is lost, and B comes back with C on a disk that lacks the commit.
+func TestAServerWhoseDiskHasLostACommitDoesNotHelpToEraseIt(t *testing.T) {
+	disks := map[string]func(c *cluster, b *server) *vfs.MemFS{
+		"empty": func(*cluster, *server) *vfs.MemFS { return vfs.NewCrashableMem() },
+		"copied while it was stopped": func(c *cluster, b *server) *vfs.MemFS {
+			c.stop(b)
+			defer c.start(b)
+			return b.copyDisk()
+		},
+		"copied while it ran": func(c *cluster, b *server) *vfs.MemFS {
+			defer time.Sleep(1100 * time.Millisecond)
+			defer c.put(key(0, "other"), "v")
+			return b.copyDisk()
+		},
+	}
+	for name, olderDisk := range disks {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+				c.boot()
+				a, b, third := c.servers[0], c.servers[1], c.servers[2]
+				c.put(key(0, "k"), "old")
+				c.crash(third)
+				older := olderDisk(c, b)
+				c.put(key(0, "k"), "new")
+				c.crash(a, b)
+				b.fs = older
+				c.start(b, third)
+				c.expectSilence()
+				c.crash(b) // what it has learned of its disk must outlast a restart
+				c.start(b)
+				c.expectSilence()
+				c.start(a)
+				c.expect(key(0, "k"), "new")
+				c.awaitHealth()
+				c.crash(a)
+				c.expect(key(0, "k"), "new")
+			})
+		})
+	}
+}
+
+func TestACopyTooRecentForTheWitnessesIsCaughtByTheLeader(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		time.Sleep(3 * time.Second)
+		b := c.except(c.leader(0))[0]
+		older := b.copyDisk()
+		c.must(c.leader(0).store().Update(t.Context(), 0, put(key(0, "k"), "new")))
+		time.Sleep(5 * time.Millisecond)
+		c.crash(b)
+		b.fs = older
+		c.start(b)
+		c.eventually("it was copied afresh", func() bool { return b.count("snapshots") == 1 })
+		c.awaitHealth()
+		c.crash(c.leader(0))
+		c.expect(key(0, "k"), "new")
+	})
+}
+
+func TestAWitnessThatLosesItsOwnDiskIsToldAgain(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		a, b, third := c.servers[0], c.servers[1], c.servers[2]
+		c.stop(b)
+		c.stopWitness()
+		c.startWitness()
+		time.Sleep(15 * time.Second)
+		c.crash(a, third)
+		b.fs, third.fs = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		c.start(b, third) // each would take itself for a founder, but for the block servers
+		c.expectSilence()
+	})
+}
+
+func TestAfterPowerLossTwoServersComeBackWithoutTheThird(t *testing.T) {
+	for _, witnessed := range []bool{true, false} {
+		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+			c.boot()
+			c.put(key(0, "k"), "v")
+			if c.crash(c.servers...); !witnessed {
+				c.stopWitness()
+			}
+			c.start(c.servers[1:]...)
+			if !witnessed {
+				c.expectSilence()
+				for _, s := range c.running() {
+					_, err := Vouch.Call(t.Context(), c.admin.To(s.name), &wire.Empty{})
+					c.must(err)
+				}
+			}
+			c.expect(key(0, "k"), "v")
+		})
+	}
+}
+
+func TestSalvageRestartsFromTheLastCopyAndTheOthersRefill(t *testing.T) {
+	for _, outOfDate := range []bool{false, true} {
+		simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+			c.boot()
+			last := c.servers[2]
+			salvage := func() error {
+				_, err := Salvage.Call(t.Context(), c.admin.To(last.name), &wire.Empty{})
+				return err
+			}
+			if salvage() == nil {
+				t.Fatal("a healthy store was salvaged")
+			}
+			c.put(key(1, "k"), "v")
+			time.Sleep(10 * time.Millisecond)
+			copied := last.copyDisk()
+			time.Sleep(3 * time.Second)
+			if c.crash(c.servers...); outOfDate {
+				last.fs = copied
+			}
+			for _, s := range c.except(last) {
+				s.fs = vfs.NewCrashableMem()
+			}
+			c.start(c.servers...)
+			c.expectSilence()
+			c.must(salvage())
+			c.awaitHealth()
+			c.crash(last)
+			c.expect(key(1, "k"), "v")
+		})
+	}
+}
+
+func TestADamagedFileIsNoticedAndItsReplicasAreRebuilt(t *testing.T) {
+	const bytes = 256 << 10
+	for _, file := range []string{"state/.sst", "state/MANIFEST", "log/.log", "log/.sst"} {
+		t.Run(file, func(t *testing.T) {
+			simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+				c.boot()
+				s := c.leader(0)
+				fill(c, 0, bytes)
+				c.stop(s)
+				damage(c, s, file)
+				c.start(s)
+				// The damage may be met at the start, or only when the server leads and reads.
+				c.eventually("the damage was mended", func() bool {
+					s.store().View(within(t, time.Second), 0, func(tx Tx) error { tx.Scan(table(0), bytes); return nil })
+					return s.count("snapshots") > 0
+				})
+				c.expectOnlyFrom(s, 0, bytes)
+			})
+		})
+	}
+}
+
+// damage flips the bytes of every file in a directory whose name contains something.
+func damage(c *cluster, s *server, pattern string) {
+	dir, part, _ := strings.Cut(pattern, "/")
+	names, err := s.fs.List("data/" + dir)
+	c.must(err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, part) || strings.HasPrefix(name, "marker") })
+	if len(names) == 0 {
+		c.t.Fatal("there is nothing to damage")
+	}
+	for _, name := range names {
+		contents, err := s.fs.UnsafeGetFileDataBuffer(fmt.Sprint("data/", dir, "/", name))
+		c.must(err)
+		for i := 20; i < len(contents); i += 1000 {
+			contents[i] ^= 0x55
+		}
+	}
+}
+
+func TestAnothersDirectoryIsRefusedUntouched(t *testing.T) {
+	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.boot()
+		a, b := c.servers[0], c.servers[1]
+		refused := func(s *server, why string) {
+			t.Helper()
+			before := s.fs.String()
+			if err := c.tryStart(s); err == nil || !strings.Contains(err.Error(), why) {
+				t.Errorf("got %v, want %q", err, why)
+			} else if s.fs.String() != before {
+				t.Errorf("refusing with %q changed the directory", err)
+			}
+		}
+		c.stop(a)
+		c.stop(b)
+		refused(&server{name: b.name, fs: a.fs}, "belongs to meta1, not meta2")
+		c.config.Partitions++
+		refused(a, "was made for 3 partitions")
+		c.config.Filesystem = "another"
+		refused(a, "belongs to another filesystem")
+		c.config.Dir = "data/log"
+		refused(a, "is not a metadata server's directory")
+	})
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+func putEverywhere(tx Tx) error {
+	for p := range paddock.Partition(3) {
+		tx.Add(key(p, "n"), 1)
+	}
+	return nil
+}
+
+// A commit across three partitions takes some milliseconds of virtual time, and
+// every step in it at least a fifth of one. So striking at every fifth of a
+// millisecond strikes during each step, and between each two.
+func TestACommitAcrossPartitionsIsWholeOrAbsentWhereverItIsStruck(t *testing.T) {
+	strikes := map[string]func(c *cluster){
+		"home's leader crashes":          func(c *cluster) { c.crash(c.servers[0]) },
+		"a participant's leader crashes": func(c *cluster) { c.crash(c.servers[1]) },
+		"home's leader is cut off":       func(c *cluster) { c.net.Isolate("meta1") },
+		"the two cannot talk":            func(c *cluster) { c.net.Partition([]string{"meta1"}, []string{"meta2"}) },
+		"the power fails":                func(c *cluster) { c.crash(c.servers...); c.start(c.servers...) },
+	}
+	for name, strike := range strikes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			outcomes := map[int64]bool{}
+			for delay := time.Duration(0); delay < 6*time.Millisecond; delay += 200 * time.Microsecond {
+				simulate(t, 3, 3, func(t *testing.T, c *cluster) { outcomes[strikeCommit(c, delay, strike)] = true })
+			}
+			if !outcomes[0] || !outcomes[1] {
+				t.Errorf("the strikes did not span the commit: %v", outcomes)
+			}
+		})
+	}
+}
+
+// strikeCommit returns how many times the transaction took effect.
+func strikeCommit(c *cluster, delay time.Duration, strike func(*cluster)) int64 {
+	c.slowSyncs(300 * time.Microsecond)
+	c.boot()
+	home, done := c.leader(0).store(), make(chan error, 1)
+	ctx := within(c.t, 300*time.Millisecond)
+	go func() { done <- home.Update(ctx, 0, putEverywhere) }()
+	time.Sleep(delay)
+	strike(c)
+	struckAt, told := time.Now(), <-done
+	var counts [3]int64
+	c.must(c.servers[2].store().View(within(c.t, 2*time.Second-time.Since(struckAt)), 2, func(tx Tx) error {
+		for p := range paddock.Partition(3) {
+			counts[p] = Counter(tx.Get(key(p, "n")))
+		}
+		return nil
+	}))
+	if counts != [3]int64{1, 1, 1} && (told == nil || counts != [3]int64{}) {
+		c.t.Errorf("struck after %v, it was told %v and left %v", delay, told, counts)
+	}
+	return counts[0]
+}
+
+func TestACommitLeavesNoRecordsBehindEvenIfItsCoordinatorDies(t *testing.T) {
+	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.must(c.leader(0).store().Update(t.Context(), 0, putEverywhere))
+		c.crash(c.leader(0))
+		for p := range paddock.Partition(3) {
+			c.expect(key(p, "n"), string(CounterValue(1)))
+			c.eventually(fmt.Sprint("partition ", p, " was tidy"), func() bool {
+				left, _, err := c.leader(p).store().leader(p).loadRange(Range{ownKey(p, decidedTable), ownKey(p, preparedTable+1)}, 1)
+				return err == nil && len(left) == 0
+			})
+		}
+	})
+}
+
+func TestASnapshotHasEveryCommitThatCameBeforeItAndNoneAfter(t *testing.T) {
+	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.boot()
+		home, other := c.leader(0).store(), c.leader(1).store()
+		c.must(home.Update(t.Context(), 0, putEverywhere)) // still only prepared in partition 1
+		snapshot, err := other.Snapshot(t.Context(), 1)
+		c.must(err)
+		defer snapshot.Close()
+		c.must(home.Update(t.Context(), 0, putEverywhere))
+		c.put(key(1, "later"), "v")
+		iter := snapshot.Iterate(table(1))
+		if !iter.Next() || iter.Key() != key(1, "n") || Counter(iter.Value()) != 1 || iter.Next() {
+			t.Error("the snapshot is not of one moment")
+		}
+		c.must(iter.Close())
+	})
+}
+
+func TestAPartitionWithoutAMajorityStopsOnlyThoseWhoNeedIt(t *testing.T) {
+	simulate(t, 6, 6, func(t *testing.T, c *cluster) {
+		c.boot()
+		lost := c.status(c.servers[0]).Partitions[0].Replicas[:2]
+		for _, s := range c.servers {
+			if s.name == lost[0] || s.name == lost[1] {
+				c.crash(s)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		var whole []paddock.Partition
+		for p, status := range c.status(c.running()[0]).Partitions {
+			if status.Leader != "" {
+				whole = append(whole, paddock.Partition(p))
+			}
+		}
+		s, a, b := c.leader(whole[0]).store(), key(whole[0], "k"), key(whole[1], "k")
+		done, ctx := make(chan error), within(t, 5*time.Second)
+		go func() {
+			done <- s.Update(ctx, whole[0], func(tx Tx) error {
+				for _, k := range []Key{a, b, key(0, "k")} {
+					tx.Put(k, []byte("stuck"))
+				}
+				return nil
+			})
+		}()
+		for range 20 {
+			time.Sleep(200 * time.Millisecond)
+			c.must(s.Update(within(t, 50*time.Millisecond), whole[0], func(tx Tx) error { tx.Put(a, []byte("a")); return put(b, "b")(tx) }))
+		}
+		if err := <-done; !paddock.Transient(err) {
+			t.Errorf("a transaction that needed partition 0 gave %v", err)
+		}
+	})
+}

@@ -1,0 +1,296 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock"
+)
+
+func (c *cluster) terms() (sum uint64) {
+	for _, p := range c.status(c.running()[0]).Partitions {
+		sum += p.Term
+	}
+	return sum
+}
+
+func TestALostLeaderIsReplacedWithinASecond(t *testing.T) {
+	for name, lose := range map[string]func(*cluster, *server){
+		"crashed": func(c *cluster, s *server) { c.crash(s) },
+		"cut off": func(c *cluster, s *server) { c.net.Isolate(s.name) },
+		"paused":  func(c *cluster, s *server) { s.life.Load().node.Pause() },
+		"mute":    func(c *cluster, s *server) { c.net.Cut(s.name, "*") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+				c.boot()
+				c.put(key(0, "k"), "before")
+				old := c.leader(0)
+				lose(c, old)
+				c.must(c.except(old)[0].store().Update(within(t, time.Second), 0, func(tx Tx) error {
+					return put(key(0, "k"), string(tx.Get(key(0, "k")))+" and after")(tx)
+				}))
+				c.expect(key(0, "k"), "before and after")
+			})
+		})
+	}
+}
+
+func TestALeaderThatIsCutOffConfirmsNothing(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		old := c.leader(0)
+		c.net.Isolate(old.name)
+		wrote, ctx := make(chan error), within(t, 5*time.Second)
+		go func() { wrote <- old.store().Update(ctx, 0, put(key(0, "k"), "v")) }()
+		if err := old.store().View(ctx, 0, func(tx Tx) error { tx.Get(key(0, "k")); return nil }); !errors.Is(err, paddock.ErrNotLeader) {
+			t.Errorf("a read gave %v", err)
+		}
+		if err := <-wrote; !errors.Is(err, paddock.ErrUnavailable) || ctx.Err() != nil {
+			t.Errorf("a write gave %v", err)
+		}
+	})
+}
+
+func TestLeadsAreSpreadEvenlyAndComeBackAfterARestart(t *testing.T) {
+	simulate(t, 3, 12, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.awaitLeads(4, 4)
+		c.crash(c.servers[0])
+		c.awaitLeads(6, 6)
+		c.start(c.servers[0])
+		c.awaitLeads(4, 4)
+	})
+}
+
+func (c *cluster) awaitLeads(least, most int) {
+	c.t.Helper()
+	c.eventually(fmt.Sprintf("each server led from %d to %d partitions", least, most), func() bool {
+		return !slices.ContainsFunc(c.running(), func(s *server) bool {
+			led := 0
+			for p := range paddock.Partition(c.config.Partitions) {
+				if s.store().Leads(p) {
+					led++
+				}
+			}
+			return led < least || led > most
+		})
+	})
+}
+
+func TestAServerThatFlapsSoonStopsDisturbingTheRest(t *testing.T) {
+	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.boot()
+		flap := func(times int) {
+			for range times {
+				mend := c.net.Isolate("meta3")
+				time.Sleep(2 * time.Second)
+				mend()
+				time.Sleep(10 * time.Second)
+			}
+		}
+		flap(2)
+		before := c.terms()
+		if flap(5); c.terms() != before {
+			t.Errorf("%d more elections", c.terms()-before)
+		}
+	})
+}
+
+func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		old, stall := c.leader(0), make(chan struct{})
+		defer close(stall)
+		old.onSync.Store(new(func() error { <-stall; return nil }))
+		c.must(old.store().View(within(t, 10*time.Millisecond), 0, func(Tx) error { return nil }))
+		old.store().Update(within(t, 2*time.Second), 0, put(key(0, "k"), "v"))
+		if c.leader(0) == old {
+			t.Error("it still leads")
+		}
+		c.put(key(0, "k"), "w")
+	})
+}
+
+func TestAFailedSyncStopsTheServerAndConfirmsNothing(t *testing.T) {
+	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		s := c.servers[0]
+		c.put(key(0, "k"), "safe")
+		var failed atomic.Bool
+		s.onSync.Store(new(func() error {
+			if failed.Swap(true) {
+				t.Error("the sync was tried again")
+			}
+			return syscall.EIO
+		}))
+		if err := s.store().Update(t.Context(), 0, put(key(0, "k"), "lost")); !errors.Is(err, paddock.ErrUnavailable) {
+			t.Errorf("the write gave %v", err)
+		}
+		stopped := s.life.Load()
+		if <-stopped.done; !errors.Is(stopped.err, syscall.EIO) {
+			t.Errorf("Run returned %v", stopped.err)
+		}
+		s.life.Store(nil)
+		s.onSync.Store(nil)
+		s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{})
+		c.start(s)
+		c.expect(key(0, "k"), "safe")
+	})
+}
+
+// expectOnlyFrom checks that p's filler is whole on the server, by having it lead.
+func (c *cluster) expectOnlyFrom(s *server, p paddock.Partition, bytes int) {
+	c.t.Helper()
+	c.eventually(s.name+" led", func() bool { return s.store().Leads(p) })
+	var pairs []Pair
+	c.must(s.store().View(c.t.Context(), p, func(tx Tx) error { pairs = tx.Scan(Prefix(key(p, "filler")), bytes); return nil }))
+	if len(pairs) != bytes>>14 {
+		c.t.Errorf("%s has %d values, want %d", s.name, len(pairs), bytes>>14)
+	}
+}
+
+func TestAReplicaThatTheLogHasLeftBehindGetsASnapshotThatSurvivesCrashes(t *testing.T) {
+	const bytes = 4 << 20
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		behind := c.servers[0]
+		c.put(key(0, "gone"), "v")
+		c.stop(behind)
+		c.update(0, func(tx Tx) error { tx.Delete(key(0, "gone")); return nil })
+		fill(c, 0, bytes)
+		time.Sleep(time.Second)
+		for _, victim := range []*server{behind, c.leader(0)} {
+			if behind.life.Load() == nil {
+				c.start(behind)
+			}
+			c.eventually("a snapshot was on its way", func() bool {
+				staged, _ := behind.fs.List("data/staging")
+				return len(staged) > 0
+			})
+			c.crash(victim)
+			c.start(victim)
+		}
+		c.awaitHealth()
+		if behind.count("snapshots") != 1 {
+			t.Errorf("it took %v snapshots", behind.count("snapshots"))
+		}
+		c.crash(behind)
+		c.start(behind)
+		c.expectOnlyFrom(behind, 0, bytes)
+		c.expect(key(0, "gone"), "")
+	})
+}
+
+func TestANewLeaderWhoseOnlyFollowerNeedsASnapshotSendsIt(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.crash(c.servers[2])
+		fill(c, 0, 4<<20)
+		c.put(key(0, "k"), "v")
+		time.Sleep(time.Second)
+		c.crash(c.servers[:2]...)
+		c.start(c.servers[1:]...)
+		c.expect(key(0, "k"), "v")
+	})
+}
+
+func TestASnapshotWhoseAnswerIsLostStillCounts(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		behind := c.servers[2]
+		c.crash(behind)
+		fill(c, 0, 4<<20)
+		time.Sleep(time.Second)
+		c.start(behind)
+		for behind.count("snapshots") == 0 {
+			time.Sleep(100 * time.Microsecond)
+		}
+		c.net.Reset(behind.name, c.leader(0).name)
+		c.awaitHealth()
+	})
+}
+
+func TestServersAreAddedDrainedAndRemovedUnderLoad(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, c *cluster) {
+		c.boot()
+		if err := c.changeServers(DrainServer, c.servers[0]); err == nil || !strings.Contains(err.Error(), "needs 3 servers") {
+			t.Errorf("draining one of three gave %v", err)
+		}
+		founders := slices.Clone(c.servers)
+		for range 3 {
+			s := c.newServer()
+			c.start(s)
+			c.must(c.changeServers(AddServer, s))
+		}
+		var confirmed, tried atomic.Int64
+		via := c.servers[5].store()
+		stop := hammer(1, func(ctx context.Context, _ string) {
+			if tried.Add(1); via.Update(ctx, 0, putEverywhere) == nil {
+				confirmed.Add(1)
+			}
+			time.Sleep(50 * time.Millisecond)
+		})
+		defer stop()
+		c.awaitLeads(1, 1)
+		if err := c.changeServers(RemoveServer, founders[0]); err == nil || !strings.Contains(err.Error(), "drain it first") {
+			t.Errorf("removing a server that holds replicas gave %v", err)
+		}
+		c.awaitReplicas()
+		c.crash(founders[0]) // a dead server can be drained too
+		for _, s := range founders {
+			c.must(c.changeServers(DrainServer, s))
+			c.eventually(s.name+" could be removed", func() bool { return c.changeServers(RemoveServer, s) == nil })
+			c.stop(s)
+		}
+		stop()
+		c.awaitHealth()
+		// None of the founders is left to be a witness, or to tell an empty disk who it is.
+		c.crash(c.running()...)
+		c.servers[3].fs = vfs.NewCrashableMem()
+		c.start(c.servers[3:]...)
+		c.awaitHealth()
+		var n int64
+		c.update(1, func(tx Tx) error { n = Counter(tx.Get(key(1, "n"))); return nil })
+		if n < confirmed.Load() || n > tried.Load() || n == 0 {
+			t.Errorf("counted %d, of %d confirmed and %d tried", n, confirmed.Load(), tried.Load())
+		}
+	})
+}
+
+func TestADrainedServerDeletesWhatItHeld(t *testing.T) {
+	simulate(t, 4, 4, func(t *testing.T, c *cluster) {
+		c.boot()
+		drained := c.leader(0)
+		c.put(key(0, "k"), "v")
+		state := drained.store().leader(0).term.Disk.State
+		c.must(c.changeServers(DrainServer, drained))
+		c.eventually("its copy was gone", func() bool {
+			_, closer, err := state.Get([]byte(key(0, "k")))
+			return err != nil || closer.Close() != nil
+		})
+		c.expect(key(0, "k"), "v")
+	})
+}
+
+func TestOneNearlyFullDiskStopsItsPartitionsGrowing(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		leader := c.leader(0)
+		full := c.except(leader)[0]
+		full.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20})
+		c.eventually("growth was refused", func() bool { return errors.Is(leader.store().Room(0), syscall.ENOSPC) })
+		c.update(0, func(tx Tx) error { tx.Delete(key(0, "k")); return nil })
+		full.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29})
+		c.eventually("growth was allowed", func() bool { return leader.store().Room(0) == nil })
+	})
+}
