@@ -65,7 +65,7 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 		source = filepath.Join(source, cluster.ConfigName)
 	}
 	request := &helperRequest{
-		args: []string{"mount", "--config", source, mountpoint}, fake: *fake,
+		args: []string{"mount", "--config", source, "--source", flags.Arg(0), mountpoint}, fake: *fake,
 		log: "/var/log/paddock" + strings.ReplaceAll(mountpoint, "/", "-") + ".log",
 	}
 	known := newMountCommand().Flags()

@@ -33,6 +33,7 @@ type mounter struct {
 	node
 	wait, patience time.Duration
 	buffer         byteCount
+	source         string
 	options        []string
 	noCache        bool
 }
@@ -57,6 +58,8 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.DurationVar(&m.patience, "patience", client.DefaultPatience, "how long a call waits for servers before it fails")
 	flags.Var(&m.buffer, "buffer", "memory for file data that is on its way in or out")
 	flags.BoolVar(&m.noCache, "no-cache", false, "ask a server at every call, so that no answer rests on the rate of a clock")
+	flags.StringVar(&m.source, "source", "", "what the mount table shows as the device")
+	flags.MarkHidden("source")
 	m.addFlags(command)
 	return command
 }
@@ -77,7 +80,7 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		return err
 	}
 	go m.network.Keep(ctx, m.config.MetaAddrs(), mountComparePeriod)
-	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Options: m.options, Ready: m.ready, Log: m.log})
+	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.ready, Log: m.log})
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()
 	if closeErr := c.Close(farewell); closeErr != nil {

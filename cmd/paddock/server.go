@@ -52,14 +52,14 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	if err != nil {
 		return err
 	}
-	s.data, s.metricsAddr = cmp.Or(s.data, s.config.DataPath(s.name)), cmp.Or(s.metricsAddr, self.Metrics)
+	s.data, s.metricsAddr = cmp.Or(s.data, s.config.DataPath(s.name)), cmp.Or(s.metricsAddr, bindable(self.Metrics))
 	if err := s.start(s.name); err != nil {
 		return err
 	}
 	if own := s.network.Credential(); own.Role != paddock.RoleServer || own.Name != s.name {
 		return fmt.Errorf("the credential is for the %s %q; make this server's with \"paddock credential issue --role server %s\"", credential.RoleName(own.Role), own.Name, s.name)
 	}
-	listener, err := listen(cmp.Or(s.listenAddr, self.Addr), "--listen", s.network.Listen)
+	listener, err := listen(cmp.Or(s.listenAddr, bindable(self.Addr)), "--listen", s.network.Listen)
 	if err != nil {
 		return err
 	}
@@ -97,6 +97,16 @@ func (s *server) describe(role string) (cluster.Server, error) {
 		return self, usageError{err}
 	}
 	return self, nil
+}
+
+// bindable returns where to listen, to be reached at addr. A host name stands for every
+// interface, because a host's own name often resolves to a loopback address on it.
+func bindable(addr string) string {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil || host == "localhost" || net.ParseIP(host) != nil {
+		return addr
+	}
+	return ":" + port
 }
 
 // A boundNetwork listens on a port that was taken beforehand, and says when serving begins.

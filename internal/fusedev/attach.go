@@ -20,12 +20,12 @@ func attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
 		words = append(words, "allow_other")
 	}
 	if os.Geteuid() == 0 {
-		return attachAsRoot(mountpoint, options.Name, words)
+		return attachAsRoot(mountpoint, options.FsName, options.Name, words)
 	}
-	return attachThroughHelper(mountpoint, append(words, "fsname="+options.Name, "subtype="+options.Name))
+	return attachThroughHelper(mountpoint, append(words, "fsname="+options.FsName, "subtype="+options.Name))
 }
 
-func attachAsRoot(mountpoint, name string, words []string) (int, error) {
+func attachAsRoot(mountpoint, source, name string, words []string) (int, error) {
 	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("/dev/fuse: %w", err)
@@ -37,7 +37,7 @@ func attachAsRoot(mountpoint, name string, words []string) (int, error) {
 			data += "," + word
 		}
 	}
-	if err := unix.Mount(name, mountpoint, "fuse."+name, flags, data); err != nil {
+	if err := unix.Mount(source, mountpoint, "fuse."+name, flags, data); err != nil {
 		unix.Close(fd)
 		return 0, err
 	}

@@ -35,6 +35,8 @@ const (
 // A Config says where to mount, and how.
 type Config struct {
 	Mountpoint string
+	// Source is what the mount table shows as the device. "mount -a" compares it with fstab.
+	Source string
 	// Options are added to the mount's own, as in mount(8): ro, nosuid, nodev, noexec, allow_other.
 	Options []string
 	// Ready, if not nil, is called once the mount can be used.
@@ -76,6 +78,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 
 func options(config Config, log *slog.Logger) *fuse.MountOptions {
 	return &fuse.MountOptions{
+		FsName:             cmp.Or(config.Source, subtype),
 		Name:               subtype,
 		Options:            config.Options,
 		AllowOther:         os.Geteuid() == 0,
