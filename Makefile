@@ -1,19 +1,51 @@
-# Paddock is one static binary. The race detector needs cgo, so only this build turns it off.
-.PHONY: build test lint generate clean
+.PHONY: build demo test lint fuse check fuzz model torture hosts generate clean
 
+# Paddock is one static binary. The race detector needs cgo, so only this build turns it off.
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/paddock ./cmd/paddock
 
-test: lint
-	go test -race -timeout 15m ./...
+demo: fuse build
+	@examples/demo/run
+
+# Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
+test: fuse lint
+	go test -race -count=1 -timeout 15m ./...
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
 
+fuse:
+	@[ -c /dev/fuse ] || { echo 'FUSE is missing: run "apt-get install fuse3" and "modprobe fuse", or give the container --device /dev/fuse'; exit 1; }
+	@[ -w /dev/fuse ] || { echo 'This user may not open /dev/fuse: run as root, or have root run "chmod 666 /dev/fuse"'; exit 1; }
+	@[ "$$(id -u)" = 0 ] || command -v fusermount3 >/dev/null || { echo 'fusermount3 is missing: have root run "apt-get install fuse3"'; exit 1; }
+
+# The longer checks. .ci/run calls these after the tests.
+check: demo hosts model fuzz torture
+
+FUZZ_TIME ?= 10s
+fuzz:
+	@grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | while read -r package target; do \
+		echo "$$package $$target"; \
+		go test "$$package" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 2s || exit 1; \
+	done
+
+model:
+	model/check
+
+# A run that finds something leaves its cluster's logs and its record in out/torture.
+TORTURE_TIME ?= 1m
+torture: fuse build
+	rm -rf --one-file-system out/torture
+	bin/paddock torture --dir out/torture --duration $(TORTURE_TIME)
+	rm -rf --one-file-system out/torture
+
+hosts: fuse build
+	examples/hosts/run
+
 generate:
 	go generate ./...
 
 clean:
-	rm -rf bin out
+	rm -rf --one-file-system bin out
