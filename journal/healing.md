@@ -1,0 +1,25 @@
+# How block servers are healed
+
+These were settled by argument, and are held by `internal/arena`'s tests. None was timed against its rival.
+
+**A server is never asked whether its disk is old.** It cannot know. Every restart is followed by a merge of each arena from the
+other copies, which costs a comparison when nothing is missing. So the path for an old or empty disk runs at every restart, and
+not only on the day that it is needed.
+
+**Fences are not stored on block servers.** The plan was to sync each fence, and reload them all before serving. Keeping *tokens* in
+memory instead makes "refuse" the state in which a server starts. The price is that a restart ends every tenure on it, which
+the plan wanted anyway.
+
+**Dead bytes are remembered.** If a copy knew only what it held, a merge that raced a discard would bring the bytes back, and nothing
+would ever discard them again. Locking discards out of an arena while it is copied would have had to survive a change of leader.
+With unwritten, held and dead as steps that only go forward, there is no race to exclude. The trap is that dropping a copy must
+not mark it dead, or the next merge would kill the arena everywhere.
+
+**The leader polls; servers do not send heartbeats.** What placement needs to know is whether the leader's own calls get through,
+and with one-way cuts a heartbeat does not say that. A new leader also learns everything in one round trip.
+
+**There is no index from servers to arenas.** It would add a key for each copy to every transaction that makes, moves or deletes
+an arena, for the sake of an event that is rare. The healer scans the table instead. We have not timed that at millions of arenas.
+
+**A stray copy is merged before it is dropped.** A rebuild may have had to trust a survivor whose disk was old. When the lost
+server returns, it may be the only one with some bytes, and nobody could tell.
