@@ -22,3 +22,9 @@ second called `stat`. The kernel stored the new size, and only then dropped the 
 reader was given the zeros that pad the old last page. Dropping that page before we answer would only narrow the gap, and can leave a killed
 mount unkillable. So a file that has changed lately is now read without the page cache (`mayBeGrowing`). What remains: a file
 that had lain still when it was opened, then grows, and is used by two threads of one mount at that instant; and kernels before 6.6.
+
+## Every failed read looked like the end of the file
+
+Found by the torture. A mount was paused with a file open, was fenced, and so lost the file to another mount's unlink. On waking it
+answered `read` with no bytes and no error. The client had said `ESTALE`, but we gave go-fuse an empty result beside the error, and with
+splicing off it takes the status from the result. A failed `READ` now returns no result. The baseline commit has this bug.

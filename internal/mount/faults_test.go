@@ -46,6 +46,19 @@ func TestAFenceFailsWritersForGoodAndTheMountCarriesOn(t *testing.T) {
 	expectContent(t, there, "g", []byte("new epoch"))
 }
 
+func TestAReadThatFailsIsNotTheEndOfTheFile(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1", "--mounts", "1")
+	put(t, c.Mount(1), "f", []byte("doomed"))
+	c.Kill("block1", "mount1")
+	process, err := c.Node("mount1").Start("--patience", "1s")
+	must(t, err)
+	must(t, process.Ready(t.Context()))
+	if got, err := os.ReadFile(c.Mount(1, "f")); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("with no block server, reading gave %q and %v", got, err)
+	}
+}
+
 func TestStoppingABusyMountPublishesAndLeaves(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--lease", "10m")

@@ -83,7 +83,10 @@ func mayBeGrowing(attr *api.Attr) bool {
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
 	n, err := fs.files.get(in.Fh).ReadAt(r.ctx, buffer[:in.Size], in.Offset)
-	return fuse.ReadResultData(buffer[:n]), r.end(err)
+	if err != nil {
+		return nil, r.end(err) // given any result, go-fuse may report that result's status in place of ours
+	}
+	return fuse.ReadResultData(buffer[:n]), r.end(nil)
 }
 
 func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
