@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// What an operator does is no fault, and excuses nothing. It is here so that faults meet it half done.
+// A request that would be unsafe is refused, which is an answer like any other.
+
+// moveReplicas adds the spare metadata server if there is one, and drains another.
+func (x *strike) moveReplicas() {
+	defer x.note("move replicas")()
+	changes := []store.ServerChange{{Action: store.DrainServer, Name: x.anyMeta().Name}}
+	for _, name := range Names(x.Metas[x.Shape.Meta:]) {
+		changes = append([]store.ServerChange{{Action: store.AddServer, Name: name, Addr: name}}, changes...)
+	}
+	for _, change := range changes {
+		_, err := control(x.Cluster, store.ChangeServers, &change)
+		x.log.Info("CHANGED SERVERS", "change", change, "err", err)
+		x.waitSteps(1000)
+	}
+}
+
+// moveCopies drains a block server, and then thinks better of it.
+func (x *strike) moveCopies() {
+	name := x.anyBlock().Name
+	x.inflict("drain", []string{name}, func() func() {
+		control(x.Cluster, arena.SetState, &arena.SetStateRequest{Name: name, State: schema.Draining})
+		return func() { control(x.Cluster, arena.SetState, &arena.SetStateRequest{Name: name, State: schema.Active}) }
+	})
+}
+
+// scrub makes a whole pass beside the load. Faults may cut it short, but must not make it see what is not there.
+func (x *strike) scrub() {
+	defer x.note("scrub")()
+	check.ScrubOnce(x.ctx, x.router, check.Options{Found: func(f *check.Finding) {
+		// A block server that has restarted, or forgotten, may rightly lack copies or hold dead bytes.
+		if f.Kind != check.BadCopy && f.Kind != check.LeakedSpace {
+			x.Errorf("the scrubber found %v", f)
+		}
+	}})
+}

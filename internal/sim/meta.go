@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/meta"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const metaDiskBytes = 100 << 30
+
+// A MetaServer is a metadata server and its disk.
+type MetaServer struct {
+	*Node
+	disk    *vfs.MemFS
+	drive   *drive
+	fillers atomic.Int32
+}
+
+func (c *Cluster) newMetaServer(name string) *MetaServer {
+	m := &MetaServer{disk: vfs.NewCrashableMem()}
+	m.Node = &Node{Name: name, cluster: c, role: paddock.RoleServer, program: m}
+	return m
+}
+
+func (m *MetaServer) prepare(l *life) func(context.Context) error {
+	c := m.cluster
+	m.drive = &drive{syncTime: c.Shape.SyncTime}
+	config := meta.Config{
+		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease,
+		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
+		BlockServers: Names(c.Blocks),
+		Network:      l.network, FS: errorfs.Wrap(sizedFS{m.disk, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
+		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name),
+	}
+	for _, name := range Names(c.Metas[:c.Shape.Meta]) {
+		config.Founders = append(config.Founders, store.Member{Name: name, Addr: name})
+	}
+	return func(ctx context.Context) error { return meta.Run(ctx, config) }
+}
+
+func (m *MetaServer) detach(spare *rand.Rand) {
+	if spare == nil {
+		m.disk = copyOf(m.disk)
+	} else {
+		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * spare.IntN(2), RNG: spare})
+	}
+}
+
+func copyOf(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+// BackUp copies the disk. Restore puts the copy in its place, while the server is down.
+func (m *MetaServer) BackUp() (restore func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	backup := copyOf(m.disk)
+	return func() { m.replaceDisk(backup) }
+}
+
+// Wipe empties the disk of a server that is down.
+func (m *MetaServer) Wipe() { m.replaceDisk(vfs.NewCrashableMem()) }
+
+func (m *MetaServer) replaceDisk(disk *vfs.MemFS) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.disk = disk
+}
+
+// Damage flips a bit in the middle of the longest file with that suffix, on a server that is down.
+// It reports whether there was one.
+func (m *MetaServer) Damage(suffix string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var longest string
+	var size int64
+	for _, dir := range []string{"store/log", "store/state"} {
+		names, _ := m.disk.List(dir) // a server that has just lost its disk has neither
+		for _, name := range names {
+			if info, err := m.disk.Stat(dir + "/" + name); err == nil && strings.HasSuffix(name, suffix) && info.Size() > size {
+				longest, size = dir+"/"+name, info.Size()
+			}
+		}
+	}
+	if size == 0 {
+		return false
+	}
+	file, err := m.disk.OpenReadWrite(longest, vfs.WriteCategoryUnspecified)
+	m.cluster.Must(err)
+	defer file.Close()
+	middle := []byte{0}
+	file.ReadAt(middle, size/2)
+	file.WriteAt([]byte{middle[0] ^ 1}, size/2)
+	return file.Sync() == nil
+}
+
+// Fill leaves next to no room on the disk.
+func (m *MetaServer) Fill() (makeRoom func()) {
+	m.fillers.Add(1)
+	return sync.OnceFunc(func() { m.fillers.Add(-1) })
+}
+
+// Stall holds up the syncs of the Raft log.
+func (m *MetaServer) Stall() (resume func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	resumed := make(chan struct{})
+	m.drive.stall.Store(&resumed)
+	return sync.OnceFunc(func() { close(resumed) })
+}
+
+// FailSyncs makes the running server's syncs fail, and returns a channel that is closed once it has stopped.
+func (m *MetaServer) FailSyncs() (stopped <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.drive.failing.Store(true)
+	return m.doom()
+}
+
+// A drive is how one process's disk behaves.
+type drive struct {
+	syncTime time.Duration
+	failing  atomic.Bool
+	stall    atomic.Pointer[chan struct{}]
+}
+
+// perform takes time only over the syncs that commit to the journal. Pebble makes
+// the others while it holds a mutex, and whoever waited for that would stop virtual time.
+func (d *drive) perform(op errorfs.Op) error {
+	if op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileSyncData {
+		return nil
+	}
+	if isCommit() {
+		if resumed := d.stall.Load(); resumed != nil {
+			<-*resumed
+		}
+		time.Sleep(d.syncTime)
+	}
+	if d.failing.Load() {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func isCommit() bool {
+	var callers [16]uintptr
+	return slices.ContainsFunc(callers[:runtime.Callers(0, callers[:])], func(pc uintptr) bool {
+		return strings.HasSuffix(runtime.FuncForPC(pc).Name(), "(*LogWriter).flushLoop")
+	})
+}
+
+// A sizedFS is a disk that says how full it is.
+type sizedFS struct {
+	vfs.FS
+	fillers *atomic.Int32
+}
+
+func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	free := uint64(metaDiskBytes / 2)
+	if fs.fillers.Load() > 0 {
+		free = 1 << 20
+	}
+	return vfs.DiskUsage{TotalBytes: metaDiskBytes, AvailBytes: free, UsedBytes: metaDiskBytes - free}, nil
+}

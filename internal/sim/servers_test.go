@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+// maxStall is how long the loss of a server may hold up a call.
+const maxStall = 2 * time.Second
+
+func waysToLose() map[string]func(*Node) (end func()) {
+	return map[string]func(*Node) func(){
+		"killed":        (*Node).Kill,
+		"without power": (*Node).CutPower,
+		"paused":        (*Node).Pause,
+		"cut off":       func(n *Node) func() { return n.cluster.Net.Isolate(n.Name) },
+	}
+}
+
+func TestLosingAnyServerStallsCallsBriefly(t *testing.T) {
+	for name, lose := range waysToLose() {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				for _, n := range c.Servers() {
+					names := c.publishEverywhere(a, n.Name+"-")
+					end := lose(n)
+					var calls []<-chan error
+					for _, name := range names {
+						calls = append(calls,
+							inBackground(func() error { return a.WriteFile(name+".new", contentOf(name)) }),
+							inBackground(func() error { _, err := b.ReadFile(name); return err }))
+					}
+					c.within(maxStall, "working without "+n.Name, func() {
+						for _, call := range calls {
+							c.Must(<-call)
+						}
+					})
+					end()
+					c.AwaitHealth()
+					time.Sleep(10 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestDeposedLeaderAnswersNoStaleRead(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "input")
+		deposed := []string{c.Leader(paddock.Control).Name, a.Name}
+		time.AfterFunc(8*time.Second, c.Net.Partition(deposed, append(Names(c.followers()), b.Name)))
+		c.Must(b.Unlink("input"))
+		if _, err := a.Stat("input"); !errors.Is(err, syscall.ENOENT) {
+			c.Fatalf("got %v", err)
+		}
+	})
+}
+
+func TestFlappingServerDisturbsNobody(t *testing.T) {
+	shape := Usual()
+	shape.Partitions = 1
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		flapper := c.followers()[0]
+		for flap := range 10 {
+			time.AfterFunc(3*time.Second, c.Net.Isolate(flapper.Name))
+			for i := range 16 {
+				c.within(100*time.Millisecond, "a call", func() { c.publish(a, fmt.Sprint(flap, "-", i)) })
+				time.Sleep(250 * time.Millisecond)
+			}
+		}
+	})
+}
+
+// waysToForget replace a disk, some time after a first call has prepared for it.
+func waysToForget() map[string]func(disk) (forget func()) {
+	return map[string]func(disk) func(){
+		"an empty disk": func(d disk) func() { return d.Wipe },
+		"an old disk": func(d disk) func() {
+			defer d.node().Kill()()
+			return d.BackUp()
+		},
+	}
+}
+
+// C is down, A and B commit, A is lost, and B comes back without the commit, together with C.
+func TestNothingCommitsWhileOnlyTheAbsentServerRemembers(t *testing.T) {
+	for name, prepare := range waysToForget() {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, writer, reader *Mount) {
+				a, b, third := c.Metas[0], c.Metas[1], c.Metas[2]
+				forget := prepare(b)
+				c.AwaitHealth()
+				restartThird := third.Kill()
+				names := c.publishEverywhere(writer, "shot")
+				restartA, restartB := a.Kill(), b.Kill()
+				forget()
+				restartB()
+				restartThird()
+
+				change := inBackground(func() error { return writer.Mkdir("later") })
+				look := inBackground(func() error { _, err := reader.Stat(names[0]); return err })
+				if time.Sleep(time.Minute); len(change)+len(look) > 0 {
+					c.Fatal("the two servers that do not remember gave an answer")
+				}
+				restartA()
+				c.Must(errors.Join(<-change, <-look))
+				c.AwaitHealth()
+				a.Kill()
+				c.expect(reader, names...)
+			})
+		})
+	}
+}
+
+func TestTwoServersComeBackByThemselvesAfterPowerLossEverywhere(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		names := c.publishEverywhere(a, "shot")
+		c.Leader(paddock.Control).CutPower() // for good
+		Together(c.Nodes(), (*Node).CutPower)()
+		c.AwaitMounts()
+		c.expect(b, names...)
+		c.publishEverywhere(a, "later")
+	})
+}
+
+func TestBlockServerThatForgotGetsItsCopiesBack(t *testing.T) {
+	for name, prepare := range waysToForget() {
+		t.Run(name, func(t *testing.T) {
+			shape := Usual()
+			shape.Block = 2
+			scenario(t, shape, func(c *Cluster, a, b *Mount) {
+				c.publish(a, "early")
+				forget := prepare(c.Blocks[0])
+				c.publish(a, "late")
+				restart := c.Blocks[0].Kill()
+				forget()
+				restart()
+				c.expect(a, "early", "late")
+				c.AwaitHealth()
+				c.Blocks[1].Kill()
+				c.expect(b, "early", "late")
+			})
+		})
+	}
+}
+
+func TestLostCopiesAreRebuiltOnTheSurvivors(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		copies[0].CutPower()
+		for range 15 {
+			if time.Sleep(time.Minute); !slices.Contains(c.copiesOf(a, "frame"), copies[0]) {
+				break
+			}
+		}
+		copies[1].CutPower()
+		c.expect(b, "frame")
+	})
+}
+
+func TestShortRestartCopiesNothing(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		fetches := c.overhear("block.Fetch")
+		time.AfterFunc(10*time.Second, c.copiesOf(a, "frame")[0].Kill())
+		time.Sleep(time.Minute)
+		if c.AwaitHealth(); len(fetches()) > 0 {
+			c.Fatalf("data was copied: %v", fetches())
+		}
+	})
+}
+
+func TestWriteIsNeverConfirmedWithTooFewCopies(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		f := c.beginWriting(a, "frame")
+		restart := Together(c.Blocks[1:], (*Node).Kill)
+		c.Must(f.Write(tooLate, 0))
+		if f.Close() == nil {
+			c.Fatal("close succeeded with one block server")
+		}
+		restart()
+		c.expect(b, "frame")
+	})
+}
+
+func TestRottenCopyIsReadAroundAndMended(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		if copies[0].Disk().Rot(contentOf("frame")[100:132]) == 0 {
+			c.Fatal("nothing rotted")
+		}
+		time.AfterFunc(5*time.Second, copies[1].Pause()) // so that the reader meets the bad copy
+		c.expect(b, "frame")
+		time.Sleep(time.Minute)
+		copies[1].Kill()
+		c.expect(a, "frame")
+	})
+}
+
+func TestFailedSyncStopsTheServer(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "before")
+		for _, stopped := range []<-chan struct{}{c.Leader(paddock.Control).FailSyncs(), c.copiesOf(a, "before")[0].FailSyncs()} {
+			c.publish(a, "after")
+			select {
+			case <-stopped:
+			case <-time.After(10 * time.Second):
+				c.Fatal("the server carries on")
+			}
+		}
+		c.expect(b, "before", "after")
+	})
+}
+
+func TestFullDisksRefuseGrowthButNotDeletes(t *testing.T) {
+	for name, fill := range map[string]func(*Cluster) (makeRoom func()){
+		"block":    func(c *Cluster) func() { return all(c.Blocks[0].Fill(), c.Blocks[1].Fill(), c.Blocks[2].Fill()) },
+		"metadata": func(c *Cluster) func() { return all(c.Metas[0].Fill(), c.Metas[1].Fill(), c.Metas[2].Fill()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				c.publish(a, "kept", "deleted")
+				makeRoom := fill(c)
+				time.Sleep(10 * time.Second)
+				if err := a.WriteFile("large", slices.Repeat(contentOf("large"), 300)); paddock.Errno(err) != syscall.ENOSPC {
+					c.Fatalf("got %v", err)
+				}
+				c.Must(a.Unlink("deleted"))
+				c.expect(b, "kept")
+				makeRoom()
+				c.Await("writes succeed", 15*time.Second, func() bool { return a.WriteFile("later", contentOf("later")) == nil })
+				c.expect(b, "kept", "later")
+			})
+		})
+	}
+}
+
+func TestDamagedReplicaIsRebuiltFromTheOthers(t *testing.T) {
+	for _, suffix := range []string{".log", ".sst"} {
+		t.Run(suffix, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				damaged := c.Metas[0]
+				names := c.publishEverywhere(a, "early")
+				damaged.Kill()() // a start turns the journal into a table
+				c.AwaitHealth()
+				names = append(names, c.publishEverywhere(a, "late")...)
+				restart := damaged.Kill()
+				if !damaged.Damage(suffix) {
+					c.Fatal("there is nothing to damage")
+				}
+				restart()
+				for _, other := range c.Metas[1:] {
+					c.AwaitHealth()
+					restart := other.Kill()
+					c.expect(b, names...)
+					restart()
+				}
+				c.AwaitHealth()
+				c.CheckOffline()
+			})
+		})
+	}
+}
