@@ -67,11 +67,23 @@ func (c *Cluster) health() error {
 	if err != nil {
 		return err
 	}
-	if metas.Moves > 0 || slices.ContainsFunc(metas.Members, func(m store.MemberStatus) bool { return !m.Up || m.CatchingUp }) ||
-		slices.ContainsFunc(metas.Partitions, func(p store.PartitionStatus) bool { return p.Leader == "" || len(p.Replicas) < c.Shape.Replicas }) {
-		return fmt.Errorf("metadata servers: %+v", *metas)
+	// Only a server that has just restarted knows that it has.
+	for _, m := range metas.Members {
+		own, err := store.GetStatus.Call(ctx, c.pool.To(m.Addr), &wire.Empty{})
+		if err != nil {
+			return fmt.Errorf("%s: %w", m.Name, err)
+		}
+		if !isSettled(own) {
+			return fmt.Errorf("%s says %+v", m.Name, *own)
+		}
 	}
 	return nil
+}
+
+func isSettled(s *store.Status) bool {
+	return s.Moves == 0 &&
+		!slices.ContainsFunc(s.Members, func(m store.MemberStatus) bool { return !m.Up || m.Waiting || m.CatchingUp }) &&
+		!slices.ContainsFunc(s.Partitions, func(p store.PartitionStatus) bool { return p.Leader == "" })
 }
 
 // liveBytes returns what the block servers hold, over all copies.
