@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -102,6 +103,7 @@ func (c *Cluster) liveBytes() (total uint64) {
 // RemoveEverything deletes every file, stops the mounts, and waits until the block servers hold nothing.
 func (c *Cluster) RemoveEverything() {
 	c.Helper()
+	time.Sleep(grant.Window(c.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
 	c.Must(c.Mounts[0].RemoveAll("."))
 	c.unmountAll()
 	c.Await("the block servers are empty", time.Minute, func() bool { return c.liveBytes() == 0 })

@@ -153,7 +153,9 @@ func (c *Cluster) atEveryStep(trial func(step int, delay time.Duration) (interru
 	c.Helper()
 	step := 0
 	for trial(step, time.Duration(step)*c.Shape.Latency/2) {
-		step++
+		if step++; step > 200 {
+			c.Fatal("it never ends")
+		}
 	}
 	if step < 4 {
 		c.Fatalf("only %d steps were interrupted", step)

@@ -19,7 +19,7 @@ import (
 )
 
 // A kernel does for one client what Linux would: it walks paths, splits writes,
-// and keeps the writes of one inode apart. It caches nothing.
+// and keeps the writes of one inode apart. It keeps names for as long as it is told that it may.
 type kernel struct {
 	ctx    context.Context
 	client *client.Client
@@ -28,11 +28,18 @@ type kernel struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	locks  map[paddock.Inode]chan struct{}
+	names  map[schema.Link]dentry
 	calls  uint64
 }
 
+type dentry struct {
+	inode paddock.Inode
+	until time.Time
+}
+
 func newKernel(ctx context.Context, joined *client.Client, c *Cluster) *kernel {
-	return &kernel{ctx: ctx, client: joined, dawdle: c.Shape.Dawdle, random: c.fork(), locks: map[paddock.Inode]chan struct{}{}}
+	return &kernel{ctx: ctx, client: joined, dawdle: c.Shape.Dawdle, random: c.fork(),
+		locks: map[paddock.Inode]chan struct{}{}, names: map[schema.Link]dentry{}}
 }
 
 // at runs fn on what a path leads to. If that has vanished it walks once more, as Linux does.
@@ -65,29 +72,40 @@ func (k *kernel) answer(err error) error {
 	return err
 }
 
-func (k *kernel) walk(name string) (paddock.Inode, error) {
-	inode := paddock.Root
+func (k *kernel) walk(name string) (inode paddock.Inode, err error) {
+	inode = paddock.Root
 	for part := range strings.SplitSeq(name, "/") {
-		if part != "." {
-			attr, err := k.client.Lookup(k.ctx, root, inode, part)
-			if err != nil {
-				return 0, err
-			}
-			inode = attr.Inode
+		if part != "." && err == nil {
+			inode, err = k.lookUp(inode, part)
 		}
 	}
-	return inode, nil
+	return inode, err
+}
+
+func (k *kernel) lookUp(dir paddock.Inode, name string) (paddock.Inode, error) {
+	key := schema.Link{Dir: dir, Name: name}
+	k.mu.Lock()
+	known := k.names[key]
+	k.mu.Unlock()
+	if time.Now().Before(known.until) {
+		return known.inode, nil
+	}
+	answer, err := k.client.Walk(k.ctx, root, dir, name)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.names[key] = dentry{answer.Inode, time.Now().Add(answer.NameLasts)}
+	return answer.Inode, err
 }
 
 func (k *kernel) open(dir paddock.Inode, name string, flags int) (*client.Handle, error) {
 	if flags&os.O_CREATE != 0 {
 		return k.client.Create(k.ctx, root, dir, name, 0o644, flags)
 	}
-	attr, err := k.client.Lookup(k.ctx, root, dir, name)
+	inode, err := k.lookUp(dir, name)
 	if err != nil {
 		return nil, err
 	}
-	return k.client.Open(k.ctx, root, attr.Inode, flags)
+	return k.client.Open(k.ctx, root, inode, flags)
 }
 
 func (k *kernel) list(inode paddock.Inode) (names []string, err error) {

@@ -79,7 +79,7 @@ func (m *Mount) Open(name string, flags int) (history.File, error) {
 // Stat implements history.FS.
 func (m *Mount) Stat(name string) (info history.Info, err error) {
 	err = m.inParent(name, func(k *kernel, dir paddock.Inode, base string) error {
-		attr, err := k.client.Lookup(k.ctx, root, dir, base)
+		attr, err := k.client.Walk(k.ctx, root, dir, base)
 		info = history.Info{Size: int64(attr.Size), Mode: attr.Mode & 0o777}
 		return err
 	})

@@ -26,7 +26,8 @@ const (
 	recovery  = 15 * time.Second
 	rollPause = 250 * time.Millisecond
 	// An impatient mount gives up on calls while it still holds its lease, and so leaves outcomes unknown.
-	shortPatience = 1500 * time.Millisecond
+	// It does outwait a recall from a healthy mount.
+	shortPatience = 2 * time.Second
 )
 
 // A schedule is one seeded run: a cluster of some shape, the load, and a storm of faults.
