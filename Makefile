@@ -1,4 +1,4 @@
-.PHONY: build demo test lint fuse check fuzz model torture hosts generate clean
+.PHONY: build demo test lint fuse check fuzz model sim torture hosts generate clean
 
 # Paddock is one static binary. The race detector needs cgo, so only this build turns it off.
 build:
@@ -22,7 +22,7 @@ fuse:
 	@[ "$$(id -u)" = 0 ] || command -v fusermount3 >/dev/null || { echo 'fusermount3 is missing: have root run "apt-get install fuse3"'; exit 1; }
 
 # The longer checks. .ci/run calls these after the tests.
-check: demo hosts model fuzz torture
+check: demo hosts model sim fuzz torture
 
 FUZZ_TIME ?= 10s
 fuzz:
@@ -33,6 +33,14 @@ fuzz:
 
 model:
 	model/check
+
+# Half of the schedules are the same every time, and half are new. A failure leaves its log and history in out/sim.
+SCHEDULES ?= 1000
+sim:
+	go test -c -o bin/sim.test ./internal/sim
+	for seed in 1 0; do \
+		bin/sim.test -test.run Seeded -test.v -sim.seed $$seed -sim.count $$(($(SCHEDULES) / 2)) -sim.out out/sim || exit 1; \
+	done
 
 # A run that finds something leaves its cluster's logs and its record in out/torture.
 TORTURE_TIME ?= 1m

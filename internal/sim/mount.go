@@ -59,8 +59,9 @@ func (m *Mount) Client() *client.Client {
 
 // Unmount stops the mount cleanly, and leaves it stopped.
 func (m *Mount) Unmount() error {
-	defer m.Kill()
-	return m.Client().Close(m.cluster.ctx)
+	err := m.Client().Close(m.cluster.ctx)
+	m.Kill()
+	return err
 }
 
 // Open implements history.FS.
