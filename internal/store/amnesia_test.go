@@ -26,6 +26,7 @@ func (c *cluster) expectSilence() {
 }
 
 func TestFoundersMayStartInAnyOrderAndALateOneIsNotTakenForEmptied(t *testing.T) {
+	t.Parallel()
 	for late := range 3 {
 		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 			for _, s := range c.except(c.servers[late]) {
@@ -43,6 +44,7 @@ func TestFoundersMayStartInAnyOrderAndALateOneIsNotTakenForEmptied(t *testing.T)
 
 // C is down, A and B commit, A is lost, and B comes back with C on a disk that lacks the commit.
 func TestAServerWhoseDiskHasLostACommitDoesNotHelpToEraseIt(t *testing.T) {
+	t.Parallel()
 	disks := map[string]func(c *cluster, b *server) *vfs.MemFS{
 		"empty": func(*cluster, *server) *vfs.MemFS { return vfs.NewCrashableMem() },
 		"copied while it was stopped": func(c *cluster, b *server) *vfs.MemFS {
@@ -83,6 +85,7 @@ func TestAServerWhoseDiskHasLostACommitDoesNotHelpToEraseIt(t *testing.T) {
 }
 
 func TestACopyTooRecentForTheWitnessesIsCaughtByTheLeader(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		time.Sleep(3 * time.Second)
@@ -101,6 +104,7 @@ func TestACopyTooRecentForTheWitnessesIsCaughtByTheLeader(t *testing.T) {
 }
 
 func TestAWitnessThatLosesItsOwnDiskIsToldAgain(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		a, b, third := c.servers[0], c.servers[1], c.servers[2]
@@ -116,6 +120,7 @@ func TestAWitnessThatLosesItsOwnDiskIsToldAgain(t *testing.T) {
 }
 
 func TestAfterPowerLossTwoServersComeBackWithoutTheThird(t *testing.T) {
+	t.Parallel()
 	for _, witnessed := range []bool{true, false} {
 		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 			c.boot()
@@ -137,6 +142,7 @@ func TestAfterPowerLossTwoServersComeBackWithoutTheThird(t *testing.T) {
 }
 
 func TestSalvageRestartsFromTheLastCopyAndTheOthersRefill(t *testing.T) {
+	t.Parallel()
 	for _, outOfDate := range []bool{false, true} {
 		simulate(t, 3, 2, func(t *testing.T, c *cluster) {
 			c.boot()
@@ -169,6 +175,7 @@ func TestSalvageRestartsFromTheLastCopyAndTheOthersRefill(t *testing.T) {
 }
 
 func TestADamagedFileIsNoticedAndItsReplicasAreRebuilt(t *testing.T) {
+	t.Parallel()
 	const bytes = 256 << 10
 	for _, file := range []string{"state/.sst", "state/MANIFEST", "log/.log", "log/.sst"} {
 		t.Run(file, func(t *testing.T) {
@@ -209,6 +216,7 @@ func damage(c *cluster, s *server, pattern string) {
 }
 
 func TestAnothersDirectoryIsRefusedUntouched(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.boot()
 		a, b := c.servers[0], c.servers[1]

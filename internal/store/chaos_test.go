@@ -31,6 +31,7 @@ const (
 // Clients move money between accounts in different partitions, and audit them all,
 // while servers fail. The whole history must be linearizable.
 func TestTransactionsAreStrictlySerializableUnderFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *chaosFirst; seed < *chaosFirst+*chaosSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

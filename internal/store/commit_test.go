@@ -19,6 +19,7 @@ func putEverywhere(tx Tx) error {
 // every step in it at least a fifth of one. So striking at every fifth of a
 // millisecond strikes during each step, and between each two.
 func TestACommitAcrossPartitionsIsWholeOrAbsentWhereverItIsStruck(t *testing.T) {
+	t.Parallel()
 	strikes := map[string]func(c *cluster){
 		"home's leader crashes":          func(c *cluster) { c.crash(c.servers[0]) },
 		"a participant's leader crashes": func(c *cluster) { c.crash(c.servers[1]) },
@@ -64,6 +65,7 @@ func strikeCommit(c *cluster, delay time.Duration, strike func(*cluster)) int64 
 }
 
 func TestACommitLeavesNoRecordsBehindEvenIfItsCoordinatorDies(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.boot()
 		c.must(c.leader(0).store().Update(t.Context(), 0, putEverywhere))
@@ -79,6 +81,7 @@ func TestACommitLeavesNoRecordsBehindEvenIfItsCoordinatorDies(t *testing.T) {
 }
 
 func TestASnapshotHasEveryCommitThatCameBeforeItAndNoneAfter(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.boot()
 		home, other := c.leader(0).store(), c.leader(1).store()
@@ -97,6 +100,7 @@ func TestASnapshotHasEveryCommitThatCameBeforeItAndNoneAfter(t *testing.T) {
 }
 
 func TestAPartitionWithoutAMajorityStopsOnlyThoseWhoNeedIt(t *testing.T) {
+	t.Parallel()
 	simulate(t, 6, 6, func(t *testing.T, c *cluster) {
 		c.boot()
 		lost := c.status(c.servers[0]).Partitions[0].Replicas[:2]

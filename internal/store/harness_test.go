@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,6 +115,9 @@ func (c *cluster) newServer() *server {
 }
 
 func (s *server) MaybeError(op errorfs.Op) error {
+	if usage := s.usage.Load(); usage != nil && usage.AvailBytes == 0 && op.Kind == errorfs.OpFileWrite {
+		return syscall.ENOSPC
+	}
 	running := s.life.Load() != nil
 	if hook := s.onSync.Load(); hook != nil && running && strings.HasSuffix(op.Path, ".log") && op.Kind == errorfs.OpFileSyncData {
 		return (*hook)()

@@ -232,24 +232,37 @@ func (l *leader) write(changes []change, own host.Writes) (*host.Entry, error) {
 
 // resolve turns changes into the values that they leave, so that followers have nothing to read.
 func (l *leader) resolve(resolved []pair, changes []change) []pair {
+	var index map[Key]int // of each key's last value, plus one, if there are too many to search
+	if len(changes) > searchedChanges {
+		index = map[Key]int{}
+	}
 	for i := range changes {
-		c := &changes[i]
+		c, at := &changes[i], len(resolved)
 		if c.Op == opPut {
 			resolved = append(resolved, pair{c.Key, c.Value})
-			continue
+		} else {
+			if at = lastIndex(resolved, index, c.Key); at < 0 {
+				v, _ := l.window.peek(c.Key)
+				at, resolved = len(resolved), append(resolved, pair{c.Key, v.value})
+			}
+			resolved[at].Value = c.applyTo(Counter(resolved[at].Value))
 		}
-		// A counter is changed in place, so that one changed many times is written once.
-		earlier := len(resolved) - 1
-		for earlier >= 0 && resolved[earlier].Key != c.Key {
-			earlier--
+		if index != nil {
+			index[c.Key] = at + 1
 		}
-		if earlier < 0 {
-			v, _ := l.window.peek(c.Key)
-			earlier, resolved = len(resolved), append(resolved, pair{c.Key, v.value})
-		}
-		resolved[earlier].Value = c.applyTo(Counter(resolved[earlier].Value))
 	}
 	return resolved
+}
+
+func lastIndex(pairs []pair, index map[Key]int, k Key) int {
+	if index != nil {
+		return index[k] - 1
+	}
+	at := len(pairs) - 1
+	for at >= 0 && pairs[at].Key != k {
+		at--
+	}
+	return at
 }
 
 func (c *change) applyTo(counter int64) []byte {

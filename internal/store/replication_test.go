@@ -24,6 +24,7 @@ func (c *cluster) terms() (sum uint64) {
 }
 
 func TestALostLeaderIsReplacedWithinASecond(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*cluster, *server){
 		"crashed": func(c *cluster, s *server) { c.crash(s) },
 		"cut off": func(c *cluster, s *server) { c.net.Isolate(s.name) },
@@ -46,6 +47,7 @@ func TestALostLeaderIsReplacedWithinASecond(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffConfirmsNothing(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		old := c.leader(0)
@@ -62,6 +64,7 @@ func TestALeaderThatIsCutOffConfirmsNothing(t *testing.T) {
 }
 
 func TestLeadsAreSpreadEvenlyAndComeBackAfterARestart(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 12, func(t *testing.T, c *cluster) {
 		c.boot()
 		c.awaitLeads(4, 4)
@@ -88,6 +91,7 @@ func (c *cluster) awaitLeads(least, most int) {
 }
 
 func TestAServerThatFlapsSoonStopsDisturbingTheRest(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.boot()
 		flap := func(times int) {
@@ -107,6 +111,7 @@ func TestAServerThatFlapsSoonStopsDisturbingTheRest(t *testing.T) {
 }
 
 func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		old, stall := c.leader(0), make(chan struct{})
@@ -122,6 +127,7 @@ func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
 }
 
 func TestAFailedSyncStopsTheServerAndConfirmsNothing(t *testing.T) {
+	t.Parallel()
 	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		s := c.servers[0]
@@ -160,6 +166,7 @@ func (c *cluster) expectOnlyFrom(s *server, p paddock.Partition, bytes int) {
 }
 
 func TestAReplicaThatTheLogHasLeftBehindGetsASnapshotThatSurvivesCrashes(t *testing.T) {
+	t.Parallel()
 	const bytes = 4 << 20
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
@@ -192,6 +199,7 @@ func TestAReplicaThatTheLogHasLeftBehindGetsASnapshotThatSurvivesCrashes(t *test
 }
 
 func TestANewLeaderWhoseOnlyFollowerNeedsASnapshotSendsIt(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		c.crash(c.servers[2])
@@ -205,6 +213,7 @@ func TestANewLeaderWhoseOnlyFollowerNeedsASnapshotSendsIt(t *testing.T) {
 }
 
 func TestASnapshotWhoseAnswerIsLostStillCounts(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		behind := c.servers[2]
@@ -221,6 +230,7 @@ func TestASnapshotWhoseAnswerIsLostStillCounts(t *testing.T) {
 }
 
 func TestServersAreAddedDrainedAndRemovedUnderLoad(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 6, func(t *testing.T, c *cluster) {
 		c.boot()
 		if err := c.changeServers(DrainServer, c.servers[0]); err == nil || !strings.Contains(err.Error(), "needs 3 servers") {
@@ -268,6 +278,7 @@ func TestServersAreAddedDrainedAndRemovedUnderLoad(t *testing.T) {
 }
 
 func TestADrainedServerDeletesWhatItHeld(t *testing.T) {
+	t.Parallel()
 	simulate(t, 4, 4, func(t *testing.T, c *cluster) {
 		c.boot()
 		drained := c.leader(0)
@@ -283,6 +294,7 @@ func TestADrainedServerDeletesWhatItHeld(t *testing.T) {
 }
 
 func TestOneNearlyFullDiskStopsItsPartitionsGrowing(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		leader := c.leader(0)
@@ -292,5 +304,20 @@ func TestOneNearlyFullDiskStopsItsPartitionsGrowing(t *testing.T) {
 		c.update(0, func(tx Tx) error { tx.Delete(key(0, "k")); return nil })
 		full.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29})
 		c.eventually("growth was allowed", func() bool { return leader.store().Room(0) == nil })
+	})
+}
+
+func TestAServerWithNoRoomAtAllWaitsForSome(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		full := c.leader(0)
+		full.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30})
+		c.put(key(0, "k"), "v")
+		time.Sleep(5 * time.Second)
+		full.usage.Store(nil)
+		c.awaitHealth()
+		c.crash(c.except(full)[0])
+		c.put(key(0, "k"), "w")
 	})
 }

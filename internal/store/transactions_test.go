@@ -43,6 +43,7 @@ func hammer(goroutines int, fn func(ctx context.Context, name string)) (stop fun
 }
 
 func TestReadsSeeTheTransactionsOwnPutsAndDeletes(t *testing.T) {
+	t.Parallel()
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
 		for _, name := range []string{"a", "b", "c", "e"} {
 			c.put(key(0, name), "old")
@@ -67,9 +68,13 @@ func TestReadsSeeTheTransactionsOwnPutsAndDeletes(t *testing.T) {
 }
 
 func TestChangesToOneCounterTakeEffectInOrder(t *testing.T) {
+	t.Parallel()
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
-		for p := range paddock.Partition(2) {
+		for p := range paddock.Partition(3) {
 			c.must(s.Update(t.Context(), 0, func(tx Tx) error {
+				for i := range int(p/2) * searchedChanges {
+					tx.Add(key(p, i), 1)
+				}
 				tx.Max(key(p, "raised"), 7)
 				tx.Add(key(p, "raised"), 1)
 				tx.Max(key(p, "raised"), 3)
@@ -88,6 +93,7 @@ func TestChangesToOneCounterTakeEffectInOrder(t *testing.T) {
 }
 
 func TestAFailedOrOversizedTransactionChangesNothing(t *testing.T) {
+	t.Parallel()
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
 		for want, fn := range map[error]func(Tx) error{
 			syscall.ENOENT: func(Tx) error { return syscall.ENOENT },
@@ -107,6 +113,7 @@ func TestAFailedOrOversizedTransactionChangesNothing(t *testing.T) {
 }
 
 func TestAFunctionRunsAgainIfWhatItReadHasChanged(t *testing.T) {
+	t.Parallel()
 	reads := map[string]func(Tx, paddock.Partition) bool{
 		"an absent key":  func(tx Tx, p paddock.Partition) bool { return tx.Get(key(p, "k")) != nil },
 		"an empty range": func(tx Tx, p paddock.Partition) bool { return len(tx.Scan(table(p), 1)) > 0 },
@@ -138,6 +145,7 @@ func TestAFunctionRunsAgainIfWhatItReadHasChanged(t *testing.T) {
 }
 
 func TestAReadThatIsOlderThanTheWindowIsMadeAgain(t *testing.T) {
+	t.Parallel()
 	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		var seen []byte
@@ -163,6 +171,7 @@ func fill(c *cluster, p paddock.Partition, bytes int) {
 }
 
 func TestCountersNeverConflictAndManyChangesShareAnEntry(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
 		c.boot()
 		const each = 200
@@ -193,6 +202,7 @@ func TestCountersNeverConflictAndManyChangesShareAnEntry(t *testing.T) {
 }
 
 func TestASlowTransactionIsNotStarvedByQuickOnes(t *testing.T) {
+	t.Parallel()
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
 		quick := []*Store{c.leader(0).store(), c.leader(1).store(), c.leader(2).store()}
 		defer hammer(6, func(ctx context.Context, name string) {
@@ -220,6 +230,7 @@ func TestASlowTransactionIsNotStarvedByQuickOnes(t *testing.T) {
 }
 
 func TestTransactionsThatCrossInOppositeDirectionsAllFinish(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.boot()
 		const count = 60
@@ -265,6 +276,7 @@ func (g *heldGate) Enter(ctx context.Context, p paddock.Partition, keys []Key, o
 }
 
 func TestATransactionThatWaitsAtAGateHoldsNothing(t *testing.T) {
+	t.Parallel()
 	for held := range paddock.Partition(3) {
 		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
 			gate := &heldGate{key: key(held, "k"), open: make(chan struct{})}
@@ -298,6 +310,7 @@ func TestATransactionThatWaitsAtAGateHoldsNothing(t *testing.T) {
 }
 
 func TestADutysTransactionsEndWithItsTerm(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		duties := make(chan context.Context, 10)
 		c.prepare = func(_ *server, s *Store) {

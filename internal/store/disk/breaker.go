@@ -1,8 +1,11 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,6 +20,9 @@ import (
 // at that instant would have left it, and tells Pebble that all is well, so that
 // Pebble can be closed. Nobody is misled: every write through a Database ends by
 // asking the disk whether it has failed.
+//
+// A write that finds no room is different, because nothing was lost. While the
+// disk is patient, it waits for room.
 type breaker struct {
 	vfs.FS
 	disk *Disk
@@ -31,10 +37,28 @@ func (b breaker) try(name string, change func() error) error {
 	return nil
 }
 
+const roomPause = 100 * time.Millisecond
+
+// patiently repeats a write for as long as it fails for lack of room, and the disk is patient.
+func (b breaker) patiently(name string, write func() error) error {
+	return b.try(name, func() error {
+		for warned := false; ; warned = true {
+			err := write()
+			if !errors.Is(err, syscall.ENOSPC) || !b.disk.Patient.Load() {
+				return err
+			}
+			if !warned {
+				b.disk.config.Log.Error("the disk is full, and this server can do nothing until room is made", "file", name)
+			}
+			time.Sleep(roomPause)
+		}
+	})
+}
+
 // create returns what open does, or a file that leads nowhere if the breaker has tripped.
 func (b breaker) create(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	b.try(name, func() (err error) { file, err = open(); return err })
+	b.patiently(name, func() (err error) { file, err = open(); return err })
 	if file == nil {
 		file = vfs.NewMemFile(nil)
 	}
@@ -86,7 +110,12 @@ type breakerFile struct {
 }
 
 func (f *breakerFile) Write(p []byte) (int, error) {
-	return len(p), f.breaker.try(f.name, func() error { _, err := f.File.Write(p); return err })
+	rest := p
+	return len(p), f.breaker.patiently(f.name, func() error {
+		n, err := f.File.Write(rest)
+		rest = rest[max(n, 0):]
+		return err
+	})
 }
 
 func (f *breakerFile) Sync() error     { return f.breaker.try(f.name, f.File.Sync) }

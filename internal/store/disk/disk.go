@@ -46,6 +46,8 @@ type Config struct {
 // every write reports that failure, and nothing more reaches the directory.
 type Disk struct {
 	Log, State *Database
+	// Patient makes a write that finds no room wait for some, where it would have failed.
+	Patient atomic.Bool
 
 	config  Config
 	fs      vfs.FS

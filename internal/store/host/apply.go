@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// A follower leaves committed entries to gather until the next tick, or until
-	// they come to lazyBytes. Nobody is waiting for them, and one large batch is cheaper.
-	lazyBytes = 256 << 10
+	// A follower leaves committed entries to gather for lazyTicks, or until they
+	// come to lazyBytes. Nobody is waiting for them, and one large batch is cheaper.
+	lazyTicks tick = 4
+	lazyBytes      = 256 << 10
 	// The log is cut at checkpoints. A replica keeps the last keptCheckpoints of them,
 	// and a leader up to maxCheckpoints for a follower that is catching up.
 	keptCheckpoints = 4
@@ -75,6 +76,7 @@ func (g *group) changeMembers(e *pb.Entry) {
 // apply is the applier. Only the disk's failure stops it before ctx does.
 func (g *group) apply(ctx context.Context) {
 	var jobs []applyJob
+	var gathered writeSet
 	for {
 		select {
 		case <-g.applyJobs.bell:
@@ -82,24 +84,22 @@ func (g *group) apply(ctx context.Context) {
 			return
 		}
 		jobs = g.applyJobs.take(jobs)
-		if err := g.applyAll(jobs); err != nil {
+		if err := g.applyAll(jobs, &gathered); err != nil {
 			g.node.disk.Fail(err)
 			return
 		}
 	}
 }
 
-func (g *group) applyAll(jobs []applyJob) error {
+func (g *group) applyAll(jobs []applyJob, gathered *writeSet) error {
 	var all applyJob
 	var proposals Seq
-	state := g.node.disk.State
-	batch := state.NewBatch()
 	for _, job := range jobs {
 		if len(job.entries) == 0 {
 			all.truncate = job.truncate
 			continue
 		}
-		count, err := addEntries(batch, job.entries)
+		count, err := gathered.add(job.entries)
 		if err != nil {
 			return err
 		}
@@ -110,6 +110,8 @@ func (g *group) applyAll(jobs []applyJob) error {
 		all.term, all.progress, all.responses = job.term, job.progress, append(all.responses, job.responses...)
 	}
 	if len(all.responses) > 0 {
+		state := g.node.disk.State
+		batch := gathered.drain(state.NewBatch())
 		batch.Set(progressKey(g.partition), encode(&all.progress), nil)
 		if err := all.term.show(proposals, func() error { return state.Commit(batch, pebble.NoSync) }); err != nil {
 			return err
@@ -120,26 +122,6 @@ func (g *group) applyAll(jobs []applyJob) error {
 		return g.truncate(all.truncate)
 	}
 	return nil
-}
-
-// addEntries adds the entries' writes to the batch, and returns how many entries had any.
-func addEntries(batch *pebble.Batch, entries []*pb.Entry) (count Seq, _ error) {
-	for _, e := range entries {
-		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
-			continue
-		}
-		count++
-		err := Writes(e.GetData()).each(func(key, value []byte) error {
-			if len(value) == 0 {
-				return batch.Delete(key, nil)
-			}
-			return batch.Set(key, value, nil)
-		})
-		if err != nil {
-			return 0, err
-		}
-	}
-	return count, nil
 }
 
 // trimLog lets go of the oldest checkpoint's entries if nobody is likely to need them.

@@ -1,10 +1,13 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/paddockfs/paddock"
 )
@@ -21,6 +24,10 @@ import (
 // Reads that wait together form a round. A round is closed when a probe first
 // names it, so an answer can only vouch for reads that began before its question.
 
+// A round goes first to just enough voters, those that last made a difference.
+// The rest are asked if it is still waiting after hedgeDelay, and at every tick.
+const hedgeDelay = 2 * time.Millisecond
+
 // A quorum is a term's count of answers. The term's mutex guards it.
 type quorum struct {
 	// voters is every voter but this one. It is replaced, never changed in place.
@@ -31,6 +38,8 @@ type quorum struct {
 	rounds    []*round
 	lastRound uint64
 	open      bool
+	// hedge runs while any round waits.
+	hedge *time.Timer
 }
 
 type voter struct {
@@ -52,7 +61,7 @@ func (t *Term) Confirm(ctx context.Context) error {
 		return err
 	}
 	if fresh {
-		t.probeVoters()
+		t.probeVoters(false)
 	}
 	select {
 	case <-r.done:
@@ -73,21 +82,31 @@ func (t *Term) joinRound() (_ *round, fresh bool, _ error) {
 		return nil, false, nil
 	}
 	if fresh = !q.open; fresh {
+		if len(q.rounds) == 0 {
+			q.hedge.Reset(hedgeDelay)
+		}
 		q.lastRound++
 		q.rounds, q.open = append(q.rounds, &round{number: q.lastRound, done: make(chan struct{})}), true
 	}
 	return q.rounds[len(q.rounds)-1], fresh, nil
 }
 
-// probeVoters has every voter asked, if any round is waiting.
-func (t *Term) probeVoters() {
+// probeVoters has voters asked, if any round is waiting: all of them, or else a bare majority.
+func (t *Term) probeVoters(all bool) {
 	t.mu.Lock()
-	voters, waiting := t.quorum.voters, len(t.quorum.rounds) > 0
+	voters, waiting := append(make([]voter, 0, 8), t.quorum.voters...), len(t.quorum.rounds) > 0
 	t.mu.Unlock()
+	if !waiting {
+		return
+	}
+	needed := (len(voters) + 1) / 2
+	voters = slices.DeleteFunc(voters, func(v voter) bool { return v.peer == nil })
+	if !all && len(voters) > needed {
+		slices.SortFunc(voters, func(a, b voter) int { return cmp.Compare(b.peer.prober.favour.Load(), a.peer.prober.favour.Load()) })
+		voters = voters[:needed]
+	}
 	for _, v := range voters {
-		if waiting && v.peer != nil {
-			v.peer.want(t, v.id)
-		}
+		v.peer.want(t, v.id)
 	}
 }
 
@@ -98,11 +117,12 @@ func (t *Term) closeRound() uint64 {
 	return t.quorum.lastRound
 }
 
-func (t *Term) vouched(replica, round uint64) {
+// vouched reports whether the answer ended a round.
+func (t *Term) vouched(replica, round uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.quorum.answered[replica] = max(t.quorum.answered[replica], round)
-	t.quorum.release()
+	return t.quorum.release()
 }
 
 func (t *Term) setVoters(voters []voter) {
@@ -112,20 +132,29 @@ func (t *Term) setVoters(voters []voter) {
 	t.quorum.release()
 }
 
-func (q *quorum) release() {
-	for ; len(q.rounds) > 0; q.rounds = q.rounds[1:] {
-		votes := 1
-		for _, v := range q.voters {
-			if q.answered[v.id] >= q.rounds[0].number {
-				votes++
-			}
-		}
-		if 2*votes <= len(q.voters)+1 {
-			return
-		}
+// release ends the rounds that a majority has vouched for, and reports whether there were any.
+func (q *quorum) release() (released bool) {
+	for len(q.rounds) > 0 && q.isVouchedFor(q.rounds[0]) {
 		close(q.rounds[0].done)
+		q.rounds, released = slices.Delete(q.rounds, 0, 1), true
 	}
-	q.open = false
+	if len(q.rounds) == 0 {
+		q.open = false
+		q.hedge.Stop()
+	} else if released {
+		q.hedge.Reset(hedgeDelay)
+	}
+	return released
+}
+
+func (q *quorum) isVouchedFor(r *round) bool {
+	votes := 1
+	for _, v := range q.voters {
+		if q.answered[v.id] >= r.number {
+			votes++
+		}
+	}
+	return 2*votes > len(q.voters)+1
 }
 
 func (q *quorum) abandon() {
@@ -134,11 +163,15 @@ func (q *quorum) abandon() {
 		close(r.done)
 	}
 	q.rounds, q.open = nil, false
+	q.hedge.Stop()
 }
 
 // A prober keeps one probe at a time on its way to a peer. The questions that
 // arise meanwhile go in the next, so the busier the server, the more reads share one.
 type prober struct {
+	// favour is when the peer last ended a round.
+	favour atomic.Int64
+
 	mu     sync.Mutex
 	wanted []wanted
 	probe  probe // the last one sent
@@ -200,15 +233,17 @@ func (n *node) answerProbe(asked *probe) {
 }
 
 func (n *node) probeAnswered(answer *probe) {
+	from := n.peer(answer.From)
+	if from == nil {
+		return
+	}
 	for _, q := range answer.Questions {
 		if int(q.Partition) >= len(n.slots) {
 			continue
 		}
-		if t := n.slots[q.Partition].term.Load(); t != nil && t.Number == q.Term {
-			t.vouched(q.Replica, q.Round)
+		if t := n.slots[q.Partition].term.Load(); t != nil && t.Number == q.Term && t.vouched(q.Replica, q.Round) {
+			from.prober.favour.Store(time.Now().UnixNano())
 		}
 	}
-	if from := n.peer(answer.From); from != nil {
-		from.nextProbe(answer.Serial)
-	}
+	from.nextProbe(answer.Serial)
 }

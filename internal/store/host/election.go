@@ -60,7 +60,9 @@ func (g *group) hearLeader(c claim) {
 }
 
 func (g *group) tick() {
-	g.wakeApplier()
+	if (g.node.now+tick(g.partition))%lazyTicks == 0 {
+		g.wakeApplier()
+	}
 	g.trimLog()
 	if !g.leading {
 		g.considerStanding()
@@ -76,7 +78,7 @@ func (g *group) tick() {
 		g.stirred, g.owesHeartbeat, g.announced = true, false, g.log.hard.commit
 	}
 	if g.term != nil {
-		g.term.probeVoters()
+		g.term.probeVoters(true)
 		g.steer()
 	}
 }

@@ -233,6 +233,7 @@ func (g *group) beginTerm() {
 	t := &Term{Partition: g.partition, Number: g.log.hard.term, Disk: n.disk, node: n}
 	t.ctx, t.stop = context.WithCancel(n.ctx)
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
+	t.quorum.hedge = time.AfterFunc(hedgeDelay, func() { t.probeVoters(true) })
 	g.term, n.announce = t, true
 	g.slot.term.Store(t)
 	g.oldCommit, g.recentCommit = g.log.hard.commit, g.log.hard.commit

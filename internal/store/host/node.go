@@ -112,7 +112,9 @@ func (n *node) run(ctx context.Context) error {
 	n.workers.Go(func() { n.writeLogs(ctx) })
 	n.work(n.keepMark)
 	n.workers.Go(func() { n.watchSpace(ctx) })
+	n.disk.Patient.Store(true)
 	n.loop()
+	n.disk.Patient.Store(false)
 	close(n.stopped)
 	for p := range n.slots {
 		n.slots[p].stopGroup()

@@ -120,12 +120,15 @@ func (r *Roster) rebalance() {
 	for _, place := range r.Placement {
 		led[place[0]]++
 	}
-	for _, id := range slices.Repeat(active, len(r.Placement)/len(active)+1) {
-		r.shedLead(id, led[id]-2, led, map[ServerID]bool{})
+	for moved := true; moved; {
+		moved = false
+		for _, id := range active {
+			moved = r.shedLead(id, led[id]-2, led, map[ServerID]bool{}) || moved
+		}
 	}
 }
 
-// moveReplica moves one of a partition's replicas, if it must or if that evens out the load.
+// moveReplica moves one of a partition's replicas, if it must or if it can go from a fullest server to an emptiest.
 func moveReplica(place, active []ServerID, held map[ServerID]int) bool {
 	others := slices.DeleteFunc(slices.Clone(active), func(id ServerID) bool { return slices.Contains(place, id) })
 	if len(others) == 0 {
@@ -135,7 +138,9 @@ func moveReplica(place, active []ServerID, held map[ServerID]int) bool {
 	to := slices.MinFunc(others, byLoad)
 	from := slices.IndexFunc(place, func(id ServerID) bool { return !slices.Contains(active, id) })
 	if from < 0 {
-		if from = slices.Index(place, slices.MaxFunc(place, byLoad)); held[place[from]] <= held[to]+1 {
+		from = slices.Index(place, slices.MaxFunc(place, byLoad))
+		most, least := held[slices.MaxFunc(active, byLoad)], held[slices.MinFunc(active, byLoad)]
+		if held[place[from]] < most || held[to] > least || most <= least+1 {
 			return false
 		}
 	}

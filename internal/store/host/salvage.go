@@ -70,14 +70,14 @@ func (n *node) salvage(p paddock.Partition, self ServerID, replica uint64) (foun
 		if err != nil {
 			return false, err
 		}
-		batch, last := n.disk.State.NewBatch(), entries[len(entries)-1]
-		if _, err := addEntries(batch, entries); err != nil {
+		var gathered writeSet
+		if _, err := gathered.add(entries); err != nil {
 			return false, err
 		}
-		state.Applied = position{last.GetIndex(), last.GetTerm()}
-		if err := n.disk.State.Commit(batch, pebble.NoSync); err != nil {
+		if err := n.disk.State.Commit(gathered.drain(n.disk.State.NewBatch()), pebble.NoSync); err != nil {
 			return false, err
 		}
+		state.Applied.Index += uint64(len(entries))
 	}
 	at := position{state.Applied.Index + salvageLeap, log.hard.term + salvageLeap}
 	batch := n.disk.State.NewBatch()

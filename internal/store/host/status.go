@@ -22,7 +22,7 @@ type MemberStatus struct {
 	Name, Addr string
 	// Up means that it has been heard from lately.
 	Up bool
-	// CatchingUp means that it lacks something that it should hold.
+	// CatchingUp means that it lacks something that it should hold, or is down and may.
 	CatchingUp bool
 	// Waiting means that it is up, and has yet to hear from its witnesses.
 	Waiting  bool
@@ -53,6 +53,8 @@ func (n *node) status() *Status {
 			if n.isUp(server) && !slices.Contains(last.Members.Voters, n.heldBy(server, p)) || countOn(server, last.Members.Voters) != 1 {
 				missing++
 				lacking[server] = true
+			} else if !n.isUp(server) {
+				lacking[server] = true // there is no knowing what it will come back with
 			}
 		}
 		status.Moves += max(missing, len(last.Members.Voters)-len(place))

@@ -1,8 +1,14 @@
 package host
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/paddockfs/paddock"
 )
@@ -32,4 +38,55 @@ func (w Writes) each(visit func(key, value []byte) error) error {
 		}
 	}
 	return nil
+}
+
+// A writeSet gathers the writes of many entries for one batch.
+//
+// Inserting into Pebble's memtable is the dearest thing that a replica does. So
+// only each key's last write goes in, which for a busy counter is one of hundreds,
+// and the keys go in order, so that each search starts from where the last one ended.
+type writeSet struct {
+	writes []keyValue
+	order  []int32
+}
+
+type keyValue struct{ key, value []byte }
+
+// add returns how many of the entries had writes.
+func (s *writeSet) add(entries []*pb.Entry) (count Seq, _ error) {
+	for _, e := range entries {
+		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
+			continue
+		}
+		count++
+		err := Writes(e.GetData()).each(func(key, value []byte) error {
+			s.writes, s.order = append(s.writes, keyValue{key, value}), append(s.order, int32(len(s.order)))
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return count, nil
+}
+
+// drain moves the writes to the batch.
+func (s *writeSet) drain(batch *pebble.Batch) *pebble.Batch {
+	slices.SortFunc(s.order, func(a, b int32) int {
+		return cmp.Or(bytes.Compare(s.writes[a].key, s.writes[b].key), int(b-a))
+	})
+	var last []byte
+	for _, i := range s.order {
+		switch w := s.writes[i]; {
+		case bytes.Equal(w.key, last):
+		case len(w.value) == 0:
+			batch.Delete(w.key, nil)
+		default:
+			batch.Set(w.key, w.value, nil)
+		}
+		last = s.writes[i].key
+	}
+	clear(s.writes)
+	s.writes, s.order = s.writes[:0], s.order[:0]
+	return batch
 }

@@ -1,0 +1,87 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func open(files vfs.FS) (*Disk, error) {
+	return Open(Config{FS: files, Dir: "/", MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler)})
+}
+
+// work logs numbers, replaces the state now and then, and returns how many it was told are safe.
+func work(d *Disk) (logged, staged int, err error) {
+	for i := 1; i <= 12 && err == nil; i++ {
+		batch := d.Log.NewBatch()
+		batch.Set([]byte{byte(i)}, make([]byte, 20<<10), nil)
+		if err = d.Log.Commit(batch, pebble.Sync); err == nil {
+			logged = i
+		}
+		if err == nil && i%4 == 0 {
+			staging := d.Stage(fmt.Sprint(i), []byte("a"), []byte("z"))
+			if err = errors.Join(staging.Add([]byte{'a', byte(i)}, []byte{1}), staging.Add([]byte{'b', byte(i)}, []byte{1}), staging.Commit()); err == nil {
+				staged = i
+			}
+			staging.Close()
+		}
+	}
+	return logged, staged, err
+}
+
+func TestWhicheverWriteFailsTheDiskStopsAndKeepsWhatItConfirmed(t *testing.T) {
+	for failing := int64(1); ; failing++ {
+		files := vfs.NewCrashableMem()
+		var writes atomic.Int64
+		d, err := open(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			switch op.Kind {
+			case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileWrite, errorfs.OpCreate, errorfs.OpRename:
+				if writes.Add(1) == failing {
+					return syscall.EIO
+				}
+			}
+			return nil
+		})))
+		var logged, staged int
+		if err == nil {
+			logged, staged, _ = work(d)
+			err = d.Close()
+		}
+		if writes.Load() < failing {
+			return // the work has fewer writes than that
+		}
+		if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("write %d failed, and the disk said %v", failing, err)
+		}
+		checkRecovery(t, files.CrashClone(vfs.CrashCloneCfg{}), logged, staged)
+	}
+}
+
+func checkRecovery(t *testing.T, files vfs.FS, logged, staged int) {
+	d, err := open(files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	for i := 1; i <= logged; i++ {
+		if value, err := Get(d.Log, []byte{byte(i)}); value == nil {
+			t.Fatalf("write %d of %d was lost: %v", i, logged, err)
+		}
+	}
+	var keys [][]byte
+	iter, _ := d.State.NewIter(nil)
+	defer iter.Close()
+	for iter.First(); iter.Valid(); iter.Next() {
+		keys = append(keys, []byte(string(iter.Key())))
+	}
+	if whole := len(keys) == 2 && keys[0][1] == keys[1][1] && int(keys[0][1]) >= staged; !whole && (staged > 0 || len(keys) > 0) {
+		t.Fatalf("after staging %d, the state has %q", staged, keys)
+	}
+}
