@@ -28,3 +28,10 @@ that had lain still when it was opened, then grows, and is used by two threads o
 Found by the torture. A mount was paused with a file open, was fenced, and so lost the file to another mount's unlink. On waking it
 answered `read` with no bytes and no error. The client had said `ESTALE`, but we gave go-fuse an empty result beside the error, and with
 splicing off it takes the status from the result. A failed `READ` now returns no result. The baseline commit has this bug.
+
+## A deleted key read as damaged
+
+Found by the simulation, in one schedule of 600 (seed 409). A directory that had been renamed away gave `EIO` under its old name,
+on every mount and for good. The rename had been forwarded to its partition's leader while replicas moved. A delete is a put of
+`nil`, which a message turns into an empty value, and the leader cached that as a value that is present. The log and the disk were
+right. The leader now takes an empty value for a delete (`change.newValue`).

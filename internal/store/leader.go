@@ -239,7 +239,7 @@ func (l *leader) resolve(resolved []pair, changes []change) []pair {
 	for i := range changes {
 		c, at := &changes[i], len(resolved)
 		if c.Op == opPut {
-			resolved = append(resolved, pair{c.Key, c.Value})
+			resolved = append(resolved, pair{c.Key, c.newValue()})
 		} else {
 			if at = lastIndex(resolved, index, c.Key); at < 0 {
 				v, _ := l.window.peek(c.Key)
@@ -263,6 +263,14 @@ func lastIndex(pairs []pair, index map[Key]int, k Key) int {
 		at--
 	}
 	return at
+}
+
+// newValue returns nil for a delete, which has an empty value once it has been through a message.
+func (c *change) newValue() []byte {
+	if len(c.Value) == 0 {
+		return nil
+	}
+	return c.Value
 }
 
 func (c *change) applyTo(counter int64) []byte {

@@ -67,6 +67,20 @@ func TestReadsSeeTheTransactionsOwnPutsAndDeletes(t *testing.T) {
 	})
 }
 
+func TestAKeyIsAbsentWhicheverServerDeletedIt(t *testing.T) {
+	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
+		k := key(0, "doomed")
+		c.put(k, "here")
+		c.must(s.Update(t.Context(), 0, func(tx Tx) error { tx.Delete(k); return nil }))
+		c.update(0, func(tx Tx) error {
+			if value := tx.Get(k); value != nil {
+				t.Errorf("the deleted key reads as %q", value)
+			}
+			return nil
+		})
+	})
+}
+
 func TestChangesToOneCounterTakeEffectInOrder(t *testing.T) {
 	t.Parallel()
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
