@@ -16,13 +16,13 @@ type Rule string
 const (
 	// Linearizable also covers durability and appends, since every room is read at the end.
 	Linearizable Rule = "linearizable"
-	// Whole is broken by bytes that are not whole writes, and by other answers that nothing could explain.
+	// Whole is broken by bytes that are not whole writes.
 	Whole Rule = "whole"
 	// Fenced is broken by a write that is confirmed although it began after its epoch's fence.
 	Fenced Rule = "fenced"
 	// Unexcused is broken by an error that no fault accounts for.
 	Unexcused Rule = "unexcused"
-	// Progress is broken by a call that waits for longer than faults account for.
+	// Progress is broken by a call that waits for longer than faults account for, and by a failed audit.
 	Progress Rule = "progress"
 	// Undecided is broken by a history that could not be checked in time.
 	Undecided Rule = "undecided"
@@ -53,9 +53,7 @@ func (v *Verdict) broke(rule Rule, format string, args ...any) {
 // Under testing/synctest, call it outside the bubble, where time passes.
 func (r *Record) Judge(patience time.Duration) *Verdict {
 	v := &Verdict{Calls: len(r.Calls), Violations: []Violation{}, record: r}
-	for _, wrong := range r.Wrongs {
-		v.broke(Whole, "%s", wrong)
-	}
+	v.Violations = append(v.Violations, r.Plain...)
 	subjects := map[string][]*Call{}
 	for i := range r.Calls {
 		c := &r.Calls[i]

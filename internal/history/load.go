@@ -125,7 +125,7 @@ func (l *Load) Finish(ctx context.Context) *Record {
 		l.running.Go(func() {
 			w.insist("publish a file", w.probeWrite)
 			for i, r := range l.rooms {
-				if i%mounts == m || (i+1)%mounts == m {
+				if !w.troubled && (i%mounts == m || (i+1)%mounts == m) {
 					w.insist("read "+r.dir, func() { r.audit(&visit{w, r}) })
 				}
 			}

@@ -173,7 +173,7 @@ func (v *visit) read(name string, linger bool) {
 	}
 	if data, ok := f.readFrom(0); ok {
 		if c.Saw, err = sequenceIn(data); err != nil {
-			v.wrong("%s: %v", f.path, err)
+			v.broke(Whole, "%s: %v", f.path, err)
 		}
 		v.record(c)
 	}
@@ -200,6 +200,6 @@ func (v *visit) list(dir string) {
 		}
 	}
 	if slices.ContainsFunc(listed, func(name string) bool { return !strings.HasPrefix(name, privatePrefix) }) {
-		v.wrong("%s also lists %q", v.path(dir), listed)
+		v.broke(Linearizable, "%s also lists %q", v.path(dir), listed)
 	}
 }

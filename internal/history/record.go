@@ -27,8 +27,8 @@ type Record struct {
 
 	Calls      []Call
 	Complaints []Complaint
-	// Wrongs are answers that no order of calls could explain.
-	Wrongs []string
+	// Plain are the violations that workers saw for themselves.
+	Plain  []Violation
 	Faults []Fault
 	Rolls  []Roll
 }

@@ -106,12 +106,13 @@ func (w *worker) insist(what string, fn func()) {
 			return
 		}
 	}
-	w.wrong("could not %s after the last fault", what)
+	w.troubled = true
+	w.broke(Progress, "could not %s after the last fault", what)
 }
 
-func (w *worker) wrong(format string, args ...any) {
+func (w *worker) broke(rule Rule, format string, args ...any) {
 	text := fmt.Sprintf("%v %s: %s", w.load.Now(), w.mount.Name, fmt.Sprintf(format, args...))
-	w.load.note(func(r *Record) { r.Wrongs = append(r.Wrongs, text) })
+	w.load.note(func(r *Record) { r.Plain = append(r.Plain, Violation{rule, text}) })
 }
 
 // do makes one system call, and complains if it is slow or fails without a POSIX reason.
@@ -136,7 +137,7 @@ func (w *worker) doSince(opened Time, verb Verb, path string, call func() error)
 // must passes on the result of a call that no POSIX rule had reason to refuse.
 func (w *worker) must(path string, err error) error {
 	if refusal(err) != 0 {
-		w.wrong("%s: %v", path, err)
+		w.broke(Linearizable, "%s: %v", path, err)
 	}
 	return err
 }
