@@ -6,6 +6,8 @@ import (
 	"html"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 )
@@ -85,7 +87,10 @@ func (c *Comparison) WriteTable(w io.Writer) {
 			var values, waits string
 			for _, run := range f.runs[system] {
 				values += " / " + whole(run.value)
-				waits += " / " + whole(run.p99)
+				waits += " / " + strconv.FormatFloat(run.p99, 'f', 1, 64)
+			}
+			if strings.Trim(waits, " /0.") == "" {
+				waits = "   " // a step that was timed as a whole has none
 			}
 			if values != "" {
 				fmt.Fprintf(w, "| %s, %s | %s | %s | %s | %s |\n", f.title, f.unit, system, values[3:], waits[3:], flaw(f.runs[system]))

@@ -21,6 +21,7 @@ func kinds() []kind {
 		{name: "reset", weight: 2, inject: (*fault).reset},
 		{name: "cut", weight: 3, inject: (*fault).cut, lacks: lacksFirewall},
 		{name: "loss", weight: 2, inject: (*fault).loss, lacks: lacksFirewall},
+		{name: "drain", weight: 3, inject: (*fault).drain, lacks: lacksSpare},
 		{name: "empty-disk", weight: 2, inject: (*fault).emptyDisk, lacks: lacksRedundancy, costly: true},
 		{name: "older-disk", weight: 2, inject: (*fault).olderDisk, lacks: lacksRedundancy, costly: true},
 		{name: "amnesia", weight: 1, inject: (*fault).amnesia, lacks: lacksRedundancy, costly: true},

@@ -79,6 +79,8 @@ type torture struct {
 	nodes         []*node
 	network       *network
 	kinds         []kind
+	// draining is held for a role while one of its servers is being drained.
+	draining map[string]*sync.Mutex
 	// stop ends the run at the first violation.
 	stop context.CancelFunc
 
@@ -86,9 +88,10 @@ type torture struct {
 	report Report
 }
 
-// NewCluster makes a filesystem that suits the torture: it has several partitions, and a short lease.
+// NewCluster makes a filesystem that suits the torture: it has several partitions,
+// a server of each kind to spare for drains, and a short lease.
 func NewCluster(path, program string) (*cluster.Config, error) {
-	c, err := cluster.NewLocal(path, 3, 3)
+	c, err := cluster.NewLocal(path, 4, 3)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +113,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	t := &torture{Config: config, began: time.Now(), report: Report{Seed: config.Seed, Faults: map[string]int{}, Violations: []history.Violation{}}}
 	t.dir = fmt.Sprintf("torture-%d-%s", t.Seed, t.began.Format("150405"))
 	t.evidence = filepath.Join(t.Cluster.Dir(), "logs", t.dir)
+	t.draining = map[string]*sync.Mutex{cluster.RoleMeta: {}, cluster.RoleBlock: {}}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	t.stop = stop

@@ -1,0 +1,35 @@
+# How the torture is built
+
+## Cutting a network that is all loopback
+
+Every node of a local cluster calls from 127.0.0.1 and a random port, so a firewall cannot tell whose packet it sees.
+
+| Option | |
+|---|---|
+| A network namespace for each node | Needs root, and cannot take over a cluster that `up` has already made. Delay needs `netem`, which the kernel that we test on lacks. |
+| Switches inside `wire` | They would be in the released program, and would test none of TCP's own behaviour. |
+| A relay for each pair of nodes | Needs nothing. Each pair gets a port, which a firewall can then match. |
+
+We took relays, and both kinds of cut, because they are different faults. When packets are dropped, a sender that gives up takes its bytes with it. A relay
+that holds bytes has already acknowledged them, and delivers them after their sender is dead or fenced, which is the write that fencing exists for. Dropping one
+direction's packets also stops the other's acknowledgements, so only a hold is truly one-way.
+
+## The load has a process of its own
+
+A process that forks while it has a file open on a mount makes its child close that file, and FUSE sends a `FLUSH`. That publishes a half-written file behind the
+record's back, and hangs if the mount is paused. The torture forks all the time. And a thread inside a request that a broken mount never answers cannot even be
+killed. So the load and its record live in a child, and the torture only waits for it, with a limit.
+
+## Storms and rounds
+
+Faults that come at a steady rate would always excuse something, and never leave the cluster whole enough to lose a disk safely. So they come in storms, with a breath
+between, and a storm that loses a disk first waits for the last one to be mended. Rounds of a minute, each judged and then deleted, keep an hour's run as small as a minute's.
+
+## Stricter than the promises
+
+The promises allow `fsck --repair` to find leaked space after a crash. The design says that a fence reclaims it with no repair, so the torture fails on any finding at all.
+
+## A wrong guess
+
+That the first bugs would be in fencing or in Raft. The first three were all between the mount and the kernel or its FUSE library, and two needed no fault ([bugs.md](bugs.md)).
+The simulation has no kernel, and could have found none of them.
