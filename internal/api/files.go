@@ -82,10 +82,15 @@ type LookupRequest struct {
 	Dir    paddock.Inode
 	Name   string
 	Caller Caller
+	// TrustClocks lets the leader answer without first asking its peers whether it still leads.
+	TrustClocks bool
 }
 
 // An InodeRequest names an inode.
-type InodeRequest struct{ Inode paddock.Inode }
+type InodeRequest struct {
+	Inode       paddock.Inode
+	TrustClocks bool // as in LookupRequest
+}
 
 // An OpenRequest asks to use a file. The mount counts it as open before it asks.
 type OpenRequest struct {
@@ -94,7 +99,8 @@ type OpenRequest struct {
 	Want   uint32
 	Caller Caller
 	// Held says that the mount has it open already, so it cannot be on its way to being freed.
-	Held bool
+	Held        bool
+	TrustClocks bool // as in LookupRequest
 }
 
 // An ExtentsRequest asks where a file's bytes are, from an offset on.

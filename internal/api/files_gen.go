@@ -806,13 +806,14 @@ func (z Field) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
+	o = msgp.AppendBool(o, z.TrustClocks)
 	return
 }
 
@@ -833,6 +834,14 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrustClocks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustClocks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -847,7 +856,7 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InodeRequest) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize()
+	s = 1 + z.Inode.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1225,8 +1234,8 @@ func (z *Listed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -1238,6 +1247,7 @@ func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Caller")
 		return
 	}
+	o = msgp.AppendBool(o, z.TrustClocks)
 	return
 }
 
@@ -1274,6 +1284,14 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrustClocks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustClocks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1288,7 +1306,7 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupRequest) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Caller.Msgsize()
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Caller.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1491,8 +1509,8 @@ func (z *MakeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OpenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -1505,6 +1523,7 @@ func (z *OpenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Held)
+	o = msgp.AppendBool(o, z.TrustClocks)
 	return
 }
 
@@ -1549,6 +1568,14 @@ func (z *OpenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrustClocks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustClocks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1563,7 +1590,7 @@ func (z *OpenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OpenRequest) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint32Size + z.Caller.Msgsize() + msgp.BoolSize
+	s = 1 + z.Inode.Msgsize() + msgp.Uint32Size + z.Caller.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -42,7 +42,7 @@ func (c *Client) OnRecall(forget func(paddock.Inode)) {
 // Only the names of directories are lent to the kernel. A file's name is looked up
 // here at each use, so replacing a file never has to wait for a kernel.
 func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
-	request := &api.LookupRequest{Dir: dir, Name: name}
+	request := &api.LookupRequest{Dir: dir, Name: name, TrustClocks: !c.config.NoCache}
 	entry := schema.EntryKey(dir, name)
 	var answer Answer
 	hit, err := c.recall(who, &request.Caller, func(call *namespace.Call, tx *cache.Tx) error {
@@ -81,7 +81,7 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 
 // Stat is GetAttr for the kernel.
 func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) {
-	request := &api.InodeRequest{Inode: inode}
+	request := &api.InodeRequest{Inode: inode, TrustClocks: !c.config.NoCache}
 	var answer Answer
 	hit, err := c.recall(Caller{}, new(api.Caller), func(call *namespace.Call, tx *cache.Tx) error {
 		attr, err := call.GetAttr(request)

@@ -28,6 +28,14 @@ func view[Reply any](ctx context.Context, f *files, home paddock.Partition, call
 	return reply, err
 }
 
+// trusting returns the context in which to run a request's views.
+func trusting(ctx context.Context, clocks bool) context.Context {
+	if clocks {
+		return store.TrustingClocks(ctx)
+	}
+	return ctx
+}
+
 // lookup reads an entry and then its inode, as a local path walk does. They need
 // not hold at the same moment, so a busy child cannot hold up its own look-up.
 func (f *files) lookup(ctx context.Context, r *api.LookupRequest) (*api.Attr, error) {
@@ -39,7 +47,7 @@ func (f *files) lookup(ctx context.Context, r *api.LookupRequest) (*api.Attr, er
 		case child == vanished:
 			return nil, namespace.Dangling(r.Dir, r.Name)
 		}
-		if attr, err = f.statAnywhere(ctx, child); !errors.Is(err, syscall.ESTALE) {
+		if attr, err = f.statAnywhere(ctx, &api.InodeRequest{Inode: child, TrustClocks: r.TrustClocks}); !errors.Is(err, syscall.ESTALE) {
 			return attr, err
 		}
 		vanished = child // freed since its entry was read, so the name has changed
@@ -50,7 +58,7 @@ func (f *files) lookup(ctx context.Context, r *api.LookupRequest) (*api.Attr, er
 // at no cost: from the same partition, in a view that held at the first try.
 func (f *files) resolve(ctx context.Context, r *api.LookupRequest) (child paddock.Inode, attr *api.Attr, err error) {
 	tries := 0
-	attr, err = view(ctx, f, r.Dir.Partition(), r.Caller, func(c *namespace.Call) (attr *api.Attr, err error) {
+	attr, err = view(trusting(ctx, r.TrustClocks), f, r.Dir.Partition(), r.Caller, func(c *namespace.Call) (attr *api.Attr, err error) {
 		tries++
 		if child, err = c.Lookup(r); err == nil && tries == 1 && child.Partition() == r.Dir.Partition() {
 			attr, _ = c.GetAttr(&api.InodeRequest{Inode: child})
@@ -61,16 +69,15 @@ func (f *files) resolve(ctx context.Context, r *api.LookupRequest) (child paddoc
 }
 
 // statAnywhere is getAttr for an inode whose partition another server may lead.
-func (f *files) statAnywhere(ctx context.Context, id paddock.Inode) (*api.Attr, error) {
-	request := &api.InodeRequest{Inode: id}
+func (f *files) statAnywhere(ctx context.Context, request *api.InodeRequest) (*api.Attr, error) {
 	if attr, err := f.getAttr(ctx, request); !errors.Is(err, paddock.ErrNotLeader) {
 		return attr, err
 	}
-	return route.Call(ctx, f.store.Router(), id.Partition(), api.GetAttr, request)
+	return route.Call(ctx, f.store.Router(), request.Inode.Partition(), api.GetAttr, request)
 }
 
 func (f *files) getAttr(ctx context.Context, r *api.InodeRequest) (*api.Attr, error) {
-	return view(ctx, f, r.Inode.Partition(), api.Caller{}, func(c *namespace.Call) (*api.Attr, error) { return c.GetAttr(r) })
+	return view(trusting(ctx, r.TrustClocks), f, r.Inode.Partition(), api.Caller{}, func(c *namespace.Call) (*api.Attr, error) { return c.GetAttr(r) })
 }
 
 func (f *files) list(ctx context.Context, r *api.ListRequest) (*api.ListReply, error) {
@@ -89,7 +96,7 @@ func (f *files) open(ctx context.Context, r *api.OpenRequest) (*api.ExtentsReply
 	if r.Want&access.Write != 0 && wire.PeerOf(ctx).ReadOnly {
 		return nil, syscall.EROFS
 	}
-	return f.viewExtents(ctx, r.Inode, r.Caller, func(c *namespace.Call) (*api.ExtentsReply, error) { return c.Open(r) })
+	return f.viewExtents(trusting(ctx, r.TrustClocks), r.Inode, r.Caller, func(c *namespace.Call) (*api.ExtentsReply, error) { return c.Open(r) })
 }
 
 func (f *files) extents(ctx context.Context, r *api.ExtentsRequest) (*api.ExtentsReply, error) {

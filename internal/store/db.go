@@ -33,6 +33,15 @@ type Gate interface {
 	Enter(ctx context.Context, p paddock.Partition, keys []Key, origin uint64) (leave func(), err error)
 }
 
+type clockKey struct{}
+
+// TrustingClocks lets the Views that are run under the returned context do without
+// a round trip to the other replicas. They are then as fresh as any other only if
+// the servers' clocks run at nearly the same rate, so no write may depend on them.
+func TrustingClocks(ctx context.Context) context.Context {
+	return context.WithValue(ctx, clockKey{}, true)
+}
+
 type originKey struct{}
 
 // WithOrigin labels the transactions that are run under the returned context, for the Gate.

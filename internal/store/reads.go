@@ -170,6 +170,9 @@ func (l *leader) validate(ctx context.Context, p *part) error {
 	if blocked {
 		return l.lose(ctx, o)
 	}
+	if ctx.Value(clockKey{}) != nil {
+		return l.term.ConfirmByClock(ctx)
+	}
 	return l.term.Confirm(ctx)
 }
 

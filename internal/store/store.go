@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -136,6 +137,11 @@ func (s *Store) homeLeader(ctx context.Context, home paddock.Partition) *leader 
 func (s *Store) lead(term *host.Term) {
 	l := newLeader(s, term)
 	defer l.wait()
+	select {
+	case <-time.After(host.Interregnum):
+	case <-l.ctx.Done():
+		return
+	}
 	if err := errors.Join(l.resumePrepared(), l.resumeDecided()); err != nil {
 		if !paddock.Transient(err) {
 			term.Disk.Fail(err)

@@ -40,6 +40,8 @@ type quorum struct {
 	open      bool
 	// hedge runs while any round waits.
 	hedge *time.Timer
+	// confirmed is when the latest round that succeeded began.
+	confirmed time.Time
 }
 
 type voter struct {
@@ -49,6 +51,7 @@ type voter struct {
 
 type round struct {
 	number uint64
+	began  time.Time
 	done   chan struct{}
 	err    error // set before done is closed
 }
@@ -71,6 +74,30 @@ func (t *Term) Confirm(ctx context.Context) error {
 	}
 }
 
+// Interregnum is how long a new leader must wait before it serves anybody.
+const Interregnum = 100 * time.Millisecond
+
+// ConfirmByClock is Confirm without the round trip, if the last one was recent. No
+// successor had been elected when that began, so none has yet sat out its Interregnum.
+// This assumes that clocks run at nearly the same rate.
+func (t *Term) ConfirmByClock(ctx context.Context) error {
+	t.mu.Lock()
+	now, q := time.Now(), &t.quorum
+	// The wall clock is asked too, because the steady one stands still while a machine is suspended.
+	age := max(now.Sub(q.confirmed), now.Round(0).Sub(q.confirmed))
+	ended, asking := t.ended, len(q.rounds) > 0
+	t.mu.Unlock()
+	if ended || age > Interregnum*9/10 {
+		return t.Confirm(ctx)
+	}
+	if age > Interregnum/3 && !asking {
+		if _, fresh, _ := t.joinRound(); fresh {
+			t.probeVoters(false)
+		}
+	}
+	return nil
+}
+
 func (t *Term) joinRound() (_ *round, fresh bool, _ error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -86,7 +113,7 @@ func (t *Term) joinRound() (_ *round, fresh bool, _ error) {
 			q.hedge.Reset(hedgeDelay)
 		}
 		q.lastRound++
-		q.rounds, q.open = append(q.rounds, &round{number: q.lastRound, done: make(chan struct{})}), true
+		q.rounds, q.open = append(q.rounds, &round{number: q.lastRound, began: time.Now(), done: make(chan struct{})}), true
 	}
 	return q.rounds[len(q.rounds)-1], fresh, nil
 }
@@ -135,6 +162,7 @@ func (t *Term) setVoters(voters []voter) {
 // release ends the rounds that a majority has vouched for, and reports whether there were any.
 func (q *quorum) release() (released bool) {
 	for len(q.rounds) > 0 && q.isVouchedFor(q.rounds[0]) {
+		q.confirmed = q.rounds[0].began
 		close(q.rounds[0].done)
 		q.rounds, released = slices.Delete(q.rounds, 0, 1), true
 	}
