@@ -10,11 +10,11 @@ const (
 	// Slack is how long after a loan is made its borrower may start counting.
 	Slack = 500 * time.Millisecond
 	// maxLoan, with Slack, bounds how long a recall has to wait for a borrower.
-	maxLoan = time.Second
+	maxLoan = 2 * time.Second
 
 	// A key is lent only during a streak: it has been in steady use for minStreak.
 	minStreak    = 2 * time.Second
-	maxStreakGap = 5 * time.Second
+	maxStreakGap = 10 * time.Second
 )
 
 // An item is a granted key.

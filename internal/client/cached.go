@@ -15,9 +15,6 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-// youngFor is how long after a change a file is taken for output, and not worth caching.
-const youngFor = 2 * time.Second
-
 // An Answer is an inode's attributes, and how long the kernel may go on trusting them.
 type Answer struct {
 	api.Attr
@@ -65,14 +62,8 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 		return c.seenFor(answer, err)
 	}
 	attr, err := askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller)
-	switch {
-	case errors.Is(err, syscall.ENOENT) && c.cache.Repeats(entry, 0):
-		c.cache.Want(schema.InodeKey(dir), true)
-		c.cache.Want(entry, false)
-	case err == nil && (isDir(attr) && c.cache.Repeats(entry, uint64(attr.Inode)) || !isDir(attr) && c.settled(entry, attr)):
-		c.cache.Want(schema.InodeKey(dir), true)
-		c.cache.Want(entry, isDir(attr))
-		c.cache.Want(schema.InodeKey(attr.Inode), isDir(attr))
+	if c.cache != nil && (err == nil || errors.Is(err, syscall.ENOENT)) {
+		c.consider(dir, entry, attr)
 	}
 	answer = Answer{}
 	answer.Attr, err = c.seen(attr, err)
@@ -97,7 +88,7 @@ func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 		return c.seenFor(answer, err)
 	}
 	attr, err := ask(ctx, c, inode.Partition(), api.GetAttr, request)
-	if err == nil && isDir(attr) && c.settled(schema.ChangeTimeKey(inode), attr) {
+	if err == nil && isDir(attr) && isSettled(attr) && c.cache.Repeats(schema.ChangeTimeKey(inode), uint64(attr.Ctime)) {
 		c.cache.Want(schema.InodeKey(inode), true)
 		c.cache.Want(schema.ChangeTimeKey(inode), false)
 		c.cache.Want(schema.SubdirectoriesKey(inode), false)
@@ -147,11 +138,6 @@ func (c *Client) seenFor(answer Answer, err error) (Answer, error) {
 	}
 	answer.Attr = attr
 	return answer, err
-}
-
-// settled reports whether the inode has not changed lately, and is asked about again and again.
-func (c *Client) settled(k store.Key, attr *api.Attr) bool {
-	return time.Since(time.Unix(0, attr.Ctime)).Abs() > youngFor && c.cache.Repeats(k, uint64(attr.Inode)^uint64(attr.Ctime))
 }
 
 func isDir(attr *api.Attr) bool { return attr.Mode&syscall.S_IFMT == syscall.S_IFDIR }
