@@ -35,3 +35,10 @@ Found by the simulation, in one schedule of 600 (seed 409). A directory that had
 on every mount and for good. The rename had been forwarded to its partition's leader while replicas moved. A delete is a put of
 `nil`, which a message turns into an empty value, and the leader cached that as a value that is present. The log and the disk were
 right. The leader now takes an empty value for a delete (`change.newValue`).
+
+## Overwriting a file of many small extents failed, and then stopped its partition
+
+Thinking through the store's limit of 8 MiB on a transaction showed that a sequential pass over a file written at random could
+exceed it, so such a publication now goes in steps. Trying that on real mounts hung every change in the partition for good. The
+decoder's limit on the length of an array also applies to bytes, so followers silently dropped any Raft entry over 1 MiB, and the
+leader sent it for ever. No test had committed a large transaction on more than one server. One does now.

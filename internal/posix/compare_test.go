@@ -65,8 +65,8 @@ func newSide(t *testing.T, root string) *side {
 			unix.Close(fd)
 		}
 		// An ordinary user cannot remove what the calls have closed to it.
-		filepath.WalkDir(root, func(path string, entry os.DirEntry, _ error) error {
-			if entry.IsDir() {
+		filepath.WalkDir(root, func(path string, entry os.DirEntry, err error) error {
+			if err == nil && entry.IsDir() {
 				os.Chmod(path, 0o700)
 			}
 			return nil
@@ -130,7 +130,7 @@ func refusesPermission(answer string) bool {
 func survey(root string) (lines []string) {
 	filepath.WalkDir(root, func(path string, entry os.DirEntry, err error) error {
 		line := fmt.Sprint(path[len(root):], " ", lstat(path), " ", listXattrs(path), " ", err != nil)
-		if entry.Type().IsRegular() {
+		if err == nil && entry.Type().IsRegular() {
 			line += " " + withFile(path, unix.O_RDONLY, func(fd int) string { return read(fd, 0, 1<<22) })
 		}
 		lines = append(lines, line)

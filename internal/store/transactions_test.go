@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -102,6 +103,25 @@ func TestChangesToOneCounterTakeEffectInOrder(t *testing.T) {
 			c.expect(key(p, "raised"), string(CounterValue(8)))
 			c.expect(key(p, "reset"), string(CounterValue(11)))
 			c.expect(key(p, "undone"), "")
+		}
+	})
+}
+
+func TestTheLargestTransactionReachesTheFollowers(t *testing.T) {
+	t.Parallel()
+	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
+		const values = 64
+		value := strings.Repeat("v", maxChangeBytes/values-100)
+		for p := range paddock.Partition(2) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			c.must(s.Update(ctx, 0, func(tx Tx) error {
+				for i := range values {
+					tx.Put(key(p, i), []byte(value))
+				}
+				return nil
+			}))
+			c.expect(key(p, values-1), value)
 		}
 	})
 }

@@ -7,8 +7,9 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
+// The limit on arrays is also the limit on the bytes of an entry.
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:limit arrays:1048576
+//msgp:limit arrays:16777216
 //msgp:vartuple envelope message entry report claim probe question chunk chunkReceipt position progress membership Roster Server
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32

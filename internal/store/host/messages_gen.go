@@ -10,7 +10,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z2c18a699limitArrays = 1048576
+	z2c18a699limitArrays = 16777216
 )
 
 // MarshalMsg implements msgp.Marshaler
