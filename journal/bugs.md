@@ -42,3 +42,8 @@ Thinking through the store's limit of 8 MiB on a transaction showed that a seque
 exceed it, so such a publication now goes in steps. Trying that on real mounts hung every change in the partition for good. The
 decoder's limit on the length of an array also applies to bytes, so followers silently dropped any Raft entry over 1 MiB, and the
 leader sent it for ever. No test had committed a large transaction on more than one server. One does now.
+## `status` said that all was healed in the middle of a move
+
+Found by `TestNoConfirmedPieceIsLostWhileServersComeAndGo`, in about one run in four. A server that had been emptied was being given its
+share again, and counted as catching up only while bytes were flowing to it. Between two steps of a move, an operator would have been told that it
+was safe to stop another server. No data was at risk. A server now counts as catching up until it has its share.

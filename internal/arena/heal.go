@@ -137,13 +137,13 @@ func (p *pass) run() error {
 	}
 	errs := []error{p.work()}
 	errs = append(errs, inParallel(p.began, func(_ int, m member) error { return p.conclude(m) })...)
-	if err := errors.Join(errs...); err != nil {
-		return err
+	err := errors.Join(errs...)
+	if err == nil {
+		p.mu.Lock()
+		p.healer.merged = nil
+		p.mu.Unlock()
 	}
-	p.mu.Lock()
-	p.healer.merged = nil
-	p.mu.Unlock()
-	return p.spread()
+	return errors.Join(err, p.spread())
 }
 
 // plan finds the arenas that need work.

@@ -47,7 +47,7 @@ type ServerStatus struct {
 	Up     bool   `json:"up"`
 	// DownFor counts from when this leader last heard from it.
 	DownFor time.Duration `json:"down_for_ns"`
-	// CatchingUp says that it may lack something that it should hold.
+	// CatchingUp says that it may lack something that it should hold, if only its share of the data.
 	CatchingUp bool `json:"catching_up"`
 	// Drained says that it is not active, and that no arena lists it.
 	Drained       bool   `json:"drained"`
