@@ -47,3 +47,25 @@ leader sent it for ever. No test had committed a large transaction on more than 
 Found by `TestNoConfirmedPieceIsLostWhileServersComeAndGo`, in about one run in four. A server that had been emptied was being given its
 share again, and counted as catching up only while bytes were flowing to it. Between two steps of a move, an operator would have been told that it
 was safe to stop another server. No data was at risk. A server now counts as catching up until it has its share.
+## A new leader never sent the snapshot that its first commit needed
+
+Found by the store's fault test, once in 400 schedules. A partition had a leader and committed nothing, for ever. Snapshots were sent under the
+`Term`, which begins only when the leader has applied an entry of its own. Here its majority needed a follower that was behind the log. Snapshots
+no longer wait for the term. Reading that code showed a second way to stick: if the answer to the last chunk was lost, the follower refused every
+later snapshot as no newer than its own, and the leader never learned that it had caught up. It now answers that it has.
+
+## After a power cut, replicas went back to members that had been removed
+
+Found by the test that drains every founder and then cuts the power. A follower saved its commit index only along with its next entries, so on an
+idle partition it forgot that the removal had committed. It then wanted three votes of four, of which one was gone for good. A change of members is now
+followed by a sync of its own.
+
+## A cut between two leaders held prepared keys until it healed
+
+Found by striking a cross-partition commit at every step. Two servers that could not reach each other each still had a majority through the third,
+so both kept their leads, and one could not ask the other for an outcome. A server that hears fewer peers than another does now hands its leads over.
+
+## A damaged log passed for one with a torn tail
+
+Found by flipping bytes in each kind of file. With no later intact block to contradict it, Pebble took the damage for the end of the journal. The state
+was then ahead of the log, which we put down to a snapshot. A state now records whether it came from a snapshot, and otherwise this counts as damage.
