@@ -69,3 +69,9 @@ so both kept their leads, and one could not ask the other for an outcome. A serv
 
 Found by flipping bytes in each kind of file. With no later intact block to contradict it, Pebble took the damage for the end of the journal. The state
 was then ahead of the log, which we put down to a snapshot. A state now records whether it came from a snapshot, and otherwise this counts as damage.
+## An interrupted move left a copy behind for good
+
+Found by the simulation (seed 1108), which deleted every file and waited in vain for empty disks. A drain was called off just as a
+move took the old server off an arena's list. That cancelled the healing pass, so the transaction committed but seemed to fail, and
+the old copy was never dropped. Nobody looked for strays on a server that was active and had not restarted. A leader that died at
+the same point had the same effect. The transaction now outlasts the pass, and each new leader looks for strays once on every server.

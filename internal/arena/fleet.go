@@ -33,6 +33,8 @@ type member struct {
 	filling int
 	// empty says that no arena lists it, and that none will while it stays as it is.
 	empty bool
+	// tidied says that its stray copies have been dismissed in this term. The last leader may have died in the middle of a move.
+	tidied bool
 
 	probeWanted chan struct{}
 }

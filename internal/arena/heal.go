@@ -277,8 +277,9 @@ func (p *pass) conclude(m member) error {
 	if p.ctx.Err() != nil || p.unmerged[m.name] {
 		return p.ctx.Err()
 	}
-	if m.up && (m.behind() || m.record.State != schema.Active) {
+	if m.up && (m.behind() || m.record.State != schema.Active || !m.tidied) {
 		err := p.dismissStrays(m)
+		p.change(m.name, func(m *member) { m.tidied = err == nil })
 		if err == nil && m.behind() {
 			err = p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) { s.Boot, s.Disk = m.said.Boot, m.said.Disk })
 		}

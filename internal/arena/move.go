@@ -134,7 +134,8 @@ func (p *pass) sources(copies []string, leaving string) (addrs []string, err err
 
 // relist changes the arena's copies, if they are still those of the given version. It returns nil if the arena is gone.
 func (p *pass) relist(id paddock.ArenaID, version uint64, change func(store.Tx, *schema.Arena) error) (record *schema.Arena, err error) {
-	err = p.update(p.ctx, func(tx store.Tx) error {
+	// The end of the pass must not hide the outcome, or a copy could be unlisted and never dismissed.
+	err = p.update(p.term.ctx, func(tx store.Tx) error {
 		if record = getArena(tx, id); record == nil {
 			return nil
 		}

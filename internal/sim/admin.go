@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -25,6 +26,11 @@ func control[Request, Reply any](c *Cluster, m wire.Method[Request, Reply], requ
 // Fence returns once the epoch's fence is recorded.
 func (c *Cluster) Fence(e paddock.Epoch) error {
 	_, err := control(c, api.Fence, &api.FenceRequest{Epoch: e})
+	return err
+}
+
+func (c *Cluster) setState(blockServer string, state schema.ServerState) error {
+	_, err := control(c, arena.SetState, &arena.SetStateRequest{Name: blockServer, State: state})
 	return err
 }
 

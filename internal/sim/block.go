@@ -61,6 +61,7 @@ func (b *BlockServer) Wipe() { b.replaceDisk(memdisk.New(blockDiskBytes)) }
 func (b *BlockServer) replaceDisk(disk *memdisk.Disk) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	disk.SetCapacity(blockDiskBytes)
 	b.disk = disk
 }
 
@@ -86,6 +87,8 @@ func (b *BlockServer) Stall() (resume func()) {
 func (b *BlockServer) FailSyncs() (stopped <-chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.disk.FailSyncs()
+	if b.life != nil {
+		b.disk.FailSyncs()
+	}
 	return b.doom()
 }

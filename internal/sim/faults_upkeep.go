@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -28,8 +27,8 @@ func (x *strike) moveReplicas() {
 func (x *strike) moveCopies() {
 	name := x.anyBlock().Name
 	x.inflict("drain", []string{name}, func() func() {
-		control(x.Cluster, arena.SetState, &arena.SetStateRequest{Name: name, State: schema.Draining})
-		return func() { control(x.Cluster, arena.SetState, &arena.SetStateRequest{Name: name, State: schema.Active}) }
+		x.setState(name, schema.Draining)
+		return func() { x.setState(name, schema.Active) }
 	})
 }
 

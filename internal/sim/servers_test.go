@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
 // maxStall is how long the loss of a server may hold up a call.
@@ -265,6 +266,32 @@ func TestDamagedReplicaIsRebuiltFromTheOthers(t *testing.T) {
 				}
 				c.AwaitHealth()
 				c.CheckOffline()
+			})
+		})
+	}
+}
+
+func TestInterruptedMoveLeavesNoCopyBehind(t *testing.T) {
+	for name, interrupt := range map[string]func(*Cluster){
+		"by the operator": func(*Cluster) {},
+		"by an election":  func(c *Cluster) { c.Leader(paddock.Control).Kill()() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+				c.publish(a, "frame")
+				c.atEveryStep(func(_ int, delay time.Duration) bool {
+					leaving, drops := c.copiesOf(a, "frame")[0], c.overhear("block.Drop")
+					c.Must(c.setState(leaving.Name, schema.Draining))
+					time.Sleep(delay)
+					interrupted := len(drops()) == 0
+					interrupt(c)
+					c.Must(c.setState(leaving.Name, schema.Active))
+					c.AwaitHealth()
+					c.Await("there are just two copies", 10*time.Second, func() bool {
+						return c.liveBytes() == uint64(2*len(contentOf("frame")))
+					})
+					return interrupted
+				})
 			})
 		})
 	}
