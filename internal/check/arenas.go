@@ -312,7 +312,10 @@ func (e *examiner) free(ctx context.Context, request *mendRequest) (*mendReply, 
 	if err != nil {
 		return nil, fmt.Errorf("arena %d could not be swept: %v", id, err)
 	}
-	if request.Finding.Kind == StrayArena && swept.Dropped {
+	if request.Finding.Kind == StrayArena {
+		if !swept.Dropped {
+			return &mendReply{Blocked: true}, nil
+		}
 		swept.FreedBytes = request.Finding.Bytes
 	}
 	return &mendReply{Mended: swept.FreedBytes > 0, FreedBytes: swept.FreedBytes}, nil

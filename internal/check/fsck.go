@@ -100,6 +100,8 @@ type round struct {
 	problems map[uint64]bool
 	// first has the findings of the earliest kind, which are the only ones that may be repaired yet.
 	first []Finding
+	// losses count only if no earlier repair brings the bytes back.
+	losses []Finding
 }
 
 // settle repeats a step, repairing the earliest kind of finding each time, until it finds nothing or can do no more.
@@ -120,6 +122,9 @@ func (c *checker) settle(ctx context.Context, step func(context.Context, *round)
 		}
 		if len(r.first) == 0 || !c.Repair || c.report.Remaining > 0 || idle == maxIdleRounds {
 			c.report.Remaining += int64(len(r.problems))
+			for _, f := range r.losses {
+				c.report.noteDamage(&f)
+			}
 			return nil
 		}
 		if mended, err := c.repair(ctx, r.first); err != nil {
@@ -141,6 +146,9 @@ func (c *checker) gather(r *round, reply *sliceReply) {
 			continue
 		}
 		r.problems[c.report.identity(f)] = true
+		if f.Loss {
+			r.losses = append(r.losses, Finding{Inode: f.Inode, Path: f.Path})
+		}
 		if len(r.first) > 0 && f.Kind < r.first[0].Kind {
 			r.first = nil
 		}
@@ -196,7 +204,7 @@ func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, 
 			c.Log.Warn("could not repair", "finding", f.String(), "error", err)
 			return nil
 		}
-		if c.report.noteMended(&f, reply); lost && reply.Mended {
+		if c.report.noteMended(&f, reply); (lost || f.Loss) && reply.Mended {
 			c.report.noteDamage(&f)
 		}
 		mended = mended || reply.Mended

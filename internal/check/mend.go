@@ -51,8 +51,12 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 		q := e.inquire(tx)
 		q.salvage = request.Salvage
 		rule(q)
-		// A cure may destroy the evidence of an earlier kind of fault.
-		if reply.Blocked = slices.ContainsFunc(q.faults, func(f *fault) bool { return f.Kind < wanted.Kind }); reply.Blocked {
+		// A cure may destroy the evidence of an earlier kind of fault. Only fsck has looked
+		// for those under other subjects, so the scrubber touches nothing that is not plainly safe.
+		reply.Blocked = slices.ContainsFunc(q.faults, func(f *fault) bool {
+			return f.Kind < wanted.Kind || request.Checker == 0 && !kinds[f.Kind].safe
+		})
+		if reply.Blocked {
 			return nil
 		}
 		for _, f := range q.faults {

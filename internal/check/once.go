@@ -46,9 +46,10 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 			found.Silent = report.Unexamined
 			report.PendingBytes += reply.PendingBytes
 			for _, f := range reply.Findings {
-				if f.Kind == KnownLoss {
+				if f.Loss || f.Kind == KnownLoss {
 					report.noteDamage(&f)
-				} else if report.add(&f) {
+				}
+				if f.Kind != KnownLoss && report.add(&f) {
 					found.Findings = append(found.Findings, f)
 					if options.Found != nil {
 						options.Found(&f)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -116,32 +115,40 @@ func cut(strands []slice, model slice, base, span uint64, count int64) []slice {
 	return strands
 }
 
-// examine runs the parts to their ends, or fails. It calls gather with each reply, one at a time.
-func (p *pass) examine(ctx context.Context, step string, model slice, parts []part, gather func(*sliceReply)) error {
+// examine runs the parts to their ends, or fails. It calls gather with each reply.
+func (p *pass) examine(ctx context.Context, step string, model slice, parts []part, gather func(*sliceReply)) (err error) {
 	strands, rows := p.strands(model, parts...)
-	var mu sync.Mutex
+	replies := make(chan *sliceReply)
+	go func() {
+		defer close(replies)
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(max(minSlicesAtOnce, 4*p.partitions))
+		for _, s := range strands {
+			group.Go(func() error { return p.follow(ctx, s, replies) })
+		}
+		err = group.Wait()
+	}()
 	progress := Progress{Step: step, Total: rows}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(minSlicesAtOnce, 4*p.partitions))
-	for _, s := range strands {
-		group.Go(func() error {
-			for s.From < s.To {
-				reply, err := p.examineOne(ctx, &s, slicePatience)
-				if err != nil {
-					return err
-				}
-				s.From = reply.Next
-				mu.Lock()
-				gather(reply)
-				if progress.Done += reply.Examined; p.progress != nil {
-					p.progress(progress)
-				}
-				mu.Unlock()
-			}
-			return nil
-		})
+	for reply := range replies {
+		gather(reply)
+		if progress.Done += reply.Examined; p.progress != nil {
+			p.progress(progress)
+		}
 	}
-	return group.Wait()
+	return err
+}
+
+// follow examines a strand, slice after slice.
+func (p *pass) follow(ctx context.Context, s slice, replies chan<- *sliceReply) error {
+	for s.From < s.To {
+		reply, err := p.examineOne(ctx, &s, slicePatience)
+		if err != nil {
+			return err
+		}
+		s.From = reply.Next
+		replies <- reply
+	}
+	return nil
 }
 
 func (p *pass) examineOne(ctx context.Context, s *slice, patience time.Duration) (*sliceReply, error) {

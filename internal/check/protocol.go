@@ -163,7 +163,7 @@ type mendRequest struct {
 }
 
 type mendReply struct {
-	// Blocked says that the finding must wait for an earlier kind. If neither is set, it no longer held.
+	// Blocked says that the finding must wait for another repair. If neither is set, it no longer held.
 	Mended, Blocked bool
 	FreedBytes      uint64
 }

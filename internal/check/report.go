@@ -81,9 +81,6 @@ func (r *Report) add(f *Finding) bool {
 	case LeakedSpace, StrayArena:
 		r.LeakedBytes += f.Bytes
 	}
-	if f.Loss {
-		r.noteDamage(f)
-	}
 	return true
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	Metrics     prometheus.Registerer // may be nil
 	// Prepare, if not nil, sees the server before it takes calls.
 	Prepare func(*wire.Server)
+	// Opened, if not nil, sees the store before it runs.
+	Opened func(*store.Store)
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -73,6 +75,9 @@ func Run(ctx context.Context, cfg Config) error {
 	reclaim.Start(reclaim.Config{Store: s, Watch: watch, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
+	if cfg.Opened != nil {
+		cfg.Opened(s)
+	}
 	if cfg.Prepare != nil {
 		cfg.Prepare(server)
 	}

@@ -107,7 +107,18 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 
 func (r *reclaimer) discardOrphans(ctx context.Context, l layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {
 	record := l.arenas[id]
-	gaps := Without([]block.Range{{To: record.Sealed}}, owned)
+	settled := []block.Range{{To: record.Sealed}}
+	if record.Owner != 0 {
+		// Beyond the seal, one copy may have missed what another was told to discard.
+		for _, server := range record.Copies {
+			if survey, failure := ask(ctx, r, l, server, block.Survey, &block.SurveyRequest{Arena: id}); failure == nil {
+				settled = append(settled, survey.Dead...)
+			} else {
+				err = failure
+			}
+		}
+	}
+	gaps := Without(Joined(settled), owned)
 	for first := true; first || len(gaps) > 0; first = false {
 		n := min(len(gaps), piecesPerPage)
 		outcome := r.discard(ctx, l, []block.ArenaRanges{{Arena: id, Ranges: gaps[:n]}}, r.metrics.orphanBytes)[id]

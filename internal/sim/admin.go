@@ -93,8 +93,8 @@ func isSettled(s *store.Status) bool {
 		!slices.ContainsFunc(s.Partitions, func(p store.PartitionStatus) bool { return p.Leader == "" })
 }
 
-// liveBytes returns what the block servers hold, over all copies.
-func (c *Cluster) liveBytes() (total uint64) {
+// LiveBytes returns what the block servers hold, over all copies.
+func (c *Cluster) LiveBytes() (total uint64) {
 	c.Helper()
 	for _, b := range c.Blocks {
 		reply, err := block.List.Call(c.ctx, c.pool.To(b.Name), &block.ListRequest{})
@@ -112,7 +112,7 @@ func (c *Cluster) RemoveEverything() {
 	time.Sleep(grant.Window(c.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
 	c.Must(c.Mounts[0].RemoveAll("."))
 	c.unmountAll()
-	c.Await("the block servers are empty", time.Minute, func() bool { return c.liveBytes() == 0 })
+	c.Await("the block servers are empty", time.Minute, func() bool { return c.LiveBytes() == 0 })
 }
 
 func (c *Cluster) unmountAll() {

@@ -190,11 +190,11 @@ func TestDeadWritersSpaceComesBack(t *testing.T) {
 		c.Net.Partition([]string{a.Name}, Names(c.Metas))
 		c.Must(f.Write(make([]byte, 3<<20), 0))
 		time.Sleep(time.Second)
-		if stored := c.liveBytes(); stored < 2*3<<20 {
+		if stored := c.LiveBytes(); stored < 2*3<<20 {
 			c.Fatalf("only %d bytes were stranded", stored)
 		}
 		a.CutPower()
-		c.Await("the orphans are gone", c.Shape.Lease+time.Minute, func() bool { return c.liveBytes() < 1<<20 })
+		c.Await("the orphans are gone", c.Shape.Lease+time.Minute, func() bool { return c.LiveBytes() < 1<<20 })
 		c.expect(b, "frame")
 	})
 }

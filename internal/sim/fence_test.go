@@ -271,7 +271,7 @@ func TestUnlinkedFileStaysReadableThroughElections(t *testing.T) {
 			c.Fatalf("wrong bytes, or %v", err)
 		}
 		c.Must(f.Close())
-		c.Await("its space is free", time.Minute, func() bool { return c.liveBytes() == 0 })
+		c.Await("its space is free", time.Minute, func() bool { return c.LiveBytes() == 0 })
 	})
 }
 

@@ -27,6 +27,7 @@ type MetaServer struct {
 	disk    *vfs.MemFS
 	drive   *drive
 	fillers atomic.Int32
+	store   atomic.Pointer[store.Store]
 }
 
 func (c *Cluster) newMetaServer(name string) *MetaServer {
@@ -43,7 +44,7 @@ func (m *MetaServer) prepare(l *life) func(context.Context) error {
 		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
 		BlockServers: Names(c.Blocks),
 		Network:      l.network, FS: errorfs.Wrap(sizedFS{m.disk, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
-		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name),
+		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name), Opened: m.store.Store,
 	}
 	for _, name := range Names(c.Metas[:c.Shape.Meta]) {
 		config.Founders = append(config.Founders, store.Member{Name: name, Addr: name})

@@ -1,0 +1,131 @@
+package check_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/sim"
+)
+
+func (f *farm) scrubber(request check.ScrubRequest) *schema.Scrub {
+	f.Helper()
+	state, err := route.Call(f.Context(), f.router, paddock.Control, check.Scrub, &request)
+	f.Must(err)
+	return state
+}
+
+func (f *farm) awaitPasses(passes uint64, limit time.Duration) (last schema.ScrubPass) {
+	f.Helper()
+	f.Await("the scrubber has finished a pass", limit, func() bool {
+		state := f.scrubber(check.ScrubRequest{})
+		last = state.Last
+		return state.Passes >= passes
+	})
+	return last
+}
+
+func TestTheScrubberMendsByItself(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.unmount()
+		f.rot("top", f.copies("top")[0])
+		f.vanish("a/small")
+		time.Sleep(4 * time.Minute)
+		if pass := f.awaitPasses(1, 2*time.Minute); pass.RepairedExtents != 1 || pass.ReclaimedBytes != 3000 || pass.Unmended != 0 {
+			t.Fatalf("the pass was %+v", pass)
+		}
+		f.expectClean()
+	})
+}
+
+func TestTheScrubberFreesNothingThatFsckCouldRestore(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		remount := f.unmount()
+		f.vanish("a/small")
+		f.remove(f.extent("top").Key)
+		if report := f.scrubOnce(); report.ReclaimedBytes > 0 || report.LeakedBytes == 0 {
+			t.Fatalf("%d bytes were freed, after:%s", report.ReclaimedBytes, findingsOf(report))
+		}
+		f.fsck(check.Options{Repair: true})
+		remount()
+		f.expectUnchanged("a/small")
+	})
+}
+
+func TestTheScrubberKeepsItsPlaceAndItsSettingsThroughACrash(t *testing.T) {
+	const files = 3600
+	withFarm(t, 1, func(f *farm) {
+		f.populate(files)
+		f.scrubber(check.ScrubRequest{Rate: new(int64(100))})
+		f.Await("the scrubber is part of the way", time.Minute, func() bool { return f.scrubber(check.ScrubRequest{}).Current.Files > files/3 })
+		f.scrubber(check.ScrubRequest{Paused: new(true)})
+		time.Sleep(5 * time.Second)
+		paused := f.scrubber(check.ScrubRequest{}).Current
+		f.Metas[0].CutPower()()
+		time.Sleep(time.Minute)
+		if state := f.scrubber(check.ScrubRequest{}); !state.Paused || state.Current != paused || paused.Files >= files {
+			t.Fatalf("it was paused at %+v, and is now %+v", paused, state)
+		}
+		f.scrubber(check.ScrubRequest{Paused: new(false)})
+		if pass := f.awaitPasses(1, 2*time.Minute); pass.Began != paused.Began || pass.Files != files+9 {
+			t.Fatalf("the pass was %+v", pass)
+		}
+	})
+}
+
+func TestForegroundChangesCauseNoFinding(t *testing.T) {
+	shape := sim.Usual()
+	shape.Mounts, shape.LogLevel = 3, slog.LevelError
+	withFarmOf(t, shape, func(f *farm) {
+		var churning sync.WaitGroup
+		until := time.Now().Add(12 * time.Second)
+		for i, mount := range f.Mounts {
+			churning.Go(func() { churn(mount, rand.New(rand.NewPCG(uint64(i), 0)), until) })
+		}
+		defer churning.Wait()
+		time.AfterFunc(time.Second, func() { f.Mounts[2].Kill() })
+		for time.Now().Before(until) {
+			if report := f.scrubOnce(); report.Problems > 0 {
+				t.Fatalf("found:%s", findingsOf(report))
+			}
+		}
+		f.expectUnchanged()
+	})
+}
+
+// churn makes every kind of change among a few names, and so fails as often as not.
+func churn(mount *sim.Mount, random *rand.Rand, until time.Time) {
+	dir := func() string {
+		return []string{"empty", "empty/x", "empty/y", "empty/x/y", "empty/y/x"}[random.IntN(5)]
+	}
+	file := func() string { return fmt.Sprint(dir(), "/", random.IntN(3)) }
+	for ; time.Now().Before(until); time.Sleep(10 * time.Millisecond) {
+		switch random.IntN(8) {
+		case 0:
+			mount.Mkdir(dir())
+		case 1:
+			mount.Rename(dir()+"/x", dir()+"/x", 0)
+		case 2:
+			mount.Rename(file(), file(), 0)
+		case 3:
+			mount.Link(file(), file())
+		case 4:
+			mount.Unlink(file())
+		case 5:
+			mount.WriteFile(file(), make([]byte, 1+random.IntN(9000)))
+		default:
+			if f, err := mount.Open(file(), os.O_WRONLY|os.O_CREATE); err == nil {
+				f.Write(make([]byte, 1+random.IntN(9000)), random.Int64N(9000))
+				f.Close()
+			}
+		}
+	}
+}

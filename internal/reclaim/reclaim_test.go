@@ -1,0 +1,207 @@
+package reclaim_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/history"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	copies = 2
+	// promptly is the "within seconds" in which deleted space comes back.
+	promptly = 10 * time.Second
+)
+
+func run(t *testing.T, test func(c *sim.Cluster, a, b *sim.Mount)) {
+	shape := sim.Usual()
+	shape.LogLevel = slog.LevelError
+	sim.Run(t, shape, func(c *sim.Cluster) { test(c, c.Mounts[0], c.Mounts[1]) })
+}
+
+func contents(seed byte, length int) []byte {
+	data := make([]byte, length)
+	rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+func awaitLive(c *sim.Cluster, limit time.Duration, bytes int) {
+	c.Helper()
+	c.Await(fmt.Sprint("the block servers hold ", bytes, " bytes twice"), limit, func() bool { return c.LiveBytes() == uint64(copies*bytes) })
+}
+
+func expectFile(c *sim.Cluster, m *sim.Mount, name string, want []byte) {
+	c.Helper()
+	if got, err := m.ReadFile(name); err != nil || !bytes.Equal(got, want) {
+		c.Errorf("%s has %d bytes, not the same %d; error %v", name, len(got), len(want), err)
+	}
+}
+
+// strand stores the bytes on the block servers, and does not publish them.
+func strand(c *sim.Cluster, m *sim.Mount, name string, data []byte) history.File {
+	c.Helper()
+	before := c.LiveBytes()
+	f, err := m.Open(name, os.O_WRONLY|os.O_CREATE)
+	c.Must(err)
+	c.Must(f.Write(data, 0))
+	c.Await("the bytes are stored", promptly, func() bool { return c.LiveBytes() >= before+copies*schema.MaxPieceBytes })
+	return f
+}
+
+func TestDeletedTruncatedAndOverwrittenBytesComeBack(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
+		for i, name := range []string{"deleted", "truncated", "overwritten", "replaced", "kept"} {
+			c.Must(a.WriteFile(name, contents(byte(i), 50_000)))
+		}
+		c.Must(b.Unlink("deleted"))
+		c.Must(b.WriteFile("truncated", contents(5, 10)))
+		f, err := b.Open("overwritten", os.O_WRONLY)
+		c.Must(err)
+		c.Must(f.Write(contents(6, 50_000), 0))
+		c.Must(f.Close())
+		c.Must(b.Rename("kept", "replaced", 0))
+		awaitLive(c, promptly, 10+2*50_000)
+		expectFile(c, a, "replaced", contents(4, 50_000))
+		expectFile(c, a, "overwritten", contents(6, 50_000))
+	})
+}
+
+func TestAnOpenFileOutlivesItsNameAndHoldsUpNoOther(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
+		c.Must(a.WriteFile("held", contents(1, 5000)))
+		c.Must(a.WriteFile("other", contents(2, 7000)))
+		held, err := b.Open("held", os.O_RDONLY)
+		c.Must(err)
+		c.Must(a.Unlink("held"))
+		c.Must(a.Unlink("other"))
+		awaitLive(c, promptly, 5000)
+		c.Leader(paddock.Control).Kill()()
+		time.Sleep(time.Minute)
+		got := make([]byte, 5000)
+		if _, err := held.Read(got, 0); err != nil || !bytes.Equal(got, contents(1, 5000)) {
+			t.Fatalf("the open file has changed; error %v", err)
+		}
+		c.Must(held.Close())
+		awaitLive(c, promptly, 0)
+	})
+}
+
+func TestADeadWritersOrphansComeBackAndALiveOnesDoNot(t *testing.T) {
+	run(t, func(c *sim.Cluster, dead, live *sim.Mount) {
+		slow := contents(3, 2*schema.MaxPieceBytes)
+		c.Must(dead.WriteFile("published", contents(1, 5000)))
+		strand(c, dead, "stranded", contents(2, 2*schema.MaxPieceBytes))
+		dead.Kill()
+		f := strand(c, live, "slow", slow)
+		time.Sleep(c.Shape.Lease + promptly)
+		c.Must(f.Close())
+		awaitLive(c, time.Second, 5000+len(slow))
+		expectFile(c, live, "published", contents(1, 5000))
+		expectFile(c, live, "slow", slow)
+	})
+}
+
+func TestASweepThatCannotReadTheWholeReverseMapFreesNothing(t *testing.T) {
+	run(t, func(c *sim.Cluster, dead, reader *sim.Mount) {
+		c.Must(dead.WriteFile("published", contents(1, 5000)))
+		var owner store.Pair
+		c.Tamper(paddock.Control, func(tx store.Tx) {
+			owner = tx.Scan(schema.Owners.In(paddock.Control), 1)[0]
+			tx.Put(owner.Key, []byte("garbage"))
+		})
+		dead.Kill()
+		time.Sleep(time.Minute)
+		expectFile(c, reader, "published", contents(1, 5000))
+	})
+}
+
+func TestACopyThatIsDownNeitherHoldsUpADiscardNorMissesIt(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, _ *sim.Mount) {
+		c.Must(a.WriteFile("kept", contents(1, 5000)))
+		c.Must(a.WriteFile("deleted", contents(2, 500_000)))
+		holders := slices.SortedFunc(slices.Values(c.Blocks), func(a, b *sim.BlockServer) int { return cmp.Compare(b.Disk().Allocated(), a.Disk().Allocated()) })
+		// A cut, and not a restart, so that no catching up does the sweep's work.
+		mend, full := c.Net.Isolate(holders[0].Name), holders[1].Disk().Allocated()
+		c.Must(a.Unlink("deleted"))
+		c.Await("the other copy is discarded", promptly, func() bool { return holders[1].Disk().Allocated() < full-400_000 })
+		time.Sleep(promptly)
+		c.Leader(paddock.Control).Kill()()
+		mend()
+		awaitLive(c, 3*promptly, 5000)
+		expectFile(c, a, "kept", contents(1, 5000))
+	})
+}
+
+func TestAnOldDiskGivesUpArenasThatWereDroppedSince(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
+		c.Must(a.WriteFile("deleted", contents(1, 500_000)))
+		c.Must(a.Unmount())
+		var restores []func()
+		for _, server := range c.Blocks {
+			restores = append(restores, server.BackUp())
+		}
+		c.Must(b.Unlink("deleted"))
+		time.Sleep(promptly)
+		restart := sim.Together(c.Blocks, (*sim.Node).Kill)
+		for _, restore := range restores {
+			restore()
+		}
+		restart()
+		c.AwaitHealth()
+		c.AwaitEmptyDisks()
+	})
+}
+
+func TestCompactionPacksScatteredPiecesBesideReadersAndWriters(t *testing.T) {
+	const files, length = 400, 100
+	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
+		for i := range files {
+			c.Must(a.WriteFile(fmt.Sprint(i), contents(byte(i), length)))
+		}
+		held, err := b.Open("7", os.O_RDONLY)
+		c.Must(err)
+		defer held.Close()
+		scattered := allocated(c)
+		c.Must(a.Unmount())
+
+		// Rewrite files at the very moment that the compactor has their old bytes in hand.
+		var once sync.Once
+		defer c.Watch(func(answer sim.Answer) {
+			if answer.Method == "block.Fetch" {
+				once.Do(func() {
+					c.Must(b.WriteFile("3", []byte("newer")))
+					c.Must(b.Unlink("4"))
+				})
+			}
+		})()
+		c.Await("the pieces are packed", time.Minute, func() bool { return allocated(c) < scattered-copies*files*3000 })
+		got := make([]byte, length)
+		if _, err := held.Read(got, 0); err != nil || !bytes.Equal(got, contents(7, length)) {
+			t.Fatalf("a reader with the old extent got other bytes, or error %v", err)
+		}
+		expectFile(c, b, "3", []byte("newer"))
+		for i := 5; i < files; i++ {
+			expectFile(c, b, fmt.Sprint(i), contents(byte(i), length))
+		}
+		awaitLive(c, promptly, (files-2)*length+len("newer"))
+	})
+}
+
+func allocated(c *sim.Cluster) (total int64) {
+	for _, server := range c.Blocks {
+		total += server.Disk().Allocated()
+	}
+	return total
+}

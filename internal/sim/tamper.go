@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// emptyDiskBytes is what a block server's label and the first megabyte of its journal take.
+const emptyDiskBytes = 1<<20 + 64<<10
+
+// Admin returns an administrator's connections.
+func (c *Cluster) Admin() (*route.Router, *wire.Pool) { return c.router, c.pool }
+
+// Tamper runs a transaction behind the back of every rule, as only a bug could.
+func (c *Cluster) Tamper(home paddock.Partition, change func(store.Tx)) {
+	c.Helper()
+	c.Must(c.Leader(home).store.Load().Update(c.ctx, home, func(tx store.Tx) error {
+		change(tx)
+		return nil
+	}))
+}
+
+// AwaitEmptyDisks returns once the block servers hold nothing, and have given the room back to their disks.
+func (c *Cluster) AwaitEmptyDisks() {
+	c.Helper()
+	c.Await("the block servers hold nothing", time.Minute, func() bool { return c.LiveBytes() == 0 })
+	for _, b := range c.Blocks {
+		c.Await(b.Name+"'s disk is empty", time.Minute, func() bool { return b.Disk().Allocated() <= emptyDiskBytes })
+	}
+}
