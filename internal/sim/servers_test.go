@@ -288,7 +288,7 @@ func TestInterruptedMoveLeavesNoCopyBehind(t *testing.T) {
 					c.Must(c.setState(leaving.Name, schema.Active))
 					c.AwaitHealth()
 					c.Await("there are just two copies", 10*time.Second, func() bool {
-						return c.liveBytes() == uint64(2*len(contentOf("frame")))
+						return c.LiveBytes() == uint64(2*len(contentOf("frame")))
 					})
 					return interrupted
 				})
