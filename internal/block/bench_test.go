@@ -42,7 +42,7 @@ func (s *stream) reserve(length int) (paddock.ArenaID, Range) {
 		s.arena, s.next = s.arena+1<<10, 0
 	}
 	r := rangeAt(s.next, length)
-	s.next = (r.To + pageBytes - 1) / pageBytes * pageBytes
+	s.next = roundUp(r.To, pageBytes)
 	return s.arena, r
 }
 
@@ -80,7 +80,7 @@ func BenchmarkChurn(b *testing.B) {
 		written[s] = append(written[s], ArenaRanges{arena, []Range{{r.From, s.next}}})
 		waiting <- struct{}{}
 		running.Go(func() {
-			if err := s.server.append(arena, r, benchData[:length]); err != nil {
+			if err := s.server.append(arena, r, benchData[:length:length]); err != nil {
 				b.Error(err)
 			}
 			if <-waiting; length < MaxReadBytes {

@@ -76,11 +76,26 @@ func (v *volume) writeSpans(spans []span, data []byte) error {
 	return nil
 }
 
-// append writes bytes that were never written before, and returns once they are durable.
+// wholePages extends a range that starts on a page to the end of its last. To write
+// part of a page in a reused chunk, the kernel may first have to read the rest from the disk.
+func wholePages(r Range) Range {
+	if r.From%pageBytes == 0 {
+		r.To = roundUp(r.To, pageBytes)
+	}
+	return r
+}
+
+func roundUp(n, unit uint64) uint64 { return (n + unit - 1) / unit * unit }
+
+// append writes bytes that were never written before, and returns once they are durable. It may use data's spare capacity.
 func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
+	claimed := wholePages(r)
 	v.mu.Lock()
-	h := v.claim(arena, r)
-	spans, err := v.place(arena, h, r)
+	h, padded := v.claim(arena, claimed), claimed
+	if h.held.overlaps(claimed) {
+		padded = r
+	}
+	spans, err := v.place(arena, h, padded)
 	if h.held.overlaps(r) || h.dead.overlaps(r) {
 		err = fmt.Errorf("bytes %d to %d of arena %d are used already: %w", r.From, r.To, arena, syscall.EEXIST)
 	}
@@ -91,7 +106,7 @@ func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
 	v.mu.Unlock()
 
 	if err == nil {
-		err = v.writeSpans(spans, data)
+		err = v.writeSpans(spans, append(data, make([]byte, padded.To-r.To)...))
 	}
 	if err == nil {
 		v.mu.Lock()
@@ -104,7 +119,7 @@ func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.writingBytes -= r.Length()
-	v.release(arena, h, r)
+	v.release(arena, h, claimed)
 	return err
 }
 

@@ -38,12 +38,13 @@ func TestPiecesComeInAnyOrderButNeverOverlap(t *testing.T) {
 		n := r.fresh("block1")
 		n.open(1, 1)
 		late, early, dead := rangeAt(chunkBytes-10, chunkBytes), Range{0, 100}, Range{200, 300}
-		n.write(1, 1, late, early, dead)
+		neighbour := Range{300, 400}
+		n.write(1, 1, late, neighbour, early, dead)
 		n.discard(1, dead)
 		for _, overlapping := range []Range{early, {99, 150}, {250, 260}} {
 			r.expect(n.tryWrite(1, 1, overlapping), syscall.EEXIST)
 		}
-		n.holds(1, early, late)
+		n.holds(1, early, neighbour, late)
 		n.lacks(1, Range{100, 200}, Range{50, 150}, dead)
 	})
 }

@@ -92,7 +92,7 @@ func (h *holding) missing(r Range) (parts []Range) {
 func (h *holding) allocated(grain uint64) (total uint64) {
 	counted := uint64(0)
 	for _, r := range h.held {
-		end := (r.To + grain - 1) / grain * grain
+		end := roundUp(r.To, grain)
 		total += end - max(counted, r.From/grain*grain)
 		counted = end
 	}

@@ -143,7 +143,7 @@ func (v *volume) trimCell(c arenaCell) error {
 	h := v.claim(c.arena, c.cell.bytes())
 	var spans []span
 	for _, gap := range h.held.gaps(c.cell.bytes()) {
-		pages := Range{(gap.From + pageBytes - 1) / pageBytes * pageBytes, gap.To / pageBytes * pageBytes}
+		pages := Range{roundUp(gap.From, pageBytes), gap.To / pageBytes * pageBytes}
 		if pages.From < pages.To && h.chunkOf(c.cell) != 0 {
 			spans = h.locate(spans, pages)
 		}
