@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:limit arrays:4194304
+//msgp:limit arrays:8388608
 //msgp:vartuple part read change ticket txID decision pair readRequest readReply partRequest commitRequest verdict outcome ServerChange
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace host.Seq with:uint64

@@ -10,7 +10,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z2c18a699limitArrays = 4194304
+	z2c18a699limitArrays = 8388608
 )
 
 // MarshalMsg implements msgp.Marshaler

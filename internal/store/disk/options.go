@@ -16,6 +16,15 @@ import (
 // parallelism is how many goroutines may write to the state at once, and how many compactions may run.
 func (d *Disk) parallelism() int { return int(min(max(d.config.MemoryBytes>>28, 1), 8)) }
 
+// writeBufferBytes is small on a small disk, because the log keeps several files of a quarter of it, used or not.
+func (d *Disk) writeBufferBytes() int64 {
+	size := min(d.config.MemoryBytes/16, 256<<20)
+	if total, _ := d.Usage(); total > 0 {
+		size = min(size, max(total/64, 256<<10))
+	}
+	return size
+}
+
 func (d *Disk) options(cache *pebble.Cache, memTableBytes int64) *pebble.Options {
 	o := &pebble.Options{
 		FS:    d.fs,
@@ -40,7 +49,7 @@ func (d *Disk) options(cache *pebble.Cache, memTableBytes int64) *pebble.Options
 }
 
 func (d *Disk) logOptions(cache *pebble.Cache) *pebble.Options {
-	o := d.options(cache, min(d.config.MemoryBytes/64, 64<<20))
+	o := d.options(cache, d.writeBufferBytes()/4)
 	// Entries are seldom read back, so let files pile up: a compaction then finds much of them truncated.
 	o.L0CompactionThreshold = 16
 	o.LBaseMaxBytes = 4 << 30
@@ -50,7 +59,7 @@ func (d *Disk) logOptions(cache *pebble.Cache) *pebble.Options {
 }
 
 func (d *Disk) stateOptions(cache *pebble.Cache) *pebble.Options {
-	o := d.options(cache, min(d.config.MemoryBytes/16, 256<<20))
+	o := d.options(cache, d.writeBufferBytes())
 	o.DisableWAL = true
 	o.L0CompactionThreshold = 2
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

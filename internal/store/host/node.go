@@ -111,7 +111,7 @@ func (n *node) run(ctx context.Context) error {
 	n.ctx = ctx
 	n.workers.Go(func() { n.writeLogs(ctx) })
 	n.work(n.keepMark)
-	n.workers.Go(func() { n.watchSpace(ctx) })
+	n.work(n.watchSpace)
 	n.disk.Patient.Store(true)
 	n.loop()
 	n.disk.Patient.Store(false)
@@ -227,33 +227,4 @@ func (n *node) finishTurn() {
 		n.logWrites.ring()
 	}
 	n.sendEnvelopes()
-}
-
-// watchSpace notices a disk that is filling up, while there is still room for the
-// flushes and compactions that deletes need before they give any back.
-func (n *node) watchSpace(ctx context.Context) {
-	for pause := time.Second; ; {
-		total, free := n.disk.Usage()
-		reserve := min(total/4, n.Disk.MemoryBytes+total/100)
-		if full := free < reserve; n.full.Swap(full) != full && full {
-			n.Log.Warn("the disk is nearly full, so this server's partitions refuse to grow", "free_bytes", free, "wanted_bytes", reserve)
-		}
-		if pause = time.Second; free < 2*reserve {
-			pause /= 10
-		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (n *node) isCramped(p paddock.Partition) bool {
-	for _, id := range n.roster.Placement[p] {
-		if peer := n.peer(id); id == n.self && n.full.Load() || peer != nil && peer.up && peer.report.Full {
-			return true
-		}
-	}
-	return false
 }

@@ -1,0 +1,47 @@
+package host
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+// A full disk's state is flushed every flushInterval. Deletes give no room back while they sit in memory.
+const flushInterval = 2 * time.Second
+
+// watchSpace notices a disk that is filling up, while there is still room for the
+// flushes and compactions that deletes need before they give any back.
+func (n *node) watchSpace() error {
+	for flushedAt := time.Now(); ; {
+		total, free := n.disk.Usage()
+		reserve := min(total/4, n.Disk.MemoryBytes+total/100)
+		full := free < reserve
+		if !n.full.Swap(full) && full {
+			n.Log.Warn("the disk is nearly full, so this server's partitions refuse to grow", "free_bytes", free, "wanted_bytes", reserve)
+		}
+		if full && time.Since(flushedAt) >= flushInterval {
+			if err := n.disk.State.Flush(); err != nil {
+				return err
+			}
+			flushedAt = time.Now()
+		}
+		pause := time.Second
+		if free < 2*reserve {
+			pause /= 10
+		}
+		select {
+		case <-time.After(pause):
+		case <-n.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *node) isCramped(p paddock.Partition) bool {
+	for _, id := range n.roster.Placement[p] {
+		if peer := n.peer(id); id == n.self && n.full.Load() || peer != nil && peer.up && peer.report.Full {
+			return true
+		}
+	}
+	return false
+}
