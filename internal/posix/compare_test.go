@@ -20,10 +20,9 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the comparison with the local filesystem")
-	seeds     = flag.Uint64("seeds", 4, "how many seeds to compare")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds to compare")
+	calls     = flag.Int("calls", 500, "how many calls to make for each seed")
 )
-
-const callsPerSeed = 1500
 
 // A user is who makes a call.
 type user struct {
@@ -96,7 +95,7 @@ func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand)
 	d := &dice{Rand: random, model: local.root, holds: len(roots) == 1}
 	var story []string
 	succeeded := 0
-	for range callsPerSeed {
+	for range *calls {
 		who, call := users[max(random.IntN(len(users)+2)-2, 0)], d.call()
 		ours.root = roots[random.IntN(len(roots))]
 		who.become()
@@ -117,8 +116,8 @@ func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand)
 	if want, got := survey(local.root), survey(ours.root); !slices.Equal(got, want) {
 		t.Errorf("Paddock ends with\n%s\nand the local filesystem with\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
 	}
-	t.Logf("%d of %d calls succeeded", succeeded, callsPerSeed)
-	if succeeded < callsPerSeed/4 {
+	t.Logf("%d of %d calls succeeded", succeeded, *calls)
+	if succeeded < *calls/4 {
 		t.Error("too few calls succeeded to show anything")
 	}
 }

@@ -8,6 +8,7 @@ import (
 )
 
 // The limit on arrays is also the limit on the bytes of an entry.
+//
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:16777216
 //msgp:vartuple envelope message entry report claim probe question chunk chunkReceipt position progress membership Roster Server
