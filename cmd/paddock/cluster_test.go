@@ -101,6 +101,26 @@ func mountedUnder(t *testing.T, dir string) bool {
 	return strings.Contains(string(table), " "+dir+"/")
 }
 
+func TestDownStopsTheNodesOfItsOwnDirectoryAndNoOthers(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
+	unlisted := c.Node("mount1")
+	c.Must("down")
+	twin := filepath.Join(t.TempDir(), "twin")
+	must(t, exec.Command("cp", "-a", c.Dir(), twin).Run())
+	c.Up("--mounts", "0")
+	must(t, cluster.StartAll(t.Context(), []cluster.Node{unlisted}))
+
+	if result := clustertest.Run(t, "down", "--dir", twin); result.Code != 0 || len(cluster.Stopped(c.Nodes)) > 0 {
+		t.Errorf("down in a copy gave %+v, and stopped %v", result, names(cluster.Stopped(c.Nodes)))
+	}
+	wantOneLine(t, clustertest.Run(t, "up", "--dir", twin, "--detach"), "is in use")
+	c.Must("down")
+	if unlisted.Pid() != 0 || mountedUnder(t, c.Dir()) {
+		t.Error("a mount that cluster.json no longer lists was left running")
+	}
+}
+
 func TestUpInTheForegroundTakesTheClusterDownWhenInterrupted(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")

@@ -24,7 +24,7 @@ func newDownCommand() *cobra.Command {
 			if len(config.Nodes) == 0 {
 				return fmt.Errorf("\"paddock up\" did not start %s; stop each node on its own host", config.Dir())
 			}
-			return cluster.StopAll(config.Nodes)
+			return cluster.StopAll(config.Residents())
 		},
 	}
 	target.addPlaceFlags(command)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os/signal"
 	"runtime"
 	"syscall"
 	"time"
@@ -55,6 +56,7 @@ func (n *node) start(credentialName string) (err error) {
 	if n.network, err = n.target.network(n.config, credentialName); err != nil {
 		return err
 	}
+	signal.Ignore(syscall.SIGPIPE) // losing its log is no reason for a node to die
 	n.log = newLogger().With("node", n.name)
 	n.network.ConnectTo, n.network.Log = n.connectTo, n.log
 	if n.pidfile != "" {

@@ -72,11 +72,6 @@ type serverStatus struct {
 	CapacityBytes uint64 `json:"capacity_bytes,omitempty"`
 }
 
-// serving reports whether every partition has a leader and every server is up.
-func (s *status) serving() bool {
-	return len(s.leaderless()) == 0 && !slices.ContainsFunc(s.Servers, func(server serverStatus) bool { return !server.Up })
-}
-
 func (s *status) leaderless() (ids []int) {
 	for _, p := range s.Partitions {
 		if p.Leader == "" {

@@ -68,7 +68,7 @@ func (u *up) run(ctx context.Context) error {
 	for slices.ContainsFunc(config.Nodes, func(n cluster.Node) bool { return n.Pid() != 0 }) {
 		select {
 		case <-ctx.Done():
-			return cluster.StopAll(config.Nodes)
+			return cluster.StopAll(config.Residents())
 		case <-time.After(500 * time.Millisecond):
 		}
 	}
@@ -99,10 +99,10 @@ func (u *up) start(ctx context.Context) (*cluster.Config, error) {
 			return nil, err
 		}
 	}
-	if err := u.plan(config); err != nil {
+	missing, err := u.plan(config)
+	if err != nil {
 		return nil, err
 	}
-	missing := cluster.Stopped(config.Nodes)
 	if err := u.launch(ctx, missing); err != nil {
 		return nil, errors.Join(err, cluster.StopAll(missing))
 	}
@@ -142,9 +142,8 @@ func (u *up) adopt(config *cluster.Config) error {
 			return fmt.Errorf("the filesystem in %s was made with --%s %d; leave that flag out, or choose a new directory", config.Dir(), fixed.flag, fixed.has)
 		}
 	}
-	mounts := cluster.WithRole(config.Nodes, cluster.RoleMount)
-	if !u.changed("mounts") && len(mounts) > 0 {
-		u.mounts = len(mounts)
+	if before := len(cluster.WithRole(config.Nodes, cluster.RoleMount)); !u.changed("mounts") && before > 0 {
+		u.mounts = before
 	}
 	if u.changed("lease") {
 		config.Lease.Duration = u.shape.lease
@@ -152,28 +151,34 @@ func (u *up) adopt(config *cluster.Config) error {
 	if err := config.Validate(); err != nil {
 		return usageError{err}
 	}
-	unwanted := mounts[min(u.mounts, len(mounts)):]
-	nothingToStart := len(config.Nodes) > 0 && len(cluster.Stopped(config.Nodes)) == 0 && u.mounts <= len(mounts)
-	if nothingToStart || len(cluster.Stopped(unwanted)) < len(unwanted) {
-		return fmt.Errorf("%s is already up; stop it first with \"paddock down --dir %[1]s\"", config.Dir())
-	}
-	return cluster.StopAll(unwanted) // which only clears dead mount points
+	return nil
 }
 
-func (u *up) plan(config *cluster.Config) error {
+// plan saves the list of nodes, and returns those that have to be started.
+func (u *up) plan(config *cluster.Config) (missing []cluster.Node, err error) {
 	program, err := os.Executable()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := config.Plan(program, u.mounts); err != nil {
-		return err
+		return nil, err
 	}
 	if u.pprof {
 		if err := config.PlanProfiling(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return config.Save()
+	missing = cluster.Stopped(config.Nodes)
+	unwanted := slices.DeleteFunc(config.Residents(), func(resident cluster.Node) bool {
+		return slices.ContainsFunc(config.Nodes, func(n cluster.Node) bool { return n.Name == resident.Name })
+	})
+	if len(missing) == 0 || len(cluster.Stopped(unwanted)) < len(unwanted) {
+		return nil, fmt.Errorf("%s is already up; stop it first with \"paddock down --dir %[1]s\"", config.Dir())
+	}
+	if err := cluster.StopAll(unwanted); err != nil { // which only clears their dead mount points
+		return nil, err
+	}
+	return missing, config.Save()
 }
 
 // launch starts the servers, waits until they can serve, and starts the mounts.
@@ -201,7 +206,10 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node) error {
 			return fmt.Errorf("%s stopped: %w", dead[0].Name, cluster.LastWords(dead[0].Log))
 		}
 		status := console.survey(ctx)
-		if status.serving() {
+		awaited := func(s serverStatus) bool {
+			return !s.Up && slices.ContainsFunc(started, func(n cluster.Node) bool { return n.Name == s.Name })
+		}
+		if len(status.leaderless()) == 0 && !slices.ContainsFunc(status.Servers, awaited) {
 			return nil
 		}
 		select {

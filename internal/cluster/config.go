@@ -7,7 +7,7 @@
 //	credentials/NAME.pem  the authority, and a credential for each server, for mounts and for administrators
 //	data/NAME/            all that a server changes while it runs
 //
-// and, if the cluster was started by Up:
+// and, if the cluster was started by "paddock up":
 //
 //	mnt/NAME/   logs/NAME.log   run/NAME.pid
 package cluster
@@ -51,7 +51,7 @@ type Config struct {
 	// RootUID and RootGID are the first owners of the top directory: those of whoever made the filesystem.
 	RootUID uint32 `json:"root_uid"`
 	RootGID uint32 `json:"root_gid"`
-	// Nodes are the processes that Up runs. A cluster on many machines has none.
+	// Nodes are the processes that "paddock up" runs. A cluster on many machines has none.
 	Nodes []Node `json:"nodes,omitempty"`
 
 	// Path is where the file is. It is absolute.
@@ -171,13 +171,13 @@ func CheckName(name string) error {
 // Dir returns the cluster's directory.
 func (c *Config) Dir() string { return filepath.Dir(c.Path) }
 
+func (c *Config) path(parts ...string) string { return filepath.Join(c.Dir(), filepath.Join(parts...)) }
+
 // CredentialPath returns where the named credential is kept.
-func (c *Config) CredentialPath(name string) string {
-	return filepath.Join(c.Dir(), "credentials", name+".pem")
-}
+func (c *Config) CredentialPath(name string) string { return c.path("credentials", name+".pem") }
 
 // DataPath returns where the named server keeps its data, unless it is told otherwise.
-func (c *Config) DataPath(name string) string { return filepath.Join(c.Dir(), "data", name) }
+func (c *Config) DataPath(name string) string { return c.path("data", name) }
 
 // Servers returns the metadata servers and then the block servers.
 func (c *Config) Servers() []Server { return slices.Concat(c.Meta, c.Block) }

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -44,28 +44,28 @@ func NewLocal(path string, metaServers, blockServers int) (*Config, error) {
 // Plan sets c.Nodes to every server and that many mounts, all run by program, and
 // makes the directories that they need.
 func (c *Config) Plan(program string, mounts int) error {
-	node := func(role, name string) Node {
-		n := Node{Name: name, Role: role, Pidfile: filepath.Join(c.Dir(), "run", name+".pid"), Log: filepath.Join(c.Dir(), "logs", name+".log")}
-		n.Argv = []string{program, role, "--config", c.Path, "--name", name, "--pidfile", n.Pidfile}
-		return n
-	}
-	dirs := []string{filepath.Join(c.Dir(), "run"), filepath.Join(c.Dir(), "logs")}
 	c.Nodes = nil
 	for i, s := range c.Servers() {
-		n := node(RoleMeta, s.Name)
+		n := c.place(RoleMeta, s.Name)
 		if i >= len(c.Meta) {
-			n = node(RoleBlock, s.Name)
+			n.Role = RoleBlock
 		}
-		n.Data, n.Addr, n.Metrics = c.DataPath(s.Name), s.Addr, s.Metrics
-		n.Argv = append(n.Argv, "--data", n.Data)
+		n.Addr, n.Metrics = s.Addr, s.Metrics
 		c.Nodes = append(c.Nodes, n)
 	}
 	for i := range mounts {
-		n := node(RoleMount, fmt.Sprint(RoleMount, i+1))
-		n.Mountpoint = filepath.Join(c.Dir(), "mnt", n.Name)
-		n.Argv = append(n.Argv, "--wait", "0", n.Mountpoint)
-		c.Nodes = append(c.Nodes, n)
-		dirs = append(dirs, filepath.Dir(n.Mountpoint), n.Mountpoint)
+		c.Nodes = append(c.Nodes, c.place(RoleMount, fmt.Sprint(RoleMount, i+1)))
+	}
+	dirs := []string{c.path("run"), c.path("logs"), c.path("mnt")}
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		n.Argv = []string{program, n.Role, "--config", c.Path, "--name", n.Name, "--pidfile", n.Pidfile}
+		if n.Role == RoleMount {
+			n.Argv = append(n.Argv, "--wait", "0", n.Mountpoint)
+			dirs = append(dirs, n.Mountpoint)
+		} else {
+			n.Argv = append(n.Argv, "--data", n.Data)
+		}
 	}
 	for _, dir := range dirs {
 		// MkdirAll would stat a mount point, which may be dead or paused.
@@ -76,12 +76,50 @@ func (c *Config) Plan(program string, mounts int) error {
 	return nil
 }
 
+// place returns a node with only its paths.
+func (c *Config) place(role, name string) Node {
+	n := Node{Name: name, Role: role, Pidfile: c.path("run", name+".pid"), Log: c.path("logs", name+".log")}
+	if role == RoleMount {
+		n.Mountpoint = c.path("mnt", name)
+	} else {
+		n.Data = c.DataPath(name)
+	}
+	return n
+}
+
+// Residents returns every node that has ever run in the cluster's directory, with only its paths.
+// Unlike c.Nodes, that includes the mounts of an earlier plan, and is still right in a copy of the directory.
+func (c *Config) Residents() (nodes []Node) {
+	entries, _ := os.ReadDir(c.path("run")) // there is none until something has run
+	for _, entry := range entries {
+		name, ok := strings.CutSuffix(entry.Name(), ".pid"+lockSuffix)
+		if !ok {
+			continue
+		}
+		named := func(s Server) bool { return s.Name == name }
+		switch {
+		case slices.ContainsFunc(c.Meta, named):
+			nodes = append(nodes, c.place(RoleMeta, name))
+		case slices.ContainsFunc(c.Block, named):
+			nodes = append(nodes, c.place(RoleBlock, name))
+		default:
+			nodes = append(nodes, c.place(RoleMount, name))
+		}
+	}
+	return nodes
+}
+
 // PlanProfiling has every node serve pprof, and finds the mounts addresses for it.
 func (c *Config) PlanProfiling() error {
-	addrs, err := FreeAddrs(len(c.Nodes))
+	var taken []string
+	for _, s := range c.Servers() {
+		taken = append(taken, s.Addr, s.Metrics)
+	}
+	addrs, err := FreeAddrs(len(c.Nodes) + len(taken))
 	if err != nil {
 		return err
 	}
+	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return slices.Contains(taken, addr) })
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
 		n.Metrics = cmp.Or(n.Metrics, addrs[i])
