@@ -85,7 +85,9 @@ func TestASquashedRootIsNobody(t *testing.T) {
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
 	c.Must("credential", "issue", "desk", "--squash-root")
 	trusted, squashed := connectAs(t, c, cluster.MountName), connectAs(t, c, "desk")
-	if _, err := makeAsRoot(t, squashed, paddock.Root, syscall.S_IFREG); !errors.Is(err, syscall.EACCES) {
+	roots, err := makeAsRoot(t, trusted, paddock.Root, syscall.S_IFDIR|0o755)
+	must(t, err)
+	if _, err := makeAsRoot(t, squashed, roots.Attr.Inode, syscall.S_IFREG); !errors.Is(err, syscall.EACCES) {
 		t.Errorf("in another's directory: %v", err)
 	}
 	scratch, err := makeAsRoot(t, trusted, paddock.Root, syscall.S_IFDIR|0o777)

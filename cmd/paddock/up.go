@@ -142,8 +142,8 @@ func (u *up) adopt(config *cluster.Config) error {
 			return fmt.Errorf("the filesystem in %s was made with --%s %d; leave that flag out, or choose a new directory", config.Dir(), fixed.flag, fixed.has)
 		}
 	}
-	if before := len(cluster.WithRole(config.Nodes, cluster.RoleMount)); !u.changed("mounts") && before > 0 {
-		u.mounts = before
+	if !u.changed("mounts") && len(config.Nodes) > 0 {
+		u.mounts = len(cluster.WithRole(config.Nodes, cluster.RoleMount))
 	}
 	if u.changed("lease") {
 		config.Lease.Duration = u.shape.lease

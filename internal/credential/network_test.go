@@ -32,7 +32,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func join(t *testing.T, a *Authority, holder wire.Peer, lifetime time.Duration) *Network {
+func join(t testing.TB, a *Authority, holder wire.Peer, lifetime time.Duration) *Network {
 	path := filepath.Join(t.TempDir(), "credential.pem")
 	if err := os.WriteFile(path, must(a.Issue(holder, lifetime)), 0o600); err != nil {
 		t.Fatal(err)
@@ -263,4 +263,36 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("it has the role %d", c.Role)
 		}
 	})
+}
+
+// BenchmarkStream sends 1 MiB at a time over loopback, with and without the socket's buffers.
+func BenchmarkStream(b *testing.B) {
+	n := join(b, must(NewAuthority("farm")), aServer, time.Hour)
+	plain := &tls.Config{Certificates: []tls.Certificate{n.Credential().pair}, InsecureSkipVerify: true, DynamicRecordSizingDisabled: true}
+	type side = func(net.Conn, *tls.Config) *tls.Conn
+	for name, secure := range map[string]func(net.Conn, side) net.Conn{
+		"bare":     func(tcp net.Conn, side side) net.Conn { return side(tcp, plain) },
+		"buffered": func(tcp net.Conn, side side) net.Conn { return n.secure(tcp, side, paddock.AnyRole) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			listener := must(net.Listen("tcp", "127.0.0.1:0"))
+			defer listener.Close()
+			sender := secure(must(net.Dial("tcp", listener.Addr().String())), tls.Client)
+			defer sender.Close()
+			receiver := secure(must(listener.Accept()), tls.Server)
+			defer receiver.Close()
+			go func() {
+				for piece := make([]byte, 1<<20); ; {
+					if _, err := sender.Write(piece); err != nil {
+						return
+					}
+				}
+			}()
+			piece := make([]byte, 1<<20)
+			b.SetBytes(int64(len(piece)))
+			for b.Loop() {
+				must(io.ReadFull(receiver, piece))
+			}
+		})
+	}
 }
