@@ -282,6 +282,7 @@ func BenchmarkStream(b *testing.B) {
 			receiver := secure(must(listener.Accept()), tls.Server)
 			defer receiver.Close()
 			go func() {
+				sender.Write([]byte{0}) // shakes hands, as Dial would have
 				for piece := make([]byte, 1<<20); ; {
 					if _, err := sender.Write(piece); err != nil {
 						return
