@@ -59,13 +59,14 @@ Do not use one whose files you need.`,
 	flags := command.Flags()
 	flags.Uint64Var(&config.Seed, "seed", 0, "decides the faults and the load (default a new one)")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "for about how long to inject faults")
+	flags.IntVar(&config.Rate, "rate", 200, "files a second for the main job that runs beside the recorded load")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these `KINDS`: "+strings.Join(torture.Kinds(), ", "))
 	return command
 }
 
 func runTorture(ctx context.Context, target *target, config torture.Config) (_ *torture.Report, err error) {
-	if config.Duration <= 0 {
-		return nil, usagef("--duration must be positive")
+	if config.Duration <= 0 || config.Rate < 0 {
+		return nil, usagef("--duration must be positive, and --rate not negative")
 	}
 	for _, name := range config.Faults {
 		if !slices.Contains(torture.Kinds(), name) {
@@ -102,7 +103,7 @@ func describeTorture(w io.Writer, r *torture.Report) {
 		faults = append(faults, fmt.Sprint(r.Faults[kind], " ", kind))
 	}
 	fmt.Fprintf(w, "Seed %d ran for %.0f s, with these faults: %s.\n", r.Seed, r.Seconds, strings.Join(faults, ", "))
-	fmt.Fprintf(w, "It judged %d calls, of which %d had unknown outcomes, beside %d passes of the scrubber.\n", r.Calls, r.Unknown, r.Scrubs)
+	fmt.Fprintf(w, "It judged %d calls, of which %d had unknown outcomes, beside %d files of the main job and %d passes of the scrubber.\n", r.Calls, r.Unknown, r.Files, r.Scrubs)
 	for _, omitted := range r.Omitted {
 		fmt.Fprintf(w, "Omitted: %s.\n", omitted)
 	}

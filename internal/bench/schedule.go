@@ -10,6 +10,8 @@ import (
 const (
 	// grace is how long after the end a run waits for work that was due before it.
 	grace = 10 * time.Second
+	// lastCall is how much longer it waits for threads that are in the middle of something.
+	lastCall = 2 * time.Second
 	// errorPause keeps a thread on a dead mount from spinning.
 	errorPause = 20 * time.Millisecond
 )
@@ -71,11 +73,17 @@ func (r *run) drive(ctx context.Context, threads []*thread, together bool, besid
 	}
 	assisting.Go(func() { r.book.narrate(measuring, r.Progress) })
 	assisting.Go(func() { r.strike(measuring) })
+	returned := make(chan struct{})
 	go func() {
 		working.Wait()
 		giveUp()
+		close(returned)
 	}()
 	<-patience.Done()
+	select {
+	case <-returned:
+	case <-time.After(lastCall):
+	}
 	r.chargeUnfinished(threads, schedules, end)
 	assisting.Wait()
 	return ctx.Err()

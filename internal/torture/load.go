@@ -39,8 +39,10 @@ const (
 type Order struct {
 	Cluster       *cluster.Config
 	Dir, Evidence string
-	Seed          uint64
-	Round         int
+	// Leftovers matches the directories of a main job that could not clean up.
+	Leftovers string
+	Seed      uint64
+	Round     int
 }
 
 // A Notice tells the load's process of a fault.
@@ -161,8 +163,11 @@ func (p *Player) Judge(_ struct{}, verdict *history.Verdict) error {
 // Empty deletes the torture's files, and says whether the filesystem has no others.
 func (p *Player) Empty(order Order, empty *bool) error {
 	top := order.top()[0]
-	if err := os.RemoveAll(top); err != nil {
-		return err
+	leftovers, _ := filepath.Glob(filepath.Join(filepath.Dir(top), order.Leftovers))
+	for _, dir := range append(leftovers, top) {
+		if err := os.RemoveAll(dir); err != nil {
+			return err
+		}
 	}
 	others, err := os.ReadDir(filepath.Dir(top))
 	*empty = len(others) == 0
@@ -197,7 +202,9 @@ func (t *torture) spawnLoad() (*loadProcess, error) {
 	return &loadProcess{command, rpc.NewClient(pipe{answers, orders})}, nil
 }
 
-func (t *torture) order() Order { return Order{Cluster: t.Cluster, Dir: t.dir, Evidence: t.evidence} }
+func (t *torture) order() Order {
+	return Order{Cluster: t.Cluster, Dir: t.dir, Evidence: t.evidence, Leftovers: fmt.Sprintf("render-%d-*", t.renderSeed())}
+}
 
 func (l *loadProcess) call(ctx context.Context, method string, request, reply any) error {
 	select {

@@ -35,6 +35,8 @@ type Config struct {
 	Cluster  *cluster.Config
 	Seed     uint64
 	Duration time.Duration
+	// Rate is the files a second of the main job that runs beside the recorded load.
+	Rate int
 	// Faults names the kinds to draw from. None means all that the cluster allows.
 	Faults   []string
 	Progress io.Writer
@@ -48,6 +50,8 @@ type Report struct {
 	Rounds  int            `json:"rounds"`
 	Faults  map[string]int `json:"faults"`
 	Scrubs  int            `json:"scrubber_passes"`
+	// Files were published by the main job.
+	Files int64 `json:"files"`
 	// Calls were judged. Of those, Unknown had no known outcome. Errors were excused by a fault, or are violations.
 	Calls      int                 `json:"calls"`
 	Unknown    int                 `json:"unknown_outcomes"`
@@ -168,7 +172,10 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 		t.blameLoad(ctx, err)
 		return nil
 	}
+	var bystanders sync.WaitGroup
+	bystanders.Go(func() { t.renderBeside(ctx, length) })
 	t.weather(ctx, load, rand.New(rand.NewPCG(seed, 0)), length)
+	bystanders.Wait()
 	t.judge(ctx, load)
 	return nil
 }
