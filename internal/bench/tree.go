@@ -123,6 +123,7 @@ func (r *run) uproot(ctx context.Context, t *tree) error {
 	if r.Leave || r.Copies > 1 {
 		return nil
 	}
+	fmt.Fprintf(r.Progress, "removing %s\n", r.root)
 	err := r.share(ctx, len(t.inputs), func(_ *worker, m Mount, i int) error { return m.Unlink(t.inputs[i].path) })
 	for _, level := range slices.Backward(t.levels[:]) {
 		if err == nil {
