@@ -74,6 +74,24 @@ func newSide(t *testing.T, root string) *side {
 	return s
 }
 
+// openUp lets an ordinary user, who owns everything, go wherever root could.
+func (s *side) openUp() (restore func()) {
+	var undo []func()
+	filepath.WalkDir(s.root, func(path string, entry os.DirEntry, err error) error {
+		var stat unix.Stat_t
+		if os.Geteuid() != 0 && unix.Lstat(path, &stat) == nil && stat.Mode&0o700 != 0o700 {
+			unix.Chmod(path, stat.Mode|0o700)
+			undo = append(undo, func() { unix.Chmod(path, stat.Mode) })
+		}
+		return nil
+	})
+	return func() {
+		for _, step := range slices.Backward(undo) {
+			step()
+		}
+	}
+}
+
 // Odd seeds use one mount, and keep files open between calls. Even seeds send
 // each call through either of two, which must then be as good as one.
 func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) {
@@ -103,7 +121,9 @@ func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand)
 		users[0].become()
 		if got != want && refusesPermission(want) && !strings.HasSuffix(got, "<nil>") {
 			// POSIX lets a call with two faults report either. The other is the one that stops root.
+			restore := local.openUp()
 			want = call.run(local)
+			restore()
 		}
 		story = append(story, fmt.Sprintf("user %d: %s = %s", who.uid, call.text, want))
 		if got != want {
