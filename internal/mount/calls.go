@@ -37,7 +37,7 @@ const (
 // pwritev, sendfile and copy_file_range. Where there is no count to read, a part
 // that is not full ends its call, which is exact for write and pwrite.
 type threads struct {
-	// counters keeps the files open, which makes a reading several times cheaper.
+	// counters keeps the files open, so that a reading is one system call.
 	counters *lru.Cache[thread, *os.File]
 }
 
