@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"math/rand/v2"
 
 	"github.com/paddockfs/paddock"
@@ -23,12 +22,12 @@ func (c *Cluster) newBlockServer(name string) *BlockServer {
 	return b
 }
 
-func (b *BlockServer) prepare(l *life) func(context.Context) error {
+func (b *BlockServer) prepare(l *life) func() error {
 	c := b.cluster
 	b.disk.SetSyncTime(c.Shape.SyncTime)
 	config := block.Config{Name: b.Name, Addr: b.Name, Filesystem: filesystem, Meta: Names(c.Metas),
 		Network: l.network, Disk: b.disk, Log: l.log, Prepare: c.tap(b.Name)}
-	return func(ctx context.Context) error { return block.Run(ctx, config) }
+	return func() error { return block.Run(l.ctx, config) }
 }
 
 func (b *BlockServer) detach(spare *rand.Rand) {

@@ -95,6 +95,9 @@ func Run(t *testing.T, shape Shape, test func(*Cluster)) {
 		c := newCluster(ctx, t, shape)
 		defer func() {
 			stop()
+			for _, b := range c.Blocks {
+				b.Disk().Resume()
+			}
 			c.pool.Close()
 			c.running.Wait()
 			time.Sleep(windDown)

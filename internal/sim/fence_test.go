@@ -45,9 +45,13 @@ func (c *Cluster) inherit(heir *Mount, name string) {
 	}
 }
 
+func allFailedWith(answers []Answer, want error) bool {
+	return !slices.ContainsFunc(answers, func(a Answer) bool { return !errors.Is(a.Err, want) })
+}
+
 func (c *Cluster) expectRefusedByToken(writes []Answer) {
 	c.Helper()
-	if len(writes) == 0 || slices.ContainsFunc(writes, func(a Answer) bool { return !errors.Is(a.Err, paddock.ErrBadToken) }) {
+	if len(writes) == 0 || !allFailedWith(writes, paddock.ErrBadToken) {
 		c.Fatalf("the late writes were not all refused by token: %v", writes)
 	}
 }
@@ -133,14 +137,12 @@ func TestPublicationHeldInTheNetworkUntilAfterTheFenceIsRefusedInEveryPartition(
 			go close()
 		}
 		time.Sleep(100 * time.Millisecond)
-		zombie.Pause()
 		c.Must(c.Fence(epoch))
 		publications := c.overhear("Publish")
-		zombie.Kill()
 		all(releases...)()
 		time.Sleep(time.Second)
-		if late := publications(); len(late) != len(names) {
-			c.Fatalf("want a late publication in each partition, got %v", late)
+		if late := publications(); len(late) != len(names) || !allFailedWith(late, paddock.ErrFenced) {
+			c.Fatalf("want a refusal in each partition, got %v", late)
 		}
 		c.expect(other, names...)
 	})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -36,9 +35,9 @@ func (c *Cluster) newMetaServer(name string) *MetaServer {
 	return m
 }
 
-func (m *MetaServer) prepare(l *life) func(context.Context) error {
+func (m *MetaServer) prepare(l *life) func() error {
 	c := m.cluster
-	m.drive = &drive{syncTime: c.Shape.SyncTime}
+	m.drive = &drive{syncTime: c.Shape.SyncTime, stopped: l.ctx.Done()}
 	config := meta.Config{
 		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease,
 		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
@@ -49,7 +48,7 @@ func (m *MetaServer) prepare(l *life) func(context.Context) error {
 	for _, name := range Names(c.Metas[:c.Shape.Meta]) {
 		config.Founders = append(config.Founders, store.Member{Name: name, Addr: name})
 	}
-	return func(ctx context.Context) error { return meta.Run(ctx, config) }
+	return func() error { return meta.Run(l.ctx, config) }
 }
 
 func (m *MetaServer) detach(spare *rand.Rand) {
@@ -134,6 +133,7 @@ func (m *MetaServer) FailSyncs() (stopped <-chan struct{}) {
 // A drive is how one process's disk behaves.
 type drive struct {
 	syncTime time.Duration
+	stopped  <-chan struct{}
 	failing  atomic.Bool
 	stall    atomic.Pointer[chan struct{}]
 }
@@ -146,7 +146,10 @@ func (d *drive) perform(op errorfs.Op) error {
 	}
 	if isCommit() {
 		if resumed := d.stall.Load(); resumed != nil {
-			<-*resumed
+			select {
+			case <-*resumed:
+			case <-d.stopped:
+			}
 		}
 		time.Sleep(d.syncTime)
 	}

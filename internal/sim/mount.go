@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -28,10 +27,10 @@ func (c *Cluster) newMount(name string) *Mount {
 	return m
 }
 
-func (m *Mount) prepare(l *life) func(context.Context) error {
-	c := m.cluster
+func (m *Mount) prepare(l *life) func() error {
+	c, ctx := m.cluster, l.ctx
 	config := client.Config{Name: m.Name, Meta: Names(c.Metas), Network: l.network, Patience: c.Shape.Patience, Log: l.log}
-	return func(ctx context.Context) error {
+	return func() error {
 		joined, err := client.Start(ctx, config)
 		if err != nil {
 			return err

@@ -28,7 +28,7 @@ type Node struct {
 // A program is what differs between the kinds of node. Its methods are called under the node's lock.
 type program interface {
 	// prepare returns the main function of a new process.
-	prepare(*life) func(context.Context) error
+	prepare(*life) func() error
 	// detach takes the disk from the process. Only if spare is nil does all that was written survive.
 	detach(spare *rand.Rand)
 }
@@ -37,6 +37,7 @@ type program interface {
 type life struct {
 	network *simnet.Node
 	log     *slog.Logger
+	ctx     context.Context
 	stop    context.CancelFunc
 	// doomed says that its disk was made to fail, so it should stop by itself.
 	doomed bool
@@ -71,13 +72,13 @@ func (n *Node) start() {
 func (n *Node) boot() {
 	c := n.cluster
 	ctx, stop := context.WithCancel(c.ctx)
-	l := &life{network: c.Net.Node(n.Name, n.role), log: c.log.With("node", n.Name), stop: stop, exited: make(chan struct{})}
+	l := &life{network: c.Net.Node(n.Name, n.role), log: c.log.With("node", n.Name), ctx: ctx, stop: stop, exited: make(chan struct{})}
 	n.life = l
 	main := n.program.prepare(l)
 	l.log.Info("STARTS")
 	c.running.Go(func() {
 		defer close(l.exited)
-		err := main(ctx)
+		err := main()
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if ctx.Err() == nil && !l.doomed {
