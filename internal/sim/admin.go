@@ -11,7 +11,6 @@ import (
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/check"
-	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -106,13 +105,16 @@ func (c *Cluster) LiveBytes() (total uint64) {
 	return total
 }
 
-// RemoveEverything deletes every file, stops the mounts, and waits until the block servers hold nothing.
+// RemoveEverything stops the mounts, deletes every file through a new and patient one, and waits for empty disks.
 func (c *Cluster) RemoveEverything() {
 	c.Helper()
-	time.Sleep(grant.Window(c.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
-	c.Must(c.Mounts[0].RemoveAll("."))
 	c.unmountAll()
-	c.Await("the block servers are empty", time.Minute, func() bool { return c.LiveBytes() == 0 })
+	janitor := c.newMount("janitor", Usual().Patience)
+	janitor.start()
+	c.Await("the janitor has joined", time.Minute, func() bool { return janitor.Client() != nil })
+	c.Must(janitor.RemoveAll("."))
+	c.Must(janitor.Unmount())
+	c.AwaitEmptyDisks()
 }
 
 func (c *Cluster) unmountAll() {

@@ -52,6 +52,7 @@ type Shape struct {
 	Latency, SyncTime time.Duration
 	// Dawdle is the longest wait between two parts of one write(2).
 	Dawdle   time.Duration
+	NoCache  bool
 	LogLevel slog.Level
 }
 
@@ -135,7 +136,7 @@ func newCluster(ctx context.Context, t *testing.T, shape Shape) *Cluster {
 		c.Blocks = append(c.Blocks, c.newBlockServer(fmt.Sprint("block", i+1)))
 	}
 	for i := range shape.Mounts {
-		c.Mounts = append(c.Mounts, c.newMount(fmt.Sprint("mount", i+1)))
+		c.Mounts = append(c.Mounts, c.newMount(fmt.Sprint("mount", i+1), shape.Patience))
 	}
 	c.pool = wire.NewPool(c.Net.Node(adminName, paddock.RoleAdmin))
 	c.router = route.New(c.pool, Names(c.Metas))

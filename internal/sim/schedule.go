@@ -26,7 +26,6 @@ const (
 	recovery  = 15 * time.Second
 	rollPause = 250 * time.Millisecond
 	// An impatient mount gives up on calls while it still holds its lease, and so leaves outcomes unknown.
-	// It does outwait a recall from a healthy mount.
 	shortPatience = 2 * time.Second
 )
 
@@ -46,7 +45,7 @@ func Play(t *testing.T, seed uint64, level slog.Level, judge func(*history.Recor
 	defer func() { judge(record) }()
 	random := rand.New(rand.NewPCG(seed, 0))
 	shape := drawShape(random)
-	shape.Seed, shape.LogLevel = seed, level
+	shape.Seed, shape.NoCache, shape.LogLevel = seed, seed%7 == 0, level
 	t.Logf("%+v", shape)
 	Run(t, shape, func(c *Cluster) {
 		s := &schedule{Cluster: c}

@@ -42,7 +42,7 @@ var safeguards = []struct {
 	{
 		"the block server's sync",
 		patch{"block/commit.go", "err := v.disk.Sync(); err != nil", "false"},
-		"TestPowerLossEverywhereLosesNothingConfirmed", "linearizable: |whole: ",
+		"TestPowerLossEverywhereLosesNothingConfirmed", "could not read|found lost data",
 	},
 	{
 		"the metadata server's sync",
