@@ -75,3 +75,19 @@ Found by the simulation (seed 1108), which deleted every file and waited in vain
 move took the old server off an arena's list. That cancelled the healing pass, so the transaction committed but seemed to fail, and
 the old copy was never dropped. Nobody looked for strays on a server that was active and had not restarted. A leader that died at
 the same point had the same effect. The transaction now outlasts the pass, and each new leader looks for strays once on every server.
+
+## A copy that was cut off kept deleted bytes for minutes
+
+Found by deleting a file while one of its block servers was cut off. The missed discard became a request to sweep the arena, but a sweep
+only looked below the seal, and the writer still held the arena. The bytes stayed until it sealed. A sweep now also gives each copy the dead ranges of the others.
+
+## The scrubber destroyed what fsck needed
+
+Found by planting each kind of damage, scrubbing, and only then repairing. One of a piece's two extents was gone. The scrubber saw a reverse map that
+counted too many bytes, which is safe to mend, and mended it. That count was the evidence from which fsck restores the extent, so the file was lost.
+The scrubber now mends nothing in a file that has any fault that it may not mend.
+
+## A file that was restored was reported as lost
+
+Found by killing a repair at each step. A missing extent shows twice, and one of the two findings means that data is lost unless an earlier
+repair brings it back. The report counted it when it was found. A loss now counts when its repair is made, or when it is left.

@@ -36,6 +36,10 @@ func (x *examination) arenas(ctx context.Context) error {
 	ids := slices.AppendSeq(slices.Collect(maps.Keys(l.arenas)), maps.Keys(owned))
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
+		if len(x.reply.Findings) >= maxSuspects {
+			x.reply.Next = uint64(id)
+			break
+		}
 		a := &arenaSurvey{id: id, layout: l, sweeping: sweeping[id], owned: owned[id], dead: dead[id].Ranges}
 		if err := x.arena(ctx, a); err != nil {
 			return err
@@ -115,6 +119,7 @@ func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges 
 	}
 	suspected := reclaim.Joined(ranges)
 	var keys []store.Key
+	taken := map[bool]int{} // by whether they are known to be lost, or those would hide the rest for ever
 	for p := range paddock.Partition(x.store.Partitions()) {
 		rest := suspected
 		err := x.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, value []byte) {
@@ -122,8 +127,11 @@ func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges 
 			for ok && len(rest) > 0 && rest[0].To <= piece.From {
 				rest = rest[1:]
 			}
-			if ok && len(rest) > 0 && rest[0].From < piece.To && len(keys) < maxPiecesJudged {
-				keys = append(keys, k)
+			if ok && len(rest) > 0 && rest[0].From < piece.To {
+				lost := decoded[schema.Owner](value).Lost
+				if taken[lost]++; taken[lost] <= maxFindingsOfAKind {
+					keys = append(keys, k)
+				}
 			}
 		})
 		if err != nil {
@@ -132,9 +140,6 @@ func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges 
 	}
 	return each(ctx, keys, judge)
 }
-
-// maxPiecesJudged is as many as an arena has pages. Only one that is packed has more.
-const maxPiecesJudged = block.ArenaBytes / 4096
 
 // judgeOverlap needs no second look: no offset is ever given out twice, so overlapping pieces are wrong whenever each was seen.
 func (x *examination) judgeOverlap(ctx context.Context, k store.Key) error {

@@ -36,6 +36,9 @@ import (
 // viewsAtOnce is how many transactions one slice has under way, to hide their round trips.
 const viewsAtOnce = 32
 
+// maxFindingsOfAKind bounds a reply. It is per kind so that the earliest is never crowded out. A later round finds the rest.
+const maxFindingsOfAKind = 1 << 14
+
 // Config is what one metadata server gives to checking.
 type Config struct {
 	// Store must not be running yet.
@@ -118,12 +121,17 @@ type examination struct {
 
 	mu    sync.Mutex
 	reply sliceReply
+	found [len(kinds)]int
 }
 
 func (x *examination) report(findings ...Finding) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.reply.Findings = append(x.reply.Findings, findings...)
+	for _, f := range findings {
+		if x.found[f.Kind]++; x.found[f.Kind] <= maxFindingsOfAKind {
+			x.reply.Findings = append(x.reply.Findings, f)
+		}
+	}
 }
 
 func (e *examiner) inquire(tx store.Tx) *inquiry {

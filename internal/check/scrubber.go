@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -102,7 +103,8 @@ func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.
 	return state, err
 }
 
-func (s *scrubber) run(term context.Context) {
+// run has a copy of the scrubber to itself, since the last term's may still be returning.
+func (s scrubber) run(term context.Context) {
 	for began, wait := time.Now(), time.Duration(0); ; {
 		select {
 		case <-time.After(wait):
@@ -112,7 +114,9 @@ func (s *scrubber) run(term context.Context) {
 		}
 		var err error
 		if wait, err = s.work(term, began); err != nil {
-			s.log.Debug("the scrubber is held up", "error", err)
+			if !paddock.Transient(err) && !errors.Is(err, paddock.ErrOffline) && term.Err() == nil {
+				s.log.Warn("the scrubber is held up", "error", err)
+			}
 			wait = scrubRetryPause
 		}
 	}

@@ -29,15 +29,17 @@ const (
 	piecesPerMove = 256
 	movePatience  = 30 * time.Second
 	maxCandidates = 1 << 16
+	// The compactor rests this many times as long as a move took.
+	moveRest = 2
 )
 
-// WorthCompacting reports whether the arena is mostly dead in a way that discards
+// WorthCompacting reports whether the arena has no writer, and is mostly dead in a way that discards
 // cannot cure: its pieces are scattered over pages that are largely empty, or so
 // few remain that they are not worth a record and a file on each server.
 func WorthCompacting(record *schema.Arena, held block.Listed) bool {
 	wasteful := held.AllocatedBytes >= held.LiveBytes+max(minWasteBytes, held.LiveBytes/2)
 	remnant := record.Sealed == block.ArenaBytes && held.LiveBytes < remnantBytes
-	return held.LiveBytes > 0 && record.Sealed > 0 && (wasteful || remnant)
+	return held.LiveBytes > 0 && record.Owner == 0 && (wasteful || remnant)
 }
 
 // candidates are the arenas that were worth compacting when they last changed, with
@@ -143,9 +145,11 @@ func (c compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, 
 		}
 		pieces, used := oneLoad(rows)
 		rest = rest.After(rows[used-1].Key)
+		began := time.Now()
 		if err := c.moveFromAnyCopy(ctx, l, p, block.ArenaRanges{Arena: id, Ranges: pieces}); err != nil {
 			return err
 		}
+		sleep(ctx, moveRest*time.Since(began))
 	}
 }
 

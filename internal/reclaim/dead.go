@@ -16,7 +16,7 @@ import (
 
 const (
 	// deadPause lets dead pieces gather, since each batch costs every block server a sync.
-	deadPause      = 250 * time.Millisecond
+	deadPause      = 400 * time.Millisecond
 	piecesPerBatch = 512
 )
 
@@ -24,7 +24,7 @@ const (
 func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 	b := r.watch.follow(term, r.store, p, schema.DeadPieces)
 	b.drain(term, deadPause, func(keys []store.Key) {
-		spread(term, keys, piecesPerBatch, func(batch []store.Key) {
+		spread(term, keys, piecesPerBatch, deadPause, func(batch []store.Key) {
 			if err := r.forward(term, p, batch); err != nil {
 				r.trouble(term, "discard dead pieces", err)
 				b.add(batch...)
@@ -57,20 +57,11 @@ func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []st
 		return nil, nil, err
 	}
 	defer snapshot.Close()
-	request = &block.DiscardRequest{}
+	request, view := &block.DiscardRequest{}, snapshot.Tx(p)
 	for _, k := range keys {
 		arena := schema.Number[paddock.ArenaID](k, 0)
-		value, err := snapshot.Get(k)
-		if err != nil {
-			return nil, nil, err
-		}
-		piece, ok := RangeOf(k, value)
-		if !ok {
-			continue
-		}
-		if owner, err := snapshot.Get(schema.OwnerKey(p, arena, piece.From)); err != nil {
-			return nil, nil, err
-		} else if owner != nil {
+		piece, ok := RangeOf(k, view.Get(k))
+		if !ok || view.Get(schema.OwnerKey(p, arena, piece.From)) != nil {
 			continue
 		}
 		if n := len(request.Arenas); n == 0 || request.Arenas[n-1].Arena != arena {
@@ -79,7 +70,7 @@ func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []st
 		last := &request.Arenas[len(request.Arenas)-1]
 		last.Ranges, rows = append(last.Ranges, piece), append(rows, k)
 	}
-	return request, rows, nil
+	return request, rows, view.Err()
 }
 
 // discardDead discards pieces on the copies that are up. A copy that is down

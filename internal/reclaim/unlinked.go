@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,8 @@ const (
 	// openGrace is how long an inode can still be opened after its last name goes,
 	// so that whoever looked the name up just before a rename replaced it does not fail.
 	openGrace = time.Second
-	// A round's transactions are spread over spreadOver, because a burst would delay the foreground.
-	spreadOver = time.Second
+	// A round is freed over as long as it took to gather, up to maxSpread, because a burst would delay the foreground.
+	maxSpread = 3 * time.Second
 	// inodesPerTransaction are freed together, and transactionsAtOnce overlap when the leader is behind.
 	inodesPerTransaction = 128
 	transactionsAtOnce   = 4
@@ -35,7 +36,10 @@ type unlinked struct {
 // freeUnlinked frees p's unlinked inodes for as long as this server leads it.
 func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 	b := r.watch.follow(term, r.store, p, schema.UnlinkedInodes)
+	var freeing sync.WaitGroup // the last round, while the next waits for its census
+	defer freeing.Wait()
 	b.drain(term, openGrace, func(keys []store.Key) {
+		began := time.Now()
 		listed, open, err := r.closeAndCount(term, p, keys)
 		if err != nil {
 			r.trouble(term, "list unlinked inodes", err)
@@ -48,7 +52,11 @@ func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 			}
 			return open[u.inode]
 		})
-		spread(term, listed, inodesPerTransaction, func(batch []unlinked) { b.add(r.free(term, p, batch)...) })
+		over := min(openGrace+time.Since(began), maxSpread)
+		freeing.Wait()
+		freeing.Go(func() {
+			spread(term, listed, inodesPerTransaction, over, func(batch []unlinked) { b.add(r.free(term, p, batch)...) })
+		})
 	})
 }
 
@@ -87,17 +95,14 @@ func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys 
 		return nil, err
 	}
 	defer snapshot.Close()
+	view := snapshot.Tx(p)
 	for _, k := range keys {
-		value, err := snapshot.Get(k)
-		if err != nil {
-			return nil, err
-		}
 		// A row that does not decode is left for the checker.
-		if row := (schema.Unlinked{}); value != nil && schema.Decode(value, &row) == nil {
+		if row := (schema.Unlinked{}); schema.Decode(view.Get(k), &row) == nil {
 			listed = append(listed, unlinked{schema.Number[paddock.Inode](k, 0), row.Time})
 		}
 	}
-	return listed, nil
+	return listed, view.Err()
 }
 
 // free frees the inodes in one transaction, and returns the keys of those that need another round.
@@ -143,13 +148,13 @@ func freeSome(tx store.Tx, batch []unlinked) (unfinished []unlinked) {
 	return nil
 }
 
-// spread calls do with batches of the items, at an even pace over spreadOver, and waits for it.
-func spread[T any](ctx context.Context, items []T, size int, do func([]T)) {
+// spread calls do with batches of the items, at an even pace over the given time, and waits for it.
+func spread[T any](ctx context.Context, items []T, size int, over time.Duration, do func([]T)) {
 	var running errgroup.Group
 	running.SetLimit(transactionsAtOnce)
 	start := time.Now()
 	for i := 0; i < len(items); i += size {
-		due := start.Add(spreadOver * time.Duration(i) / time.Duration(len(items)))
+		due := start.Add(over * time.Duration(i) / time.Duration(len(items)))
 		if !sleep(ctx, time.Until(due)) {
 			break
 		}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
+)
+
+type checked struct {
+	Files           int
+	DamagedFiles    int      `json:"damaged_files"`
+	DamagedPaths    []string `json:"damaged_paths"`
+	RepairedExtents int      `json:"repaired_extents"`
+}
+
+func expectCheck(t *testing.T, c *clustertest.Cluster, status int, args ...string) (report checked) {
+	t.Helper()
+	result := c.Run(append(args, "--json")...)
+	if result.Code != status || json.Unmarshal([]byte(result.Stdout), &report) != nil {
+		t.Fatalf("%v should exit with %d, but gave %+v", args, status, result)
+	}
+	return report
+}
+
+// rot changes the first byte of pattern on the servers' disks.
+func rot(t *testing.T, c *clustertest.Cluster, pattern []byte, servers ...string) {
+	t.Helper()
+	for _, server := range servers {
+		path := filepath.Join(c.Node(server).Data, "arenas")
+		all, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		disk, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer disk.Close()
+		if _, err := disk.WriteAt([]byte{^pattern[0]}, int64(bytes.Index(all, pattern))); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestFsckAndScrubReportRotAndExitAsFsckDoes(t *testing.T) {
+	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--mounts", "1")
+	mended, lost := []byte("one copy of this will rot"), []byte("and both of this")
+	for name, data := range map[string][]byte{"mended": mended, "lost": lost} {
+		if err := os.WriteFile(c.Mount(1, name), data, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	rot(t, c, mended, "block1")
+	if report := expectCheck(t, c, 0, "scrub", "--once"); report.Files != 2 || report.RepairedExtents != 1 {
+		t.Errorf("the scrub gave %+v", report)
+	}
+	c.Stop("mount1")
+	expectCheck(t, c, 0, "fsck", "--verify-data")
+
+	rot(t, c, lost, "block1", "block2")
+	expectCheck(t, c, 4, "fsck", "--verify-data")
+	if report := expectCheck(t, c, 1, "fsck", "--verify-data", "--repair"); report.DamagedFiles != 1 || !slices.Equal(report.DamagedPaths, []string{"/lost"}) {
+		t.Errorf("the repair gave %+v", report)
+	}
+	expectCheck(t, c, 0, "fsck", "--verify-data")
+
+	if result := c.Run("fsck", "--no-such-flag"); result.Code != 16 {
+		t.Errorf("bad usage gave %+v", result)
+	}
+	c.Stop("meta1")
+	if result := c.Run("fsck"); result.Code != 8 {
+		t.Errorf("with no server it gave %+v", result)
+	}
+}
