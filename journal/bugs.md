@@ -91,3 +91,9 @@ The scrubber now mends nothing in a file that has any fault that it may not mend
 
 Found by killing a repair at each step. A missing extent shows twice, and one of the two findings means that data is lost unless an earlier
 repair brings it back. The report counted it when it was found. A loss now counts when its repair is made, or when it is left.
+
+## A repair that never ended
+
+Found by random damage (seed 485). Bytes that are gone are mapped to an arena that does not exist, at offsets that each partition draws by
+itself. Two partitions drew the same one. The next round saw pieces that overlapped, gave both new offsets, and drew the same again.
+That arena is now exempt, and a repair that goes in circles stops and says that problems are left.

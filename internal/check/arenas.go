@@ -91,6 +91,10 @@ func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
 	if err := x.judgeRecord(ctx, a); err != nil {
 		return err
 	}
+	if a.id == lostArena {
+		// Each partition numbers its lost pieces by itself, so they may overlap.
+		return x.eachOwner(ctx, a.id, a.owned.Ranges, x.judgeCopies)
+	}
 	if err := x.eachOwner(ctx, a.id, a.owned.Overlaps, x.judgeOverlap); err != nil {
 		return err
 	}
@@ -102,9 +106,6 @@ func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
 
 // missing returns the owned bytes that some copy lacks.
 func (a *arenaSurvey) missing() []block.Range {
-	if a.id == lostArena {
-		return a.owned.Ranges
-	}
 	everywhere := a.owned.Ranges
 	for _, held := range a.held {
 		everywhere = reclaim.Without(everywhere, reclaim.Without(everywhere, held))

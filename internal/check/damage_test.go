@@ -260,7 +260,7 @@ func TestTheScrubberFindsEachKindOfDamageAndDestroysNothing(t *testing.T) {
 // Some damage cannot be told from the truth, such as a mode that is other than it was. But none may
 // be left that fsck can see, and a file may fail or move only if a row of it, or of its path, was hit.
 func TestRandomDamageIsRepairedAndSparesOtherFiles(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withFarm(t, seed, func(f *farm) {
 				remount := f.unmount()
@@ -361,6 +361,18 @@ func (f *farm) repairUntil(steps int) (finished bool) {
 	})()
 	_, err := check.Fsck(ctx, router, pool, check.Options{Repair: true})
 	return err == nil
+}
+
+func TestLossesInSeveralPartitionsAreNotTakenForOneAnother(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.unmount()
+		for _, name := range []string{"a/b/large", "d/linked", "a/b/c/deep"} {
+			f.remove(f.ownerKey(name), f.extent(name).Key)
+		}
+		if report := f.fsck(check.Options{Repair: true}); report.DamagedFiles != 3 || report.DoubleOwnedExtents > 0 || report.Remaining > 0 {
+			t.Fatalf("%d files are damaged, after:%s", report.DamagedFiles, findingsOf(report))
+		}
+	})
 }
 
 func TestAStaleFindingRepairsNothing(t *testing.T) {

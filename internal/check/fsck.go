@@ -21,8 +21,8 @@ import (
 const (
 	// A round keeps this many findings to repair. The next finds the rest.
 	maxRepairsPerRound = 200_000
-	// maxIdleRounds ends a repair that keeps mending the same things.
-	maxIdleRounds = 64
+	// spareRounds ends a repair that goes in circles. Rounds that work through a backlog do not count.
+	spareRounds = 100
 )
 
 // Options say how a pass is to run.
@@ -106,33 +106,45 @@ type round struct {
 
 // settle repeats a step, repairing the earliest kind of finding each time, until it finds nothing or can do no more.
 func (c *checker) settle(ctx context.Context, step func(context.Context, *round) error) error {
-	for idle := 0; ; idle++ {
-		r, known := &round{problems: map[uint64]bool{}}, c.report.Problems
-		if err := errors.Join(c.plan(ctx), ctx.Err()); err != nil {
+	for spare, fruitless := spareRounds, 0; ; {
+		known := c.report.Problems
+		r, err := c.look(ctx, step)
+		if err != nil {
 			return err
 		}
-		if err := step(ctx, r); err != nil {
-			return err
-		}
-		if silent := c.report.Unexamined; len(silent) > 0 {
-			return fmt.Errorf("block server %s did not answer; start it, or remove it", strings.Join(silent, " and "))
-		}
-		if c.report.Problems > known {
-			idle = 0
-		}
-		if len(r.first) == 0 || !c.Repair || c.report.Remaining > 0 || idle == maxIdleRounds {
+		// A round that mends nothing gets one more, in case its findings were only stale.
+		if len(r.first) == 0 || !c.Repair || c.report.Remaining > 0 || spare == 0 || fruitless == 2 {
 			c.report.Remaining += int64(len(r.problems))
 			for _, f := range r.losses {
 				c.report.noteDamage(&f)
 			}
 			return nil
 		}
-		if mended, err := c.repair(ctx, r.first); err != nil {
+		if c.report.Problems < known+maxFindingsPerSubject {
+			spare--
+		}
+		mended, err := c.repair(ctx, r.first)
+		if err != nil {
 			return err
-		} else if !mended && idle > 0 {
-			idle = maxIdleRounds - 1 // one more look, in case they went by themselves
+		}
+		if fruitless++; mended {
+			fruitless = 0
 		}
 	}
+}
+
+func (c *checker) look(ctx context.Context, step func(context.Context, *round) error) (*round, error) {
+	r := &round{problems: map[uint64]bool{}}
+	if err := c.plan(ctx); err != nil {
+		return nil, err
+	}
+	if err := step(ctx, r); err != nil {
+		return nil, err
+	}
+	if silent := c.report.Unexamined; len(silent) > 0 {
+		return nil, fmt.Errorf("block server %s did not answer; start it, or remove it", strings.Join(silent, " and "))
+	}
+	return r, nil
 }
 
 func (c *checker) gather(r *round, reply *sliceReply) {

@@ -19,8 +19,9 @@ import (
 )
 
 var (
-	seeds   = flag.Int("seeds", 40, "how many times to plant random damage")
-	nothing = &wire.Empty{}
+	seeds     = flag.Uint64("seeds", 40, "how many times to plant random damage")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first")
+	nothing   = &wire.Empty{}
 )
 
 func (f *farm) connect(network wire.Network) (*route.Router, *wire.Pool) {
