@@ -105,8 +105,9 @@ type OpenRequest struct {
 
 // An ExtentsRequest asks where a file's bytes are, from an offset on.
 type ExtentsRequest struct {
-	Inode paddock.Inode
-	From  uint64
+	Inode       paddock.Inode
+	From        uint64
+	TrustClocks bool // as in LookupRequest
 }
 
 // An ExtentsReply has every extent between the offset asked for and Through, as of Attr.Version.

@@ -721,14 +721,15 @@ func (z *ExtentsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExtentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
 	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendBool(o, z.TrustClocks)
 	return
 }
 
@@ -757,6 +758,14 @@ func (z *ExtentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrustClocks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustClocks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -771,7 +780,7 @@ func (z *ExtentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtentsRequest) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

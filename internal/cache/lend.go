@@ -13,7 +13,7 @@ const (
 	maxLoan = 2 * time.Second
 
 	// A key is lent only during a streak: it has been in steady use for minStreak.
-	minStreak    = 2 * time.Second
+	minStreak    = time.Second
 	maxStreakGap = 10 * time.Second
 )
 
@@ -42,7 +42,7 @@ func (tx *Tx) Lend(k store.Key) time.Duration {
 	}
 	it.streakHit = tx.now
 	streak := tx.now.Sub(it.streakBegan)
-	loan := min(streak/4, tx.Lasts())
+	loan := min(streak/2, tx.Lasts())
 	if streak < minStreak || loan == 0 {
 		return 0
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// maxIdle is how long a watch is kept up while none of its keys is read.
 	maxIdle = 2 * time.Minute
+	// fetchPause lets wanted keys gather, while a cold cache is filling.
+	fetchPause = 50 * time.Millisecond
 	// A poll that takes longer than this has outlived any window.
 	pollTimeout = 5 * time.Second
 )
@@ -158,6 +160,7 @@ func (w *watch) fetchWanted(ctx context.Context) {
 			if reply, err := route.Call(ctx, w.cache.router, w.partition, grant.Fetch, request); err == nil {
 				w.keep(reply)
 			}
+			sleepUntil(ctx, time.Now().Add(fetchPause))
 		}
 	}
 }

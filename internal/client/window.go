@@ -37,7 +37,7 @@ func (f *file) windowAt(offset uint64) (window, bool) {
 }
 
 func (f *file) fetchWindow(ctx context.Context, from uint64) error {
-	reply, err := ask(ctx, f.client, f.inode.Partition(), api.Extents, &api.ExtentsRequest{Inode: f.inode, From: from})
+	reply, err := ask(ctx, f.client, f.inode.Partition(), api.Extents, &api.ExtentsRequest{Inode: f.inode, From: from, TrustClocks: !f.client.config.NoCache})
 	if err != nil {
 		return err
 	}

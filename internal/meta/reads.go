@@ -100,7 +100,7 @@ func (f *files) open(ctx context.Context, r *api.OpenRequest) (*api.ExtentsReply
 }
 
 func (f *files) extents(ctx context.Context, r *api.ExtentsRequest) (*api.ExtentsReply, error) {
-	return f.viewExtents(ctx, r.Inode, api.Caller{}, func(c *namespace.Call) (*api.ExtentsReply, error) { return c.Extents(r) })
+	return f.viewExtents(trusting(ctx, r.TrustClocks), r.Inode, api.Caller{}, func(c *namespace.Call) (*api.ExtentsReply, error) { return c.Extents(r) })
 }
 
 func (f *files) viewExtents(ctx context.Context, file paddock.Inode, caller api.Caller, run rule[api.ExtentsReply]) (*api.ExtentsReply, error) {

@@ -125,10 +125,11 @@ func (c *Client) start(ctx context.Context, method uint16, request Message) call
 	if !ok {
 		return call{err: conn.link.failure()}
 	}
-	if err := conn.link.send(ctx, header{kindCall, method, number}, request); err != nil {
+	if err := conn.link.queue(ctx, header{kindCall, method, number}, request); err != nil {
 		conn.take(number)
 		return call{err: err}
 	}
+	conn.link.flushLater()
 	return call{conn: conn, number: number, answered: answered}
 }
 
@@ -161,8 +162,7 @@ func (c *Client) notify(method uint16, request Message) bool {
 	conn.mu.Lock()
 	conn.ensureWatched()
 	conn.mu.Unlock()
-	_, err := conn.link.trySend(header{kind: kindNotice, method: method}, request)
-	return err == nil
+	return conn.link.post(header{kind: kindNotice, method: method}, request)
 }
 
 func (conn *connection) expect(waiter chan<- answer) (number uint32, ok bool) {
@@ -228,7 +228,7 @@ func (conn *connection) watch() {
 		}
 		if !conn.link.heard.Swap(false) {
 			quiet++
-			conn.link.trySend(header{kind: kindPing}, &Empty{})
+			conn.link.post(header{kind: kindPing}, &Empty{})
 			continue
 		}
 		quiet = 0

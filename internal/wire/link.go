@@ -62,9 +62,10 @@ type link struct {
 	wake   chan struct{}
 	head   [headerSize]byte
 
-	mu     sync.Mutex
-	queued []byte
-	room   chan struct{} // non-nil while senders wait; closed when queued is taken
+	mu            sync.Mutex
+	queued, spare []byte
+	writing       bool          // somebody has claimed the socket, and will see to whatever is queued
+	room          chan struct{} // non-nil while senders wait; closed when queued is taken
 }
 
 // largeBuffers lends write buffers to links, so that idle ones hold none.
@@ -103,10 +104,17 @@ func unavailable(cause error) error {
 	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, cause)
 }
 
-// send queues a frame, waiting for room if need be.
-func (l *link) send(ctx context.Context, h header, body Message) error {
+// post sends a frame in the background, unless the peer is far behind.
+func (l *link) post(h header, body Message) bool {
+	_, err := l.tryQueue(h, body)
+	l.flushLater()
+	return err == nil
+}
+
+// queue adds a frame, waiting for room if need be. The caller must then flush.
+func (l *link) queue(ctx context.Context, h header, body Message) error {
 	for {
-		room, err := l.trySend(h, body)
+		room, err := l.tryQueue(h, body)
 		if err != errBehind {
 			return err
 		}
@@ -120,8 +128,8 @@ func (l *link) send(ctx context.Context, h header, body Message) error {
 	}
 }
 
-// trySend queues a frame, or fails with errBehind and a channel to wait on.
-func (l *link) trySend(h header, body Message) (<-chan struct{}, error) {
+// tryQueue adds a frame, or fails with errBehind and a channel to wait on.
+func (l *link) tryQueue(h header, body Message) (<-chan struct{}, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	start := len(l.queued)
@@ -150,41 +158,67 @@ func (l *link) trySend(h header, body Message) (<-chan struct{}, error) {
 	binary.LittleEndian.PutUint16(head[6:], h.method)
 	binary.LittleEndian.PutUint32(head[8:], h.number)
 	l.queued = frame
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 	return nil, nil
 }
 
+// claim reports whether the caller is now the one that must write what is queued.
+func (l *link) claim() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	free := !l.writing && len(l.queued) > 0
+	l.writing = l.writing || free
+	return free
+}
+
+// flushLater has the link's own goroutine write what is queued.
+func (l *link) flushLater() {
+	if l.claim() {
+		l.wake <- struct{}{}
+	}
+}
+
+// flushNow spares a caller that can afford to block the waking of another goroutine.
+func (l *link) flushNow() {
+	if l.claim() && l.write() {
+		l.wake <- struct{}{}
+	}
+}
+
 func (l *link) writeLoop() {
-	var spare []byte
 	for {
 		select {
 		case <-l.wake:
+			for l.write() {
+			}
 		case <-l.ctx.Done():
 			return
 		}
-		l.mu.Lock()
-		batch := l.queued
-		l.queued = spare[:0]
-		if l.room != nil {
-			close(l.room)
-			l.room = nil
-		}
-		l.mu.Unlock()
-		if len(batch) > 0 {
-			if _, err := l.conn.Write(batch); err != nil {
-				l.cancel(err)
-				return
-			}
-		}
-		if spare = batch; cap(spare) > maxIdleBufferBytes {
-			lent := spare
-			largeBuffers.Put(&lent)
-			spare = nil
-		}
 	}
+}
+
+// write sends one batch. If more has been queued meanwhile it reports true, and the caller keeps its claim.
+func (l *link) write() (more bool) {
+	l.mu.Lock()
+	batch := l.queued
+	l.queued, l.spare = l.spare[:0], nil
+	if l.room != nil {
+		close(l.room)
+		l.room = nil
+	}
+	l.mu.Unlock()
+	if _, err := l.conn.Write(batch); err != nil {
+		l.cancel(err)
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if cap(batch) > maxIdleBufferBytes {
+		largeBuffers.Put(new(batch))
+	} else {
+		l.spare = batch
+	}
+	l.writing = len(l.queued) > 0
+	return l.writing
 }
 
 // receive reads the next frame. Its body is the caller's to keep.

@@ -111,7 +111,7 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 		if err != nil {
 			if errors.Is(err, paddock.ErrVersion) {
 				// Any frame shows the peer our version. It then hangs up.
-				l.trySend(header{kind: kindPong}, &Empty{})
+				l.post(header{kind: kindPong}, &Empty{})
 				conn.SetReadDeadline(time.Now().Add(time.Second))
 				l.in.Discard(MaxMessageBytes)
 			}
@@ -120,17 +120,19 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 		}
 		switch {
 		case h.kind == kindPing:
-			l.trySend(header{kind: kindPong}, &Empty{})
+			l.post(header{kind: kindPong}, &Empty{})
 		case h.kind == kindNotice:
 			s.run(l.ctx, peer, h.method, body)
 		case calls.Load() >= maxCallsPerConnection || bytes.Load() >= maxBytesPerConnection:
-			reply(l, h, nil, paddock.ErrBusy)
+			queueReply(l, h, nil, paddock.ErrBusy)
+			l.flushLater()
 		default:
 			calls.Add(1)
 			bytes.Add(int64(len(body)))
 			s.spawn(serving, func() {
 				message, err := s.run(l.ctx, peer, h.method, body)
-				reply(l, h, message, err)
+				queueReply(l, h, message, err)
+				l.flushNow()
 				calls.Add(-1)
 				bytes.Add(-int64(len(body)))
 			})
@@ -152,12 +154,12 @@ func (s *Server) run(ctx context.Context, peer Peer, id uint16, body []byte) (_ 
 	return m.run(ctx, body)
 }
 
-func reply(l *link, call header, message Message, err error) {
+func queueReply(l *link, call header, message Message, err error) {
 	if err == nil {
-		err = l.send(l.ctx, header{kindReply, call.method, call.number}, message)
+		err = l.queue(l.ctx, header{kindReply, call.method, call.number}, message)
 	}
 	if err != nil {
-		l.send(l.ctx, header{kindFailure, call.method, call.number}, failureOf(err))
+		l.queue(l.ctx, header{kindFailure, call.method, call.number}, failureOf(err))
 	}
 }
 
