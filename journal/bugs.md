@@ -97,3 +97,8 @@ repair brings it back. The report counted it when it was found. A loss now count
 Found by random damage (seed 485). Bytes that are gone are mapped to an arena that does not exist, at offsets that each partition draws by
 itself. Two partitions drew the same one. The next round saw pieces that overlapped, gave both new offsets, and drew the same again.
 That arena is now exempt, and a repair that goes in circles stops and says that problems are left.
+## A block server with an old disk was not shown as catching up
+
+Found by `TestAServerCatchesUpWhateverDiskItReturnsWith`, rarely. A server that is down and that no arena lists is marked as lacking nothing.
+The healer judged "down throughout my scan" by comparing two times, and a server that came up within one tick of the clock passed. It kept the
+mark while it was given arenas. Healing itself went on as it should. The healer now counts a server's comings and goings.

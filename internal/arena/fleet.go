@@ -29,6 +29,8 @@ type member struct {
 	upAt    time.Time // when it last answered well, or the term began
 	up      bool
 	overdue bool // it has been down for longer than the grace
+	// turns counts the times that it has gone down or come up.
+	turns int
 	// filling is how many copies it is being given now.
 	filling int
 	// empty says that no arena lists it, and that none will while it stays as it is.
@@ -192,7 +194,7 @@ func (t *term) probe(ctx context.Context, name string) {
 func (t *term) notice(before member, m *member, whyDown error) {
 	first := before.saidAt.IsZero()
 	if m.up != before.up || first {
-		m.empty = false
+		m.empty, m.turns = false, m.turns+1
 		wake(t.healer.wanted)
 	}
 	if m.lost() != before.lost() || m.said.Boot != before.said.Boot {

@@ -197,7 +197,7 @@ func (p *pass) publishPlan(atRisk int) {
 
 // passedOverSince reports whether the server has been unfit for new copies all the time since then.
 func (m member) passedOverSince(then member) bool {
-	stillDown := !then.up && m.upAt.Equal(then.upAt)
+	stillDown := !then.up && m.turns == then.turns
 	return stillDown || then.record.State != schema.Active && m.record.Orders == then.record.Orders
 }
 
