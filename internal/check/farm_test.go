@@ -42,6 +42,7 @@ var root client.Caller
 func withFarm(t *testing.T, seed uint64, test func(*farm)) {
 	shape := sim.Usual()
 	shape.Seed, shape.Meta, shape.Replicas, shape.Mounts, shape.LogLevel = seed, 1, 1, 1, slog.LevelError+1
+	shape.NoCache = true // or every rmdir would wait for a grant to end
 	withFarmOf(t, shape, test)
 }
 
