@@ -103,6 +103,23 @@ func TestACopyTooRecentForTheWitnessesIsCaughtByTheLeader(t *testing.T) {
 	})
 }
 
+func TestOfFiveReplicasTwoMayLoseTheirDisksAtOnce(t *testing.T) {
+	t.Parallel()
+	simulate(t, 5, 2, func(t *testing.T, c *cluster) {
+		c.config.Replicas = 5
+		c.boot()
+		c.put(key(0, "k"), "v")
+		for _, pair := range [][]*server{c.servers[:2], c.servers[2:4], c.servers[3:]} {
+			c.crash(pair...)
+			pair[0].fs, pair[1].fs = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+			c.start(pair...)
+			c.awaitHealth()
+		}
+		c.crash(c.servers[:2]...)
+		c.expect(key(0, "k"), "v")
+	})
+}
+
 func TestAWitnessThatLosesItsOwnDiskIsToldAgain(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {

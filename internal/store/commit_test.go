@@ -2,6 +2,9 @@ package store
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,6 +65,48 @@ func strikeCommit(c *cluster, delay time.Duration, strike func(*cluster)) int64 
 		c.t.Errorf("struck after %v, it was told %v and left %v", delay, told, counts)
 	}
 	return counts[0]
+}
+
+// Each goes ahead only if the other has not, and neither writes where it reads.
+func TestAComparePreparedElsewhereHoldsUntilTheDecision(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 3*time.Millisecond; delay += 300 * time.Microsecond {
+		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+			c.slowSyncs(time.Millisecond)
+			c.boot()
+			var went atomic.Int32
+			var both sync.WaitGroup
+			for home := range paddock.Partition(2) {
+				s := c.leader(home).store()
+				both.Go(func() {
+					time.Sleep(delay * time.Duration(home))
+					if s.Update(t.Context(), home, func(tx Tx) error {
+						if tx.Get(key(1-home, "went")) != nil {
+							return syscall.EEXIST
+						}
+						return put(key(home, "went"), "yes")(tx)
+					}) == nil {
+						went.Add(1)
+					}
+				})
+			}
+			if both.Wait(); went.Load() != 1 {
+				t.Errorf("%v apart, %d went ahead", delay, went.Load())
+			}
+		})
+	}
+}
+
+func TestADeposedLeaderDoesNotSayThatAPartIsFinished(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		old := c.leader(0)
+		c.net.Isolate(old.name)
+		if _, err := old.store().leader(0).serveFinish(t.Context(), &outcome{ID: txID{Number: 1}, Committed: true}); err == nil {
+			t.Error("it answered for a part that its successor may have prepared")
+		}
+	})
 }
 
 func TestACommitLeavesNoRecordsBehindEvenIfItsCoordinatorDies(t *testing.T) {

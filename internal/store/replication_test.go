@@ -198,6 +198,20 @@ func TestAReplicaThatTheLogHasLeftBehindGetsASnapshotThatSurvivesCrashes(t *test
 	})
 }
 
+func TestTheLogIsNotCutBeyondWhatTheStateHasFlushed(t *testing.T) {
+	t.Parallel()
+	const bytes = 96 << 10 // more than one of so many partitions keeps of its log, and less than fills a write buffer
+	simulate(t, 1, 128, func(t *testing.T, c *cluster) {
+		c.boot()
+		fill(c, 0, bytes)
+		time.Sleep(time.Second)
+		c.put(key(1, "k"), "syncs the log")
+		c.crash(c.servers[0])
+		c.start(c.servers[0])
+		c.expectOnlyFrom(c.servers[0], 0, bytes)
+	})
+}
+
 func TestANewLeaderWhoseOnlyFollowerNeedsASnapshotSendsIt(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {

@@ -250,14 +250,16 @@ func (n *node) answerProbe(asked *probe) {
 	if from == nil {
 		return
 	}
-	asked.From, asked.Questions = from.us, slices.DeleteFunc(asked.Questions, func(q question) bool {
-		if int(q.Partition) >= len(n.slots) {
-			return true
-		}
-		seen := n.slots[q.Partition].seen.Load()
-		return seen == nil || seen.replica != q.Replica || seen.term > q.Term
-	})
+	asked.From, asked.Questions = from.us, slices.DeleteFunc(asked.Questions, func(q question) bool { return !n.canVouch(q) })
 	tellTerms.Notify(from.client, asked)
+}
+
+func (n *node) canVouch(q question) bool {
+	if int(q.Partition) >= len(n.slots) {
+		return false
+	}
+	seen := n.slots[q.Partition].seen.Load()
+	return seen != nil && seen.replica == q.Replica && seen.term <= q.Term
 }
 
 func (n *node) probeAnswered(answer *probe) {

@@ -1,0 +1,70 @@
+package host
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
+)
+
+// diskWith returns a disk on which a replica has written entries from index 1, and
+// then others over them from index 2. Entries are given by their terms.
+func diskWith(t *testing.T, first, second []uint64) *disk.Disk {
+	d, err := disk.Open(disk.Config{FS: vfs.NewMem(), Dir: "/", MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.Close() })
+	g := &group{log: &raftLog{keys: logKeysOf(0, 0)}, node: &node{logWrites: newMailbox[logWrite]()}}
+	for from, terms := range [][]uint64{first, second} {
+		m := &pb.Message{}
+		for i, term := range terms {
+			m.Entries = append(m.Entries, (&entry{Term: term, Index: uint64(1 + from + i)}).unpack())
+		}
+		g.queueWrite(m, false)
+	}
+	batch := d.Log.NewBatch()
+	for _, w := range g.node.logWrites.take(nil) {
+		w.addTo(batch, nil)
+	}
+	d.Log.Commit(batch, pebble.Sync)
+	return d
+}
+
+func TestALogIsReadBackInLineWithTheState(t *testing.T) {
+	for name, test := range map[string]struct {
+		second []uint64
+		state  progress
+		want   []uint64 // from the entry before the first; nil if the log is damaged
+	}{
+		"entries that were replaced stay gone":  {second: []uint64{3}, want: []uint64{0, 1, 3}},
+		"a snapshot within the log keeps it":    {state: progress{Applied: position{2, 1}, Transplanted: true}, want: []uint64{0, 1, 1, 2, 2}},
+		"a snapshot that disagrees empties it":  {state: progress{Applied: position{3, 5}, Transplanted: true}, want: []uint64{5}},
+		"a snapshot beyond its end empties it":  {state: progress{Applied: position{9, 2}, Transplanted: true}, want: []uint64{2}},
+		"an applied entry that it lacks is bad": {state: progress{Applied: position{9, 2}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log, err := openLog(diskWith(t, []uint64{1, 1, 2, 2}, test.second), 0, test.state, 0)
+			if (test.want == nil) != errors.Is(err, paddock.ErrCorrupt) {
+				t.Fatalf("got %v", err)
+			}
+			var got []uint64
+			if err == nil {
+				for index := log.start.Index; index <= log.last(); index++ {
+					term, _ := log.Term(index)
+					got = append(got, term)
+				}
+			}
+			if !slices.Equal(got, test.want) {
+				t.Errorf("the terms are %v, want %v", got, test.want)
+			}
+		})
+	}
+}
