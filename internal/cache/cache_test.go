@@ -182,6 +182,22 @@ func TestRecallWaitsOutALoan(t *testing.T) {
 	})
 }
 
+func TestKeyThatIsUsedInBurstsIsNeverLent(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		for i := range 1000 {
+			if time.Sleep(time.Millisecond); i%100 == 0 {
+				time.Sleep(time.Second)
+			}
+			c.Read(func(tx *cache.Tx) {
+				if loan := tx.Lend(input); loan > 0 {
+					f.Errorf("lent for %v", loan)
+				}
+			})
+		}
+	})
+}
+
 func TestOutputThatJustChangedIsNotGranted(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		c := f.mount("a")

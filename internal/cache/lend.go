@@ -12,17 +12,19 @@ const (
 	// maxLoan, with Slack, bounds how long a recall has to wait for a borrower.
 	maxLoan = 2 * time.Second
 
-	// A key is lent only during a streak: it has been in steady use for minStreak.
-	minStreak    = time.Second
-	maxStreakGap = 10 * time.Second
+	// A key is lent only once it has been in steady use for minStreak. A gap
+	// ends the streak if it is a quarter as long, or these bounds at least and at most.
+	minStreak      = time.Second
+	minGap, maxGap = 200 * time.Millisecond, time.Second
 )
 
 // An item is a granted key.
 type item struct {
 	value []byte
 	// lentUntil is when no borrower can be using it any more.
-	lentUntil              time.Time
-	streakBegan, streakHit time.Time
+	lentUntil time.Time
+	// A streak is known to go on until its last use, or the end of the loan that hides its uses.
+	streakBegan, streakLasts time.Time
 }
 
 // Lend passes on what the transaction has read to a borrower that cannot be made to
@@ -31,21 +33,23 @@ type item struct {
 // recall may hold, and misses look-ups that are on their way. So a recall simply waits.
 //
 // To keep that rare, the loan grows with the time for which k has been in steady
-// use. A directory that is made, filled and renamed in a moment is never lent.
+// use. A directory that is made, filled and renamed in a moment is never lent,
+// and nor is one that is only visited now and then, as by a recursive delete.
 func (tx *Tx) Lend(k store.Key) time.Duration {
 	if tx.Get(k); tx.err != nil {
 		return 0
 	}
 	it := tx.read[len(tx.read)-1]
-	if tx.now.Sub(it.streakHit) > maxStreakGap {
+	if tx.now.Sub(it.streakLasts) > min(max(it.streakLasts.Sub(it.streakBegan)/4, minGap), maxGap) {
 		it.streakBegan = tx.now
 	}
-	it.streakHit = tx.now
+	it.streakLasts = later(it.streakLasts, tx.now)
 	streak := tx.now.Sub(it.streakBegan)
 	loan := min(streak/2, tx.Lasts())
 	if streak < minStreak || loan == 0 {
 		return 0
 	}
+	it.streakLasts = tx.now.Add(loan)
 	until := tx.now.Add(loan + Slack)
 	for _, it := range tx.read {
 		it.lentUntil = later(it.lentUntil, until)
