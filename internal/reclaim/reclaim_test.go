@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -204,4 +205,50 @@ func allocated(c *sim.Cluster) (total int64) {
 		total += server.Disk().Allocated()
 	}
 	return total
+}
+
+// Each step of reclaiming is a call, and its caller or its server may lose power before the answer leaves.
+func TestReclaimingSurvivesAPowerCutAtAnyStep(t *testing.T) {
+	for _, method := range []string{"Census", "reclaim.DiscardDead", "reclaim.ListPieces", "block.Discard", "block.Fetch", "TakeArena", "block.Write", "block.Drop"} {
+		for side, name := range []string{"caller", "server"} {
+			t.Run(method+"/"+name, func(t *testing.T) {
+				run(t, func(c *sim.Cluster, a, b *sim.Mount) {
+					const files, length = 12, 100
+					c.Must(a.Mkdir("dir"))
+					for i := range files {
+						c.Must(a.WriteFile(fmt.Sprint("dir/", i), contents(byte(i), length)))
+					}
+					// Restarts retire the arena, and what is left in it is then too little to keep it for.
+					sim.Together(c.Blocks, (*sim.Node).Kill)()
+					c.AwaitHealth()
+					over := strikeOnce(c, method, side)
+					c.Must(a.Unmount())
+					c.Must(b.Unlink("dir/0"))
+					c.Await("the power has gone and come back", 2*time.Minute, over.Load)
+					c.AwaitHealth()
+					awaitLive(c, time.Minute, (files-1)*length)
+					for i := 1; i < files; i++ {
+						expectFile(c, b, fmt.Sprint("dir/", i), contents(byte(i), length))
+					}
+					c.Must(b.RemoveAll("."))
+					c.CheckOffline()
+					c.AwaitEmptyDisks()
+				})
+			})
+		}
+	}
+}
+
+func strikeOnce(c *sim.Cluster, method string, side int) (over *atomic.Bool) {
+	struck, over := new(atomic.Bool), new(atomic.Bool)
+	c.Watch(func(a sim.Answer) {
+		if a.Method == method && !struck.Swap(true) {
+			restart := c.Node([]string{a.Caller, a.Server}[side]).CutPower()
+			time.AfterFunc(time.Second, func() {
+				restart()
+				over.Store(true)
+			})
+		}
+	})
+	return over
 }
