@@ -29,7 +29,8 @@ farm. Dropping the oldest makes an attacker open thousands of connections within
 ## Buffers under TLS
 
 `crypto/tls` makes a system call for each 16 KiB record, in each direction. `credential.socket` gathers them in a borrowed
-256 KiB buffer, so an idle connection holds none. `go test -bench Stream ./internal/credential` compares the two.
+256 KiB buffer, so an idle connection holds none. In three runs of `go test -bench Stream ./internal/credential` on a
+quiet machine, one loopback connection carried 1,023-1,323 MB/s bare and 1,424-1,774 MB/s buffered.
 
 A wrong turn: the benchmark hung at first. A large first write made TLS shake hands while the buffer was held, so the
 hello never left. `Dial` and `Identify` always finish the handshake before anything is written.
