@@ -180,10 +180,7 @@ func TestAReplicaThatTheLogHasLeftBehindGetsASnapshotThatSurvivesCrashes(t *test
 			if behind.life.Load() == nil {
 				c.start(behind)
 			}
-			c.eventually("a snapshot was on its way", func() bool {
-				staged, _ := behind.fs.List("data/staging")
-				return len(staged) > 0
-			})
+			c.eventually("a snapshot was on its way", behind.isStaging)
 			c.crash(victim)
 			c.start(victim)
 		}
@@ -196,6 +193,27 @@ func TestAReplicaThatTheLogHasLeftBehindGetsASnapshotThatSurvivesCrashes(t *test
 		c.expectOnlyFrom(behind, 0, bytes)
 		c.expect(key(0, "gone"), "")
 	})
+}
+
+func TestASnapshotWhoseSenderIsGoneLeavesNothingOnDisk(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		behind := c.servers[2]
+		c.crash(behind)
+		fill(c, 0, 4<<20)
+		time.Sleep(time.Second)
+		c.start(behind)
+		c.eventually("a snapshot was on its way", behind.isStaging)
+		c.stop(c.servers[0])
+		c.stop(c.servers[1])
+		c.eventually("it was dropped", func() bool { return !behind.isStaging() })
+	})
+}
+
+func (s *server) isStaging() bool {
+	staged, _ := s.fs.List("data/staging")
+	return len(staged) > 0
 }
 
 func TestTheLogIsNotCutBeyondWhatTheStateHasFlushed(t *testing.T) {

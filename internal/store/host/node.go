@@ -122,7 +122,7 @@ func (n *node) run(ctx context.Context) error {
 	cancel()
 	n.workers.Wait()
 	for p := range n.slots {
-		n.slots[p].dropArrival()
+		n.slots[p].dropArrival(0)
 	}
 	return n.disk.Close()
 }

@@ -95,21 +95,27 @@ func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error
 type arrival struct {
 	stream, next uint64
 	staging      *disk.Staging
+	// stopWatching calls off the dropping of it when its sender's connection ends.
+	stopWatching func() bool
 }
 
 func stagingName(p paddock.Partition, stream uint64) string { return fmt.Sprintf("%d-%x", p, stream) }
 
-func (s *slot) dropArrival() {
+// dropArrival gives up the snapshot of that stream, or of any if it is zero.
+func (s *slot) dropArrival(stream uint64) {
 	s.receiving <- struct{}{}
 	defer func() { <-s.receiving }()
-	s.replaceArrival(nil)
+	if s.arrival != nil && (stream == 0 || stream == s.arrival.stream) {
+		s.discardArrival()
+	}
 }
 
-func (s *slot) replaceArrival(next *arrival) {
+func (s *slot) discardArrival() {
 	if s.arrival != nil {
+		s.arrival.stopWatching()
 		s.arrival.staging.Close()
+		s.arrival = nil
 	}
-	s.arrival = next
 }
 
 // receiveChunk answers by where the replica now stands. The sender may have missed
@@ -145,8 +151,9 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 	}
 	if c.Number == 0 {
 		start, end := stateSpan(c.Partition)
-		slot.replaceArrival(nil)
+		slot.discardArrival()
 		slot.arrival = &arrival{stream: c.Stream, staging: n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)}
+		slot.arrival.stopWatching = context.AfterFunc(ctx, func() { slot.dropArrival(c.Stream) })
 	}
 	a := slot.arrival
 	if a == nil || a.stream != c.Stream || a.next != c.Number {
@@ -154,7 +161,7 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 	}
 	a.next++
 	if err := a.add(c); err != nil {
-		slot.replaceArrival(nil)
+		slot.discardArrival()
 		return err
 	}
 	if !c.Last {
@@ -188,6 +195,7 @@ func (n *node) install(ctx context.Context, c *chunk, slot *slot) error {
 		if !n.wants(c) {
 			return nil
 		}
+		slot.arrival.stopWatching()
 		slot.arrival = nil
 		return n.rebuild(c.Partition, func() error {
 			defer staging.Close()
@@ -202,7 +210,7 @@ func (n *node) install(ctx context.Context, c *chunk, slot *slot) error {
 		return err
 	}
 	if done == nil {
-		slot.replaceArrival(nil)
+		slot.discardArrival()
 		return errUnwanted
 	}
 	_, err = await(ctx, n, done)
