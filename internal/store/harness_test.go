@@ -189,6 +189,9 @@ func (c *cluster) boot() {
 	c.t.Helper()
 	c.start(c.servers...)
 	c.awaitHealth()
+	for p := range paddock.Partition(c.config.Partitions) {
+		c.leader(p) // it has been elected, but may still be sitting out its interregnum
+	}
 }
 
 func (c *cluster) stop(s *server) {
