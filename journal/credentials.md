@@ -39,6 +39,7 @@ hello never left. `Dial` and `Identify` always finish the handshake before anyth
 
 - **A pidfile can lie**, since a number is used again after SIGKILL. Each node also holds a lock beside it, and `down` asks the kernel who has that.
 - **Ports** come from outside the range for outgoing connections. Otherwise a mount that redials a dead server can be given that server's own port.
+  Probing them was not enough: on a machine that was starting dozens of clusters, a server once found its port taken. `internal/cluster/ports.go` now reserves them.
 - **`up` waits as systemd does**, on `$NOTIFY_SOCKET`, so there is one meaning of ready and every test uses it.
 
 ## What the rehearsal on separate hosts found

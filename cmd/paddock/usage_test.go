@@ -185,6 +185,21 @@ func TestAnotherFilesystemsDiskAndServersAreRefused(t *testing.T) {
 	wantFile(t, theirs.Mount(1, "frame"), "theirs")
 }
 
+func TestADiskOfALaterVersionIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	c.Must("down")
+	stamp := filepath.Join(c.Node("meta1").Data, "store", "STAMP")
+	text, err := os.ReadFile(stamp)
+	must(t, err)
+	writeFile(t, stamp, strings.Replace(string(text), `"format":`, `"format":9`, 1))
+	defer wantUntouched(t, c.Node("meta1").Data)()
+	wantOneLine(t, c.Run("up", "--detach"), "run the version that wrote it")
+	if stopped := cluster.Stopped(c.Nodes); len(stopped) != len(c.Nodes) {
+		t.Errorf("up failed, and stopped only %v", names(stopped))
+	}
+}
+
 func TestWhatIsRunningIsNotStartedTwice(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")

@@ -197,14 +197,17 @@ func TestAnothersDiskIsRefusedUntouched(t *testing.T) {
 		foreign.WriteAt([]byte("an ext4 superblock"), 1024)
 		damaged := owner.disk.Clone()
 		damaged.Rot([]byte("block1"))
+		later := owner.disk.Clone()
+		writeSector(later, 0, &label{Magic: [len(labelMagic)]byte([]byte(labelMagic)), Version: diskVersion + 1})
 		for want, c := range map[string]struct {
 			disk             *memdisk.Disk
 			filesystem, name string
 		}{
-			"belongs to block1":        {owner.disk.Clone(), "test", "block2"},
-			"another filesystem, test": {owner.disk.Clone(), "other", "block1"},
-			"not Paddock's":            {foreign, "test", "block1"},
-			"label is damaged":         {damaged, "test", "block1"},
+			"belongs to block1":         {owner.disk.Clone(), "test", "block2"},
+			"another filesystem, test":  {owner.disk.Clone(), "other", "block1"},
+			"not Paddock's":             {foreign, "test", "block1"},
+			"the release that wrote it": {later, "test", "block1"},
+			"label is damaged":          {damaged, "test", "block1"},
 		} {
 			before, after := make([]byte, 2*chunkBytes), make([]byte, 2*chunkBytes)
 			c.disk.ReadAt(before, 0)
@@ -213,6 +216,20 @@ func TestAnothersDiskIsRefusedUntouched(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), want) || !slices.Equal(before, after) {
 				r.Errorf("want %q and no change, got %v", want, err)
 			}
+		}
+	})
+}
+
+func FuzzADiskThatIsNotBlankIsNeverRelabelled(f *testing.F) {
+	f.Add([]byte(labelMagic))
+	f.Add([]byte("\x00XFSB"))
+	f.Fuzz(func(t *testing.T, start []byte) {
+		start = append(slices.Clone(start[:min(len(start), blankBytes-1)]), 1)
+		disk, after := memdisk.New(diskBytes), make([]byte, len(start))
+		disk.WriteAt(start, 0)
+		_, err := identify(disk, "test", "block1")
+		if disk.ReadAt(after, 0); err == nil || !slices.Equal(start, after) {
+			t.Errorf("got %v, and the disk now begins %.40q", err, after)
 		}
 	})
 }

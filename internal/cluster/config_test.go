@@ -25,7 +25,7 @@ func FuzzADescriptionThatLoadsKeepsItsServersInsideItsDirectory(f *testing.F) {
 	})
 }
 
-func TestFreeAddrsAreNotAmongThePortsOfOutgoingConnections(t *testing.T) {
+func TestFreeAddrsAreNeverGivenTwiceNorAmongThePortsOfOutgoingConnections(t *testing.T) {
 	text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
 	if err != nil {
 		t.Fatal(err)
@@ -33,13 +33,18 @@ func TestFreeAddrsAreNotAmongThePortsOfOutgoingConnections(t *testing.T) {
 	ephemeral := strings.Fields(string(text))
 	low, _ := net.LookupPort("tcp", ephemeral[0])
 	high, _ := net.LookupPort("tcp", ephemeral[1])
-	avoidable := low >= lowestPort+1000 || high <= highestPort-1000
-	for range 50 {
+	avoidable := low >= lowestPort+4000 || high <= highestPort-4000
+	given := map[string]bool{}
+	for range 75 {
 		addrs, err := FreeAddrs(20)
 		if err != nil || len(addrs) != 20 {
 			t.Fatalf("got %v, %v", addrs, err)
 		}
 		for _, addr := range addrs {
+			if given[addr] {
+				t.Fatalf("%s was given twice", addr)
+			}
+			given[addr] = true
 			if parsed, _ := net.ResolveTCPAddr("tcp", addr); avoidable && parsed.Port >= low && parsed.Port <= high {
 				t.Fatalf("%s is within %d-%d", addr, low, high)
 			}
