@@ -19,6 +19,11 @@ func tuneServer() {
 		ballast = make([]byte, 192<<20)
 		runtime.KeepAlive(ballast)
 	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		// The store sizes its shards by what it finds at the start.
+		all := runtime.GOMAXPROCS(0)
+		time.AfterFunc(2*time.Second, func() { fitProcessorsToLoad(min(minServerProcessors, all), all) })
+	}
 }
 
 // tuneMount does so for a mount, which shares its machine with renders or with hundreds of its kind.
@@ -27,13 +32,15 @@ func tuneMount() {
 		debug.SetGCPercent(200)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		go fitProcessorsToLoad(min(maxMountProcessors, runtime.GOMAXPROCS(1)))
+		go fitProcessorsToLoad(1, min(maxMountProcessors, runtime.GOMAXPROCS(1)))
 	}
 }
 
 const (
 	maxMountProcessors = 8
-	fittingPeriod      = 200 * time.Millisecond
+	// A server has some processors tied up in calls to the disk.
+	minServerProcessors = 4
+	fittingPeriod       = 200 * time.Millisecond
 	// Processors are doubled when they are busier than this, and halved when half as many would be well below it.
 	busyShare = 0.7
 )
@@ -41,16 +48,16 @@ const (
 // fitProcessorsToLoad keeps GOMAXPROCS as low as the work allows. While a processor is
 // idle, each goroutine that becomes ready wakes a thread to look for it, which on
 // a virtual machine costs more than serving a small request does.
-func fitProcessorsToLoad(most int) {
-	processors, spent, since := 1, cpuTime(), time.Now()
+func fitProcessorsToLoad(least, most int) {
+	processors, spent, since := runtime.GOMAXPROCS(0), cpuTime(), time.Now()
 	for range time.Tick(fittingPeriod) {
 		before, elapsed := spent, time.Since(since)
 		spent, since = cpuTime(), time.Now()
 		switch busy := float64(spent-before) / float64(elapsed) / float64(processors); {
 		case busy > busyShare && processors < most:
 			processors = min(2*processors, most)
-		case busy < busyShare/3 && processors > 1:
-			processors /= 2
+		case busy < busyShare/3 && processors > least:
+			processors = max(processors/2, least)
 		default:
 			continue
 		}
