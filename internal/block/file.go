@@ -131,7 +131,13 @@ func (f *File) WriteAt(data []byte, offset int64) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	return n, unix.SyncFileRange(int(f.flusher.Fd()), offset, int64(n), unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+	fd := int(f.flusher.Fd())
+	if err := unix.SyncFileRange(fd, offset, int64(n), unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER); err != nil {
+		return n, err
+	}
+	// Frames would push every input out of the page cache, and the next write can use these pages while they are warm.
+	unix.Fadvise(fd, offset, int64(n), unix.FADV_DONTNEED) // only advice
+	return n, nil
 }
 
 // Sync implements Disk.
