@@ -45,7 +45,7 @@ hello never left. `Dial` and `Identify` always finish the handshake before anyth
 ## What the rehearsal on separate hosts found
 
 Following `docs/install.md` in namespaces, a second `mount -a` failed. mount(8) compares the source in fstab with the
-mount table's, which said only "paddock". The helper now passes the source on. The rehearsal also resolves each host's
+mount table's, which said only "paddock". `mount.paddock` now passes the source on. The rehearsal also resolves each host's
 own name to 127.0.1.1, as Debian does, which is why a server that is known by name listens on every interface.
 
 ## The demo's refused write

@@ -121,6 +121,20 @@ func TestDownStopsTheNodesOfItsOwnDirectoryAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestANodeThatWasKilledAMomentAgoCountsAsStopped(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
+	writeFile(t, c.Mount(1, "frame"), "kept")
+	for _, n := range c.Nodes {
+		n.Signal(syscall.SIGKILL)
+	}
+	if stopped := cluster.Stopped(c.Nodes); len(stopped) != len(c.Nodes) {
+		t.Errorf("only %v count as stopped, so up would not start the rest", names(stopped))
+	}
+	c.Up()
+	wantFile(t, c.Mount(1, "frame"), "kept")
+}
+
 func TestUpInTheForegroundTakesTheClusterDownWhenInterrupted(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")

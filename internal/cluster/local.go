@@ -133,9 +133,13 @@ func WithRole(nodes []Node, roles ...string) []Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !slices.Contains(roles, n.Role) })
 }
 
-// Stopped returns the nodes that are not running.
+// Stopped returns the nodes that are not running, or were killed a moment ago.
 func Stopped(nodes []Node) []Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Pid() != 0 })
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool {
+		pid := n.Pid()
+		// It is asked for again because it may have ended, and been collected, while we looked.
+		return pid != 0 && !doomed(pid) && n.Pid() != 0
+	})
 }
 
 // StartAll starts the nodes, and returns once each is ready. After a failure, some may be running.

@@ -77,10 +77,11 @@ func (n Node) end(limit time.Duration, signals ...syscall.Signal) bool {
 	}
 	began := time.Now()
 	if !poll(limit, func() bool {
-		if time.Since(began) > time.Second {
+		ended := n.Pid() != pid
+		if !ended && time.Since(began) > time.Second {
 			release(pid, n.Mountpoint)
 		}
-		return n.Pid() != pid
+		return ended
 	}) {
 		return false
 	}

@@ -1,9 +1,9 @@
 package cluster
 
 import (
-	"bytes"
 	"fmt"
 	"os"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -56,10 +56,16 @@ func holder(path string) int {
 // release helps a killed mount to finish dying. One of its threads may be asleep in the
 // kernel, behind a request that it will now never answer. Only aborting the mount wakes it.
 func release(pid int, mountpoint string) {
-	if pid == 0 || mountpoint == "" {
-		return
-	}
-	if status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); bytes.Contains(status, []byte("\nState:\tZ")) {
+	if mountpoint != "" && doomed(pid) {
 		mount.Detach(mountpoint)
 	}
+}
+
+// doomedStatus matches /proc/PID/status once the first thread is a zombie, or SIGKILL (bit 8) is pending.
+var doomedStatus = regexp.MustCompile(`(?m)^(State:\tZ|ShdPnd:\t\w*[13579bdf]\w\w$)`)
+
+// doomed reports whether a process has been killed, although it may still hold its files.
+func doomed(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return doomedStatus.Match(status)
 }

@@ -20,7 +20,7 @@ type Process struct {
 	ended   chan struct{}
 }
 
-// Spawn starts argv in a session of its own, and appends its output to the file log.
+// Spawn starts argv apart from any terminal, and appends its output to the file log.
 func Spawn(argv []string, log string) (*Process, error) {
 	output, err := os.OpenFile(log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err != nil {
