@@ -13,8 +13,9 @@ import (
 
 const (
 	rememberedDirs = 1 << 16
-	// dropPatience is how long a look-up waits for the kernel to drop a name.
-	dropPatience = 50 * time.Millisecond
+	// How long a look-up waits for the kernel to drop a name, and how long its retry does.
+	dropPatience  = 50 * time.Millisecond
+	retryPatience = time.Second
 )
 
 // dirNames remembers the name by which the kernel knows each directory.
@@ -28,20 +29,26 @@ const (
 // may hold. The look-up then gives up waiting, the call fails, the name is dropped
 // as the call lets go, and the one retry that the kernel makes succeeds.
 type dirNames struct {
-	names *lru.Cache[paddock.Inode, schema.Link]
+	names *lru.Cache[paddock.Inode, dirName]
 	// dirs is the inverse, which shows whether an old name has gone to another directory.
 	dirs *lru.Cache[schema.Link, paddock.Inode]
 }
 
+type dirName struct {
+	schema.Link
+	// dropped, if not nil, closes once the kernel has dropped the name before this one.
+	dropped <-chan struct{}
+}
+
 func newDirNames() *dirNames {
-	names, _ := lru.New[paddock.Inode, schema.Link](rememberedDirs) // fails only for a size below 1
+	names, _ := lru.New[paddock.Inode, dirName](rememberedDirs) // fails only for a size below 1
 	dirs, _ := lru.New[schema.Link, paddock.Inode](rememberedDirs)
 	return &dirNames{names, dirs}
 }
 
-func (n *dirNames) set(dir paddock.Inode, name schema.Link) {
+func (n *dirNames) set(dir paddock.Inode, name dirName) {
 	n.names.Add(dir, name)
-	n.dirs.Add(name, dir)
+	n.dirs.Add(name.Link, dir)
 }
 
 // renamed follows a rename through this mount, in which the kernel moves the directory itself.
@@ -52,10 +59,10 @@ func (n *dirNames) renamed(r *api.RenameRequest) {
 	n.dirs.Remove(from)
 	n.dirs.Remove(to)
 	if sourceIsDir {
-		n.set(source, to)
+		n.set(source, dirName{Link: to})
 	}
 	if targetIsDir && r.Flags&unix.RENAME_EXCHANGE != 0 {
-		n.set(target, from)
+		n.set(target, dirName{Link: from})
 	}
 }
 
@@ -65,22 +72,30 @@ func (fs *filesystem) found(attr *api.Attr, name schema.Link) {
 		return
 	}
 	dir := attr.Inode
-	old, known := fs.dirNames.names.Get(dir)
-	holder, _ := fs.dirNames.dirs.Get(old)
-	if old == name && holder == dir {
+	old, _ := fs.dirNames.names.Get(dir)
+	holder, _ := fs.dirNames.dirs.Get(old.Link)
+	switch {
+	case holder == dir && old.Link == name:
+		awaitDrop(old.dropped, retryPatience)
+	case holder == dir && old.Dir != name.Dir:
+		dropped := make(chan struct{})
+		fs.dirNames.set(dir, dirName{name, dropped})
+		go func() {
+			defer close(dropped)
+			fs.device.ForgetName(uint64(old.Dir), old.Name)
+		}()
+		awaitDrop(dropped, dropPatience)
+	default:
+		fs.dirNames.set(dir, dirName{Link: name})
+	}
+}
+
+func awaitDrop(dropped <-chan struct{}, patience time.Duration) {
+	if dropped == nil {
 		return
 	}
-	fs.dirNames.set(dir, name)
-	if !known || old.Dir == name.Dir || holder != dir {
-		return
-	}
-	dropped := make(chan struct{})
-	go func() {
-		defer close(dropped)
-		fs.device.ForgetName(uint64(old.Dir), old.Name)
-	}()
 	select {
 	case <-dropped:
-	case <-time.After(dropPatience):
+	case <-time.After(patience):
 	}
 }
