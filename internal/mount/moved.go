@@ -51,11 +51,18 @@ func (n *dirNames) set(dir paddock.Inode, name dirName) {
 	n.dirs.Add(name.Link, dir)
 }
 
+// at returns the directory that has the name, unless that has been found elsewhere since.
+func (n *dirNames) at(name schema.Link) (paddock.Inode, bool) {
+	dir, _ := n.dirs.Peek(name)
+	latest, _ := n.names.Peek(dir)
+	return dir, latest.Link == name
+}
+
 // renamed follows a rename through this mount, in which the kernel moves the directory itself.
 func (n *dirNames) renamed(r *api.RenameRequest) {
 	from, to := schema.Link{Dir: r.FromDir, Name: r.FromName}, schema.Link{Dir: r.ToDir, Name: r.ToName}
-	source, sourceIsDir := n.dirs.Peek(from)
-	target, targetIsDir := n.dirs.Peek(to)
+	source, sourceIsDir := n.at(from)
+	target, targetIsDir := n.at(to)
 	n.dirs.Remove(from)
 	n.dirs.Remove(to)
 	if sourceIsDir {

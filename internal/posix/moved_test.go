@@ -21,4 +21,12 @@ func aDirectoryMovedElsewhereCanBeMovedAgain(t *testing.T, here, there string) {
 	rename(here, "b/d", "a/d")
 	rename(there, "a/d", "b/d")
 	rename(here, "b/d", "c/d")
+
+	// A file that is renamed from one of the directory's old names is not the directory.
+	rename(there, "c/d", "b/d")
+	expect(t, "look-up", unix.Access(filepath.Join(here, "b/d"), unix.F_OK), nil)
+	expect(t, "mknod", unix.Mknod(filepath.Join(here, "c/d"), unix.S_IFREG, 0), nil)
+	rename(here, "c/d", "c/f")
+	rename(there, "b/d", "a/d")
+	rename(here, "a/d", "c/d")
 }
