@@ -46,6 +46,7 @@ type File interface {
 	Read(into []byte, offset int64) (int, error)
 	// Write ignores offset if the file was opened with O_APPEND.
 	Write(data []byte, offset int64) error
+	Truncate(size int64) error
 	// TryLock is flock(2) with LOCK_EX and LOCK_NB.
 	TryLock() error
 	Sync() error
@@ -68,7 +69,7 @@ type Mount struct {
 type Config struct {
 	Seed   uint64
 	Mounts []Mount
-	// Pause is about how long a worker rests between two steps. Each mount has ten workers.
+	// Pause is about how long a worker rests between two steps. Each mount has eleven workers.
 	Pause time.Duration
 	// Hold is the longest that a file is left open. It should exceed the lease.
 	Hold time.Duration

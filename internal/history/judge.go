@@ -74,8 +74,8 @@ func (r *Record) Judge(patience time.Duration) *Verdict {
 // rightly includes unpublished bytes, which others cannot see and which may be lost.
 func withoutDirtyReads(calls []*Call) []*Call {
 	return slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool {
-		return c.Verb != verbWrite && slices.ContainsFunc(calls, func(w *Call) bool {
-			return w.Verb == verbWrite && w.Mount == c.Mount && w.overlaps(c)
+		return !c.isEdit() && slices.ContainsFunc(calls, func(w *Call) bool {
+			return w.isEdit() && w.Mount == c.Mount && w.overlaps(c)
 		})
 	})
 }
@@ -140,7 +140,7 @@ func (v *Verdict) deadline(c *Call) (Time, bool) {
 		v.broke(Whole, "%v %s: %s: %s", c.Began, c.Mount, c.Subject, c.Garbled)
 		return 0, false
 	}
-	if c.Verb != verbWrite && !c.Unknown {
+	if !c.isEdit() && !c.Unknown {
 		return c.Ended, true
 	}
 	fenced := v.record.fencedBy(c.Mount, c.Tied)

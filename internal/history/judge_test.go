@@ -1,6 +1,7 @@
 package history
 
 import (
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,7 @@ func fenceAt(t Time) []Roll {
 func TestJudgeTellsGoodHistoriesFromBad(t *testing.T) {
 	move := Call{Verb: verbRename, Name: "a/0", To: "b/0"}
 	racingMoves := []Call{on("m1", 1, 2, publish("a/0", one)), on("m1", 3, 6, move), on("m2", 4, 5, move)}
+	wholeOne := Call{Verb: verbRead, Size: 16, Sum: crc32.ChecksumIEEE(one.bytes())}
 	failure := []Complaint{{Mount: "m1", Error: "EIO", Opened: 200, Began: 200, Ended: 210}}
 	for _, test := range []struct {
 		name, subject string
@@ -96,6 +98,8 @@ func TestJudgeTellsGoodHistoriesFromBad(t *testing.T) {
 			Calls: []Call{on("m1", 1, 2, write(one)), on("m1", 3, 6, write(two)), on("m2", 4, 5, read(one)), on("m2", 4, 5, read(two))}}},
 		{"a file stays torn", "overwrite-1/file", Linearizable, Record{
 			Calls: []Call{on("m1", 1, 4, write(one)), on("m1", 2, 3, write(two)), on("m2", 5, 6, read(one)), on("m2", 5, 6, read(two))}}},
+		{"a truncation is undone", "edits-1/f", Linearizable, Record{Calls: inTurn(write(one), Call{Verb: verbTruncate}, wholeOne)}},
+		{"an unknown truncation is absent", "edits-1/f", "", Record{Calls: inTurn(write(one), lost(Call{Verb: verbTruncate}), wholeOne)}},
 		{"two hold a lock at once", "locks-1/log", Linearizable, Record{Calls: inTurn(read(), read(), write(one), write(two), read(one, two))}},
 		{"a lock changes hands", "locks-1/log", "", Record{Calls: inTurn(write(one), Call{Verb: verbWrite, Stamp: two, Size: 16}, read(one, two))}},
 

@@ -26,7 +26,7 @@ type workload struct {
 
 func workloads() []*workload {
 	return []*workload{namesWorkload(), inputsWorkload(), ringWorkload(),
-		overwriteWorkload(), appendWorkload(), framesWorkload(), locksWorkload()}
+		overwriteWorkload(), appendWorkload(), framesWorkload(), editsWorkload(), locksWorkload()}
 }
 
 // workloadOf returns the workload that a subject belongs to.
@@ -52,8 +52,20 @@ type room struct {
 
 	calls, unknowns, written atomic.Int64
 
-	mu     sync.Mutex
-	frames []string
+	mu    sync.Mutex
+	files []string // that workers have added
+}
+
+func (r *room) addFile(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.files = append(r.files, name)
+}
+
+func (r *room) listFiles() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.files
 }
 
 // A Load is a set of workers, and their record.

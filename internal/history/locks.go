@@ -41,7 +41,7 @@ func (v *visit) withLock(fn func(w *writer, size int64)) bool {
 func stepLocks(v *visit) {
 	v.withLock(func(w *writer, size int64) {
 		v.linger(pick(v.worker, 0, 0, v.load.config.Pause, v.load.config.Hold/2))
-		w.write(v.stampForLog(), size)
+		w.write(v.stampForRoom(), size)
 	})
 }
 

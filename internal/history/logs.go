@@ -30,13 +30,14 @@ func stepAppend(v *visit) {
 		v.stat(Call{Subject: v.path(logName), Verb: verbStat}, logName)
 	default:
 		if w, ok := v.openWriter(logName, os.O_WRONLY|os.O_APPEND); ok {
-			w.write(v.stampForLog(), 0)
+			w.write(v.stampForRoom(), 0)
 			w.close()
 		}
 	}
 }
 
-func (v *visit) stampForLog() Stamp {
+// stampForRoom draws a write whose bytes will stay in the room.
+func (v *visit) stampForRoom() Stamp {
 	s := v.stamp(v.length())
 	v.room.written.Add(int64(s.length()))
 	return s
@@ -50,12 +51,10 @@ func stepFrames(v *visit) {
 		return
 	}
 	defer w.close()
-	v.room.mu.Lock()
-	v.room.frames = append(v.room.frames, name)
-	v.room.mu.Unlock()
+	v.room.addFile(name)
 	var size int64
 	for writes := 1 + v.random.IntN(4); writes > 0 && !w.failed; writes-- {
-		s := v.stampForLog()
+		s := v.stampForRoom()
 		w.write(s, size)
 		size += int64(s.length())
 		v.linger(v.load.config.Hold / 2)
@@ -66,21 +65,15 @@ func stepFrames(v *visit) {
 	}
 }
 
-func (r *room) listFrames() []string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.frames
-}
-
 // peekAtFrame reads one of the newest frames, which may well be unfinished.
 func (v *visit) peekAtFrame() {
-	if frames := v.room.listFrames(); len(frames) > 0 {
+	if frames := v.room.listFiles(); len(frames) > 0 {
 		v.readLog(pick(v.worker, frames[max(0, len(frames)-2*len(v.load.config.Mounts)):]...))
 	}
 }
 
 func auditFrames(v *visit) {
-	for _, name := range v.room.listFrames() {
+	for _, name := range v.room.listFiles() {
 		v.readLog(name)
 	}
 }

@@ -99,6 +99,7 @@ func (fd descriptor) Write(data []byte, offset int64) error {
 	return err
 }
 
-func (fd descriptor) TryLock() error { return unix.Flock(int(fd), unix.LOCK_EX|unix.LOCK_NB) }
-func (fd descriptor) Sync() error    { return unix.Fsync(int(fd)) }
-func (fd descriptor) Close() error   { return unix.Close(int(fd)) }
+func (fd descriptor) Truncate(size int64) error { return unix.Ftruncate(int(fd), size) }
+func (fd descriptor) TryLock() error            { return unix.Flock(int(fd), unix.LOCK_EX|unix.LOCK_NB) }
+func (fd descriptor) Sync() error               { return unix.Fsync(int(fd)) }
+func (fd descriptor) Close() error              { return unix.Close(int(fd)) }

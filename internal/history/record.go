@@ -50,7 +50,8 @@ const (
 	verbRmdir    Verb = "rmdir"
 	verbMoveIn   Verb = "move-in"
 	verbMoveOut  Verb = "move-out"
-	verbWrite    Verb = "write" // it ends with the fsync or close that follows it
+	verbWrite    Verb = "write"    // it ends with the fsync or close that follows it
+	verbTruncate Verb = "truncate" // and so does this
 	// Observations.
 	verbStat Verb = "stat"
 	verbFind Verb = "find" // whether Name exists
@@ -71,8 +72,9 @@ type Call struct {
 
 	Errno   syscall.Errno
 	Unknown bool
-	// Size is what a stat said, or the offset of a write.
+	// Size is what a stat or a read saw, or the offset of an edit.
 	Size int64
+	Sum  uint32
 	Saw  []Stamp
 	// Garbled says why the bytes that were read are not whole writes.
 	Garbled string
@@ -87,6 +89,9 @@ func (c *Call) String() string {
 	if c.Stamp != 0 {
 		words = append(words, c.Stamp.String())
 	}
+	if c.isEdit() && c.Size != 0 {
+		words = append(words, fmt.Sprint("at ", c.Size))
+	}
 	if c.Mode != 0 {
 		words = append(words, fmt.Sprintf("%#o", c.Mode))
 	}
@@ -95,7 +100,7 @@ func (c *Call) String() string {
 		words = append(words, "-> unknown")
 	case c.Errno != 0:
 		words = append(words, "->", c.Errno.Error())
-	case c.Verb == verbStat:
+	case c.Verb == verbStat || c.Sum != 0:
 		words = append(words, fmt.Sprintf("-> %dB", c.Size))
 	case c.Verb == verbRead:
 		words = append(words, fmt.Sprintf("-> %d ending %v", len(c.Saw), c.Saw[max(0, len(c.Saw)-3):]))
@@ -105,6 +110,8 @@ func (c *Call) String() string {
 
 // gave reports whether the call's answer allows for this one.
 func (c *Call) gave(errno syscall.Errno) bool { return c.Unknown || c.Errno == errno }
+
+func (c *Call) isEdit() bool { return c.Verb == verbWrite || c.Verb == verbTruncate }
 
 func (c *Call) overlaps(other *Call) bool { return c.Began < other.Ended && other.Began < c.Ended }
 

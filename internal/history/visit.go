@@ -69,7 +69,7 @@ func (v *visit) readShared(name string, offset int64) (c Call, data []byte, ok b
 	return Call{Subject: f.path, Verb: verbRead, Began: f.opened, Ended: v.load.Now()}, data, ok
 }
 
-// A writer records writes, which are confirmed only by the fsync or close that follows them.
+// A writer records edits, which are confirmed only by the fsync or close that follows them.
 type writer struct {
 	v       *visit
 	file    *openFile
@@ -83,9 +83,17 @@ func (v *visit) openWriter(name string, flags int) (*writer, bool) {
 }
 
 func (w *writer) write(content Stamp, offset int64) {
-	c := Call{Subject: w.file.path, Verb: verbWrite, Stamp: content, Size: offset, Began: w.v.load.Now(), Tied: w.file.tied}
+	w.edit(Call{Verb: verbWrite, Stamp: content, Size: offset}, func() error { return w.file.write(content.bytes(), offset) })
+}
+
+func (w *writer) truncate(size int64) {
+	w.edit(Call{Verb: verbTruncate, Size: size}, func() error { return w.file.truncate(size) })
+}
+
+func (w *writer) edit(c Call, call func() error) {
+	c.Subject, c.Began, c.Tied = w.file.path, w.v.load.Now(), w.file.tied
 	w.pending = append(w.pending, c)
-	w.failed = w.file.write(content.bytes(), offset) != nil || w.failed
+	w.failed = call() != nil || w.failed
 }
 
 func (w *writer) sync()  { w.settle(w.file.sync()) }

@@ -180,6 +180,10 @@ func (f *openFile) write(data []byte, offset int64) error {
 	return f.w.doSince(f.opened, "write", f.path, func() error { return f.file.Write(data, offset) })
 }
 
+func (f *openFile) truncate(size int64) error {
+	return f.w.doSince(f.opened, verbTruncate, f.path, func() error { return f.file.Truncate(size) })
+}
+
 func (f *openFile) sync() error  { return f.w.doSince(f.opened, "fsync", f.path, f.file.Sync) }
 func (f *openFile) close() error { return f.w.doSince(f.opened, "close", f.path, f.file.Close) }
 

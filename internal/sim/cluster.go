@@ -51,14 +51,16 @@ type Shape struct {
 	// Latency and SyncTime are never zero, so that a fault can come between any two steps.
 	Latency, SyncTime time.Duration
 	// Dawdle is the longest wait between two parts of one write(2).
-	Dawdle   time.Duration
-	NoCache  bool
-	LogLevel slog.Level
+	Dawdle time.Duration
+	// MetaDiskBytes is what a metadata server is told of its disk. On a small one it keeps short logs.
+	MetaDiskBytes uint64
+	NoCache       bool
+	LogLevel      slog.Level
 }
 
 // Usual returns the shape that `paddock up` makes, but with fewer mounts.
 func Usual() Shape {
-	return Shape{Meta: 3, Block: 3, Mounts: 2, Partitions: 4, Replicas: 3, Copies: 2,
+	return Shape{Meta: 3, Block: 3, Mounts: 2, Partitions: 4, Replicas: 3, Copies: 2, MetaDiskBytes: 100 << 30,
 		Lease: 10 * time.Second, Patience: 2 * time.Minute, Latency: time.Millisecond, SyncTime: time.Millisecond}
 }
 

@@ -32,6 +32,7 @@ func faults() []func(*strike) {
 		(*strike).moveReplicas,
 		(*strike).moveCopies,
 		(*strike).scrub,
+		(*strike).interruptCompaction,
 	}
 }
 
@@ -122,16 +123,20 @@ func (x *strike) disturb(a, b string) {
 
 // ambushed are the calls that are steps of something longer, which a fault should catch half done.
 func ambushed() []string {
-	return []string{"Make", "Link", "Remove", "Rename", "Publish", "Publish", "Join", "TakeArena", "Census",
+	return []string{"Make", "Link", "Remove", "Rename", "Publish", "Publish", "Join", "TakeArena", "Census", "SetLock", "SetAttr", "grant.Poll", "grant.Fetch",
 		"block.Write", "block.Open", "block.Close", "block.Discard", "block.Merge",
 		"store.Prepare", "store.Prepare", "store.Prepare", "store.Finish", "store.Commit", "store.Inquire", "host.SendChunk"}
 }
 
 // awaitAnswer returns as soon as a server has carried out a call of the method, and before it replies.
 func (x *strike) awaitAnswer(method string) (_ Answer, ok bool) {
+	return x.awaitAnswerThat(stormLength, func(a Answer) bool { return a.Method == method && a.Caller != adminName })
+}
+
+func (x *strike) awaitAnswerThat(limit time.Duration, matches func(Answer) bool) (_ Answer, ok bool) {
 	sprung := make(chan Answer)
 	defer x.Watch(func(a Answer) {
-		if a.Method == method && a.Err == nil && a.Caller != adminName {
+		if a.Err == nil && matches(a) {
 			select {
 			case sprung <- a:
 				time.Sleep(time.Nanosecond)
@@ -142,7 +147,7 @@ func (x *strike) awaitAnswer(method string) (_ Answer, ok bool) {
 	select {
 	case a := <-sprung:
 		return a, true
-	case <-time.After(stormLength):
+	case <-time.After(limit):
 		return Answer{}, false
 	}
 }

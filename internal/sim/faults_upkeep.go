@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -30,6 +33,24 @@ func (x *strike) moveCopies() {
 		x.setState(name, schema.Draining)
 		return func() { x.setState(name, schema.Active) }
 	})
+}
+
+// interruptCompaction retires arenas by restarting a block server, which makes them
+// worth compacting, and strikes once a compactor has begun. That is a long wait, so it often declines.
+func (x *strike) interruptCompaction() {
+	if x.Shape.Seed%3 != 0 {
+		return
+	}
+	b := x.anyBlock()
+	x.inflict("kill", []string{b.Name}, b.Kill)
+	if _, ok := x.awaitAnswerThat(25*time.Second, func(a Answer) bool {
+		join, ok := a.Request.(*api.JoinRequest)
+		return ok && join.Purpose == schema.ForUpkeep
+	}); ok {
+		x.load.Hurry()
+		x.waitSteps(40)
+		x.hurt(pick(x.random, x.anyMeta().Node, x.anyBlock().Node))
+	}
 }
 
 // scrub makes a whole pass beside the load. Faults may cut it short, but must not make it see what is not there.

@@ -179,6 +179,12 @@ func (f *openFile) Write(data []byte, offset int64) error {
 	}
 }
 
+func (f *openFile) Truncate(size int64) error {
+	defer f.lock(f.handle.Inode())()
+	_, err := f.handle.Truncate(f.ctx, uint64(size))
+	return f.answer(err)
+}
+
 func (f *openFile) TryLock() error {
 	return f.answer(f.handle.TryLock(f.ctx, schema.Lock{Flock: true, Exclusive: true, Last: math.MaxInt64}))
 }

@@ -18,8 +18,6 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-const metaDiskBytes = 100 << 30
-
 // A MetaServer is a metadata server and its disk.
 type MetaServer struct {
 	*Node
@@ -42,7 +40,7 @@ func (m *MetaServer) prepare(l *life) func() error {
 		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease,
 		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
 		BlockServers: Names(c.Blocks),
-		Network:      l.network, FS: errorfs.Wrap(sizedFS{m.disk, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
+		Network:      l.network, FS: errorfs.Wrap(sizedFS{m.disk, c.Shape.MetaDiskBytes, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
 		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name), Opened: m.store.Store,
 	}
 	for _, name := range Names(c.Metas[:c.Shape.Meta]) {
@@ -169,13 +167,14 @@ func isCommit() bool {
 // A sizedFS is a disk that says how full it is.
 type sizedFS struct {
 	vfs.FS
+	bytes   uint64
 	fillers *atomic.Int32
 }
 
 func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	free := uint64(metaDiskBytes / 2)
+	free := fs.bytes / 2
 	if fs.fillers.Load() > 0 {
-		free = 1 << 20
+		free = fs.bytes / 1000
 	}
-	return vfs.DiskUsage{TotalBytes: metaDiskBytes, AvailBytes: free, UsedBytes: metaDiskBytes - free}, nil
+	return vfs.DiskUsage{TotalBytes: fs.bytes, AvailBytes: free, UsedBytes: fs.bytes - free}, nil
 }

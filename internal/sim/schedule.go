@@ -71,6 +71,7 @@ func drawShape(random *rand.Rand) Shape {
 		Latency:  pick(random, 200*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 		SyncTime: pick(random, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
 	}
+	shape.MetaDiskBytes = pick[uint64](random, 256<<10, 2<<20, 100<<30)
 	shape.Block = max(shape.Block, shape.Copies)
 	if shape.Meta == 5 {
 		shape.Replicas = pick(random, 3, 5)
