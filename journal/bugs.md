@@ -102,3 +102,15 @@ That arena is now exempt, and a repair that goes in circles stops and says that 
 Found by `TestAServerCatchesUpWhateverDiskItReturnsWith`, rarely. A server that is down and that no arena lists is marked as lacking nothing.
 The healer judged "down throughout my scan" by comparing two times, and a server that came up within one tick of the clock passed. It kept the
 mark while it was given arenas. Healing itself went on as it should. The healer now counts a server's comings and goings.
+
+## Two nodes both won the same rename
+
+Found by reading the kernel, and at first excused by the judge. A test of racing renames met it in its eighth round. The kernel looks up
+the source and then the target; if the other node's rename falls between, it finds one inode twice and reports success without asking.
+A renaming thread that meets an inode again now gets a second node id for it (`mount/twins.go`). The judge no longer excuses it for root.
+
+## A reader got the zeros that pad a cached page
+
+The kernel takes in a greater size before it drops the padded last page. Reading files that had changed lately without the page cache hid
+this, and we called the rest a narrow race. Five threads on one still file that then grew met it within seconds. Pages are now dropped
+before the kernel hears of the size (`mount/growth.go`).

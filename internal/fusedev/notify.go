@@ -14,12 +14,10 @@ import (
 const revokeAgainAfter = 10 * time.Millisecond
 
 // ForgetAttributes makes the kernel ask again for the node's attributes, and ignore those on their way. It waits for no lock.
-func (d *Device) ForgetAttributes(node uint64) { d.invalidate(node, math.MaxUint64) }
+func (d *Device) ForgetAttributes(node uint64) { d.ForgetPages(node, math.MaxUint64) }
 
-// ForgetPages is ForgetAttributes that also drops the node's pages. It waits for reads and writes of them.
-func (d *Device) ForgetPages(node uint64) { d.invalidate(node, 0) }
-
-func (d *Device) invalidate(node, from uint64) {
+// ForgetPages is ForgetAttributes that also drops the node's pages from an offset on. It waits for reads and writes of them.
+func (d *Device) ForgetPages(node, from uint64) {
 	body := binary.NativeEndian.AppendUint64(nil, node)
 	body = binary.NativeEndian.AppendUint64(body, from)
 	d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))

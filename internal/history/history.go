@@ -77,7 +77,7 @@ type Config struct {
 	MaxWriteBytes int
 	// Recovery is how long after a fault a call may still wait, or fail because of it.
 	Recovery time.Duration
-	// Kernel says that calls pass through Linux, which answers some by itself.
+	// Kernel says that Linux may answer a rename by itself, as it does where a mount cannot trace its callers.
 	Kernel bool
 }
 

@@ -24,10 +24,16 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
-	if f := fs.files.get(in.Fh()); f != nil {
+	f := fs.files.get(in.Fh())
+	if f != nil {
 		answer.Attr, err = f.Attr(r.ctx)
 	} else {
 		answer, err = fs.client.Stat(r.ctx, r.inode)
+	}
+	if f != nil && f.padded && f.Pristine() {
+		fs.holdBackSize(&answer.Attr)
+	} else {
+		fs.admitSize(&answer.Attr)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	status := r.end(err)
@@ -48,6 +54,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		attr, err = f.SetAttr(r.ctx, r.caller, request)
 	} else {
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
+	}
+	if request.Set&api.SetSize == 0 {
+		fs.admitSize(&attr) // a truncation holds pages locked, and clears the padding itself
 	}
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)

@@ -17,6 +17,7 @@ import (
 type openFile struct {
 	*client.Handle
 	direct bool
+	padded bool // it reads through the page cache; see growth
 	// lockedAt is the file's version when a lock was last taken through the handle.
 	lockedAt atomic.Uint64
 	// version is the file's when it was opened.
@@ -65,15 +66,17 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
 		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
 	}
+	if f.padded = !f.direct && flags&syscall.O_ACCMODE == syscall.O_RDONLY; f.padded {
+		fs.growth.opened(f.LastAttr())
+	}
+	fs.admitSize(new(f.LastAttr()))
 	if fs.pages.keep(f) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	out.Fh = fs.files.add(f)
 }
 
-// mayBeGrowing picks the files whose readers bypass the page cache. A cached last page is
-// padded with zeros, and the kernel takes in a greater size before it drops that page. If
-// one thread learns the size while another reads, the reader gets the padding as data.
+// mayBeGrowing picks the files whose readers bypass the page cache, which is slow to follow them (see growth).
 // The more often a file has changed, the longer it must lie still to be taken as finished.
 func mayBeGrowing(attr *api.Attr) bool {
 	const longestSeconds = 60
@@ -147,5 +150,8 @@ func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f := fs.files.remove(in.Fh)
 	fs.pages.closed(f)
+	if f.padded {
+		fs.growth.closed(f.Inode())
+	}
 	f.Release()
 }

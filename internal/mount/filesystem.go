@@ -21,6 +21,8 @@ type filesystem struct {
 	threads  *threads
 	dirNames *dirNames
 	pages    *pages
+	growth   growth
+	twins    twins
 	files    table[*openFile]
 	dirs     table[*openDir]
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.

@@ -53,7 +53,8 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	}
 	if version := f.LastAttr().Version; err == nil && f.lockedAt.Swap(version) != version {
 		// The last holder's bytes must not hide behind cached pages, or mapped ones.
-		fs.device.ForgetPages(in.NodeId)
+		fs.admitSize(new(f.LastAttr()))
+		fs.device.ForgetPages(in.NodeId, 0)
 	}
 	return r.endChange(err)
 }

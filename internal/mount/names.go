@@ -5,7 +5,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 )
@@ -16,8 +15,14 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err == nil {
 		err = fs.checkSpecial(&answer.Attr, r.caller, thread(in.Pid))
 	}
-	fs.found(&answer.Attr, schema.Link{Dir: r.inode, Name: name})
+	fs.admitSize(&answer.Attr)
 	fillEntry(out, &answer.Attr)
+	link := schema.Link{Dir: r.inode, Name: name}
+	if fs.twins.needed(sighting{thread(in.Pid), answer.Inode, link}) {
+		out.NodeId |= twinBit
+		return r.end(err)
+	}
+	fs.found(&answer.Attr, link)
 	status := r.end(err)
 	if r.prompt() {
 		out.SetEntryTimeout(answer.NameLasts)
@@ -49,7 +54,8 @@ func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.M
 
 func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	attr, err := fs.client.Link(r.ctx, r.caller, paddock.Inode(in.Oldnodeid), r.inode, name)
+	attr, err := fs.client.Link(r.ctx, r.caller, inodeOf(in.Oldnodeid), r.inode, name)
+	fs.admitSize(&attr)
 	fillEntry(out, &attr)
 	return r.endChange(err)
 }
@@ -66,7 +72,8 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: paddock.Inode(in.Newdir), ToName: to, Flags: in.Flags}
+	fs.twins.forget(thread(in.Pid))
+	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: inodeOf(in.Newdir), ToName: to, Flags: in.Flags}
 	err := fs.client.Rename(r.ctx, r.caller, request)
 	if err == nil {
 		fs.dirNames.renamed(&request)

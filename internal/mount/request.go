@@ -42,7 +42,7 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 	caller := thread(header.Pid)
 	return request{
 		ctx:    ctx,
-		inode:  paddock.Inode(header.NodeId),
+		inode:  inodeOf(header.NodeId),
 		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.groups, Within: caller.within},
 		began:  time.Now(),
 		log:    fs.log,

@@ -1,0 +1,71 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
+)
+
+func TestOnlyOneOfTwoRacingRenamesWins(t *testing.T) {
+	c := clustertest.Start(t)
+	for round := range 400 {
+		from, to := fmt.Sprint("todo", round), fmt.Sprint("taken", round)
+		if round%4 == 0 {
+			must(t, os.Mkdir(c.Mount(1, from), 0o755))
+		} else {
+			put(t, c.Mount(1), from, nil)
+		}
+		var errs [2]error
+		var racers sync.WaitGroup
+		for i := range errs {
+			racers.Go(func() {
+				time.Sleep(time.Duration(i*round%40) * 50 * time.Microsecond)
+				errs[i] = syscall.Rename(c.Mount(i+1, from), c.Mount(i+1, to))
+			})
+		}
+		racers.Wait()
+		if (errs[0] == nil) == (errs[1] == nil) || !errors.Is(errors.Join(errs[:]...), fs.ErrNotExist) {
+			t.Fatalf("round %d: the renames gave %v", round, errs)
+		}
+	}
+}
+
+func TestReadersOfAStillFileThatGrowsNeverSeeItsPadding(t *testing.T) {
+	c := clustertest.Start(t)
+	line := []byte("another line\n")
+	for round := range 40 {
+		name := fmt.Sprint("log", round)
+		put(t, c.Mount(1), name, line)
+		must(t, os.Chtimes(filepath.Join(c.Mount(1), name), time.Time{}, time.Unix(1, 0)))
+		reader, writer := open(t, c.Mount(2), name, os.O_RDONLY), open(t, c.Mount(1), name, os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+		var done atomic.Bool
+		var threads sync.WaitGroup
+		for i := range 6 {
+			threads.Go(func() {
+				for got := make([]byte, 4096); !done.Load(); {
+					if i == 0 {
+						reader.Stat()
+					} else if n, _ := reader.ReadAt(got, 0); bytes.IndexByte(got[:n], 0) >= 0 {
+						t.Errorf("read %q", got[:n])
+						return
+					}
+				}
+			})
+		}
+		for range 25 {
+			write(t, writer, line)
+		}
+		done.Store(true)
+		threads.Wait()
+	}
+}
