@@ -1,0 +1,115 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"time"
+)
+
+// An event is one line of a record: something that a client did, or that was done to the cluster.
+//
+// A change is recorded twice, before it is tried and when it returns, so that one whose recorder
+// was killed is still known. The judge keeps the later line.
+type event struct {
+	Op      op     `json:"op"`
+	Host    string `json:"host"`            // whose clock gave the times
+	Mount   string `json:"mount,omitempty"` // HOST:MOUNTPOINT; for a fault, the one that it hurts, or "*"
+	Subject string `json:"subject,omitempty"`
+	Value   value  `json:"value,omitempty"`
+	Offset  int64  `json:"offset,omitempty"` // in a ledger
+	Locked  int64  `json:"locked,omitempty"` // when the ledger's lock had been taken
+	Start   int64  `json:"start"`            // nanoseconds since 1970
+	End     int64  `json:"end,omitempty"`    // 0 until it has returned
+	Refused bool   `json:"refused,omitempty"`
+	Garbled bool   `json:"garbled,omitempty"`
+	Err     string `json:"err,omitempty"`
+}
+
+type op string
+
+const (
+	opWrite    op = "write"    // gave the subject a value, unless it was refused
+	opRemove   op = "remove"   // made the subject absent; if refused, found it so
+	opRead     op = "read"     // found a value
+	opAppend   op = "append"   // appended to a ledger under its lock, and synced
+	opLock     op = "lock"     // took a ledger's lock
+	opFound    op = "found"    // the read-back met this value in a ledger
+	opReadBack op = "readback" // everything was read through this mount
+	opHang     op = "hang"     // calls were still waiting long after the load ended
+
+	opFault  op = "fault"  // from the injection until the cluster was whole again
+	opFence  op = "fence"  // a call of paddock fence
+	opOutage op = "outage" // all this while there was no metadata majority
+)
+
+const never = math.MaxInt64
+
+func now() int64 { return time.Now().UnixNano() }
+
+func (e *event) changes() bool { return e.Op == opWrite || e.Op == opRemove || e.Op == opAppend }
+
+func (e *event) answered() bool { return e.End != 0 && e.Err == "" }
+
+func (e *event) confirmed() bool { return e.changes() && e.answered() && !e.Refused }
+
+func (e *event) String() string {
+	clock := func(t int64) string { return time.Unix(0, t).UTC().Format("15:04:05.000000") }
+	end := "never"
+	if e.End != 0 {
+		end = clock(e.End)
+	}
+	return fmt.Sprintf("[%s %s %s=%d %s..%s %s]", e.Mount, e.Op, e.Subject, e.Value, clock(e.Start), end, e.Err)
+}
+
+// A recordFile is written without a buffer, so that SIGKILL loses none of it.
+type recordFile struct {
+	file *os.File
+	host string
+}
+
+func openRecord(path, host string) (*recordFile, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	return &recordFile{file, host}, err
+}
+
+func (r *recordFile) add(e event) {
+	e.Host = r.host
+	if err := json.NewEncoder(r.file).Encode(e); err != nil {
+		panic(err) // A record with gaps would convict the innocent.
+	}
+}
+
+// loadRecord returns a file's events, each change once. The last line may have been cut short.
+func loadRecord(path string) ([]*event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var events []*event
+	begun := map[event]*event{}
+	lines := bufio.NewScanner(file)
+	for lines.Scan() {
+		e := new(event)
+		if err := json.Unmarshal(lines.Bytes(), e); err != nil {
+			if lines.Scan() {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+			break
+		}
+		key := event{Op: e.Op, Mount: e.Mount, Subject: e.Subject, Value: e.Value, Start: e.Start}
+		if first := begun[key]; first != nil {
+			*first = *e
+			delete(begun, key)
+			continue
+		}
+		if e.End == 0 {
+			begun[key] = e
+		}
+		events = append(events, e)
+	}
+	return events, lines.Err()
+}
