@@ -76,11 +76,11 @@ func (t *trial) printStalls() {
 	table.Flush()
 }
 
-// lockFreed says how long after a mount was hurt others had taken every lock that it then held.
+// lockFreed says how long after a mount was hurt others had taken every lock that it lost.
 func (t *trial) lockFreed(fault *event) string {
 	var longest int64
 	for _, held := range t.byOp[opAppend] {
-		if held.Mount != fault.Mount || held.Locked > fault.Start || held.End < fault.Start {
+		if held.Mount != fault.Mount || held.Locked > fault.Start || held.End < fault.Start || held.answered() {
 			continue
 		}
 		wait := int64(never)
