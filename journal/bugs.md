@@ -116,3 +116,18 @@ A renaming thread that meets an inode again now gets a second node id for it (`m
 The kernel takes in a greater size before it drops the padded last page. Reading files that had changed lately without the page cache hid
 this, and we called the rest a narrow race. Five threads on one still file that then grew met it within seconds. Pages are now dropped
 before the kernel hears of the size (`mount/growth.go`).
+## A recall that overtook a look-up was lost
+
+Found in review, and shown on a real kernel. The mount answered a look-up from its cache, with a timeout, for a file that the kernel had evicted. The file's
+recall came before the caller had run. The kernel, which did not yet know the inode, ignored it, and then believed the old size for 2 s: an `open` in that
+instant read the new bytes, cut at the old length. A recall that the kernel ignores is now made again, once any answer on its way has arrived.
+
+## A file that was being freed read as a shorter file
+
+Found in review. A file of over 512 extents is freed in steps, each of which lowered its size. A mount that was paused and fenced, with the file still open,
+could wake between two steps and get a clean end of file where it should get an error. The first step now marks the inode, and it gives `ESTALE` from then on.
+
+## A leader that was suspended could extend a window
+
+Found in review. A leader trusts its peers' last confirmation for 250 ms of polls, and measured that on the steady clock alone, which stands still
+while a machine is suspended. On waking it could extend a mount's window beyond what its successor would wait out. It now asks the wall clock too.

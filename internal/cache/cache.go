@@ -40,18 +40,20 @@ type Cache struct {
 	watches  map[paddock.Partition]*watch
 	keys     int
 	sighted  []uint32
-	recalled func(store.Key)
+	recalled func(store.Key) (heeded bool)
 }
 
 // New returns an empty cache. It sends nothing until a key is wanted.
 func New(router *route.Router) *Cache {
-	c := &Cache{router: router, seed: maphash.MakeSeed(), watches: map[paddock.Partition]*watch{}, recalled: func(store.Key) {}}
+	c := &Cache{router: router, seed: maphash.MakeSeed(), watches: map[paddock.Partition]*watch{}, recalled: func(store.Key) bool { return true }}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
 
 // OnRecall names a function that must have returned for each recalled key before the recall is confirmed.
-func (c *Cache) OnRecall(recalled func(store.Key)) {
+// It reports false if the borrower knows nothing of the key. That may be because
+// the key is still on its way there, and it is then called again once Slack has passed.
+func (c *Cache) OnRecall(recalled func(store.Key) (heeded bool)) {
 	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -3,6 +3,7 @@ package cache_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -179,6 +180,30 @@ func TestRecallWaitsOutALoan(t *testing.T) {
 		if took := f.replace(c); took < loan+cache.Slack {
 			f.Errorf("a key that was lent for %v changed after %v", loan, took)
 		}
+	})
+}
+
+func TestRecallThatOvertakesAnAnswerIsMadeAgain(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		var believed atomic.Bool
+		c.OnRecall(func(store.Key) bool { return believed.Swap(false) })
+		c.Read(func(tx *cache.Tx) { tx.Get(input); tx.Lasts() })
+		time.AfterFunc(cache.Slack/2, func() { believed.Store(true) })
+		f.replace(c)
+		if time.Sleep(cache.Slack); believed.Load() {
+			t.Error("the borrower keeps the old value")
+		}
+	})
+}
+
+func TestRecallDoesNotWaitForABorrowerThatHasLongForgotten(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		c.OnRecall(func(store.Key) bool { return false })
+		c.Read(func(tx *cache.Tx) { tx.Get(input); tx.Lasts() })
+		time.Sleep(cache.Slack)
+		f.wantPrompt("the change", f.replace(c))
 	})
 }
 

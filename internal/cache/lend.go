@@ -23,6 +23,8 @@ type item struct {
 	value []byte
 	// lentUntil is when no borrower can be using it any more.
 	lentUntil time.Time
+	// arrivesBy is when the last answer that rests on it has surely reached its borrower.
+	arrivesBy time.Time
 	// A streak is known to go on until its last use, or the end of the loan that hides its uses.
 	streakBegan, streakLasts time.Time
 }
@@ -58,7 +60,33 @@ func (tx *Tx) Lend(k store.Key) time.Duration {
 }
 
 // Lasts returns how long a borrower that heeds recalls may keep what the transaction has read.
-func (tx *Tx) Lasts() time.Duration { return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan) }
+func (tx *Tx) Lasts() time.Duration {
+	for _, it := range tx.read {
+		it.arrivesBy = tx.now.Add(Slack)
+	}
+	return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan)
+}
+
+// reclaim returns once no borrower can be using the dropped items. It reports false if the cache is closed first.
+func (c *Cache) reclaim(dropped map[store.Key]*item) bool {
+	c.mu.Lock()
+	recalled := c.recalled
+	c.mu.Unlock()
+	var until time.Time
+	var unheeded []store.Key
+	for k, it := range dropped {
+		if until = later(until, it.lentUntil); !recalled(k) {
+			until, unheeded = later(until, it.arrivesBy), append(unheeded, k)
+		}
+	}
+	if !sleepUntil(c.ctx, until) {
+		return false
+	}
+	for _, k := range unheeded {
+		recalled(k)
+	}
+	return true
+}
 
 func later(a, b time.Time) time.Time {
 	if b.After(a) {

@@ -99,34 +99,32 @@ func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
 	if err != nil || reply.Lapsed {
 		return false
 	}
-	lentUntil, recalled, keep := w.heed(reply, sent, request.Stage == grant.Begin)
-	for _, k := range reply.Recalled {
-		recalled(store.Key(k))
-	}
+	dropped, keep := w.heed(reply, sent, request.Stage == grant.Begin)
 	request.Done = reply.Position
-	return keep && sleepUntil(w.cache.ctx, lentUntil)
+	return keep && w.cache.reclaim(dropped)
 }
 
 // heed drops what the reply recalls and extends the window, in one step. If the window
 // closed before the reply came, changes may have gone ahead unannounced, so it stays closed.
-func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (lentUntil time.Time, recalled func(store.Key), keep bool) {
+func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (dropped map[store.Key]*item, keep bool) {
 	c := w.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	dropped = map[store.Key]*item{}
 	for _, k := range reply.Recalled {
 		delete(w.fetching, store.Key(k))
 		if it := w.items[store.Key(k)]; it != nil {
-			lentUntil = later(lentUntil, it.lentUntil)
+			dropped[store.Key(k)] = it
 			delete(w.items, store.Key(k))
 			c.keys--
 		}
 	}
 	now := time.Now()
 	if !first && !w.open(now) {
-		return lentUntil, c.recalled, false
+		return dropped, false
 	}
 	w.closes = later(w.closes, sent.Add(reply.Window))
-	return lentUntil, c.recalled, !w.full && now.Sub(w.used) < maxIdle
+	return dropped, !w.full && now.Sub(w.used) < maxIdle
 }
 
 // dropAll takes the watch out of the cache, unless Close has, and says when its last loan ends.

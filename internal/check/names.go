@@ -149,7 +149,7 @@ func (q *inquiry) adopt(id paddock.Inode, record *schema.Inode) {
 
 // attach makes link the inode's only name.
 func (q *inquiry) attach(id paddock.Inode, record *schema.Inode, link schema.Link) {
-	record.Links = []schema.Link{link}
+	record.Links, record.Freeing = []schema.Link{link}, false
 	q.save(id, record)
 	schema.Put(q.tx, entryKey(link), &schema.Entry{Inode: id, Type: typeOf(record)})
 	q.tx.Max(schema.ChangeTimeKey(link.Dir), time.Now().UnixNano())

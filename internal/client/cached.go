@@ -24,12 +24,11 @@ type Answer struct {
 	partial              bool // see Walk
 }
 
-// OnRecall names a function that must make the kernel forget an inode's attributes before it returns.
-func (c *Client) OnRecall(forget func(paddock.Inode)) {
-	c.cache.OnRecall(func(k store.Key) {
-		if schema.TableOf(k) != schema.Entries {
-			forget(schema.Number[paddock.Inode](k, 0))
-		}
+// OnRecall names a function that must make the kernel forget an inode's attributes before it returns,
+// or report that the kernel does not know the inode.
+func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
+	c.cache.OnRecall(func(k store.Key) bool {
+		return schema.TableOf(k) == schema.Entries || forget(schema.Number[paddock.Inode](k, 0))
 	})
 }
 

@@ -14,13 +14,14 @@ import (
 const revokeAgainAfter = 10 * time.Millisecond
 
 // ForgetAttributes makes the kernel ask again for the node's attributes, and ignore those on their way. It waits for no lock.
-func (d *Device) ForgetAttributes(node uint64) { d.ForgetPages(node, math.MaxUint64) }
+// It reports false if the kernel does not know the node, and so will still believe a look-up that is on its way.
+func (d *Device) ForgetAttributes(node uint64) bool { return d.ForgetPages(node, math.MaxUint64) }
 
 // ForgetPages is ForgetAttributes that also drops the node's pages from an offset on. It waits for reads and writes of them.
-func (d *Device) ForgetPages(node, from uint64) {
+func (d *Device) ForgetPages(node, from uint64) (heeded bool) {
 	body := binary.NativeEndian.AppendUint64(nil, node)
 	body = binary.NativeEndian.AppendUint64(body, from)
-	d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
+	return d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
 }
 
 // ForgetName takes a name out of the kernel's cache. It waits for the directory's lock.
@@ -32,9 +33,13 @@ func (d *Device) ForgetName(dir uint64, name string) {
 }
 
 // notify fails only if the kernel has nothing to forget.
-func (d *Device) notify(code int32, body []byte) {
+func (d *Device) notify(code int32, body []byte) (heeded bool) {
 	frame := append(appendOutHeader(nil, outHeaderBytes+len(body), code, 0), body...)
-	d.raw.Control(func(fd uintptr) { syscall.Write(int(fd), frame) })
+	d.raw.Control(func(fd uintptr) {
+		_, err := syscall.Write(int(fd), frame)
+		heeded = err == nil
+	})
+	return heeded
 }
 
 // revoke undoes the timeouts in a reply. Whoever set them checked that it was in
@@ -47,7 +52,8 @@ func (d *Device) revoke(r request, reply []byte) {
 		}
 	case opLookup:
 		entry := (*fuse.EntryOut)(unsafe.Pointer(&reply[0]))
-		if entry.AttrTimeout() > 0 {
+		if entry.AttrTimeout() > 0 && !d.ForgetAttributes(entry.NodeId) {
+			time.Sleep(revokeAgainAfter)
 			d.ForgetAttributes(entry.NodeId)
 		}
 		if entry.EntryTimeout() > 0 {

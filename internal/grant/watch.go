@@ -175,7 +175,8 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 func (l *ledger) confirm() error {
 	now := time.Now()
 	l.mu.Lock()
-	fresh := now.Sub(l.confirmed) < confirmFor
+	// The wall clock is asked too, because the steady one stands still while a machine is suspended.
+	fresh := max(now.Sub(l.confirmed), now.Round(0).Sub(l.confirmed)) < confirmFor
 	l.mu.Unlock()
 	if l.ctx.Err() != nil {
 		return paddock.ErrNotLeader

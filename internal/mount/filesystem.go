@@ -37,7 +37,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 func (fs *filesystem) attach(device *fusedev.Device) {
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
-	fs.client.OnRecall(func(inode paddock.Inode) { device.ForgetAttributes(uint64(inode)) })
+	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })
 }
 
 // A table gives numbers to the handles that the kernel holds.

@@ -184,6 +184,24 @@ func TestAHugeSparseFileIsPunchedAndFreed(t *testing.T) {
 	}
 }
 
+// A mount that was fenced may still have the file open, and would take the shorter size for its end.
+func TestAFileThatIsPartlyFreedIsGoneAndNotShorter(t *testing.T) {
+	f := newFile(t)
+	var writes []api.Write
+	for i := range uint64(2 * extentsPerStep) {
+		writes = append(writes, f.store(i, 1))
+	}
+	f.must(f.publish(writes...))
+	f.must(f.remove("d/f"))
+	f.update(func(tx store.Tx) { Free(tx, f.id) })
+	if len(f.table(schema.Extents)) == 0 {
+		t.Fatal("one step freed it all")
+	}
+	f.expect("stat", try(f.tree, (*Call).GetAttr, api.InodeRequest{Inode: f.id}), syscall.ESTALE)
+	f.expect("read", try(f.tree, (*Call).Extents, api.ExtentsRequest{Inode: f.id}), syscall.ESTALE)
+	f.expect("reopen", try(f.tree, (*Call).Open, api.OpenRequest{Inode: f.id, Held: true}), syscall.ESTALE)
+}
+
 func TestPublishingAtTheEndOfAFileScansNothing(t *testing.T) {
 	f := newFile(t)
 	for start := range uint64(2) {

@@ -90,9 +90,10 @@ type node struct {
 	*schema.Inode
 }
 
+// load takes a file that is partly freed for gone. A mount that was fenced may still have it open.
 func load(tx store.Tx, id paddock.Inode) (node, error) {
 	record := schema.Get[schema.Inode](tx, schema.InodeKey(id))
-	if record == nil {
+	if record == nil || record.Freeing && len(record.Links) == 0 {
 		return node{}, syscall.ESTALE
 	}
 	return node{id, record}, nil

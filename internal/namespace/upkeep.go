@@ -14,10 +14,10 @@ import (
 // reports whether it is off the list. The caller must know that nobody has it open.
 // An inode that has names, or entries, is listed by mistake and is not freed.
 func Free(tx store.Tx, id paddock.Inode) (done bool) {
-	n, err := load(tx, id)
-	if err == nil && n.unlinked() && !n.hasEntries(tx) {
+	n := node{id, schema.Get[schema.Inode](tx, schema.InodeKey(id))}
+	if n.Inode != nil && n.unlinked() && !n.hasEntries(tx) {
 		if !n.resize(tx, 0) {
-			n.Version++
+			n.Freeing = true
 			n.save(tx)
 			return false
 		}
@@ -62,7 +62,9 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 		return syscall.ENOENT
 	}
 	file, err := loadFile(tx, owner.Inode)
-	if err != nil {
+	if err == syscall.ESTALE {
+		return syscall.ENOENT // it is being freed
+	} else if err != nil {
 		return err
 	}
 	original := moved.Piece

@@ -29,6 +29,8 @@ type Inode struct {
 	Links []Link
 	// Xattrs is how many extended attributes it has.
 	Xattrs uint32
+	// Freeing says that an inode with no Links has lost some of its extents, and is about to go.
+	Freeing bool
 }
 
 // IsDir reports whether the inode is a directory.

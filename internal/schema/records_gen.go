@@ -547,8 +547,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -572,6 +572,7 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Links[za0001].Name)
 	}
 	o = msgp.AppendUint32(o, z.Xattrs)
+	o = msgp.AppendBool(o, z.Freeing)
 	return
 }
 
@@ -731,6 +732,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Freeing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Freeing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -749,7 +758,7 @@ func (z *Inode) Msgsize() (s int) {
 	for za0001 := range z.Links {
 		s += 1 + z.Links[za0001].Dir.Msgsize() + msgp.StringPrefixSize + len(z.Links[za0001].Name)
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
