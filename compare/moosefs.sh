@@ -25,3 +25,7 @@ for mountpoint in "${mounts[@]}"; do
 done
 eventually mfssetgoal 2 "${mounts[0]}"
 mfssettrashtime 0 "${mounts[0]}"
+
+# The first write waits until the chunkservers have registered, which no load should pay for.
+echo >"${mounts[0]}/first"
+rm "${mounts[0]}/first"

@@ -21,9 +21,10 @@ round. Every run is listed. None had an error or a wrong answer.
 | MooseFS 3.0.117 | 2,939 / 3,073 / 2,731 | 42 / 40 / 45 | 85 / 101 / 97 |
 | CephFS 16.2, ceph-fuse | 1,628 / 1,535 / 1,389 | 71 / 74 / 81 | 202 / 206 / 206 |
 
-The peers keep their default caches, and neither makes a file durable at `close`, as Paddock does.
+The peers keep their default caches, and neither makes a file durable at `close`, as Paddock does. The commit is fit only for measuring: the torture
+later found that it reports a failed read as the end of the file ([bugs.md](bugs.md)).
 
-The baseline is last on the main job, at an eighth of MooseFS, and level with it in one directory. The difference between the two loads is
+The baseline is last on the main job, at about a seventh of MooseFS, and level with it in one directory. The difference between the two loads is
 mostly path walks. A file of the main job names about 13 paths, each about 8 deep, and with nothing cached every step of every walk is a trip through
 FUSE and then to a metadata server. That is some hundred round trips for the three or four that change anything. So the first thing to build is the cache.
 

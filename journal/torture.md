@@ -29,6 +29,19 @@ between, and a storm that loses a disk first waits for the last one to be mended
 
 The promises allow `fsck --repair` to find leaked space after a crash. The design says that a fence reclaims it with no repair, so the torture fails on any finding at all.
 
+## Can it fail?
+
+We built the program with one safeguard patched out at a time, through `go build -overlay`, and ran seed 1. One run each, by hand:
+
+| Without | What the torture said |
+|---|---|
+| The retry record | In the first round: the main job got `EINVAL` from two closes whose publications were sent twice. |
+| The epoch check | In the second round: a cut-off mount's rename took effect and reported `ENOENT`, which no order of calls explains. |
+| Recalling grants | Before the first fault: a directory that had just been made was missing. |
+
+The same seed passes with nothing patched out. A missing sync is beyond it, since SIGKILL loses nothing that was written. The token check and the drain were not tried
+here. `internal/sim/sabotage` takes out those three, and the first two above, in every CI run.
+
 ## A wrong guess
 
 That the first bugs would be in fencing or in Raft. The first three were all between the mount and the kernel or its FUSE library, and two needed no fault ([bugs.md](bugs.md)).
