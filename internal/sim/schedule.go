@@ -26,7 +26,7 @@ const (
 	recovery  = 15 * time.Second
 	rollPause = 250 * time.Millisecond
 	// An impatient mount gives up on calls while it still holds its lease, and so leaves outcomes unknown.
-	shortPatience = 2 * time.Second
+	shortPatience = 1500 * time.Millisecond
 )
 
 // A schedule is one seeded run: a cluster of some shape, the load, and a storm of faults.
