@@ -131,3 +131,8 @@ could wake between two steps and get a clean end of file where it should get an 
 
 Found in review. A leader trusts its peers' last confirmation for 250 ms of polls, and measured that on the steady clock alone, which stands still
 while a machine is suspended. On waking it could extend a mount's window beyond what its successor would wait out. It now asks the wall clock too.
+
+## A block server with a blank disk gave up if there was no room
+
+Found by the simulation (seed 102867), when a disk was emptied while a neighbour had filled its filesystem. The server could not write its
+label and exited, so the cluster did not heal when room came back. It now says so once, and waits, as it already did for its journal.

@@ -10,6 +10,7 @@ package block
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 	}
 	defer s.peers.Close()
-	if s.volume, err = openVolume(config.Disk, config.Filesystem, config.Name, config.CapacityBytes, s.metrics); err != nil {
+	if err := s.openDisk(ctx, config); err != nil {
 		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
 	}
 	defer s.volume.close()
@@ -106,6 +107,19 @@ func Run(ctx context.Context, config Config) error {
 	cancel()
 	registering.Wait()
 	return context.Cause(s.volume.life)
+}
+
+// openDisk waits for room if a blank disk has none even for its label.
+func (s *server) openDisk(ctx context.Context, config Config) (err error) {
+	for warned := false; ; warned = true {
+		s.volume, err = openVolume(config.Disk, config.Filesystem, config.Name, config.CapacityBytes, s.metrics)
+		if !errors.Is(err, syscall.ENOSPC) || !pause(ctx, fullDiskPause) {
+			return err
+		}
+		if !warned {
+			s.log.Warn("the disk is full, so this server waits for room to start")
+		}
+	}
 }
 
 func (s *server) handlers(network wire.Network) *wire.Server {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -43,17 +44,20 @@ func TestSeededSchedulesKeepEveryPromise(t *testing.T) {
 	if first == 0 {
 		first = rand.Uint64N(1 << 50)
 	}
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(t.Context())
 	var passed, failed, cpu atomic.Int64
 	group.SetLimit(*jobs)
-	for i := uint64(0); i < *count**repeat && failed.Load() < *giveUp; i++ {
+	for i, tries := uint64(0), *repeat; i < tries*(*count) && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			took, err := spawn(t.Name(), first + i / *repeat, i%*repeat)
-			if cpu.Add(int64(took)); err != nil {
-				failed.Add(1)
-				t.Error(err)
-			} else if n := passed.Add(1); n%1000 == 0 {
-				t.Logf("%d have passed", n)
+			took, err := spawn(ctx, t.Name(), first+i/tries, i%tries)
+			switch cpu.Add(int64(took)); {
+			case ctx.Err() != nil: // enough have failed
+			case err != nil:
+				if t.Error(err); failed.Add(1) == *giveUp {
+					return err
+				}
+			case passed.Add(1)%1000 == 0:
+				t.Logf("%d have passed", passed.Load())
 			}
 			return nil
 		})
@@ -65,9 +69,9 @@ func TestSeededSchedulesKeepEveryPromise(t *testing.T) {
 
 var firstComplaint = regexp.MustCompile(`(?m)^(panic: .*|fatal error: .*|WARNING: DATA RACE|\s+\w+\.go:\d+: [^{].*)`)
 
-func spawn(test string, seed, try uint64) (cpu time.Duration, err error) {
+func spawn(ctx context.Context, test string, seed, try uint64) (cpu time.Duration, err error) {
 	dir := filepath.Join(*evidence, fmt.Sprintf("seed-%d-%d", seed, try))
-	child := exec.Command(os.Args[0], "-test.run=^"+test+"$", "-test.v", "-test.timeout="+realTimeLimit.String(),
+	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+test+"$", "-test.v", "-test.timeout="+realTimeLimit.String(),
 		"-sim.alone", fmt.Sprint("-sim.seed=", seed), "-sim.out="+dir, fmt.Sprint("-sim.debug=", *debug))
 	// One thread is cheapest, and several find other orders.
 	child.Env = append(os.Environ(), "GOGC=200", fmt.Sprint("GOMAXPROCS=", []int{3, 1, 1, 1, 1, 1, 1, 1}[seed%8]))
@@ -75,8 +79,8 @@ func spawn(test string, seed, try uint64) (cpu time.Duration, err error) {
 	if child.ProcessState != nil {
 		cpu = child.ProcessState.UserTime() + child.ProcessState.SystemTime()
 	}
-	if err == nil {
-		return cpu, nil
+	if err == nil || ctx.Err() != nil {
+		return cpu, err
 	}
 	os.MkdirAll(dir, 0o755)
 	if err := os.WriteFile(filepath.Join(dir, "log.txt"), log, 0o644); err != nil {

@@ -244,6 +244,16 @@ func TestFullDisksRefuseGrowthButNotDeletes(t *testing.T) {
 	}
 }
 
+func TestBlockServerOnABlankAndFullDiskWaitsForRoom(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, _, _ *Mount) {
+		restart := c.Blocks[0].Kill()
+		c.Blocks[0].Wipe()
+		time.AfterFunc(10*time.Second, c.Blocks[0].Fill())
+		restart()
+		c.AwaitHealth()
+	})
+}
+
 func TestDamagedReplicaIsRebuiltFromTheOthers(t *testing.T) {
 	for _, suffix := range []string{".log", ".sst"} {
 		t.Run(suffix, func(t *testing.T) {
