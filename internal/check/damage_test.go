@@ -63,6 +63,9 @@ var damages = []damage{
 		f.remove(f.entryKey("top"))
 		edit(f, f.inodeKey("top"), func(i *schema.Inode) { i.Links = nil })
 	}},
+	{name: "half-freed file that fell off the list", kind: check.Unreachable, gone: "top", plant: func(f *farm) {
+		edit(f, f.inodeKey("top"), func(i *schema.Inode) { i.Links, i.Freeing = nil, true })
+	}},
 	{name: "detached cycle whose counts are right", kind: check.DetachedCycle, adopted: "a/b", plant: func(f *farm) {
 		f.remove(f.entryKey("a/b"))
 		f.add(schema.SubdirectoriesKey(f.inodes["a"]), -1)
@@ -185,32 +188,63 @@ func (f *farm) movePiece(name string, arena paddock.ArenaID, offset uint64) {
 	f.put(f.ownerKey(name), owner)
 }
 
+// Each damage is shown to the scrubber first, which must find it too and make nothing worse.
+// If the scrubber mends any of it, it is planted again for fsck alone.
 func TestEachKindOfDamageIsFoundAndRepaired(t *testing.T) {
 	for _, d := range damages {
 		t.Run(d.name, func(t *testing.T) {
-			withFarm(t, 1, func(f *farm) {
-				remount := f.unmount()
-				d.plant(f)
-				before := f.rows(fileTables...)
-				if found := f.fsck(check.Options{VerifyData: true}); found.Kinds[d.kind] == 0 || found.Remaining == 0 {
-					t.Fatalf("no %s was found, but:%s", d.kind, findingsOf(found))
+			for _, scrubFirst := range []bool{true, false} {
+				mended := false
+				withFarm(t, 1, func(f *farm) {
+					remount := f.unmount()
+					d.plant(f)
+					f.expectFound(d)
+					mended = scrubFirst && f.expectScrubbed(d)
+					f.expectRepaired(d, mended)
+					remount()
+					f.expectFates(d)
+				})
+				if !mended {
+					break
 				}
-				if !reflect.DeepEqual(before, f.rows(fileTables...)) {
-					t.Fatal("a check without repair changed something")
-				}
-				repaired := f.fsck(check.Options{VerifyData: true, Repair: true})
-				if repaired.Remaining > 0 || repaired.Kinds[d.kind] == 0 {
-					t.Fatalf("%d problems remain of:%s", repaired.Remaining, findingsOf(repaired))
-				}
-				if d.lost != "" && !slices.Equal(repaired.DamagedPaths, []string{"/" + d.lost}) {
-					t.Errorf("the damaged files are %q, not %s", repaired.DamagedPaths, d.lost)
-				}
-				f.expectClean()
-				remount()
-				f.expectFates(d)
-			})
+			}
 		})
 	}
+}
+
+func (f *farm) expectFound(d damage) {
+	f.Helper()
+	before := f.rows(fileTables...)
+	if found := f.fsck(check.Options{VerifyData: true}); found.Kinds[d.kind] == 0 || found.Remaining == 0 {
+		f.Fatalf("fsck found no %s, but:%s", d.kind, findingsOf(found))
+	}
+	if !reflect.DeepEqual(before, f.rows(fileTables...)) {
+		f.Fatal("a check without repair changed something")
+	}
+}
+
+func (f *farm) expectScrubbed(d damage) (mended bool) {
+	f.Helper()
+	found := f.scrubOnce()
+	if found.Kinds[d.kind] == 0 {
+		f.Fatalf("the scrubber found no %s, but:%s", d.kind, findingsOf(found))
+	}
+	if found.Remaining == 0 {
+		f.expectClean()
+	}
+	return found.Remaining < found.Problems
+}
+
+func (f *farm) expectRepaired(d damage, mendedAlready bool) {
+	f.Helper()
+	repaired := f.fsck(check.Options{VerifyData: true, Repair: true})
+	if repaired.Remaining > 0 || repaired.Kinds[d.kind] == 0 && !mendedAlready {
+		f.Fatalf("%d problems remain of:%s", repaired.Remaining, findingsOf(repaired))
+	}
+	if d.lost != "" && !slices.Equal(repaired.DamagedPaths, []string{"/" + d.lost}) {
+		f.Errorf("the damaged files are %q, not %s", repaired.DamagedPaths, d.lost)
+	}
+	f.expectClean()
 }
 
 func (f *farm) expectFates(d damage) {
@@ -234,27 +268,6 @@ func (f *farm) expectFates(d damage) {
 	// Whatever a repair leaves behind must be as easy to be rid of as any other file.
 	f.Must(f.mount.RemoveAll("."))
 	f.AwaitEmptyDisks()
-}
-
-func TestTheScrubberFindsEachKindOfDamageAndDestroysNothing(t *testing.T) {
-	for _, d := range damages {
-		t.Run(d.name, func(t *testing.T) {
-			withFarm(t, 1, func(f *farm) {
-				remount := f.unmount()
-				d.plant(f)
-				found := f.scrubOnce()
-				if found.Kinds[d.kind] == 0 {
-					t.Fatalf("no %s was found, but:%s", d.kind, findingsOf(found))
-				}
-				if found.Remaining == 0 {
-					f.expectClean()
-				}
-				f.fsck(check.Options{VerifyData: true, Repair: true})
-				remount()
-				f.expectFates(d)
-			})
-		})
-	}
 }
 
 // Some damage cannot be told from the truth, such as a mode that is other than it was. But none may

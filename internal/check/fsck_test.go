@@ -3,6 +3,7 @@ package check_test
 import (
 	"flag"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -23,6 +24,12 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first")
 	nothing   = &wire.Empty{}
 )
+
+// The clusters run on virtual time, one at a time, and more threads only contend.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(2)
+	m.Run()
+}
 
 func (f *farm) connect(network wire.Network) (*route.Router, *wire.Pool) {
 	pool := wire.NewPool(network)

@@ -22,6 +22,11 @@ const (
 
 func entryKey(link schema.Link) store.Key { return schema.EntryKey(link.Dir, link.Name) }
 
+// halfFreed reports whether the file was deleted and has begun to lose its bytes. It must not get a name again.
+func halfFreed(record *schema.Inode) bool {
+	return record.Freeing && len(record.Links) == 0 && !record.IsDir()
+}
+
 // entry is the rule that an entry lies in a directory, and names an inode that links back to it.
 func (q *inquiry) entry(k store.Key, value []byte, inDirectory bool) {
 	if value == nil {
@@ -32,7 +37,7 @@ func (q *inquiry) entry(k store.Key, value []byte, inDirectory bool) {
 	switch target := q.inode(entry.Inode); {
 	case !inDirectory:
 		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it is in inode %d, which is no directory", link.Dir)
-	case target == nil || entry.Inode == paddock.Root:
+	case target == nil || entry.Inode == paddock.Root || halfFreed(target):
 		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it names inode %d, which does not exist or can have no name", entry.Inode)
 	case !slices.Contains(target.Links, link):
 		f = q.find(MissingLink, func() {
@@ -59,6 +64,8 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 	}
 	var f *fault
 	switch nameless := len(sound) == 0 && id != paddock.Root; {
+	case halfFreed(record) && !listed:
+		f = q.find(Unreachable, func() { q.replace(schema.UnlinkedKey(id)) }, "inode %d was being freed, but is no longer listed", id)
 	case nameless && (len(record.Links) > 0 || !listed || len(q.tx.Scan(schema.Entries.Of(id), 1)) > 0):
 		f = q.find(Unreachable, func() { q.adopt(id, record) }, "no entry names inode %d", id)
 	case len(sound) < len(record.Links):

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,12 @@ const (
 	// promptly is the "within seconds" in which deleted space comes back.
 	promptly = 10 * time.Second
 )
+
+// The clusters run on virtual time, one at a time, and more threads only contend.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(2)
+	m.Run()
+}
 
 func run(t *testing.T, test func(c *sim.Cluster, a, b *sim.Mount)) {
 	shape := sim.Usual()
