@@ -37,14 +37,14 @@ func dispatch(args []string) error {
 		flags.Parse(args[1:])
 		return run(*paddock, *dir, *seed, strings.Split(*names, ","))
 	case "record":
-		open := sessionFlags(flags)
+		open := recorderFlags(flags)
 		start := flags.Int64("start", time.Now().Unix(), "when to begin, in seconds since 1970")
 		duration := flags.Duration("duration", time.Hour, "how long to go on, unless SIGTERM comes first")
 		rate := flags.Int("rate", 20, "files that each mount tries to publish a second")
 		flags.Parse(args[1:])
 		return open(func(mounts []*mount) error { return record(mounts, time.Unix(*start, 0), *duration, *rate) })
 	case "readback":
-		open := sessionFlags(flags)
+		open := recorderFlags(flags)
 		flags.Parse(args[1:])
 		return open(readBack)
 	case "judge":
@@ -55,8 +55,8 @@ func dispatch(args []string) error {
 	return errors.New(usage)
 }
 
-// sessionFlags declares what record and readback share. Its result does some work on the mounts that they name.
-func sessionFlags(flags *flag.FlagSet) func(work func([]*mount) error) error {
+// recorderFlags declares what record and readback share. Its result does some work on the mounts that they name.
+func recorderFlags(flags *flag.FlagSet) func(work func([]*mount) error) error {
 	hostname, _ := os.Hostname()
 	host := flags.String("host", hostname, "this machine's name; those that share a name must share a clock")
 	points := flags.String("mounts", "", "this machine's mount points")

@@ -61,20 +61,20 @@ type changeRequest[Request any] interface {
 
 // change makes a call that takes effect at most once, under whichever epoch is live.
 func change[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (*Reply, error) {
-	s, err := c.live(ctx)
+	under, err := c.live(ctx)
 	if err = cmp.Or(err, c.mayChange(who)); err != nil {
 		return nil, err
 	}
-	return changeUnder(ctx, c, s, who, p, m, request)
+	return changeUnder(ctx, c, under, who, p, m, request)
 }
 
-// changeUnder makes the call under the session's epoch or not at all. Every change comes through here.
-func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, s *session, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (reply *Reply, err error) {
+// changeUnder makes the call under the life's epoch or not at all. Every change comes through here.
+func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, under *life, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (reply *Reply, err error) {
 	ctx, cancel := c.patiently(ctx)
 	defer cancel()
 	c.metrics.count(m.Name)
 	header := request.Header()
-	err = s.lease.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
+	err = under.lease.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
 		return as(who, &header.Caller, func() (err error) {
 			reply, err = m.Call(ctx, leader, request)
 			return err

@@ -80,8 +80,8 @@ type Client struct {
 	running sync.WaitGroup
 
 	mu       sync.Mutex
-	session  *session
-	rejoined chan struct{} // closed, and replaced, when session is
+	life     *life
+	rejoined chan struct{} // closed, and replaced, when life is
 }
 
 // Start joins the filesystem, and waits for its servers until ctx ends. The
@@ -107,7 +107,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		c.pool.Close()
 		return nil, err
 	}
-	c.session = first
+	c.life = first
 	if !config.NoCache {
 		c.cache = cache.New(c.router)
 	}
@@ -128,7 +128,7 @@ func (c *Client) Close(ctx context.Context) error {
 	c.stop()
 	defer c.pool.Close()
 	c.cache.Close(ctx)
-	return errors.Join(append(errs, c.session.lease.Leave(ctx))...)
+	return errors.Join(append(errs, c.life.lease.Leave(ctx))...)
 }
 
 // Abandon stops the client as a crash would. It tells the servers nothing.

@@ -63,8 +63,8 @@ type Call struct {
 // A draft that fails stays failed, and so do the handles that share it. Opening
 // the file again starts a new one.
 type draft struct {
-	file    *file
-	session *session
+	file *file
+	life *life
 	// Each of these holds a value while someone is at that work.
 	writing, publishing chan struct{}
 
@@ -100,13 +100,13 @@ type piece struct {
 
 func (p *piece) end() uint64 { return p.start + uint64(p.length) }
 
-// draftUnder returns the draft for a handle that was opened under s. It needs f.mu.
-func (f *file) draftUnder(s *session) *draft {
-	if f.draft != nil && f.draft.session == s {
+// draftUnder returns the draft for a handle that was opened under that life. It needs f.mu.
+func (f *file) draftUnder(under *life) *draft {
+	if f.draft != nil && f.draft.life == under {
 		return f.draft
 	}
-	d := &draft{file: f, session: s, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1)}
-	if s.ended() == nil {
+	d := &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1)}
+	if under.ended() == nil {
 		f.draft = d
 	}
 	return d
@@ -150,7 +150,7 @@ func (d *draft) dropPrivileges(ctx context.Context, part *Part) error {
 		return err
 	})
 	if err == nil && mode != attr.Mode {
-		_, err = f.client.seen(changeUnder(ctx, f.client, d.session, part.Author, f.inode.Partition(), api.Publish, &api.PublishRequest{Inode: f.inode}))
+		_, err = f.client.seen(changeUnder(ctx, f.client, d.life, part.Author, f.inode.Partition(), api.Publish, &api.PublishRequest{Inode: f.inode}))
 	}
 	return err
 }
@@ -347,9 +347,9 @@ func (d *draft) send(p *piece) {
 // store puts a closed piece on the block servers, and gives back its memory.
 func (d *draft) store(p *piece) {
 	c := d.file.client
-	ctx, cancel := c.patiently(d.session.lease.Context())
+	ctx, cancel := c.patiently(d.life.lease.Context())
 	defer cancel()
-	write, err := d.session.writer.Store(ctx, p.bytes)
+	write, err := d.life.writer.Store(ctx, p.bytes)
 
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
@@ -360,7 +360,7 @@ func (d *draft) store(p *piece) {
 	case err != nil:
 		d.fail(err)
 	case d.err != nil:
-		d.session.writer.Settle(write)
+		d.life.writer.Settle(write)
 	default:
 		write.Start, write.Append = p.start, p.appended
 		p.write = &write
@@ -372,7 +372,7 @@ func (d *draft) failure() error {
 	if d.err != nil {
 		return d.err
 	}
-	return d.session.ended()
+	return d.life.ended()
 }
 
 // fail drops every piece, for good. It needs file.mu.
@@ -394,7 +394,7 @@ func (d *draft) fail(cause error) {
 	}
 	for _, p := range d.pieces {
 		if p.write != nil {
-			d.session.writer.Settle(*p.write)
+			d.life.writer.Settle(*p.write)
 		}
 	}
 	d.forget(len(d.pieces))

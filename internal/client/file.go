@@ -30,8 +30,8 @@ type file struct {
 	windows   []window // of the extent map, all as of attr.Version
 	draft     *draft   // nil unless it has been opened for writing, and after a failure
 	written   bool     // it has been opened for writing
-	// heldUnder is the session whose reports have kept the file from being freed.
-	heldUnder *session
+	// heldUnder is the life whose reports have kept the file from being freed.
+	heldUnder *life
 }
 
 // see takes note of a server's answer, and returns the attributes as this mount should show them.
@@ -77,13 +77,13 @@ func (f *file) recent(ctx context.Context) (api.Attr, error) {
 }
 
 // open asks whether the caller may use the file, and learns its present state.
-func (f *file) open(ctx context.Context, s *session, who Caller, want uint32) error {
+func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) error {
 	if attr, ok := f.client.cachedRecord(f.inode); ok && want&access.Write == 0 {
 		f.see(&attr) // the extents can wait: the kernel may well have the bytes
 		return f.client.May(who, &attr, want)
 	}
 	f.mu.Lock()
-	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == s, TrustClocks: !f.client.config.NoCache}
+	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == under, TrustClocks: !f.client.config.NoCache}
 	f.mu.Unlock()
 	reply, err := askAs(ctx, f.client, who, f.inode.Partition(), api.Open, request, &request.Caller)
 	if err == nil {

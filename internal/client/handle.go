@@ -29,7 +29,7 @@ type Handle struct {
 // Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,
 // O_APPEND and OpenToExecute. The handle sees all that was published before the call.
 func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flags int) (*Handle, error) {
-	s, err := c.live(ctx)
+	under, err := c.live(ctx)
 	if Wants(flags)&access.Write != 0 {
 		err = cmp.Or(err, c.mayChange(who))
 	}
@@ -37,11 +37,11 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 		return nil, err
 	}
 	f := c.files.hold(c, inode)
-	if err := f.open(ctx, s, who, Wants(flags)); err != nil {
+	if err := f.open(ctx, under, who, Wants(flags)); err != nil {
 		c.files.release(f)
 		return nil, err
 	}
-	h := newHandle(f, s, who, flags)
+	h := newHandle(f, under, who, flags)
 	if flags&syscall.O_TRUNC != 0 {
 		if _, err := h.Truncate(ctx, 0); err != nil {
 			h.Release()
@@ -68,13 +68,13 @@ func Wants(flags int) (want uint32) {
 // Create is open(2) with O_CREAT. Without O_EXCL it opens the file that has the name
 // already. If that is neither a file nor a directory, it fails with ESTALE: look the name up again.
 func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name string, permissions uint32, flags int) (*Handle, error) {
-	s, err := c.live(ctx)
+	under, err := c.live(ctx)
 	if err = cmp.Or(err, c.mayChange(who)); err != nil {
 		return nil, err
 	}
 	c.inputs.Remove(dir)
 	defer c.files.creating()()
-	reply, err := changeUnder(ctx, c, s, who, dir.Partition(), api.Make, &api.MakeRequest{
+	reply, err := changeUnder(ctx, c, under, who, dir.Partition(), api.Make, &api.MakeRequest{
 		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0})
 	if err != nil {
 		return nil, err
@@ -89,16 +89,16 @@ func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name
 	}
 	f := c.files.hold(c, reply.Attr.Inode)
 	f.see(&reply.Attr)
-	return newHandle(f, s, who, flags), nil
+	return newHandle(f, under, who, flags), nil
 }
 
-func newHandle(f *file, s *session, who Caller, flags int) *Handle {
+func newHandle(f *file, under *life, who Caller, flags int) *Handle {
 	h := &Handle{file: f, opener: who, flags: flags}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.heldUnder = s
+	f.heldUnder = under
 	if Wants(flags)&access.Write != 0 {
-		h.draft, f.written = f.draftUnder(s), true
+		h.draft, f.written = f.draftUnder(under), true
 	}
 	return h
 }
@@ -170,7 +170,7 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	c := h.file.client
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
-	return c.seen(changeUnder(ctx, c, h.draft.session, who, h.Inode().Partition(), api.SetAttr, &request))
+	return c.seen(changeUnder(ctx, c, h.draft.life, who, h.Inode().Partition(), api.SetAttr, &request))
 }
 
 // Sync is fsync(2). It publishes every write to the file, through any handle of this mount, that has returned.

@@ -17,7 +17,7 @@ func (h *Handle) Allocate(ctx context.Context, who Caller, mode uint32, offset, 
 		return err
 	}
 	c, request := h.file.client, &api.AllocateRequest{Inode: h.Inode(), Mode: mode, Offset: offset, Length: length}
-	_, err := c.seen(changeUnder(ctx, c, h.draft.session, who, h.Inode().Partition(), api.Allocate, request))
+	_, err := c.seen(changeUnder(ctx, c, h.draft.life, who, h.Inode().Partition(), api.Allocate, request))
 	return err
 }
 

@@ -24,12 +24,12 @@ var errLockLost = fmt.Errorf("a lock was lost: %w", paddock.ErrFenced)
 // It goes by a number of its own, because the kernel's name for an owner is an
 // address, which the next owner may have while this one's unlock is on its way.
 type locker struct {
-	key     lockerKey
-	number  uint64
-	pid     uint32
-	file    *file
-	session *session
-	handle  atomic.Pointer[Handle] // the last that it locked through
+	key    lockerKey
+	number uint64
+	pid    uint32
+	file   *file
+	life   *life
+	handle atomic.Pointer[Handle] // the last that it locked through
 
 	// turn holds a value while a change is under way, and guards retired.
 	turn    chan struct{}
@@ -52,7 +52,7 @@ func keyOf(h *Handle, lock schema.Lock) lockerKey {
 
 // own returns the lock as the servers know it.
 func (l *locker) own(lock schema.Lock) schema.Lock {
-	lock.Epoch, lock.Owner, lock.Flock = l.session.lease.Epoch(), l.number, l.key.flocked != nil
+	lock.Epoch, lock.Owner, lock.Flock = l.life.lease.Epoch(), l.number, l.key.flocked != nil
 	return lock
 }
 
@@ -90,7 +90,7 @@ func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
 
 // retire unlocks all that the locker holds, however long that takes.
 func (l *locker) retire() {
-	ctx := l.session.lease.Context()
+	ctx := l.life.lease.Context()
 	err := l.inTurn(ctx, func() error { l.retired = true; return nil })
 	for err == nil && l.holding.Load() && paddock.Transient(l.unlock(ctx, wholeFile)) {
 		err = ctx.Err()
@@ -113,7 +113,7 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 		return nil
 	}
 	request := &api.SetLockRequest{Inode: l.file.inode, Lock: l.own(lock), Unlock: unlock}
-	_, err := changeUnder(ctx, l.file.client, l.session, Caller{}, l.file.inode.Partition(), api.SetLock, request)
+	_, err := changeUnder(ctx, l.file.client, l.life, Caller{}, l.file.inode.Partition(), api.SetLock, request)
 	if unlock && lock.First == wholeFile.First && lock.Last == wholeFile.Last && (err == nil || errors.Is(err, paddock.ErrFenced)) {
 		l.holding.Store(false)
 	}
@@ -135,15 +135,15 @@ type lockers struct {
 }
 
 // enrol returns the locker for the lock's owner, which is new unless one is still in use.
-func (ls *lockers) enrol(h *Handle, s *session, lock schema.Lock) *locker {
+func (ls *lockers) enrol(h *Handle, under *life, lock schema.Lock) *locker {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	key, list := keyOf(h, lock), ls.byInode[h.Inode()]
-	list = slices.DeleteFunc(list, func(l *locker) bool { return l.key == key && l.session != s && !l.holding.Load() })
+	list = slices.DeleteFunc(list, func(l *locker) bool { return l.key == key && l.life != under && !l.holding.Load() })
 	i := slices.IndexFunc(list, func(l *locker) bool { return l.key == key })
 	if i < 0 {
 		ls.last++
-		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, session: s, turn: make(chan struct{}, 1)})
+		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, turn: make(chan struct{}, 1)})
 	}
 	ls.byInode[h.Inode()] = list
 	list[i].handle.Store(h)
@@ -196,7 +196,7 @@ func (ls *lockers) noteFence() {
 	ls.fenced.Store(&fenced)
 }
 
-// mayChange refuses a process that has lost a lock. Call it after choosing the session for the change.
+// mayChange refuses a process that has lost a lock. Call it after choosing the life for the change.
 func (c *Client) mayChange(who Caller) error {
 	return c.lockers.lost(func(l *locker) bool { return l.pid != 0 && who.Within != nil && who.Within(l.pid) })
 }

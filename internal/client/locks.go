@@ -46,11 +46,11 @@ func (h *Handle) Lock(ctx context.Context, lock schema.Lock, interrupted <-chan 
 
 func (h *Handle) takeLock(ctx context.Context, lock schema.Lock) error {
 	c := h.file.client
-	s, err := c.live(ctx)
+	under, err := c.live(ctx)
 	if err = cmp.Or(err, h.err()); err != nil {
 		return err
 	}
-	if err := c.lockers.enrol(h, s, lock).lock(ctx, lock); err != nil {
+	if err := c.lockers.enrol(h, under, lock).lock(ctx, lock); err != nil {
 		return err
 	}
 	_, err = c.GetAttr(ctx, h.Inode())

@@ -75,7 +75,7 @@ func (d *draft) awaitCut() error {
 	d.file.mu.Lock()
 	parts := d.parts
 	d.file.mu.Unlock()
-	ctx, began := d.session.lease.Context(), time.Now()
+	ctx, began := d.life.lease.Context(), time.Now()
 	var returned *Call
 	for wait := minCallPause; ; wait = min(2*wait, maxCallPause) {
 		tail, open, done := d.tryCut(parts, returned)
@@ -125,8 +125,8 @@ func (d *draft) publishCut() error {
 	if err != nil || len(request.Writes) == 0 {
 		return err
 	}
-	f, s := d.file, d.session
-	attr, err := changeUnder(s.lease.Context(), f.client, s, author, f.inode.Partition(), api.Publish, request)
+	f, under := d.file, d.life
+	attr, err := changeUnder(under.lease.Context(), f.client, under, author, f.inode.Partition(), api.Publish, request)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -136,7 +136,7 @@ func (d *draft) publishCut() error {
 	if d.err != nil {
 		return d.err
 	}
-	s.writer.Settle(request.Writes...)
+	under.writer.Settle(request.Writes...)
 	f.learn(attr)
 	before := d.length
 	d.forget(len(request.Writes))

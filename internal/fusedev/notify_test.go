@@ -68,7 +68,7 @@ func TestForgettingAttributesSaysWhetherItCameTooEarly(t *testing.T) {
 		var stat syscall.Stat_t
 		return syscall.Fstat(fd, &stat) == nil && uint64(stat.Size) == r.size.Load()
 	}
-if heeded, fresh := r.heeded.Load(), isFresh(); heeded != fresh {
+	if heeded, fresh := r.heeded.Load(), isFresh(); heeded != fresh {
 		t.Errorf("before the reply: heeded is %v, but fresh is %v", heeded, fresh)
 	}
 	if heeded, fresh := r.device.ForgetAttributes(theFile), isFresh(); !heeded || !fresh {

@@ -13,56 +13,56 @@ import (
 // rejoinPause follows a refusal to join, such as that of a revoked credential.
 const rejoinPause = time.Second
 
-// A session is what the client holds under one epoch. Whatever starts under a
-// session ends with it: no call and no byte is ever carried over to the next.
-type session struct {
+// A life is what the client holds under one epoch. Whatever starts in a
+// life ends with it: no call and no byte is ever carried over to the next.
+type life struct {
 	lease  *lease.Lease
 	writer *data.Writer
 }
 
 // ended returns ErrFenced once the epoch is known to be over.
-func (s *session) ended() error { return context.Cause(s.lease.Context()) }
+func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 
-func (c *Client) join(ctx context.Context) (*session, error) {
+func (c *Client) join(ctx context.Context) (*life, error) {
 	l, err := lease.Take(ctx, c.router, lease.Request{
 		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Log: c.config.Log})
 	if err != nil {
 		return nil, err
 	}
 	c.squashRoot.Store(l.SquashesRoot())
-	return &session{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log)}, nil
+	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log)}, nil
 }
 
 // stayJoined takes a new epoch whenever the last is fenced, until the client stops.
-func (c *Client) stayJoined(s *session) {
-	for s != nil {
+func (c *Client) stayJoined(current *life) {
+	for current != nil {
 		select {
-		case <-s.lease.Context().Done():
+		case <-current.lease.Context().Done():
 			c.metrics.fences.Inc()
 		case <-c.ctx.Done():
 		}
-		s.lease.Abandon()
-		s.writer.Close()
+		current.lease.Abandon()
+		current.writer.Close()
 		for _, f := range c.files.all() {
-			f.dropDraft(s.ended())
+			f.dropDraft(current.ended())
 		}
 		c.lockers.noteFence()
-		s = c.rejoin()
+		current = c.rejoin()
 	}
 }
 
-// rejoin returns the next session, or nil if the client stops first.
-func (c *Client) rejoin() *session {
+// rejoin returns the next life, or nil if the client stops first.
+func (c *Client) rejoin() *life {
 	for c.ctx.Err() == nil {
-		s, err := c.join(c.ctx)
+		current, err := c.join(c.ctx)
 		if err == nil {
-			c.config.Log.Info("joined again", "epoch", s.lease.Epoch())
+			c.config.Log.Info("joined again", "epoch", current.lease.Epoch())
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.session = s
+			c.life = current
 			close(c.rejoined)
 			c.rejoined = make(chan struct{})
-			return s
+			return current
 		}
 		if pause(c.ctx, rejoinPause) {
 			c.config.Log.Warn("could not join again", "error", err)
@@ -71,24 +71,24 @@ func (c *Client) rejoin() *session {
 	return nil
 }
 
-// latest returns the newest session, which may have ended, and a channel that closes when there is a newer.
-func (c *Client) latest() (*session, <-chan struct{}) {
+// latest returns the newest life, which may have ended, and a channel that closes when there is a newer.
+func (c *Client) latest() (*life, <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.session, c.rejoined
+	return c.life, c.rejoined
 }
 
-// live returns a session that is not known to have ended, waiting for one if need be.
-func (c *Client) live(ctx context.Context) (*session, error) {
+// live returns a life that is not known to have ended, waiting for one if need be.
+func (c *Client) live(ctx context.Context) (*life, error) {
 	for {
-		s, rejoined := c.latest()
-		if s.ended() == nil {
-			return s, nil
+		current, rejoined := c.latest()
+		if current.ended() == nil {
+			return current, nil
 		}
 		select {
 		case <-rejoined:
 		case <-time.After(c.config.Patience):
-			return nil, s.ended()
+			return nil, current.ended()
 		case <-c.ctx.Done():
 			return nil, errClosed
 		case <-ctx.Done():
@@ -99,6 +99,6 @@ func (c *Client) live(ctx context.Context) (*session, error) {
 
 // Epoch returns the newest epoch that the client has taken.
 func (c *Client) Epoch() paddock.Epoch {
-	s, _ := c.latest()
-	return s.lease.Epoch()
+	current, _ := c.latest()
+	return current.lease.Epoch()
 }
