@@ -73,6 +73,7 @@ func (c *candidates) ripe(ctx context.Context) (ripe []paddock.ArenaID) {
 	case <-c.stirred:
 	case <-ctx.Done():
 	}
+	sleep(ctx, sweepPause) // candidates come in crowds
 	c.mu.Lock()
 	before := maps.Clone(c.live)
 	c.mu.Unlock()
