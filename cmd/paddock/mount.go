@@ -17,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -145,9 +146,7 @@ func (m *mounter) awaitServers(ctx context.Context) error {
 		m.log.Info("waiting for the metadata servers", "addrs", m.config.MetaAddrs())
 	}
 	for err != nil && !refusal(err) {
-		select {
-		case <-time.After(200 * time.Millisecond):
-		case <-ctx.Done():
+		if !wait.For(ctx, 200*time.Millisecond) {
 			return err
 		}
 		if _, again := reach(ctx, m.config, pool); again == nil || ctx.Err() == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -66,10 +67,8 @@ func (u *up) run(ctx context.Context) error {
 	}
 	fmt.Fprintln(os.Stderr, "Press Ctrl-C to stop.")
 	for slices.ContainsFunc(config.Nodes, func(n cluster.Node) bool { return n.Pid() != 0 }) {
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, 500*time.Millisecond) {
 			return cluster.StopAll(config.Residents())
-		case <-time.After(500 * time.Millisecond):
 		}
 	}
 	return nil
@@ -212,10 +211,8 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node) error {
 		if len(status.leaderless()) == 0 && !slices.ContainsFunc(status.Servers, awaited) {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, 20*time.Millisecond) {
 			return fmt.Errorf("%w: %s", context.Cause(ctx), status.Problems[0])
-		case <-time.After(20 * time.Millisecond):
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type member struct {
 	// tidied says that its stray copies have been dismissed in this term. The last leader may have died in the middle of a move.
 	tidied bool
 
-	probeWanted chan struct{}
+	probeWanted wait.Bell
 }
 
 // lost reports whether healing goes on without the server.
@@ -106,7 +107,7 @@ func (t *term) reload(ctx context.Context) error {
 	for name, record := range records {
 		m := t.members[name]
 		if m == nil {
-			m = &member{name: name, upAt: time.Now(), probeWanted: make(chan struct{}, 1)}
+			m = &member{name: name, upAt: time.Now(), probeWanted: wait.NewBell()}
 			t.members[name] = m
 			t.spawn(func() { t.probeLoop(name, m.probeWanted) })
 		}
@@ -144,11 +145,11 @@ func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*w
 	if err == nil {
 		err = t.reload(ctx)
 	}
-	t.change(request.Name, func(m *member) { wake(m.probeWanted) })
+	t.change(request.Name, func(m *member) { m.probeWanted.Ring() })
 	return nil, err
 }
 
-func (t *term) probeLoop(name string, wanted chan struct{}) {
+func (t *term) probeLoop(name string, wanted wait.Bell) {
 	for t.ctx.Err() == nil && t.member(name).probeWanted == wanted {
 		t.probe(t.ctx, name)
 		select {
@@ -195,7 +196,7 @@ func (t *term) notice(before member, m *member, whyDown error) {
 	first := before.saidAt.IsZero()
 	if m.up != before.up || first {
 		m.empty, m.turns = false, m.turns+1
-		wake(t.healer.wanted)
+		t.healer.wanted.Ring()
 	}
 	if m.lost() != before.lost() || m.said.Boot != before.said.Boot {
 		t.healer.restart()

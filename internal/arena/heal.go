@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -39,7 +40,7 @@ const (
 //
 // Its fields are guarded by the term's lock.
 type healer struct {
-	wanted chan struct{}
+	wanted wait.Bell
 	cancel context.CancelFunc // ends the pass that is under way
 	// merged spares a server that cannot finish catching up from starting again in each pass.
 	merged map[mergedCopy]bool
@@ -58,7 +59,7 @@ func (h *healer) restart() {
 	if h.cancel != nil {
 		h.cancel()
 	}
-	wake(h.wanted)
+	h.wanted.Ring()
 }
 
 // whole reports whether the server is known to hold all that it should.
@@ -87,21 +88,21 @@ type task struct {
 }
 
 func (t *term) healLoop() {
-	for wait := minHealPause; t.ctx.Err() == nil; {
+	for rest := minHealPause; t.ctx.Err() == nil; {
 		p := t.newPass()
 		err := p.run()
 		p.noteOutcome(err)
 		var again <-chan time.Time
 		switch {
 		case err != nil && p.ctx.Err() == nil:
-			if wait < maxHealPause && 2*wait >= maxHealPause {
+			if rest < maxHealPause && 2*rest >= maxHealPause {
 				t.Log.Warn("healing is held up", "err", err)
 			}
-			again, wait = time.After(max(wait, scanRest*p.scanTime)), min(2*wait, maxHealPause)
+			again, rest = time.After(max(rest, scanRest*p.scanTime)), min(2*rest, maxHealPause)
 		case len(p.tasks) > 0:
-			again, wait = time.After(0), minHealPause // to count what is left
+			again, rest = time.After(0), minHealPause // to count what is left
 		default:
-			wait = minHealPause
+			rest = minHealPause
 		}
 		select {
 		case <-t.healer.wanted:

@@ -93,7 +93,7 @@ func (t *term) open(ctx context.Context, o *order) error {
 			before := *m
 			m.up = m.up && !errors.Is(err, paddock.ErrUnavailable)
 			t.notice(before, m, err)
-			wake(m.probeWanted)
+			m.probeWanted.Ring()
 		})
 		return err
 	})...)

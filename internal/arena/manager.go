@@ -25,6 +25,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -123,11 +124,11 @@ type term struct {
 func (m *Manager) lead(ctx context.Context) {
 	t := &term{
 		Manager: m, ctx: ctx, orders: make(chan *order), reloading: make(chan struct{}, 1),
-		healer:  healer{wanted: make(chan struct{}, 1)},
+		healer:  healer{wanted: wait.NewBell()},
 		random:  rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members: map[string]*member{}, settling: map[paddock.Epoch]bool{},
 	}
-	for t.reload(ctx) != nil && pause(ctx, retryPause) {
+	for t.reload(ctx) != nil && wait.For(ctx, retryPause) {
 	}
 	m.term.Store(t)
 	t.mu.Lock()
@@ -208,21 +209,4 @@ func ask[Request, Reply any](ctx context.Context, c *wire.Client, method wire.Me
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	return method.Call(ctx, c, request)
-}
-
-func wake(wanted chan<- struct{}) {
-	select {
-	case wanted <- struct{}{}:
-	default:
-	}
-}
-
-// pause reports whether it lasted its time.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func (m *Manager) closeLoan(ctx context.Context, l loan) (block.CloseReply, erro
 func (m *Manager) Fence(ctx context.Context, e paddock.Epoch) {
 	var loans []loan
 	for m.view(ctx, func(tx store.Tx) error { loans = loansOf(tx, e, everyToken); return nil }) != nil {
-		if !pause(ctx, retryPause) {
+		if !wait.For(ctx, retryPause) {
 			return
 		}
 	}
@@ -120,8 +121,8 @@ func (t *term) settle(e paddock.Epoch) {
 
 func (t *term) settleLoop(e paddock.Epoch) {
 	for t.keepSettling(e) {
-		for wait := minSettlePause; t.settleOnce(e) != nil && pause(t.ctx, wait); {
-			wait = min(2*wait, maxSettlePause)
+		for rest := minSettlePause; t.settleOnce(e) != nil && wait.For(t.ctx, rest); {
+			rest = min(2*rest, maxSettlePause)
 		}
 	}
 }
@@ -211,11 +212,11 @@ func retire(tx store.Tx, id paddock.ArenaID, record *schema.Arena) {
 // reviewLoop takes up the tenures and spares that other leaders stored. There are a few of each for a mount.
 func (t *term) reviewLoop() {
 	for {
-		wait := reviewPause
+		rest := reviewPause
 		if errors.Join(t.reload(t.ctx), t.reviewSpares(), t.reviewTenures()) != nil {
-			wait = retryPause
+			rest = retryPause
 		}
-		if !pause(t.ctx, wait) {
+		if !wait.For(t.ctx, rest) {
 			return
 		}
 	}

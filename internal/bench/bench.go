@@ -15,6 +15,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A Config describes one copy's part in a run.
@@ -146,17 +148,6 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("ready %v after the start time: give a later --start", -early.Round(time.Millisecond))
 	}
 	start := time.Now().Add(early) // unlike r.Start, this is immune to steps of the clock
-	sleep(ctx, early)
+	wait.For(ctx, early)
 	return start, ctx.Err()
-}
-
-// sleep reports whether ctx outlived the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

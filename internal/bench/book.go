@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A book is where a run's threads enter what happened.
@@ -202,7 +204,7 @@ func (b *book) event(what string) {
 
 // narrate describes each second once it is over.
 func (b *book) narrate(ctx context.Context, w io.Writer) {
-	for i := 0; sleep(ctx, time.Until(b.start.Add(time.Duration(i+1)*time.Second))); i++ {
+	for i := 0; wait.Until(ctx, b.start.Add(time.Duration(i+1)*time.Second)); i++ {
 		fmt.Fprintln(w, b.describe(i))
 	}
 }

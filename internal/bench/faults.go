@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const longestPause = 30 * time.Second
@@ -21,7 +23,7 @@ func (r *run) strike(ctx context.Context) {
 		return
 	}
 	for round := 0; ; round++ {
-		if !sleep(ctx, time.Until(r.book.start.Add(r.FaultEvery/2+time.Duration(round)*r.FaultEvery))) {
+		if !wait.Until(ctx, r.book.start.Add(r.FaultEvery/2+time.Duration(round)*r.FaultEvery)) {
 			return
 		}
 		victim := r.Mounts[r.Victims[round%len(r.Victims)]].Name()
@@ -75,7 +77,7 @@ func (d *daemon) pause(ctx context.Context, length time.Duration) error {
 	if err := syscall.Kill(d.pid, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	sleep(ctx, length)
+	wait.For(ctx, length)
 	return syscall.Kill(d.pid, syscall.SIGCONT)
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -69,7 +71,7 @@ func (s *scene) version(r *run, i int, version uint64, buffer []byte) []byte {
 }
 
 func (s *scene) keepReplacing(ctx context.Context, w *worker) {
-	for version := uint64(1); sleep(ctx, replaceInterval); version++ {
+	for version := uint64(1); wait.For(ctx, replaceInterval); version++ {
 		i := w.random.IntN(commonInputs)
 		if i%w.Copies != w.Copy {
 			continue

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -109,7 +111,7 @@ func (r *run) loop(ctx context.Context, t *thread, s *schedule, end time.Time) {
 	defer t.returned.Store(true)
 	for ctx.Err() == nil {
 		due := s.take()
-		if !due.Before(end) || !sleep(ctx, time.Until(due)) {
+		if !due.Before(end) || !wait.Until(ctx, due) {
 			return
 		}
 		t.due.Store(&due)
@@ -120,7 +122,7 @@ func (r *run) loop(ctx context.Context, t *thread, s *schedule, end time.Time) {
 		}
 		r.book.unit(t.mount, due, began, bytes, err)
 		if err != nil {
-			sleep(ctx, errorPause)
+			wait.For(ctx, errorPause)
 		}
 		t.tidy()
 	}

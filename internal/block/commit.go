@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -53,7 +55,7 @@ func (v *volume) syncLog() error {
 }
 
 func (v *volume) await(b *batch) error {
-	wake(v.commitWanted)
+	v.commitWanted.Ring()
 	select {
 	case <-b.synced:
 		return nil
@@ -94,7 +96,7 @@ func (v *volume) commit() error {
 	v.tail, v.syncing, v.progressAt = tail, nil, time.Now()
 	v.pool.giveWarm(b.freed)
 	if len(b.freed) > 0 || len(v.chain) >= v.rewriteAt {
-		wake(v.upkeepWanted)
+		v.upkeepWanted.Ring()
 	}
 	v.mu.Unlock()
 	close(b.synced)
@@ -134,7 +136,7 @@ func (v *volume) extendJournal() chunk {
 func (v *volume) writePatiently(data []byte, offset int64) error {
 	for {
 		_, err := v.disk.WriteAt(data, offset)
-		if !errors.Is(err, syscall.ENOSPC) || !pause(v.life, fullDiskPause) {
+		if !errors.Is(err, syscall.ENOSPC) || !wait.For(v.life, fullDiskPause) {
 			return err
 		}
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 	"github.com/paddockfs/paddock/internal/witness"
 )
@@ -113,7 +114,7 @@ func Run(ctx context.Context, config Config) error {
 func (s *server) openDisk(ctx context.Context, config Config) (err error) {
 	for warned := false; ; warned = true {
 		s.volume, err = openVolume(config.Disk, config.Filesystem, config.Name, config.CapacityBytes, s.metrics)
-		if !errors.Is(err, syscall.ENOSPC) || !pause(ctx, fullDiskPause) {
+		if !errors.Is(err, syscall.ENOSPC) || !wait.For(ctx, fullDiskPause) {
 			return err
 		}
 		if !warned {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // Punching a hole holds up every write to the same file, so a server that mounts
@@ -56,7 +57,7 @@ func (v *volume) tidy(arena paddock.ArenaID, h *holding, r Range) {
 		v.vacate(arena, h, c)
 		if h.chunkOf(c) != 0 && v.disk.Sparse() && !h.held.covers(c.bytes()) {
 			v.ragged.add(arenaCell{arena, c})
-			wake(v.upkeepWanted)
+			v.upkeepWanted.Ring()
 		}
 	}
 }
@@ -75,7 +76,7 @@ func (v *volume) upkeepLoop() {
 			case <-v.life.Done():
 			}
 		}
-		if !pause(v.life, upkeepPause) {
+		if !wait.For(v.life, upkeepPause) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // stallTime is how long the disk may owe a write before the server is called stalled.
@@ -37,7 +38,7 @@ type volume struct {
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 	// commitWanted and upkeepWanted each wake one goroutine.
-	commitWanted, upkeepWanted chan struct{}
+	commitWanted, upkeepWanted wait.Bell
 
 	mu sync.Mutex
 	index
@@ -64,7 +65,7 @@ func openVolume(disk Disk, filesystem, name string, limit uint64, metrics *metri
 	}
 	v := &volume{
 		disk: disk, limit: limit, metrics: metrics,
-		commitWanted: make(chan struct{}, 1), upkeepWanted: make(chan struct{}, 1),
+		commitWanted: wait.NewBell(), upkeepWanted: wait.NewBell(),
 		index: index{holdings: map[paddock.ArenaID]*holding{}},
 		open:  newBatch(), rewriteAt: minRewriteChunks,
 	}
@@ -203,21 +204,4 @@ func (v *volume) listed(arena paddock.ArenaID) (listed Listed) {
 	}
 	v.inspect(arena, func(h *holding) { listed = Listed{arena, h.held.end(), h.heldBytes, h.allocated(grain)} })
 	return listed
-}
-
-func wake(wanted chan<- struct{}) {
-	select {
-	case wanted <- struct{}{}:
-	default:
-	}
-}
-
-// pause reports whether it lasted its time.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -79,7 +80,7 @@ func (c *Cache) reclaim(dropped map[store.Key]*item) bool {
 			until, unheeded = later(until, it.arrivesBy), append(unheeded, k)
 		}
 	}
-	if !sleepUntil(c.ctx, until) {
+	if !wait.Until(c.ctx, until) {
 		return false
 	}
 	for _, k := range unheeded {

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -28,7 +29,7 @@ type watch struct {
 	cache     *Cache
 	partition paddock.Partition
 	id        grant.WatchID
-	wake      chan struct{} // keys are wanted
+	wake      wait.Bell // keys are wanted
 
 	items  map[store.Key]*item
 	closes time.Time // of the window
@@ -43,7 +44,7 @@ func newWatch(c *Cache, p paddock.Partition) *watch {
 	// The id is not drawn from a seed, which a restarted process might repeat.
 	var id [8]byte
 	rand.Read(id[:])
-	return &watch{cache: c, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: make(chan struct{}, 1),
+	return &watch{cache: c, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
 		items: map[store.Key]*item{}, wanted: map[store.Key]grant.Wanted{}, used: time.Now()}
 }
 
@@ -56,14 +57,7 @@ func (w *watch) open(now time.Time) bool {
 func (w *watch) want(wanted grant.Wanted) {
 	if k := store.Key(wanted.Key); w.items[k] == nil && len(w.wanted) < 4*grant.MaxFetch {
 		w.wanted[k] = wanted
-		w.stir()
-	}
-}
-
-func (w *watch) stir() {
-	select {
-	case w.wake <- struct{}{}:
-	default:
+		w.wake.Ring()
 	}
 }
 
@@ -80,7 +74,7 @@ func (w *watch) run() {
 	}
 	cancel()
 	fetcher.Wait()
-	if lentUntil, mine := w.dropAll(); mine && sleepUntil(w.cache.ctx, lentUntil) {
+	if lentUntil, mine := w.dropAll(); mine && wait.Until(w.cache.ctx, lentUntil) {
 		w.sayGoodbye(w.cache.ctx)
 	}
 }
@@ -158,7 +152,7 @@ func (w *watch) fetchWanted(ctx context.Context) {
 			if reply, err := route.Call(ctx, w.cache.router, w.partition, grant.Fetch, request); err == nil {
 				w.keep(reply)
 			}
-			sleepUntil(ctx, time.Now().Add(fetchPause))
+			wait.For(ctx, fetchPause)
 		}
 	}
 }
@@ -170,7 +164,7 @@ func (w *watch) beginFetch() *grant.FetchRequest {
 	w.fetching = map[store.Key]struct{}{}
 	for k, wanted := range w.wanted {
 		if len(request.Keys) == grant.MaxFetch {
-			w.stir()
+			w.wake.Ring()
 			break
 		}
 		if delete(w.wanted, k); w.items[k] == nil {
@@ -198,15 +192,4 @@ func (w *watch) keep(reply *grant.FetchReply) {
 			w.items[k].value = granted.Value
 		}
 	}
-}
-
-// sleepUntil reports false if ctx ends first.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	if wait := time.Until(t); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

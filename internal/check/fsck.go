@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/data"
@@ -244,13 +243,4 @@ func (c *checker) repairOne(ctx context.Context, f Finding) (_ *mendReply, lost 
 	defer settle()
 	reply, err := c.mend(ctx, request)
 	return reply, request.Salvage.Piece.Length == 0, err
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

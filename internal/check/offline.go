@@ -15,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func takeOffline(ctx context.Context, router *route.Router, log *slog.Logger) (*
 			return nil, fmt.Errorf("the metadata servers do not answer (%w); start a majority of them", err)
 		case !errors.Is(err, syscall.EBUSY) && !errors.Is(err, paddock.ErrOffline):
 			return held, err
-		case time.Since(began) > fencePatience || !pause(ctx, pollPause):
+		case time.Since(began) > fencePatience || !wait.For(ctx, pollPause):
 			return nil, fmt.Errorf("%w; stop or fence every mount, or use \"paddock scrub --once\" beside them", err)
 		case !told:
 			log.Info("waiting for leases to run out", "because", err)
@@ -76,7 +77,7 @@ func awaitBlockServers(ctx context.Context, router *route.Router, log *slog.Logg
 			told = true
 			log.Info("waiting for block servers", "down", down, "catching_up", behind)
 		}
-		if !pause(ctx, pollPause) {
+		if !wait.For(ctx, pollPause) {
 			return ctx.Err()
 		}
 	}
@@ -94,7 +95,7 @@ func (c *checker) checkTransactions(ctx context.Context, r *round) error {
 			if int(p) >= len(status.Partitions) || status.Partitions[p].Undecided == 0 {
 				break
 			}
-			if time.Now().After(deadline) || !pause(ctx, pollPause) {
+			if time.Now().After(deadline) || !wait.For(ctx, pollPause) {
 				c.gather(r, &sliceReply{Findings: []Finding{{Kind: UnfinishedTransaction, Detail: fmt.Sprintf("partition %d has prepared one that nobody decides", p)}}})
 				break
 			}

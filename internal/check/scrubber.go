@@ -17,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -48,7 +49,7 @@ type scrubber struct {
 	pass
 	store   *store.Store
 	log     *slog.Logger
-	stirred chan struct{} // the settings have changed
+	stirred wait.Bell // the settings have changed
 
 	files, passes prometheus.Counter
 	findings      *prometheus.CounterVec
@@ -58,7 +59,7 @@ func newScrubber(config Config) *scrubber {
 	metrics := promauto.With(config.Metrics)
 	return &scrubber{
 		pass:  pass{router: config.Store.Router(), partitions: config.Store.Partitions()},
-		store: config.Store, log: config.Log, stirred: make(chan struct{}, 1),
+		store: config.Store, log: config.Log, stirred: wait.NewBell(),
 		files:    metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_scrub_files_total", Help: "Files that the scrubber has checked."}),
 		passes:   metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_scrub_passes_total", Help: "Passes that the scrubber has finished."}),
 		findings: metrics.NewCounterVec(prometheus.CounterOpts{Name: "paddock_scrub_findings_total", Help: "What the scrubber has found."}, []string{"kind", "outcome"}),
@@ -96,34 +97,31 @@ func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.
 			state.Rate = *request.Rate
 		}
 	})
-	select {
-	case s.stirred <- struct{}{}:
-	default:
-	}
+	s.stirred.Ring()
 	return state, err
 }
 
 // run has a copy of the scrubber to itself, since the last term's may still be returning.
 func (s scrubber) run(term context.Context) {
-	for began, wait := time.Now(), time.Duration(0); ; {
+	for began, rest := time.Now(), time.Duration(0); ; {
 		select {
-		case <-time.After(wait):
+		case <-time.After(rest):
 		case <-s.stirred:
 		case <-term.Done():
 			return
 		}
 		var err error
-		if wait, err = s.work(term, began); err != nil {
+		if rest, err = s.work(term, began); err != nil {
 			if !paddock.Transient(err) && !errors.Is(err, paddock.ErrOffline) && term.Err() == nil {
 				s.log.Warn("the scrubber is held up", "error", err)
 			}
-			wait = scrubRetryPause
+			rest = scrubRetryPause
 		}
 	}
 }
 
 // work scrubs for about savePause, if it is time to, and says how long to wait.
-func (s *scrubber) work(ctx context.Context, termBegan time.Time) (wait time.Duration, err error) {
+func (s *scrubber) work(ctx context.Context, termBegan time.Time) (rest time.Duration, err error) {
 	var offline bool
 	state, err := s.change(ctx, func(tx store.Tx, _ *schema.Scrub) { offline = schema.Checker.Read(tx, paddock.Control) != 0 })
 	switch {
@@ -134,8 +132,8 @@ func (s *scrubber) work(ctx context.Context, termBegan time.Time) (wait time.Dur
 	case state.Paused:
 		return day, nil
 	case len(state.Cursors) != s.partitions+1:
-		if wait := time.Until(nextPass(state, termBegan)); wait > 0 {
-			return min(wait, day), nil
+		if rest := time.Until(nextPass(state, termBegan)); rest > 0 {
+			return min(rest, day), nil
 		}
 		state.Cursors, state.Current, s.plans = make([]schema.ScrubCursor, s.partitions+1), schema.ScrubPass{Began: time.Now().UnixNano()}, nil
 		state.Cursors[s.partitions].Part = uint8(arenasPart)
@@ -203,16 +201,16 @@ func (s *scrubber) advance(ctx context.Context, state *schema.Scrub) (failure er
 			lanes = []int{s.partitions}
 		}
 		failure = s.lap(ctx, state, lanes, model, func() {
-			pause(ctx, time.Until(due))
+			wait.Until(ctx, due)
 			due = due.Add(interval)
 		})
 	}
-	pause(ctx, time.Until(due))
+	wait.Until(ctx, due)
 	return failure
 }
 
 // lap takes one slice in each lane, calling wait before each. A lane that fails stays where it is.
-func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, model slice, wait func()) (failure error) {
+func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, model slice, rest func()) (failure error) {
 	replies, errs := make([]*sliceReply, len(lanes)), make([]error, len(lanes))
 	var running sync.WaitGroup
 	for i, lane := range lanes {
@@ -225,7 +223,7 @@ func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, mo
 		default:
 			next.Partition = paddock.Partition(lane)
 		}
-		wait()
+		rest()
 		running.Go(func() { replies[i], errs[i] = s.examineOne(ctx, &next, scrubPatience) })
 	}
 	running.Wait()
@@ -236,7 +234,7 @@ func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, mo
 		}
 		// An arena's reverse map is examined whole, and so a slice may be longer than was paid for.
 		for range reply.Examined/int64(model.Limit) - 1 {
-			wait()
+			rest()
 		}
 		s.files.Add(float64(reply.Files))
 		s.mendOnline(ctx, reply, &state.Current, s.log, s.tell)

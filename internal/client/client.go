@@ -156,16 +156,6 @@ func (c *Client) spawn(work func()) {
 	c.running.Go(work)
 }
 
-// pause waits for d, and reports whether ctx lasted that long.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // gaveUp is the error of a wait that ctx ended.
 func gaveUp(ctx context.Context) error {
 	if cause := context.Cause(ctx); errors.Is(cause, paddock.ErrFenced) {

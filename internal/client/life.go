@@ -8,6 +8,7 @@ import (
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // rejoinPause follows a refusal to join, such as that of a revoked credential.
@@ -64,7 +65,7 @@ func (c *Client) rejoin() *life {
 			c.rejoined = make(chan struct{})
 			return current
 		}
-		if pause(c.ctx, rejoinPause) {
+		if wait.For(c.ctx, rejoinPause) {
 			c.config.Log.Warn("could not join again", "error", err)
 		}
 	}

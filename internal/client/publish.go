@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // While a call is under way, its end is looked for at growing intervals.
@@ -77,7 +78,7 @@ func (d *draft) awaitCut() error {
 	d.file.mu.Unlock()
 	ctx, began := d.life.lease.Context(), time.Now()
 	var returned *Call
-	for wait := minCallPause; ; wait = min(2*wait, maxCallPause) {
+	for pause := minCallPause; ; pause = min(2*pause, maxCallPause) {
 		tail, open, done := d.tryCut(parts, returned)
 		if tail != nil {
 			d.store(tail)
@@ -87,7 +88,7 @@ func (d *draft) awaitCut() error {
 			return nil
 		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0):
 			returned = open
-		case !pause(ctx, wait) || time.Since(began) > d.file.client.config.Patience:
+		case !wait.For(ctx, pause) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)
 		}
 	}

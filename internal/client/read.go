@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *read
 		n, err := f.readMapped(ctx, into, offset, ahead)
 		stale := errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
 		lost := tries >= maxStaleMaps && !errors.Is(err, paddock.ErrUnavailable)
-		if !stale || lost || !pause(ctx, time.Duration(tries-1)*staleMapPause) {
+		if !stale || lost || !wait.For(ctx, time.Duration(tries-1)*staleMapPause) {
 			return n, err
 		}
 		f.forgetWindows()

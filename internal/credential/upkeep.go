@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -30,10 +31,7 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 				n.Log.Warn("this node's credential expires soon; replace it with \"paddock credential renew\"", "file", n.path, "expires", own.Expires)
 			})
 		}
-		select {
-		case <-time.After(period):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, period)
 	}
 }
 

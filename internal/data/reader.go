@@ -15,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -104,7 +105,7 @@ func (r *Reader) fetch(ctx context.Context, part schema.Piece) ([]byte, error) {
 		if err == nil || errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt) {
 			return bytes, err
 		}
-		pause(ctx, retryPause)
+		wait.For(ctx, retryPause)
 	}
 }
 

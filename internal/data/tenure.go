@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -76,7 +77,7 @@ func (w *Writer) shortOfRoom() bool {
 
 func (w *Writer) retire(t *tenure) {
 	if t.retired = true; t.sealable() {
-		w.maySeal.raise()
+		w.maySeal.Ring()
 	}
 }
 
@@ -90,7 +91,7 @@ func newTaking() *taking { return &taking{done: make(chan struct{})} }
 
 // takeArenas asks for one arena at a time, which keeps w.tenures in the order of their tokens.
 func (w *Writer) takeArenas() {
-	for w.wantRoom.await(w.ctx) {
+	for w.wantRoom.Await(w.ctx) {
 		w.mu.Lock()
 		wanted := w.shortOfRoom()
 		w.mu.Unlock()
@@ -108,7 +109,7 @@ func (w *Writer) takeArenas() {
 		finished.err = err
 		close(finished.done)
 		if err != nil {
-			pause(w.ctx, retryPause)
+			wait.For(w.ctx, retryPause)
 		}
 	}
 }
@@ -162,32 +163,4 @@ func (w *Writer) sealableThrough() (through paddock.Token) {
 		through = t.Token
 	}
 	return through
-}
-
-// A signal wakes one goroutine. Raising it twice is the same as raising it once.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) await(ctx context.Context) bool {
-	select {
-	case <-s:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

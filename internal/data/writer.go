@@ -18,6 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -45,8 +46,8 @@ type Writer struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	running  sync.WaitGroup
-	wantRoom signal
-	maySeal  signal
+	wantRoom wait.Bell
+	maySeal  wait.Bell
 
 	mu       sync.Mutex
 	tenures  []*tenure // not yet sealed, in the order of their tokens
@@ -58,7 +59,7 @@ type Writer struct {
 // NewWriter returns a writer that works until the lease's epoch ends. It takes no arena until it needs one.
 func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.Logger) *Writer {
 	w := &Writer{lease: l, router: router, pool: pool, log: log,
-		wantRoom: newSignal(), maySeal: newSignal(), next: newTaking(), suspects: suspects{}}
+		wantRoom: wait.NewBell(), maySeal: wait.NewBell(), next: newTaking(), suspects: suspects{}}
 	w.ctx, w.cancel = context.WithCancelCause(l.Context())
 	w.running.Go(w.takeArenas)
 	w.running.Go(w.sealTenures)
@@ -101,7 +102,7 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 				return api.Write{}, err
 			}
 		} else if failures > 1 {
-			pause(ctx, retryPause)
+			wait.For(ctx, retryPause)
 		}
 	}
 }
@@ -136,7 +137,7 @@ func (w *Writer) Settle(writes ...api.Write) {
 
 func (w *Writer) settle(t *tenure) {
 	if t.unsettled--; t.sealable() {
-		w.maySeal.raise()
+		w.maySeal.Ring()
 	}
 }
 
@@ -148,7 +149,7 @@ func (w *Writer) reserve(ctx context.Context, length int) (t *tenure, offset uin
 			offset, patience = t.reserve(length), max(minPatience, patienceFactor*w.usual)
 		}
 		if w.shortOfRoom() {
-			w.wantRoom.raise()
+			w.wantRoom.Ring()
 		}
 		next := w.next
 		w.mu.Unlock()

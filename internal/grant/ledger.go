@@ -8,6 +8,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -61,14 +62,7 @@ func newLedger(ctx context.Context, db store.DB, p paddock.Partition, window tim
 		watches: map[WatchID]*watch{}, loans: map[store.Key]*loan{}, changing: map[store.Key]int{}, returned: map[store.Key]struct{}{}}
 }
 
-func (l *ledger) pause() bool {
-	select {
-	case <-time.After(tidyPeriod):
-		return true
-	case <-l.ctx.Done():
-		return false
-	}
-}
+func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }
 
 // inherit takes over from earlier leaders. Whatever window they gave, they gave it
 // from a moment at which they still led, so it closes within one window from now.

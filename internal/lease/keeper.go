@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -81,9 +82,7 @@ func (k *Keeper) Lead(ctx context.Context) {
 // insist repeats step until it succeeds, and reports false if ctx ends first.
 func insist(ctx context.Context, step func() error) bool {
 	for step() != nil {
-		select {
-		case <-time.After(100 * time.Millisecond):
-		case <-ctx.Done():
+		if !wait.For(ctx, 100*time.Millisecond) {
 			return false
 		}
 	}

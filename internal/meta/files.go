@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/namespace"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -79,10 +80,7 @@ func (f *files) format(ctx context.Context, p paddock.Partition, owner api.Calle
 			return nil
 		})
 		if f.formatted.Store(err == nil); err != nil {
-			select {
-			case <-time.After(formatPause):
-			case <-ctx.Done():
-			}
+			wait.For(ctx, formatPause)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -48,19 +49,19 @@ func (f *files) testLock(ctx context.Context, r *api.TestLockRequest) (*api.Test
 // save polling: no waiter is promised a lock, so nothing is lost with them.
 type lockWaiters struct {
 	mu      sync.Mutex
-	byInode map[paddock.Inode]map[chan struct{}]bool
+	byInode map[paddock.Inode]map[wait.Bell]bool
 }
 
 func (w *lockWaiters) join(id paddock.Inode) (loosened <-chan struct{}, leave func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.byInode == nil {
-		w.byInode = map[paddock.Inode]map[chan struct{}]bool{}
+		w.byInode = map[paddock.Inode]map[wait.Bell]bool{}
 	}
 	if w.byInode[id] == nil {
-		w.byInode[id] = map[chan struct{}]bool{}
+		w.byInode[id] = map[wait.Bell]bool{}
 	}
-	waiter := make(chan struct{}, 1)
+	waiter := wait.NewBell()
 	w.byInode[id][waiter] = true
 	return waiter, func() {
 		w.mu.Lock()
@@ -75,9 +76,6 @@ func (w *lockWaiters) wake(id paddock.Inode) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for waiter := range w.byInode[id] {
-		select {
-		case waiter <- struct{}{}:
-		default:
-		}
+		waiter.Ring()
 	}
 }

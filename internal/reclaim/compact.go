@@ -18,6 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/namespace"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -45,14 +46,14 @@ func WorthCompacting(record *schema.Arena, held block.Listed) bool {
 // candidates are the arenas that were worth compacting when they last changed, with
 // the bytes that they held. They are not stored, since the scrubber finds them again.
 type candidates struct {
-	stirred chan struct{}
+	stirred wait.Bell
 
 	mu   sync.Mutex
 	live map[paddock.ArenaID]uint64
 }
 
 func newCandidates() *candidates {
-	return &candidates{stirred: make(chan struct{}, 1), live: map[paddock.ArenaID]uint64{}}
+	return &candidates{stirred: wait.NewBell(), live: map[paddock.ArenaID]uint64{}}
 }
 
 func (c *candidates) consider(id paddock.ArenaID, record *schema.Arena, held block.Listed) {
@@ -60,10 +61,7 @@ func (c *candidates) consider(id paddock.ArenaID, record *schema.Arena, held blo
 	defer c.mu.Unlock()
 	if delete(c.live, id); WorthCompacting(record, held) && len(c.live) < maxCandidates {
 		c.live[id] = held.LiveBytes
-		select {
-		case c.stirred <- struct{}{}:
-		default:
-		}
+		c.stirred.Ring()
 	}
 }
 
@@ -73,11 +71,11 @@ func (c *candidates) ripe(ctx context.Context) (ripe []paddock.ArenaID) {
 	case <-c.stirred:
 	case <-ctx.Done():
 	}
-	sleep(ctx, sweepPause) // candidates come in crowds
+	wait.For(ctx, sweepPause) // candidates come in crowds
 	c.mu.Lock()
 	before := maps.Clone(c.live)
 	c.mu.Unlock()
-	if !sleep(ctx, compactPause) {
+	if !wait.For(ctx, compactPause) {
 		return nil
 	}
 	c.mu.Lock()
@@ -150,7 +148,7 @@ func (c compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, 
 		if err := c.moveFromAnyCopy(ctx, l, p, block.ArenaRanges{Arena: id, Ranges: pieces}); err != nil {
 			return err
 		}
-		sleep(ctx, moveRest*time.Since(began))
+		wait.For(ctx, moveRest*time.Since(began))
 	}
 }
 

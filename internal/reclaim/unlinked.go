@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -155,7 +156,7 @@ func spread[T any](ctx context.Context, items []T, size int, over time.Duration,
 	start := time.Now()
 	for i := 0; i < len(items); i += size {
 		due := start.Add(over * time.Duration(i) / time.Duration(len(items)))
-		if !sleep(ctx, time.Until(due)) {
+		if !wait.Until(ctx, due) {
 			break
 		}
 		running.Go(func() error {

@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -85,7 +86,7 @@ func (w *Watch) note(p paddock.Partition, keys []store.Key) {
 
 // follow returns the backlog of a table, for one term of leadership.
 func (w *Watch) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
-	b := &backlog{store: s, rows: table.In(p), keys: map[store.Key]struct{}{}, stirred: make(chan struct{}, 1), unheard: true}
+	b := &backlog{store: s, rows: table.In(p), keys: map[store.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.backlogs[list{p, table}] = b
@@ -103,7 +104,7 @@ func (w *Watch) follow(term context.Context, s *store.Store, p paddock.Partition
 type backlog struct {
 	store   *store.Store
 	rows    store.Range
-	stirred chan struct{}
+	stirred wait.Bell
 
 	// Only the taker uses these.
 	unscanned store.Range // what is left of the scan under way
@@ -123,10 +124,7 @@ func (b *backlog) add(keys ...store.Key) {
 		} else {
 			b.unheard = true
 		}
-		select {
-		case b.stirred <- struct{}{}:
-		default:
-		}
+		b.stirred.Ring()
 	}
 }
 
@@ -136,7 +134,7 @@ func (b *backlog) drain(ctx context.Context, pause time.Duration, work func([]st
 	for ctx.Err() == nil {
 		keys, more := b.take(ctx)
 		if len(keys) > 0 || more {
-			if sleep(ctx, pause) && len(keys) > 0 {
+			if wait.For(ctx, pause) && len(keys) > 0 {
 				work(keys)
 			}
 			continue
@@ -181,15 +179,5 @@ func (b *backlog) scan(ctx context.Context, into map[store.Key]struct{}) {
 	}
 	if rows.Close() == nil {
 		b.unscanned = rest
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // windowBytes is how much a pipe holds before its writer waits.
@@ -31,21 +33,21 @@ type chunk struct {
 
 // An end is the reader or the writer of a pipe.
 type end struct {
-	news     chan struct{}
+	news     wait.Bell
 	deadline time.Time
 	closed   bool
 }
 
 func (n *Net) newPipe(from, to *Node) *pipe {
 	p := &pipe{from: from, to: to}
-	p.reader.news, p.writer.news = make(chan struct{}, 1), make(chan struct{}, 1)
+	p.reader.news, p.writer.news = wait.NewBell(), wait.NewBell()
 	n.pipes[p] = true
 	return p
 }
 
 func (p *pipe) wake() {
-	p.reader.wake()
-	p.writer.wake()
+	p.reader.news.Ring()
+	p.writer.news.Ring()
 }
 
 func (p *pipe) reset() { p.broken, p.chunks, p.bytes = true, nil, 0 }
@@ -62,13 +64,6 @@ func (p *pipe) isHeld() bool {
 	return p.stalls > 0 || p.from.pauses > 0 || p.to.pauses > 0 || p.from.net.isCut(p.from, p.to)
 }
 
-func (e *end) wake() {
-	select {
-	case e.news <- struct{}{}:
-	default:
-	}
-}
-
 // wait gives up the lock until there is news, or until the given time if there is one.
 func (e *end) wait(n *Net, until time.Time) error {
 	if !e.deadline.IsZero() {
@@ -82,7 +77,7 @@ func (e *end) wait(n *Net, until time.Time) error {
 	n.mu.Unlock()
 	defer n.mu.Lock()
 	if !until.IsZero() {
-		defer time.AfterFunc(time.Until(until), e.wake).Stop()
+		defer time.AfterFunc(time.Until(until), e.news.Ring).Stop()
 	}
 	<-e.news
 	return nil
@@ -123,7 +118,7 @@ func (p *pipe) take(into []byte) int {
 		first.data, p.chunks = nil, p.chunks[1:]
 	}
 	p.bytes -= n
-	p.writer.wake()
+	p.writer.news.Ring()
 	return n
 }
 
@@ -141,7 +136,7 @@ func (c *conn) Write(data []byte) (int, error) {
 		case p.bytes < windowBytes:
 			p.chunks = append(p.chunks, chunk{bytes.Clone(data), time.Now().Add(c.net().drawDelay(p.from, p.to))})
 			p.bytes += len(data)
-			p.reader.wake()
+			p.reader.news.Ring()
 			return len(data), nil
 		}
 		if err := p.writer.wait(c.net(), time.Time{}); err != nil {
@@ -176,7 +171,7 @@ func (c *conn) limit(deadline time.Time, ends ...*end) error {
 	defer c.net().mu.Unlock()
 	for _, e := range ends {
 		e.deadline = deadline
-		e.wake()
+		e.news.Ring()
 	}
 	return nil
 }

@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,6 +27,7 @@ import (
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A Store is one server's part of the store, and its way to all the rest.
@@ -137,9 +137,7 @@ func (s *Store) homeLeader(ctx context.Context, home paddock.Partition) *leader 
 func (s *Store) lead(term *host.Term) {
 	l := newLeader(s, term)
 	defer l.wait()
-	select {
-	case <-time.After(host.Interregnum):
-	case <-l.ctx.Done():
+	if !wait.For(l.ctx, host.Interregnum) {
 		return
 	}
 	if err := errors.Join(l.resumePrepared(), l.resumeDecided()); err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -139,10 +140,7 @@ func ask[Request, Reply any](ctx context.Context, s *Store, p paddock.Partition,
 		if reply, err = askOnce(ctx, s, p, method, serve, request); !paddock.Transient(err) || ctx.Err() != nil {
 			return reply, err
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, pause)
 	}
 }
 

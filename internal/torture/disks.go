@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 func lacksRedundancy(t *torture) string {
@@ -60,7 +61,7 @@ func (f *fault) ensureOlderDisk(n *node) {
 		return nil
 	})
 	n.start()
-	sleep(f.ctx, age)
+	wait.For(f.ctx, age)
 }
 
 // goBack swaps the disk with its older copy. What was the disk is then an older copy for another day.
@@ -95,7 +96,7 @@ func (f *fault) drain() {
 	defer f.draining[n.Role].Unlock()
 	defer f.announce(nil, "%s for %v", n.Name, length)()
 	f.tool(f.ctx, healTimeout, nil, n.Role, "drain", n.Name, "--detach") // it is rightly refused while other servers are down
-	sleep(f.ctx, length)
+	wait.For(f.ctx, length)
 	undo := []string{"meta", "add", n.Name, n.Addr, "--detach"}
 	if n.Role == cluster.RoleBlock {
 		undo = []string{"block", "drain", n.Name, "--undo"}
@@ -119,11 +120,11 @@ func (f *fault) amnesia() {
 	defer f.announce(nil, "%s returns on an older disk with %s, without %s", b.Name, c.Name, a.Name)()
 	f.ensureOlderDisk(b)
 	c.kill()
-	sleep(f.ctx, 3*time.Second)
+	wait.For(f.ctx, 3*time.Second)
 	a.kill()
 	f.goBack(b)
 	b.start()
 	c.start()
-	sleep(f.ctx, 4*time.Second)
+	wait.For(f.ctx, 4*time.Second)
 	a.start()
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -90,7 +91,7 @@ func await(ctx context.Context, check func() error) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %v with no fault, %w", healTimeout, err)
 		}
-		sleep(ctx, 200*time.Millisecond)
+		wait.For(ctx, 200*time.Millisecond)
 	}
 }
 
@@ -131,7 +132,7 @@ func (t *torture) checkWhole(ctx context.Context) error {
 
 // keepScrubbing runs one pass after another. Faults may break a pass off, but none may find a problem.
 func (t *torture) keepScrubbing(ctx context.Context) {
-	for sleep(ctx, 200*time.Millisecond) {
+	for wait.For(ctx, 200*time.Millisecond) {
 		var found check.Report
 		if _, err := t.tool(ctx, healTimeout, &found, "scrub", "--once"); err != nil {
 			continue

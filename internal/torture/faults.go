@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 func kinds() []kind {
@@ -43,7 +44,7 @@ func (f *fault) outage(nodes []*node, takeDown func(*node)) {
 	for _, n := range nodes {
 		takeDown(n)
 	}
-	sleep(f.ctx, length)
+	wait.For(f.ctx, length)
 	for _, n := range nodes {
 		n.start()
 	}
@@ -66,7 +67,7 @@ func (f *fault) pause() {
 	length := f.length()
 	defer f.announce([]*node{n}, "%s for %v", n.Name, length)()
 	n.life.Signal(syscall.SIGSTOP)
-	sleep(f.ctx, length)
+	wait.For(f.ctx, length)
 	n.life.Signal(syscall.SIGCONT)
 }
 
@@ -108,7 +109,7 @@ func (f *fault) sever(how string, impair func([]*lane) (undo func())) {
 	length := f.length()
 	defer f.announce([]*node{n}, "%s %s %s%s for %v", n.Name, direction, names(others), how, length)()
 	defer impair(lanes)()
-	sleep(f.ctx, length)
+	wait.For(f.ctx, length)
 }
 
 // hold keeps bytes in the network, and delivers them afterwards.
@@ -136,6 +137,6 @@ func (f *fault) reset() {
 	defer f.announce(nil, "%s %d times", n.Name, times)()
 	for range times {
 		f.network.reset(n.Name)
-		sleep(f.ctx, between(f.random, 0, 300*time.Millisecond))
+		wait.For(f.ctx, between(f.random, 0, 300*time.Millisecond))
 	}
 }

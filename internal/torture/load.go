@@ -15,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/history"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // The load runs in a process of its own, for two reasons. A call on a broken mount
@@ -108,7 +109,7 @@ func (p *Player) Start(order Order, _ *struct{}) (err error) {
 	watching.Go(func() { p.watchEpochs(ctx) })
 	p.stopWatching = func() { cancel(); watching.Wait() }
 	go func() {
-		for turn := 0; sleep(ctx, time.Second); turn++ {
+		for turn := 0; wait.For(ctx, time.Second); turn++ {
 			os.RemoveAll(round(tops[turn%len(tops)], order.Round-1))
 		}
 	}()
@@ -116,7 +117,7 @@ func (p *Player) Start(order Order, _ *struct{}) (err error) {
 }
 
 func (p *Player) watchEpochs(ctx context.Context) {
-	for sleep(ctx, 100*time.Millisecond) {
+	for wait.For(ctx, 100*time.Millisecond) {
 		asking, cancel := context.WithTimeout(ctx, time.Second)
 		asked := p.load.Now()
 		if reply, err := p.epochs(asking); err == nil {

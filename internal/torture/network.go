@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A network has a relay, on a port of its own, from every node to every server. So
@@ -180,7 +181,7 @@ func (l *lane) state() (held bool, delay time.Duration) {
 }
 
 func (l *lane) awaitOpen(ctx context.Context) {
-	for held, _ := l.state(); held && sleep(ctx, 10*time.Millisecond); {
+	for held, _ := l.state(); held && wait.For(ctx, 10*time.Millisecond); {
 		held, _ = l.state()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const mostAtOnce = 4
@@ -63,14 +64,14 @@ func (t *torture) storm(ctx context.Context, load *loadProcess, random *rand.Ran
 	if slices.ContainsFunc(drawn, isCostly) {
 		t.awaitWhole(ctx)
 	}
-	sleep(ctx, between(random, 500*time.Millisecond, 3*time.Second))
+	wait.For(ctx, between(random, 500*time.Millisecond, 3*time.Second))
 	var raging sync.WaitGroup
 	for i, k := range drawn {
 		f := &fault{torture: t, ctx: ctx, load: load, kind: k.name, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
 		// Later faults tend to come about one lease in, when the first is being fenced.
 		offset := time.Duration(min(i, 1)) * between(random, 0, t.lease()*5/4)
 		raging.Go(func() {
-			if sleep(ctx, offset) {
+			if wait.For(ctx, offset) {
 				k.inject(f)
 			}
 		})

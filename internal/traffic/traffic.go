@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -83,10 +84,7 @@ func (m *meter) watch(ctx context.Context, request *WatchRequest) (*Report, erro
 	m.tallies[tally] = true
 	m.mu.Unlock()
 	m.watched.Add(1)
-	select {
-	case <-time.After(min(request.For, MaxWatch)):
-	case <-ctx.Done():
-	}
+	wait.For(ctx, min(request.For, MaxWatch))
 	m.watched.Add(-1)
 	m.mu.Lock()
 	delete(m.tallies, tally)

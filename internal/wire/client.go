@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -83,10 +85,7 @@ func (c *Client) run(conn *connection) {
 	if err != nil {
 		conn.err = unavailable(err)
 		close(conn.ready)
-		select {
-		case <-time.After(redialPause):
-		case <-c.ctx.Done():
-		}
+		wait.For(c.ctx, redialPause)
 		return
 	}
 	conn.link = newLink(c.ctx, socket)

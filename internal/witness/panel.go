@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -100,10 +101,7 @@ func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers 
 		if err == nil {
 			return
 		}
-		select {
-		case <-time.After(retryPause):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, retryPause)
 	}
 }
 

@@ -54,7 +54,7 @@ func (g *group) handOver(m *pb.Message) {
 func (g *group) wakeApplier() {
 	if g.unappliedBytes > 0 {
 		g.unappliedBytes = 0
-		g.applyJobs.ring()
+		g.applyJobs.Ring()
 	}
 }
 
@@ -79,7 +79,7 @@ func (g *group) apply(ctx context.Context) {
 	var gathered writeSet
 	for {
 		select {
-		case <-g.applyJobs.bell:
+		case <-g.applyJobs.Bell:
 		case <-ctx.Done():
 			return
 		}
@@ -134,7 +134,7 @@ func (g *group) trimLog() {
 		}
 		g.checkpoints, g.log.start = g.checkpoints[1:], oldest
 		g.applyJobs.add(applyJob{truncate: oldest})
-		g.applyJobs.ring()
+		g.applyJobs.Ring()
 	}
 }
 

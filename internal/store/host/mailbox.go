@@ -1,29 +1,21 @@
 package host
 
-import "sync"
+import (
+	"sync"
 
-// A bell wakes one goroutine. Rings that it has not yet heard count as one.
-type bell chan struct{}
-
-func newBell() bell { return make(bell, 1) }
-
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
-}
+	"github.com/paddockfs/paddock/internal/wait"
+)
 
 // A mailbox is a queue that never makes its senders wait, and whose one reader takes
 // all that has gathered. Raft's flow control is what bounds it.
 type mailbox[T any] struct {
-	bell
+	wait.Bell
 
 	mu    sync.Mutex
 	items []T
 }
 
-func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{bell: newBell()} }
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{Bell: wait.NewBell()} }
 
 // add queues an item without waking the reader.
 func (m *mailbox[T]) add(item T) {

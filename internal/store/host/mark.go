@@ -186,7 +186,7 @@ func (h *Host) Vouch(ctx context.Context) error {
 		return errors.New(h.Name + " is not waiting for witnesses")
 	}
 	if err == nil {
-		n.vouched.ring()
+		n.vouched.Ring()
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A tick is the unit of every timeout here. A node counts only the ticks that its
@@ -42,8 +43,8 @@ type node struct {
 	inbox     *mailbox[func()]
 	logWrites *mailbox[logWrite]
 	// vouched is rung by an operator who answers for the disk when the witnesses cannot.
-	vouched       bell
-	rosterChanged bell
+	vouched       wait.Bell
+	rosterChanged wait.Bell
 	// sending admits the snapshots that may be streamed at once.
 	sending chan struct{}
 
@@ -79,7 +80,7 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 	n := &node{
 		Host: h, disk: d, behind: behind, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), logWrites: newMailbox[logWrite](),
-		vouched: newBell(), rosterChanged: newBell(), sending: make(chan struct{}, 2),
+		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions),
 	}
 	// Replica IDs come from here, so it must differ between starts with the same seed.
@@ -142,7 +143,7 @@ func (n *node) post(fn func()) {
 	case <-n.stopped:
 	default:
 		n.inbox.add(fn)
-		n.inbox.ring()
+		n.inbox.Ring()
 	}
 }
 
@@ -176,7 +177,7 @@ func (n *node) loop() {
 	for n.disk.Err() == nil {
 		ticked := false
 		select {
-		case <-n.inbox.bell:
+		case <-n.inbox.Bell:
 		case <-ticker.C:
 			ticked = true
 		case <-n.disk.Failed():
@@ -224,7 +225,7 @@ func (n *node) finishTurn() {
 		if unsynced == 0 {
 			n.syncedAt = n.now
 		}
-		n.logWrites.ring()
+		n.logWrites.Ring()
 	}
 	n.sendEnvelopes()
 }

@@ -116,7 +116,7 @@ func (n *node) adopt(roster *Roster) {
 		return
 	}
 	n.useRoster(roster)
-	n.rosterChanged.ring()
+	n.rosterChanged.Ring()
 	// If two saves pass each other, the peers will bring the newer roster back.
 	n.work(func() error {
 		batch := n.disk.Log.NewBatch()

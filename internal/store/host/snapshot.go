@@ -12,6 +12,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -38,10 +39,7 @@ func (g *group) sendSnapshot(to uint64) {
 		if err := n.stream(n.ctx, peer, to, first); err != nil {
 			outcome = raft.SnapshotFailure
 			n.Log.Debug("snapshot failed", "partition", g.partition, "to", peer.addr, "error", err)
-			select {
-			case <-time.After(snapshotRetryPause):
-			case <-n.ctx.Done():
-			}
+			wait.For(n.ctx, snapshotRetryPause)
 		}
 		n.post(func() {
 			if g.streams--; g.leading && g.log.hard.term == term {

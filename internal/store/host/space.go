@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A full disk's state is flushed every flushInterval. Deletes give no room back while they sit in memory.
@@ -29,9 +30,7 @@ func (n *node) watchSpace() error {
 		if free < 2*reserve {
 			pause /= 10
 		}
-		select {
-		case <-time.After(pause):
-		case <-n.ctx.Done():
+		if !wait.For(n.ctx, pause) {
 			return nil
 		}
 	}

@@ -88,7 +88,7 @@ func (t *Term) Write(writes Writes) (*Entry, error) {
 		t.backlog = append(t.backlog, &Entry{Seq: t.Applied() + Seq(n) + 1, done: make(chan struct{})})
 		t.waiting.Store(true)
 		if n == 0 {
-			t.node.inbox.ring() // otherwise the entries ahead of this one will wake the loop
+			t.node.inbox.Ring() // otherwise the entries ahead of this one will wake the loop
 		}
 	}
 	e := t.backlog[len(t.backlog)-1]

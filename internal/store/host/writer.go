@@ -25,7 +25,7 @@ func (n *node) writeLogs(ctx context.Context) {
 	var scratch []byte
 	for {
 		select {
-		case <-n.logWrites.bell:
+		case <-n.logWrites.Bell:
 		case <-ctx.Done():
 			return
 		}

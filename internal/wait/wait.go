@@ -1,0 +1,45 @@
+// Package wait has the two ways in which a background loop waits: for a time, and for news.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// For returns after d, or sooner if ctx ends, and reports whether ctx is still alive.
+func For(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Until is For with the time at which to return.
+func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
+
+// A Bell wakes the one goroutine that receives from it. Rings that it has not yet heard count as one.
+type Bell chan struct{}
+
+// NewBell returns a bell that has not been rung.
+func NewBell() Bell { return make(Bell, 1) }
+
+// Ring never blocks.
+func (b Bell) Ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+// Await waits for a ring, and reports false if ctx ends first.
+func (b Bell) Await(ctx context.Context) bool {
+	select {
+	case <-b:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
