@@ -136,3 +136,9 @@ while a machine is suspended. On waking it could extend a mount's window beyond 
 
 Found by the simulation (seed 102867), when a disk was emptied while a neighbour had filled its filesystem. The server could not write its
 label and exited, so the cluster did not heal when room came back. It now says so once, and waits, as it already did for its journal.
+
+## A damaged table made Pebble spin
+
+Found by the simulation (seed 105456), in which a loop that never waits stops time. A compaction met a bad checksum and was tried again at once,
+150,000 times, while the server waited for a sync so that it could close the disk. On a real machine that would burn a core for as long as the
+sync took. Each repeat now waits 10 ms.

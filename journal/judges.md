@@ -22,7 +22,7 @@ must take effect before the fence of the epoch that opened its file.
 
 ## A cheap schedule
 
-Each schedule is a process. It starts in 7 ms, a panic cannot take other seeds with it, and Pebble's pools cannot carry a channel from one bubble
+Each schedule is a process. It starts quickly, a panic cannot take other seeds with it, and Pebble's pools cannot carry a channel from one bubble
 to the next. Workers rest for 2 s between steps, and are all woken just before each fault and just after it, so most calls are made when it matters.
 A schedule's profile is flat, and most of it is messages and the Go runtime.
 

@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -92,6 +93,11 @@ func Run(t *testing.T, shape Shape, test func(*Cluster)) {
 		runtime.GC() // two collections empty every sync.Pool
 		runtime.GC()
 	}()
+	defer func() {
+		if r := recover(); r != nil && !isPebblesLeak(r) {
+			panic(r)
+		}
+	}()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.AfterFunc(timeLimit, func() { panic("the cluster hangs\n\n" + allStacks()) }).Stop()
 		ctx, stop := context.WithCancel(context.Background())
@@ -111,6 +117,15 @@ func Run(t *testing.T, shape Shape, test func(*Cluster)) {
 		c.AwaitMounts()
 		test(c)
 	})
+}
+
+// isPebblesLeak reports whether a bubble panicked only over the goroutine that Pebble
+// leaves behind when a compaction meets a damaged table. Any other leak fails the test.
+func isPebblesLeak(panicked any) bool {
+	return strings.Contains(fmt.Sprint(panicked), "blocked goroutines remain") &&
+		!slices.ContainsFunc(strings.Split(allStacks(), "\n\n"), func(stack string) bool {
+			return strings.Contains(stack, "synctest bubble") && !strings.Contains(stack, "(*RawColumnWriter).drainWriteQueue")
+		})
 }
 
 func allStacks() string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -37,15 +38,19 @@ func (d *Disk) options(cache *pebble.Cache, memTableBytes int64) *pebble.Options
 		MaxOpenFiles:                16 << 10,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, d.parallelism() },
 		Logger:                      pebbleLog{d},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				d.Fail(fmt.Errorf("%s: %w: %v", info.Path, paddock.ErrCorrupt, info.Details))
-			},
-		},
+		EventListener:               &pebble.EventListener{DataCorruption: d.noteDamage},
 	}
 	o.Experimental.FileCacheShards = d.parallelism()
 	o.TargetFileSizes[0] = max(memTableBytes/8, 1<<20)
 	return o
+}
+
+// noteDamage fails the disk. Pebble tries a failed compaction again at once, until it is closed, so repeats are slowed down.
+func (d *Disk) noteDamage(info pebble.DataCorruptionInfo) {
+	if d.Err() != nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	d.Fail(fmt.Errorf("%s: %w: %v", info.Path, paddock.ErrCorrupt, info.Details))
 }
 
 func (d *Disk) logOptions(cache *pebble.Cache) *pebble.Options {
