@@ -1,0 +1,33 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and what we got wrong.
+[ARCHITECTURE.md](../ARCHITECTURE.md) says how things are now. These say why.
+
+| Metadata | |
+|---|---|
+| [store.md](store.md) | Why a state machine of our own in many Raft groups, and not etcd |
+| [transactions.md](transactions.md) | Why the leader decides a transaction before the log, and how one spans partitions |
+| [amnesia.md](amnesia.md) | How a server learns that its disk is old |
+| [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
+| [permissions.md](permissions.md) | Why the servers check permissions, and not the kernel |
+| [locks.md](locks.md) | Why locks are stored, and what happens when a holder is fenced |
+
+| File data | |
+|---|---|
+| [arena-layout.md](arena-layout.md) | How arenas lie on the disk |
+| [healing.md](healing.md) | How block servers are healed |
+
+| Mounts and connections | |
+|---|---|
+| [mount.md](mount.md) | What a file costs in the kernel |
+| [write-atomicity.md](write-atomicity.md) | Finding the end of a `write` that the kernel has cut into parts |
+| [rpc.md](rpc.md) | Which library carries calls |
+| [credentials.md](credentials.md) | Roles, revocation, and floods of strangers |
+| [overload.md](overload.md) | Too much load, and one runaway node |
+
+| Measuring it and breaking it | |
+|---|---|
+| [baseline.md](baseline.md) | The first whole version, against which later figures are read |
+| [judges.md](judges.md) | One load and one judge, for the simulation and the torture |
+| [torture.md](torture.md) | Faults on real processes, on a network that is all loopback |
+| [bugs.md](bugs.md) | Every bug that testing found: symptom, cause and fix |
