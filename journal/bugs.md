@@ -142,3 +142,9 @@ label and exited, so the cluster did not heal when room came back. It now says s
 Found by the simulation (seed 105456), in which a loop that never waits stops time. A compaction met a bad checksum and was tried again at once,
 150,000 times, while the server waited for a sync so that it could close the disk. On a real machine that would burn a core for as long as the
 sync took. Each repeat now waits 10 ms.
+## `stat` showed an old size beside a truncation
+
+Found by the audit, with no fault. While one mount had a `truncate` under way, `stat` there gave a size that another mount had already replaced. A trace cleared
+the cache: we answered size 32, and the caller got 31 with the mtime of our answer. The kernel keeps its own size during a truncation. Such a `stat` now waits
+for the truncation and asks again. In a loop that does nothing else, 116 of 8,685 were stale before and 1 of 6,771 after. The rest cannot be cured from a mount, since the
+kernel stops listening before it tells us of the truncation. It is in `docs/posix.md`.

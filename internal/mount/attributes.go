@@ -27,7 +27,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	f := fs.files.get(in.Fh())
 	if f != nil {
 		answer.Attr, err = f.Attr(r.ctx)
-	} else {
+	} else if answer, err = fs.client.Stat(r.ctx, r.inode); err == nil && fs.resizes.outwait(r.ctx, r.inode, thread(in.Pid)) {
 		answer, err = fs.client.Stat(r.ctx, r.inode)
 	}
 	if f != nil && f.padded && f.Pristine() {
@@ -48,6 +48,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	if request.Set&api.SetSize != 0 {
+		defer fs.resizes.begin(r.inode, thread(in.Pid))()
+	}
 	var attr api.Attr
 	var err error
 	if f := fs.files.get(in.Fh); f != nil && request.Set&api.SetSize != 0 {

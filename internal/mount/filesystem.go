@@ -23,6 +23,7 @@ type filesystem struct {
 	pages    *pages
 	growth   growth
 	twins    twins
+	resizes  resizes
 	files    table[*openFile]
 	dirs     table[*openDir]
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -105,15 +106,12 @@ func (c *Cluster) LiveBytes() (total uint64) {
 	return total
 }
 
-// RemoveEverything stops the mounts, deletes every file through a new and patient one, and waits for empty disks.
+// RemoveEverything deletes every file, stops the mounts, and waits for empty disks.
 func (c *Cluster) RemoveEverything() {
 	c.Helper()
+	time.Sleep(grant.Window(c.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
+	c.Must(c.Mounts[0].RemoveAll("."))
 	c.unmountAll()
-	janitor := c.newMount("janitor", Usual().Patience)
-	janitor.start()
-	c.Await("the janitor has joined", time.Minute, func() bool { return janitor.Client() != nil })
-	c.Must(janitor.RemoveAll("."))
-	c.Must(janitor.Unmount())
 	c.AwaitEmptyDisks()
 }
 

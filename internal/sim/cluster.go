@@ -153,7 +153,7 @@ func newCluster(ctx context.Context, t *testing.T, shape Shape) *Cluster {
 		c.Blocks = append(c.Blocks, c.newBlockServer(fmt.Sprint("block", i+1)))
 	}
 	for i := range shape.Mounts {
-		c.Mounts = append(c.Mounts, c.newMount(fmt.Sprint("mount", i+1), shape.Patience))
+		c.Mounts = append(c.Mounts, c.newMount(fmt.Sprint("mount", i+1)))
 	}
 	c.pool = wire.NewPool(c.Net.Node(adminName, paddock.RoleAdmin))
 	c.router = route.New(c.pool, Names(c.Metas))

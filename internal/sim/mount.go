@@ -6,7 +6,6 @@ import (
 	"path"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -17,14 +16,13 @@ import (
 // A Mount is a client, with system calls to use it by. It is a history.FS.
 type Mount struct {
 	*Node
-	patience time.Duration
-	kernel   atomic.Pointer[kernel] // nil unless the client is running
+	kernel atomic.Pointer[kernel] // nil unless the client is running
 }
 
 var root client.Caller
 
-func (c *Cluster) newMount(name string, patience time.Duration) *Mount {
-	m := &Mount{patience: patience}
+func (c *Cluster) newMount(name string) *Mount {
+	m := &Mount{}
 	m.Node = &Node{Name: name, cluster: c, role: paddock.RoleMount, program: m}
 	return m
 }
@@ -32,7 +30,7 @@ func (c *Cluster) newMount(name string, patience time.Duration) *Mount {
 func (m *Mount) prepare(l *life) func() error {
 	c, ctx := m.cluster, l.ctx
 	config := client.Config{Name: m.Name, Meta: Names(c.Metas), Network: l.network,
-		Patience: m.patience, NoCache: c.Shape.NoCache, Log: l.log}
+		Patience: c.Shape.Patience, NoCache: c.Shape.NoCache, Log: l.log}
 	return func() error {
 		joined, err := client.Start(ctx, config)
 		if err != nil {

@@ -1,0 +1,46 @@
+# Reviews
+
+## The home-made protocols
+
+A reviewer who did not write the code read these, looking for an order of events that loses confirmed data or gives a stale or wrong answer.
+It was one reading, not a proof. It found three narrow bugs, and no way to lose confirmed data. Each bug has a test that failed before its fix,
+and an entry in [bugs.md](bugs.md).
+
+| Part | Orders of events that were followed through | Found |
+|---|---|---|
+| Grants, and the mount's cache | A recall that overtakes a fetch. Lost replies. Marks removed beside a fetch. Polls and fetches at a deposed leader. A part that is prepared in one term and finished in the next. | A suspended leader could extend a window. |
+| The kernel's caches | Recalls against replies on their way. Loans against windows, pauses and goodbyes. Pages kept across opens. | A recall that overtook a look-up was lost. |
+| Clocked reads | Transfers of the lead, changes of members, pauses, replicas with new identities. | Nothing. |
+| Fences, seals, sweeps | Lost and late tenures, publications that straggle past a seal, a sweep beside a hand-on, a move beside a writer. | Nothing. |
+| The census | Late reports, creates under way, opens from the cache, a deposed leader, a fenced reader. | A half-freed file read as a shorter one. |
+| Commit across partitions | Inquiries before, during and after the decision, in any term. Late prepares. Views and snapshots beside prepared parts. | Nothing. |
+| Witnesses | Old, empty and twice-started disks. Crashes between raising a mark and recording it. | Nothing beyond what `docs/store.md` excepts. |
+
+Not read: the block server's journal and disk format, the transfer of Raft snapshots, salvage, file locks, and the checker.
+
+Four assumptions were unstated, and are now in the pages on [caching](../docs/caching.md), [POSIX](../docs/posix.md) and [the store](../docs/store.md):
+
+- The kernel's timeouts stand still while its machine is suspended.
+- A caller that does not run for half a second after a reply may see a file's old size, and not only a directory's old name.
+- A change that failed with `EIO` may still take effect later, while its epoch lives.
+- The disk copy that witnesses cannot detect lacks a second of *writes*. On an idle server it may be much older than a second.
+
+## Tests that their authors changed
+
+The same reviewer checked whether each change left the test as strict, and whether the test or the system had been wrong.
+Where a test was changed before its first commit, only its author's account of the original exists.
+
+| Test and change | As strict? | Verdict |
+|---|---|---|
+| Seeded schedules: a mount's patience went from 1.5 s to 2 s. | **No.** | The system was slow: it lent the kernel names too readily, which has been fixed. **Restored.** |
+| Seeded schedules: a fresh, patient mount did the final deleting. | **No.** It no longer showed that a mount which lived through the faults could. | The same cause. **Restored**, keeping the added demand for empty disks. |
+| Seeded schedules: in that same commit every seventh seed lost its cache, including 98, which had failed. | **No**, for those seeds. | Kept, since `--no-cache` needs schedules too. Seeds 1 to 1,500 pass with the cache in all of them and both of the above restored. |
+| `TestRandomCallsGetTheLocalFilesystemsAnswers`: seeds on two mounts keep no files open. | **No.** | **The test was right, and the system is not fixed.** With the files open, 1 seed of 200 gave `ESTALE`, and did not repeat. It fits the gap that `docs/posix.md` admits under moved directories. Not restored. |
+| The same: `side.openUp`. | Yes. | The test was wrong. It could settle a call with two faults only as root. For root nothing has changed. |
+| The same: 4 seeds of 1,500 calls became 6 of 500. | Half the calls. | Not made to hide a failure: the first size passes, with files open. |
+| `TestALostServerThatReturnsGivesUpWhatOnlyItHas` waits for the server to be up. | Yes. | The test was wrong. Without the wait it checks before the leader has heard that the server is back. Every copy must still be whole. |
+| `TestACopyThatIsDownNeitherHoldsUpADiscardNorMissesIt` picks its victim differently. | Yes, by the account. | It now cuts off the fullest server, and fails unless the next fullest gives up the file's bytes. |
+| `TestReclaimingSurvivesAPowerCutAtAnyStep` waits for the restart. | Yes, by the account. | The test was wrong to ask a server that it had turned off. It fails if no cut happens. |
+| `TestACommitAcrossPartitionsIsWholeOrAbsentWhereverItIsStruck` begins once every leader serves. | Yes. | The test was wrong: its strikes came before the commit. It still demands both outcomes. |
+| The store's chaos test slows only the log's syncs. | **Narrower.** | Other delays stop virtual time inside Pebble, so the original could not run. Slow flushes go untested there. |
+| Sabotage of the block server's sync expects other words. | Yes. | The same scenario must still fail, and for lost data. |
