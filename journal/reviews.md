@@ -44,3 +44,5 @@ Where a test was changed before its first commit, only its author's account of t
 | `TestACommitAcrossPartitionsIsWholeOrAbsentWhereverItIsStruck` begins once every leader serves. | Yes. | The test was wrong: its strikes came before the commit. It still demands both outcomes. |
 | The store's chaos test slows only the log's syncs. | **Narrower.** | Other delays stop virtual time inside Pebble, so the original could not run. Slow flushes go untested there. |
 | Sabotage of the block server's sync expects other words. | Yes. | The same scenario must still fail, and for lost data. |
+| `sim.Run` overlooks one goroutine that Pebble leaks after a failed compaction. | **Slightly less.** | The leak is the library's, and is real. It is matched by its function's name, and any other still fails. |
+| `TestPublicationHeld…` demands that each late publication be refused as fenced. | Stricter. | The test was wrong: it only counted them. |
