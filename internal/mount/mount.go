@@ -6,7 +6,7 @@
 //
 // A request says too little about the system call behind it in three places, and
 // /proc supplies the rest: which groups the caller is in and whether it is being
-// killed (request.go), where a write(2) ends (calls.go), and whether a look-up is
+// killed (thread.go), where a write(2) ends (calls.go), and whether a look-up is
 // about to open a FIFO or a device (special.go).
 package mount
 

@@ -1,0 +1,83 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A request pays no heed to signals until it has waited this long, as on a local disk.
+	uninterruptibleFor = 250 * time.Millisecond
+	signalPollInterval = 100 * time.Millisecond
+)
+
+// A signalWatch is the context of a request.
+//
+// The kernel interrupts a request for any signal at all, even for those with
+// which Go preempts its goroutines, and says so only once. Programs do not expect
+// that to fail a call on a file. So an interrupt only starts a watch on the
+// caller's signals, and the context ends if one of them is meant to stop it.
+//
+// Most requests are answered from memory and wait for nothing, so there is no
+// timer or channel until somebody asks for Done. It must not be used after stop.
+type signalWatch struct {
+	caller      thread
+	interrupted <-chan struct{}
+	began       time.Time
+
+	arming sync.Once
+	armed  atomic.Pointer[armedWatch]
+}
+
+type armedWatch struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	timer  *time.Timer
+}
+
+func (w *signalWatch) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+func (w *signalWatch) Done() <-chan struct{} {
+	w.arming.Do(w.arm)
+	return w.armed.Load().ctx.Done()
+}
+
+func (w *signalWatch) Err() error { return w.current().Err() }
+
+// Value lets package context find the armed context, and tie children to it without a goroutine.
+func (w *signalWatch) Value(key any) any { return w.current().Value(key) }
+
+func (w *signalWatch) current() context.Context {
+	if armed := w.armed.Load(); armed != nil {
+		return armed.ctx
+	}
+	return context.Background()
+}
+
+func (w *signalWatch) arm() {
+	ctx, cancel := context.WithCancel(context.Background())
+	w.armed.Store(&armedWatch{ctx, cancel, time.AfterFunc(uninterruptibleFor-time.Since(w.began), func() {
+		defer cancel()
+		w.awaitStop(ctx)
+	})})
+}
+
+// awaitStop returns when the caller has been told to stop, or ctx ends.
+func (w *signalWatch) awaitStop(ctx context.Context) {
+	select {
+	case <-w.interrupted:
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil && !w.caller.toldToStop() {
+		time.Sleep(signalPollInterval)
+	}
+}
+
+func (w *signalWatch) stop() {
+	if armed := w.armed.Load(); armed != nil {
+		armed.timer.Stop()
+		armed.cancel()
+	}
+}
