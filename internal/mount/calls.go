@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/rawio"
 )
 
 // The kernel cuts a direct write into parts of at most maxPartPages runs of memory,
@@ -55,7 +56,7 @@ func (ts *threads) callOf(writer thread, length int, direct bool) *client.Call {
 		return nil
 	}
 	short, began := direct && length < maxPartBytes, time.Now()
-	count, err := ts.finishedWrites(writer)
+	count, err := ts.finishedWrites(writer, readRaw)
 	switch {
 	case err == nil:
 		return &client.Call{Thread: uint32(writer), Serial: count, Returned: func(awaited bool) bool {
@@ -70,7 +71,7 @@ func (ts *threads) callOf(writer thread, length int, direct bool) *client.Call {
 
 // returned reports whether the call that the writer made after count others is over.
 func (ts *threads) returned(writer thread, count uint64, short bool, silence time.Duration) bool {
-	now, err := ts.finishedWrites(writer)
+	now, err := ts.finishedWrites(writer, readPlainly)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && now != count {
 		return true
 	}
@@ -94,9 +95,9 @@ func isWrite(call systemCall) bool {
 		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_IO_SUBMIT}, call.number)
 }
 
-func (ts *threads) finishedWrites(writer thread) (uint64, error) {
+func (ts *threads) finishedWrites(writer thread, read reading) (uint64, error) {
 	if f, ok := ts.counters.Get(writer); ok {
-		if count, err := readCount(f); err == nil {
+		if count, err := readCount(f, read); err == nil {
 			return count, nil
 		}
 		ts.counters.Remove(writer) // the thread has ended, and another may have its number
@@ -106,22 +107,36 @@ func (ts *threads) finishedWrites(writer thread) (uint64, error) {
 		return 0, err
 	}
 	f := os.NewFile(uintptr(fd), "io")
-	count, err := readCount(f)
+	count, err := readCount(f, read)
 	if known, _ := ts.counters.ContainsOrAdd(writer, f); known {
 		f.Close()
 	}
 	return count, err
 }
 
-// readCount makes one system call, where ReadAt would make two.
-func readCount(f *os.File) (uint64, error) {
+// A reading is one pread(2) from the start of a file, where ReadAt would make two.
+type reading func(fd uintptr, into []byte) (int, error)
+
+func readPlainly(fd uintptr, into []byte) (int, error) { return unix.Pread(int(fd), into, 0) }
+
+// readRaw is only for the count of a thread that waits for our answer. Reading a count
+// blocks while its process is in execve(2), which cannot get that far before the thread is answered.
+func readRaw(fd uintptr, into []byte) (int, error) {
+	n, errno := rawio.Call(unix.SYS_PREAD64, fd, into)
+	if errno != 0 {
+		return 0, errno
+	}
+	return n, nil
+}
+
+func readCount(f *os.File, read reading) (uint64, error) {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
 	var text [256]byte
 	var n int
-	if closed := conn.Control(func(fd uintptr) { n, err = unix.Pread(int(fd), text[:], 0) }); closed != nil || err != nil {
+	if closed := conn.Control(func(fd uintptr) { n, err = read(fd, text[:]) }); closed != nil || err != nil {
 		return 0, errors.Join(closed, err)
 	}
 	return strconv.ParseUint(field(text[:n], "syscw"), 10, 64)

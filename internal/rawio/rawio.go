@@ -13,7 +13,7 @@ import (
 	"unsafe"
 )
 
-// Call makes a read or a write system call on a descriptor that will not block.
+// Call makes a read or a write system call on a descriptor that will not block. Any offset is zero.
 func Call(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 	for {
 		n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
