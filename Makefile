@@ -8,8 +8,10 @@ demo: fuse build
 	@examples/demo/run
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
+# Those on virtual time run twice, since the race detector keeps them to one thread: see internal/bubble.
 test: fuse lint
 	go test -race -count=1 -timeout 15m ./...
+	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }

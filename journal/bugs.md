@@ -148,3 +148,10 @@ Found by the audit, with no fault. While one mount had a `truncate` under way, `
 the cache: we answered size 32, and the caller got 31 with the mtime of our answer. The kernel keeps its own size during a truncation. Such a `stat` now waits
 for the truncation and asks again. In a loop that does nothing else, 116 of 8,685 were stale before and 1 of 6,771 after. The rest cannot be cured from a mount, since the
 kernel stops listening before it tells us of the truncation. It is in `docs/posix.md`.
+
+## The race detector crashed in the simulation
+
+A run of every check stopped in `internal/sim` with `ThreadSanitizer: CHECK failed`. Eight goroutines that wait for `time.After(0)` in a
+synctest bubble do the same with no Paddock at all: in 10 runs of 10 on eight threads, and in none on one. The runtime gives a bubble's timers
+one race context, and two threads used it at once. Under the detector each such test now has a process of its own with one thread, which is also
+faster, and `make test` runs the same tests again on all threads without it. See `internal/bubble`.

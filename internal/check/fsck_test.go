@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/bubble"
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/populate"
 	"github.com/paddockfs/paddock/internal/route"
@@ -28,7 +29,7 @@ var (
 // The clusters run on virtual time, one at a time, and more threads only contend.
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(2)
-	m.Run()
+	bubble.Main(m)
 }
 
 func (f *farm) connect(network wire.Network) (*route.Router, *wire.Pool) {

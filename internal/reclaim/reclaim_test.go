@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/bubble"
 	"github.com/paddockfs/paddock/internal/history"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/sim"
@@ -30,7 +31,7 @@ const (
 // The clusters run on virtual time, one at a time, and more threads only contend.
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(2)
-	m.Run()
+	bubble.Main(m)
 }
 
 func run(t *testing.T, test func(c *sim.Cluster, a, b *sim.Mount)) {
