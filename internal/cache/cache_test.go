@@ -169,14 +169,38 @@ func TestCacheOutlivesAnElection(t *testing.T) {
 	})
 }
 
+// lend uses the input until it is lent.
+func lend(c *cache.Cache) (loan time.Duration) {
+	for loan == 0 {
+		time.Sleep(100 * time.Millisecond)
+		c.Read(func(tx *cache.Tx) { loan = tx.Lend(input) })
+	}
+	return loan
+}
+
+func TestLoanHoldsUpNoOtherKeyAndOutlastsItsLeader(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		c.Want(output, true)
+		loan := lend(c)
+		ends := time.Now().Add(loan + cache.Slack)
+		impatient, cancel := context.WithTimeout(f.Context(), 10*time.Millisecond)
+		defer cancel()
+		if f.store.Update(impatient, 0, func(tx store.Tx) error { tx.Delete(input); return nil }) == nil {
+			f.Fatal("a key changed while it was lent")
+		}
+		f.wantPrompt("a change to another cached key", f.put(output, "x"))
+		f.elect()
+		if f.replace(c); time.Now().Before(ends) {
+			f.Error("the new leader did not wait for the loan")
+		}
+	})
+}
+
 func TestRecallWaitsOutALoan(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		c := f.mount("a")
-		var loan time.Duration
-		for loan == 0 {
-			time.Sleep(100 * time.Millisecond)
-			c.Read(func(tx *cache.Tx) { loan = tx.Lend(input) })
-		}
+		loan := lend(c)
 		if took := f.replace(c); took < loan+cache.Slack {
 			f.Errorf("a key that was lent for %v changed after %v", loan, took)
 		}

@@ -1,8 +1,10 @@
 package cache
 
 import (
+	"maps"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -33,7 +35,7 @@ type item struct {
 // Lend passes on what the transaction has read to a borrower that cannot be made to
 // give it back, and returns for how long. The kernel's cache of names is such a
 // borrower: taking a name out of it needs a lock that the very call which causes the
-// recall may hold, and misses look-ups that are on their way. So a recall simply waits.
+// recall may hold, and misses look-ups that are on their way. So the change simply waits.
 //
 // To keep that rare, the loan grows with the time for which k has been in steady
 // use. A directory that is made, filled and renamed in a moment is never lent,
@@ -68,7 +70,7 @@ func (tx *Tx) Lasts() time.Duration {
 	return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan)
 }
 
-// reclaim returns once no borrower can be using the dropped items. It reports false if the cache is closed first.
+// reclaim returns once no borrower that heeds recalls can be using the dropped items. It reports false if the cache is closed first.
 func (c *Cache) reclaim(dropped map[store.Key]*item) bool {
 	c.mu.Lock()
 	recalled := c.recalled
@@ -76,7 +78,7 @@ func (c *Cache) reclaim(dropped map[store.Key]*item) bool {
 	var until time.Time
 	var unheeded []store.Key
 	for k, it := range dropped {
-		if until = later(until, it.lentUntil); !recalled(k) {
+		if !recalled(k) {
 			until, unheeded = later(until, it.arrivesBy), append(unheeded, k)
 		}
 	}
@@ -87,6 +89,22 @@ func (c *Cache) reclaim(dropped map[store.Key]*item) bool {
 		recalled(k)
 	}
 	return true
+}
+
+// linger notes the loans of the dropped items, and returns those of the recalled keys
+// that are still running. A key may be recalled again meanwhile, by a new leader.
+func (w *watch) linger(recalled []string, dropped map[store.Key]*item) (lingering []grant.Lingerer) {
+	now := time.Now()
+	for k, it := range dropped {
+		w.lent[k] = later(w.lent[k], it.lentUntil)
+	}
+	maps.DeleteFunc(w.lent, func(_ store.Key, until time.Time) bool { return !until.After(now) })
+	for _, k := range recalled {
+		if until, ok := w.lent[store.Key(k)]; ok {
+			lingering = append(lingering, grant.Lingerer{Key: k, For: until.Sub(now)})
+		}
+	}
+	return lingering
 }
 
 func later(a, b time.Time) time.Time {

@@ -31,6 +31,7 @@ type watch struct {
 	id        grant.WatchID
 	wake      wait.Bell // keys are wanted
 
+	lent   map[store.Key]time.Time // when the loans of recalled keys end; only the poller uses it
 	items  map[store.Key]*item
 	closes time.Time // of the window
 	used   time.Time
@@ -45,7 +46,7 @@ func newWatch(c *Cache, p paddock.Partition) *watch {
 	var id [8]byte
 	rand.Read(id[:])
 	return &watch{cache: c, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
-		items: map[store.Key]*item{}, wanted: map[store.Key]grant.Wanted{}, used: time.Now()}
+		lent: map[store.Key]time.Time{}, items: map[store.Key]*item{}, wanted: map[store.Key]grant.Wanted{}, used: time.Now()}
 }
 
 // open reports whether the window is. It asks the wall clock too, because the
@@ -94,7 +95,7 @@ func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
 		return false
 	}
 	dropped, keep := w.heed(reply, sent, request.Stage == grant.Begin)
-	request.Done = reply.Position
+	request.Done, request.Lingering = reply.Position, w.linger(reply.Recalled, dropped)
 	return keep && w.cache.reclaim(dropped)
 }
 

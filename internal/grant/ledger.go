@@ -53,8 +53,10 @@ type loan struct {
 	holders map[*watch]uint64
 	// inherited says that any watch that began under an earlier leader may hold the key too.
 	inherited bool
-	marked    bool
-	unmarking bool
+	// lingersUntil is when the kernels of those who gave the key back are done with it.
+	lingersUntil time.Time
+	marked       bool
+	unmarking    bool
 }
 
 func newLedger(ctx context.Context, db store.DB, p paddock.Partition, window time.Duration) *ledger {
@@ -142,8 +144,11 @@ func (l *ledger) findStaleMarks() (keys []store.Key, watches []WatchID) {
 	}
 	l.makeRoom()
 	for k := range l.returned {
-		delete(l.returned, k)
-		if loan := l.loans[k]; loan != nil && len(loan.holders) == 0 && !loan.inherited {
+		loan := l.loans[k]
+		if loan != nil && now.Before(loan.lingersUntil) {
+			continue
+		}
+		if delete(l.returned, k); loan != nil && len(loan.holders) == 0 && !loan.inherited {
 			loan.unmarking = true
 			if keys = append(keys, k); len(keys) == marksPerStep {
 				break

@@ -26,7 +26,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple PollRequest PollReply Position FetchRequest Wanted FetchReply Granted
+//msgp:vartuple PollRequest PollReply Position Lingerer FetchRequest Wanted FetchReply Granted
 
 // These calls go to the leader of the request's partition. Both are safe to repeat.
 var (
@@ -66,6 +66,14 @@ type PollRequest struct {
 	Stage     Stage
 	// Done is that of the last reply whose recalls have all taken effect.
 	Done Position
+	// Lingering lists the exceptions. Waiting for them here would hold up every later recall.
+	Lingering []Lingerer
+}
+
+// A Lingerer is a recalled key that the mount's kernel may use for a while yet.
+type Lingerer struct {
+	Key string
+	For time.Duration
 }
 
 // A PollReply has keys to drop.

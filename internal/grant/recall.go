@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // enter stops new grants of the keys until leave, and recalls those that are out.
@@ -29,7 +30,10 @@ func (l *ledger) enter(ctx context.Context, keys []store.Key) (leave func(), err
 			return nil, err
 		}
 	}
-	l.disinherit(keys)
+	if !wait.Until(ctx, l.settle(keys)) {
+		leave()
+		return nil, ctx.Err()
+	}
 	return leave, nil
 }
 
@@ -83,14 +87,15 @@ func (l *ledger) await(ctx context.Context, w *watch, recalls uint64) error {
 	}
 }
 
-// disinherit notes that the keys have been recalled from everybody.
-func (l *ledger) disinherit(keys []store.Key) {
+// settle notes that the keys have been recalled from everybody, and says until when they linger.
+func (l *ledger) settle(keys []store.Key) (until time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, k := range keys {
-		if loan := l.loans[k]; loan != nil && loan.inherited {
-			loan.inherited = false
+		if loan := l.loans[k]; loan != nil {
+			loan.inherited, until = false, later(until, loan.lingersUntil)
 			l.returned[k] = struct{}{}
 		}
 	}
+	return until
 }

@@ -150,6 +150,12 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 		l.end(w)
 		return nil
 	}
+	for _, lingerer := range r.Lingering {
+		if loan := l.loans[store.Key(lingerer.Key)]; loan != nil {
+			until := time.Now().Add(min(lingerer.For, l.window) * (100 + driftPercent) / 100)
+			loan.lingersUntil = later(loan.lingersUntil, until)
+		}
+	}
 	if r.Done.Leader != l.id {
 		return nil // its window has been running down since the election
 	}
@@ -205,7 +211,7 @@ func (l *ledger) answer(ctx context.Context, r *PollRequest, received time.Time)
 	}
 	reply := &PollReply{}
 	if closes := l.confirmed.Add(l.window); w.done == w.sent {
-		w.closes = slices.MaxFunc([]time.Time{w.closes, closes}, time.Time.Compare)
+		w.closes = later(w.closes, closes)
 		// The request was sent before it was received, so the mount's window closes first.
 		reply.Window = closes.Sub(received) * (100 - driftPercent) / 100
 	}
@@ -216,6 +222,8 @@ func (l *ledger) answer(ctx context.Context, r *PollRequest, received time.Time)
 	reply.Position = Position{Leader: l.id, Recalls: w.sent}
 	return reply
 }
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // An event wakes those who asked for its next firing. Its owner's lock guards it.
 type event struct{ waiting chan struct{} }
