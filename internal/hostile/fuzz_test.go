@@ -75,6 +75,7 @@ func FuzzAMountCannotStopTheServers(f *testing.F) {
 	for seed := range uint64(20) {
 		f.Add(seed)
 	}
+	f.Add(uint64(864)) // stretches the bystander's file
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		onFarm(t, func(f *farm) {
 			bystander, vandal := f.mount("bystander"), f.mount("vandal")
@@ -84,10 +85,20 @@ func FuzzAMountCannotStopTheServers(f *testing.F) {
 				method := open[forger.random.IntN(len(open))]
 				vandal.send(method, forger.forge(method.Request))
 			}
+			bystander.shrinkIfStretched()
 			bystander.publish(1)
 			f.mount("newcomer")
 		})
 	})
+}
+
+// shrinkIfStretched empties the mount's file if it is too long to append to. Any mount may set any file's size.
+func (m *mount) shrinkIfStretched() {
+	size := must(m, api.GetAttr, api.InodeRequest{Inode: m.file}).Size
+	if size <= math.MaxInt64 && size > math.MaxInt64-uint64(m.piece.Piece.Length) {
+		m.Logf("the file was stretched to %d bytes", size)
+		must(m, api.SetAttr, api.SetAttrRequest{Change: m.change(), Inode: m.file, Set: api.SetSize})
+	}
 }
 
 // A forger makes messages. If it has a mount, most of their ids are real, so that they get past the first check.
