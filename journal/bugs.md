@@ -155,3 +155,18 @@ A run of every check stopped in `internal/sim` with `ThreadSanitizer: CHECK fail
 synctest bubble do the same with no Paddock at all: in 10 runs of 10 on eight threads, and in none on one. The runtime gives a bubble's timers
 one race context, and two threads used it at once. Under the detector each such test now has a process of its own with one thread, which is also
 faster, and `make test` runs the same tests again on all threads without it. See `internal/bubble`.
+
+## A clean stop published part of a write
+
+Found by the torture after 16 minutes (seed 7003). SIGTERM forces the unmount, which makes a long `write` return short. The mount saw that the
+call had returned, and published the two parts that it had. A call whose last part was full is now dropped if the kernel has cut the connection.
+
+## Two racing renames both won, again
+
+Found in the same run, once the judge no longer excused it. We kept each thread's last look-up in a table indexed by the low bits of its id, where
+another thread could overwrite it, and gave a source and a target the same second node id. We could not tell which of the two it was, and fixed both.
+
+## One directory's rename held up changes to other keys
+
+Found by the independent check. A mount waited out its kernel's hold on a name before it confirmed the recall, and later recalls queued behind that
+for up to 2.5 s. It now confirms at once and says how long the key lingers, and only changes to that key wait.

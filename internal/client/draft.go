@@ -47,6 +47,8 @@ type Call struct {
 	// Returned reports whether the call is known to be over. It may be slow.
 	// awaited says that a read of the file is waiting for the call, which may in turn be waiting for the read.
 	Returned func(awaited bool) bool
+	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
+	CutShort func() bool
 }
 
 // A draft is what this mount has written to a file, under one epoch, and not yet published.

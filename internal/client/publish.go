@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -14,6 +15,8 @@ const (
 	minCallPause = 50 * time.Microsecond
 	maxCallPause = 50 * time.Millisecond
 )
+
+var errCutShort = errors.New("the mount ended in the middle of a write")
 
 // Between says that the thread is between its writes to the inode. If thread is 0, every thread is.
 func (c *Client) Between(inode paddock.Inode, thread uint32) {
@@ -87,11 +90,20 @@ func (d *draft) awaitCut() error {
 		case done:
 			return nil
 		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0):
-			returned = open
+			if returned = open; open.CutShort != nil && open.CutShort() {
+				return d.abandon(errCutShort)
+			}
 		case !wait.For(ctx, pause) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)
 		}
 	}
+}
+
+func (d *draft) abandon(cause error) error {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	d.fail(cause)
+	return cause
 }
 
 // tryCut cuts the draft, unless a cut covers the parts already or a call other

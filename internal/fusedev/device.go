@@ -21,6 +21,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/rawio"
 )
@@ -110,6 +111,20 @@ func (d *Device) greet(fd int) error {
 
 // Offers reports whether the kernel has a capability.
 func (d *Device) Offers(capability uint64) bool { return d.offered&capability != 0 }
+
+// Severed reports whether the kernel has ended the connection. It does so before it fails the calls that are under way.
+func (d *Device) Severed() bool {
+	severed := true
+	d.raw.Control(func(fd uintptr) {
+		fds := []unix.PollFd{{Fd: int32(fd)}}
+		_, err := unix.Poll(fds, 0)
+		for err == unix.EINTR {
+			_, err = unix.Poll(fds, 0)
+		}
+		severed = err != nil || fds[0].Revents&unix.POLLERR != 0
+	})
+	return severed
+}
 
 // Serve answers requests until the filesystem is unmounted.
 func (d *Device) Serve() error {

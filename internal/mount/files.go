@@ -100,6 +100,10 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		part.Append = in.Flags&syscall.O_APPEND != 0
 		part.Call = fs.threads.callOf(thread(in.Pid), len(data), f.direct)
 	}
+	if part.Call != nil && (len(data) == maxPartBytes || !f.direct) {
+		// A forced unmount makes the call return, though more of it was to come.
+		part.Call.CutShort = fs.device.Severed
+	}
 	// pwritev2(2) can ask this of a direct file, and no FSYNC will follow.
 	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && len(data) < maxPartBytes
 	if sync {

@@ -22,7 +22,7 @@ type filesystem struct {
 	dirNames *dirNames
 	pages    *pages
 	growth   growth
-	twins    twins
+	twins    *twins
 	resizes  resizes
 	files    table[*openFile]
 	dirs     table[*openDir]
@@ -31,7 +31,7 @@ type filesystem struct {
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames(), pages: newPages()}
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames(), pages: newPages(), twins: newTwins()}
 }
 
 // attach must be called before the first request is served.

@@ -18,8 +18,8 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	fs.admitSize(&answer.Attr)
 	fillEntry(out, &answer.Attr)
 	link := schema.Link{Dir: r.inode, Name: name}
-	if fs.twins.needed(sighting{thread(in.Pid), answer.Inode, link}) {
-		out.NodeId |= twinBit
+	if fs.twins.needed(thread(in.Pid), sighting{answer.Inode, link}) {
+		out.NodeId = fs.twins.of(answer.Inode)
 		return r.end(err)
 	}
 	fs.found(&answer.Attr, link)

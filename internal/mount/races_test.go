@@ -69,3 +69,27 @@ func TestReadersOfAStillFileThatGrowsNeverSeeItsPadding(t *testing.T) {
 		threads.Wait()
 	}
 }
+
+func TestUnmountingInTheMiddleOfAWritePublishesNoPartOfIt(t *testing.T) {
+	c := clustertest.Start(t)
+	call := make([]byte, 8<<20)
+	for round := range 6 {
+		name := fmt.Sprint("frame", round)
+		f := open(t, c.Mount(1), name, os.O_CREATE|os.O_WRONLY)
+		var calls atomic.Int64
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for n := len(call); n == len(call); calls.Add(1) {
+				n, _ = f.Write(call)
+			}
+		})
+		clustertest.Eventually(t, "a write returns", func() bool { return calls.Load() > 0 })
+		c.Stop("mount1")
+		writer.Wait()
+		f.Close()
+		if size := stat(t, c.Mount(2), name).Size(); size%int64(len(call)) != 0 {
+			t.Fatalf("%d bytes are visible of writes of %d", size, len(call))
+		}
+		c.Restart("mount1")
+	}
+}

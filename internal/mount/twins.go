@@ -2,8 +2,9 @@ package mount
 
 import (
 	"runtime"
-	"sync"
+	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
@@ -11,13 +12,15 @@ import (
 )
 
 const (
-	// twinBit makes a second node id for an inode. No partition's number reaches it.
-	twinBit = 1 << 63
+	// The bits from twinShift up make further node ids for an inode. No partition's number reaches them.
+	twinShift = 60
+	// watchedRenamers is more threads than look anything up between the two look-ups of one rename.
+	watchedRenamers = 4096
 	// sysRename is rename(2) on amd64.
 	sysRename = 82
 )
 
-func inodeOf(node uint64) paddock.Inode { return paddock.Inode(node &^ twinBit) }
+func inodeOf(node uint64) paddock.Inode { return paddock.Inode(node & (1<<twinShift - 1)) }
 
 // twins keeps the kernel from answering a rename by itself.
 //
@@ -27,46 +30,40 @@ func inodeOf(node uint64) paddock.Inode { return paddock.Inode(node &^ twinBit) 
 // meets an inode again under another name, it gets a second node id for it, and
 // the kernel asks us after all. The next look-up of that name sets the id right.
 type twins struct {
-	mu sync.Mutex
-	// last is the latest look-up of each thread, by the low bits of its id.
-	last [1024]sighting
+	// last is the latest look-up of each thread.
+	last *lru.Cache[thread, sighting]
+	made atomic.Uint64
 }
 
 type sighting struct {
-	by    thread
 	inode paddock.Inode
 	name  schema.Link
 }
 
+func newTwins() *twins {
+	last, _ := lru.New[thread, sighting](watchedRenamers) // fails only for a size below 1
+	return &twins{last: last}
+}
+
 // needed notes a look-up, and reports whether its answer must be a twin.
-func (t *twins) needed(now sighting) bool {
-	t.mu.Lock()
-	slot := &t.last[int(now.by)%len(t.last)]
-	before := *slot
-	again := before.by == now.by && before.inode == now.inode && before.name != now.name && now.inode != 0
-	// The kernel looks the name up again if it finds that it held another node there.
-	if !again {
-		*slot = now
+func (t *twins) needed(by thread, now sighting) bool {
+	before, _ := t.last.Peek(by)
+	if now.inode != 0 && before.inode == now.inode && before.name != now.name && by.renaming() {
+		return true // before is kept, since the kernel asks again if it held another node under this name
 	}
-	t.mu.Unlock()
-	if !again {
-		return false
-	}
-	call, _ := now.by.awaitBlocked()
-	renaming := call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || call.number == sysRename && runtime.GOARCH == "amd64"
-	if !renaming {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		*slot = now
-	}
-	return renaming
+	t.last.Add(by, now)
+	return false
+}
+
+// of returns another node id for the inode, and not one that the kernel was given lately.
+func (t *twins) of(inode paddock.Inode) uint64 {
+	return uint64(inode) | (1+t.made.Add(1)%(1<<(64-twinShift)-1))<<twinShift
 }
 
 // forget is for a thread whose rename has reached us.
-func (t *twins) forget(by thread) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if slot := &t.last[int(by)%len(t.last)]; slot.by == by {
-		*slot = sighting{}
-	}
+func (t *twins) forget(by thread) { t.last.Remove(by) }
+
+func (t thread) renaming() bool {
+	call, _ := t.awaitBlocked()
+	return call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || call.number == sysRename && runtime.GOARCH == "amd64"
 }
