@@ -36,7 +36,7 @@ func Check(a *api.Attr, c *api.Caller, want uint32) error {
 	owner, group, others := a.Mode>>6&want == want, a.Mode>>3&want == want, a.Mode&want == want
 	switch {
 	case c.UID == root:
-		return allow(want&Execute == 0 || isDir(a) || a.Mode&0o111 != 0, syscall.EACCES)
+		return allow(want&Execute == 0 || a.IsDir() || a.Mode&0o111 != 0, syscall.EACCES)
 	case c.UID == a.UID:
 		return allow(owner, syscall.EACCES)
 	case group == others:
@@ -113,7 +113,7 @@ func Chown(a *api.Attr, c *api.Caller, uid, gid uint32) (uint32, error) {
 			return 0, syscall.EPERM
 		}
 	}
-	if isDir(a) {
+	if a.IsDir() {
 		return a.Mode, nil
 	}
 	return withoutPrivileges(a, c)
@@ -183,8 +183,6 @@ func inGroup(c *api.Caller, gid uint32) (bool, error) {
 }
 
 func owns(c *api.Caller, a *api.Attr) bool { return c.UID == root || c.UID == a.UID }
-
-func isDir(a *api.Attr) bool { return a.Mode&syscall.S_IFMT == syscall.S_IFDIR }
 
 func allow(allowed bool, refusal syscall.Errno) error {
 	if allowed {

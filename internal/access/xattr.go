@@ -37,9 +37,9 @@ func Xattr(a *api.Attr, c *api.Caller, name string, want uint32) error {
 		return syscall.EINVAL
 	case strings.HasPrefix(name, trustedXattrs):
 		return allow(c.UID == root, refusal)
-	case !isDir(a) && a.Mode&syscall.S_IFMT != syscall.S_IFREG:
+	case !a.IsDir() && a.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return refusal
-	case isDir(a) && a.Mode&syscall.S_ISVTX != 0 && want == Write && !owns(c, a):
+	case a.IsDir() && a.Mode&syscall.S_ISVTX != 0 && want == Write && !owns(c, a):
 		return refusal
 	}
 	return Check(a, c, want)

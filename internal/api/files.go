@@ -1,6 +1,8 @@
 package api
 
 import (
+	"syscall"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -76,6 +78,9 @@ type Attr struct {
 	Version uint64
 	Target  string // of a symbolic link
 }
+
+// IsDir reports whether the inode is a directory.
+func (a *Attr) IsDir() bool { return a.Mode&syscall.S_IFMT == syscall.S_IFDIR }
 
 // A LookupRequest asks what a name refers to.
 type LookupRequest struct {

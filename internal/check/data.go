@@ -108,7 +108,7 @@ func (x *examination) data(ctx context.Context) error {
 		}
 		last = max(last, inodeOf(k))
 		var e schema.Extent
-		if x.Share > 1 && uint64(last)%x.Share != x.Turn || !decodeExtent(k, rows.Value(), &e) || len(batch) > 0 && samePiece(&e.Piece, &batch[len(batch)-1]) {
+		if x.Share > 1 && uint64(last)%x.Share != x.Turn || !decodeExtent(k, rows.Value(), &e) || len(batch) > 0 && e.Piece.Equal(&batch[len(batch)-1]) {
 			continue
 		}
 		batch = append(batch, e.Piece)

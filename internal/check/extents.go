@@ -242,7 +242,7 @@ func (q *inquiry) missingExtent(k store.Key, owner *schema.Owner, extents []sche
 func (q *inquiry) piece(finding *Finding) {
 	k := store.Key(finding.Subject.Key)
 	h, ok := q.holdingUnder(k)
-	if !ok || !samePiece(h.piece, &finding.Piece) {
+	if !ok || !h.piece.Equal(&finding.Piece) {
 		return
 	}
 	q.faults = append(q.faults, &fault{*finding, func() {
@@ -263,8 +263,4 @@ func (q *inquiry) holdingUnder(k store.Key) (_ holding, ok bool) {
 		}
 	}
 	return holding{}, false
-}
-
-func samePiece(a, b *schema.Piece) bool {
-	return a.Arena == b.Arena && a.Offset == b.Offset && a.Length == b.Length && slices.Equal(a.Sums, b.Sums)
 }

@@ -60,7 +60,7 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 			return nil
 		}
 		for _, f := range q.faults {
-			if f.Kind == wanted.Kind && samePiece(&f.Piece, &wanted.Piece) {
+			if f.Kind == wanted.Kind && f.Piece.Equal(&wanted.Piece) {
 				f.mend()
 				reply.Mended = true
 				break

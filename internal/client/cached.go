@@ -49,7 +49,7 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 		if answer.Attr, err = call.Record(child); err != nil {
 			return err
 		}
-		if answer.partial = isDir(&answer.Attr); !answer.partial {
+		if answer.partial = answer.Attr.IsDir(); !answer.partial {
 			answer.AttrLasts = tx.Lasts()
 		} else if parent, _ := call.Record(dir); parent.Mode&0o111 == 0o111 {
 			// The kernel checks no permissions on names that it holds, so they must be everybody's to see.
@@ -77,7 +77,7 @@ func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 		attr, err := call.GetAttr(request)
 		// A directory's are never lent, since Walk may overwrite them with less.
 		if err == nil {
-			if answer.Attr = *attr; !isDir(attr) {
+			if answer.Attr = *attr; !attr.IsDir() {
 				answer.AttrLasts = tx.Lasts()
 			}
 		}
@@ -87,7 +87,7 @@ func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 		return c.seenFor(answer, err)
 	}
 	attr, err := ask(ctx, c, inode.Partition(), api.GetAttr, request)
-	if err == nil && isDir(attr) && isSettled(attr) && c.cache.Repeats(schema.ChangeTimeKey(inode), uint64(attr.Ctime)) {
+	if err == nil && attr.IsDir() && isSettled(attr) && c.cache.Repeats(schema.ChangeTimeKey(inode), uint64(attr.Ctime)) {
 		c.cache.Want(schema.InodeKey(inode), true)
 		c.cache.Want(schema.ChangeTimeKey(inode), false)
 		c.cache.Want(schema.SubdirectoriesKey(inode), false)
@@ -138,5 +138,3 @@ func (c *Client) seenFor(answer Answer, err error) (Answer, error) {
 	answer.Attr = attr
 	return answer, err
 }
-
-func isDir(attr *api.Attr) bool { return attr.Mode&syscall.S_IFMT == syscall.S_IFDIR }

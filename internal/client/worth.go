@@ -23,7 +23,7 @@ const (
 // getting the same answer twice. After that its neighbours are taken on trust,
 // until this mount makes or removes something among them.
 func (c *Client) consider(dir paddock.Inode, entry store.Key, attr *api.Attr) {
-	onPath := attr != nil && isDir(attr)
+	onPath := attr != nil && attr.IsDir()
 	if !onPath && !c.isInput(dir, entry, attr) {
 		return
 	}

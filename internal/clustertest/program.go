@@ -24,12 +24,6 @@ func Program(t testing.TB) string {
 	return path
 }
 
-// Root returns the top of the source tree.
-func Root(t testing.TB) string {
-	t.Helper()
-	return filepath.Dir(filepath.Dir(Program(t)))
-}
-
 var build = sync.OnceValues(func() (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {

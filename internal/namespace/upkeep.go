@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -80,17 +79,13 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 // repoint makes the extents of one piece refer to another, and returns their length.
 func (n node) repoint(tx store.Tx, owner *schema.Owner, from, to *schema.Piece) (length uint32) {
 	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
-		if samePiece(&e.Piece, from) {
+		if e.Piece.Equal(from) {
 			e.Piece = *to
 			n.putExtent(tx, e)
 			length += e.Length
 		}
 	}
 	return length
-}
-
-func samePiece(a, b *schema.Piece) bool {
-	return a.Arena == b.Arena && a.Offset == b.Offset && a.Length == b.Length && slices.Equal(a.Sums, b.Sums)
 }
 
 // StandingOf returns what p holds against the epoch.

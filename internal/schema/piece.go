@@ -28,3 +28,8 @@ func SumCount(length int) int { return (length + SumBytes - 1) / SumBytes }
 
 // End returns the arena offset that follows the piece.
 func (p *Piece) End() uint64 { return p.Offset + uint64(p.Length) }
+
+// Equal reports whether p and q are the same bytes in the same place.
+func (p *Piece) Equal(q *Piece) bool {
+	return p.Arena == q.Arena && p.Offset == q.Offset && p.Length == q.Length && slices.Equal(p.Sums, q.Sums)
+}
