@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | [store.md](store.md) | Why a state machine of our own in many Raft groups, and not etcd |
 | [transactions.md](transactions.md) | Why the leader decides a transaction before the log, and how one spans partitions |
+| [partitions.md](partitions.md) | What partitions buy, and what they cost |
 | [amnesia.md](amnesia.md) | How a server learns that its disk is old |
 | [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
 | [permissions.md](permissions.md) | Why the servers check permissions, and not the kernel |
@@ -16,6 +17,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | [arena-layout.md](arena-layout.md) | How arenas lie on the disk |
 | [healing.md](healing.md) | How block servers are healed |
+| [reclaiming.md](reclaiming.md) | Giving space back in seconds, and preferring a leak to a wrong free |
+| [checker.md](checker.md) | One set of rules for fsck and the scrubber, and how fast they run |
 
 | Mounts and connections | |
 |---|---|
@@ -30,4 +33,5 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [baseline.md](baseline.md) | The first whole version, against which later figures are read |
 | [judges.md](judges.md) | One load and one judge, for the simulation and the torture |
 | [torture.md](torture.md) | Faults on real processes, on a network that is all loopback |
+| [reviews.md](reviews.md) | A second reading of the protocols, and of every test that its author changed |
 | [bugs.md](bugs.md) | Every bug that testing found: symptom, cause and fix |
