@@ -7,7 +7,8 @@ still knew the directory by its old name. It moves such a name only if it can ta
 `rename` that was asking held that lock. The mount now remembers each directory's name, and has the kernel drop the old one
 first (`mount/moved.go`). A hundred more seeds found two more ways to the same error. That memory took a file, renamed from a
 directory's old name, for the directory; this is fixed. And the kernel cannot drop a name that has an open file beneath it. We
-have no cure for that: it is in `docs/posix.md`, and the seeds that use two mounts no longer keep files open.
+have no cure for that: it is in `docs/posix.md`, and two of the first 200 seeds (50 and 190) meet it when they run beside others.
+We tried giving such directories a second node id, which moved the error to other seeds.
 
 ## Reading a log while appending to it hung the file
 

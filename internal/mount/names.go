@@ -10,6 +10,11 @@ import (
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if in.NodeId != uint64(inodeOf(in.NodeId)) {
+		// The twin was not the target but on the way to it, and must get no children. The kernel starts over.
+		fs.twins.forget(thread(in.Pid))
+		return fuse.Status(syscall.ESTALE)
+	}
 	r := fs.begin(cancel, in)
 	answer, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	if err == nil {

@@ -45,16 +45,16 @@ func (u user) become() {
 // A side is one of the two directories that are compared.
 type side struct {
 	root string
-	// held are descriptors that stay open from call to call, or -1.
+	// held are descriptors that stay open from call to call.
 	held [4]int
 }
 
-func newSide(t *testing.T, root string, holds bool) *side {
+func newSide(t *testing.T, root string) *side {
 	for _, dir := range append([]string{""}, tops...) {
 		expect(t, "mkdir", errors.Join(os.Mkdir(filepath.Join(root, dir), 0), os.Chmod(filepath.Join(root, dir), 0o777)), nil)
 	}
-	s := &side{root: root, held: [4]int{-1, -1, -1, -1}}
-	for i := 0; holds && i < len(s.held); i++ {
+	s := &side{root: root}
+	for i := range s.held {
 		var err error
 		s.held[i], err = unix.Open(filepath.Join(root, tops[0], "a"), unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o666)
 		expect(t, "open", err, nil)
@@ -93,18 +93,17 @@ func (s *side) openUp() (restore func()) {
 }
 
 // Odd seeds use one mount, and keep files open between calls. Even seeds send
-// each call through either of two, which must then be as good as one. They keep
-// none open, since docs/posix.md promises less of a file that another mount changes or moves.
+// each call through either of two, which must then be as good as one.
 func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		name := fmt.Sprint("seed", seed)
-		roots := []string{c.Mount(1, name), c.Mount(2, name)}[:2-seed%2]
+		roots := []string{c.Mount(1, name), c.Mount(2, name)}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			local := newSide(t, filepath.Join(clustertest.TempDir(t), name), len(roots) == 1)
-			compare(t, local, newSide(t, roots[0], len(roots) == 1), roots, rand.New(rand.NewPCG(seed, 0)))
+			local, ours := newSide(t, filepath.Join(clustertest.TempDir(t), name)), newSide(t, roots[0])
+			compare(t, local, ours, roots[:2-seed%2], rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }
