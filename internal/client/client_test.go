@@ -220,6 +220,23 @@ func TestSequentialReadsAreFetchedAheadByThePiece(t *testing.T) {
 	})
 }
 
+func TestOnlyALongFirstReadStartsReadingAhead(t *testing.T) {
+	run(t, func(b bench) {
+		content := noise(8 << 20)
+		b.Must(b.Mounts[1].WriteFile("f", content))
+		piecesFetched := func(length int) int {
+			h := b.create("f", os.O_RDONLY)
+			return b.count(func() {
+				b.expectRead(h, 0, length, content)
+				time.Sleep(time.Second)
+			})["block.Read"]
+		}
+		if header, stream := piecesFetched(128<<10), piecesFetched(1<<20); header != 1 || stream < 4 {
+			t.Fatalf("a header took %d reads, and the start of a stream %d", header, stream)
+		}
+	})
+}
+
 func TestAFenceDropsWritesThatWereNotPublished(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, epoch := b.Context(), b.client.Epoch()

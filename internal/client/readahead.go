@@ -26,7 +26,7 @@ const (
 type readAhead struct {
 	mu         sync.Mutex
 	next       uint64 // where a sequential read would start
-	depth      uint64 // how far ahead to fetch; it doubles with each sequential read
+	depth      uint64 // how far ahead to fetch; it grows fourfold with each sequential read
 	prefetches []*prefetch
 	idle       *time.Timer
 }
@@ -48,7 +48,8 @@ func (p *prefetch) cost() int64 {
 func (r *readAhead) advance(f *file, offset uint64, length int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sequential := offset > 0 && offset+slackBytes >= r.next && offset <= r.next+slackBytes
+	// A short read at the start may want only a header. A long one is the start of a stream.
+	sequential := (offset > 0 || length > slackBytes) && offset+slackBytes >= r.next && offset <= r.next+slackBytes
 	r.next = offset + uint64(length)
 	if !sequential {
 		r.reset(f.client)
@@ -58,8 +59,8 @@ func (r *readAhead) advance(f *file, offset uint64, length int) {
 		r.prefetches[0].drop(f.client)
 		r.prefetches = r.prefetches[1:]
 	}
-	r.depth = min(2*max(r.depth, uint64(length)), maxAheadBytes)
-	frontier := r.next
+	r.depth = min(4*max(r.depth, uint64(length)), maxAheadBytes)
+	frontier := offset
 	if n := len(r.prefetches); n > 0 {
 		frontier = max(frontier, r.prefetches[n-1].extent.End())
 	}

@@ -15,7 +15,7 @@ var mountFlags = map[string]uintptr{"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSU
 
 // attach mounts a new FUSE connection, and returns its descriptor.
 func attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
-	words := append([]string{fmt.Sprintf("max_read=%d", options.MaxWrite)}, options.Options...)
+	words := append([]string{fmt.Sprintf("max_read=%d", maxReadBytes)}, options.Options...)
 	if options.AllowOther {
 		words = append(words, "allow_other")
 	}

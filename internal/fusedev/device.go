@@ -44,7 +44,8 @@ const (
 	// smallBytes holds any request but a write, and any reply but those of isBulky.
 	smallBytes = 8 << 10
 	// largeBytes holds any at all. Only the pages that are touched take memory.
-	largeBytes     = 1<<20 + smallBytes
+	largeBytes     = maxReadBytes + smallBytes
+	maxReadBytes   = 1 << 20
 	maxIdleWorkers = 16
 )
 
