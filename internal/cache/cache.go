@@ -16,6 +16,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -143,6 +144,8 @@ type Tx struct {
 	first  [6]*item
 }
 
+var _ schema.Keeper = (*Tx)(nil)
+
 // Get implements store.Tx.
 func (tx *Tx) Get(k store.Key) []byte {
 	w := tx.cache.watches[k.Partition()]
@@ -159,6 +162,9 @@ func (tx *Tx) Get(k store.Key) []byte {
 	w.used, tx.read = tx.now, append(tx.read, it)
 	return it.value
 }
+
+// Kept implements schema.Keeper. Only rules that read may be run on a cache.
+func (tx *Tx) Kept() *any { return &tx.read[len(tx.read)-1].record }
 
 // Fail implements store.Tx.
 func (tx *Tx) Fail(err error) { tx.err = err }

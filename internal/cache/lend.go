@@ -24,6 +24,8 @@ const (
 // An item is a granted key.
 type item struct {
 	value []byte
+	// record is the value decoded, once a rule has needed it.
+	record any
 	// lentUntil is when no borrower can be using it any more.
 	lentUntil time.Time
 	// arrivesBy is when the last answer that rests on it has surely reached its borrower.

@@ -125,8 +125,11 @@ func (n node) kind() uint32 { return n.Mode & syscall.S_IFMT }
 func (n node) unlinked() bool { return len(n.Links) == 0 && n.id != paddock.Root }
 
 // attr returns what the record alone says, which is all that permissions depend on.
-func (n node) attr() *api.Attr {
-	a := &api.Attr{
+// It is small enough to be inlined, so that a check of permissions allocates nothing.
+func (n node) attr() *api.Attr { return new(n.attrValue()) }
+
+func (n node) attrValue() api.Attr {
+	a := api.Attr{
 		Inode: n.id, Mode: n.Mode, UID: n.UID, GID: n.GID, Links: uint32(len(n.Links)), Rdev: n.Rdev,
 		Size: n.Size, Allocated: n.Allocated, Atime: n.Atime, Mtime: n.Mtime, Ctime: n.Ctime,
 		Version: n.Version, Target: n.Target,

@@ -45,7 +45,7 @@ func (c *Call) Record(id paddock.Inode) (api.Attr, error) {
 	if err != nil {
 		return api.Attr{}, err
 	}
-	return *n.attr(), nil
+	return n.attrValue(), nil
 }
 
 // Open is open(2) of a node that exists. It changes nothing, and returns the first extents.

@@ -41,13 +41,29 @@ func Decode(value []byte, r Record) error {
 // Put stores r under k.
 func Put(tx store.Tx, k store.Key, r Record) { tx.Put(k, Encode(r)) }
 
+// A Keeper is a transaction whose records nobody changes, so that each need be decoded only once.
+type Keeper interface {
+	// Kept returns a place that lasts as long as the value that Get last returned.
+	Kept() *any
+}
+
 // Get returns the record under k, or nil. One that does not decode dooms the transaction.
 func Get[T any](tx store.Tx, k store.Key) *T {
 	value := tx.Get(k)
 	if value == nil {
 		return nil
 	}
-	return decodeIn[T](tx, k, value)
+	keeper, ok := tx.(Keeper)
+	if !ok {
+		return decodeIn[T](tx, k, value)
+	}
+	kept := keeper.Kept()
+	record, _ := (*kept).(*T)
+	if record == nil {
+		record = decodeIn[T](tx, k, value)
+		*kept = record
+	}
+	return record
 }
 
 // A Row is a record with its key.
