@@ -161,19 +161,21 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 func (d *Device) dispatch(r request) {
 	select {
 	case d.work <- r:
-		return
 	default:
+		d.workers.Go(func() { d.answerFrom(r) })
 	}
-	d.workers.Go(func() {
-		scratch := make([]byte, smallBytes)
-		for more := true; more; {
-			d.answer(r, scratch)
-			if more = d.idle.Add(1) <= maxIdleWorkers; more {
-				r, more = <-d.work
-			}
-			d.idle.Add(-1)
+}
+
+// answerFrom is a worker. It ends if it would be one idle worker too many.
+func (d *Device) answerFrom(r request) {
+	scratch := make([]byte, smallBytes)
+	for more := true; more; {
+		d.answer(r, scratch)
+		if more = d.idle.Add(1) <= maxIdleWorkers; more {
+			r, more = <-d.work
 		}
-	})
+		d.idle.Add(-1)
+	}
 }
 
 func isBulky(opcode uint32) bool {
