@@ -29,6 +29,8 @@ const (
 	maxQueuedBytes = 8 << 20
 	// maxIdleBufferBytes is the largest write buffer that a link always keeps.
 	maxIdleBufferBytes = 32 << 10
+	// A message longer than borrowAboveBytes is worth a large buffer, if one is spare.
+	borrowAboveBytes = 4 << 10
 	// trustedLength is the longest body that is allocated on a header's word alone.
 	trustedLength = 2 << 20
 )
@@ -139,7 +141,7 @@ func (l *link) tryQueue(h header, body Message) (<-chan struct{}, error) {
 		}
 		return l.room, errBehind
 	}
-	if sized, ok := body.(interface{ Msgsize() int }); ok && sized.Msgsize() > maxIdleBufferBytes && cap(l.queued) <= maxIdleBufferBytes {
+	if sized, ok := body.(interface{ Msgsize() int }); ok && sized.Msgsize() > borrowAboveBytes && cap(l.queued) <= maxIdleBufferBytes {
 		if lent, ok := largeBuffers.Get().(*[]byte); ok {
 			l.queued = append((*lent)[:0], l.queued...)
 		}
