@@ -171,3 +171,8 @@ another thread could overwrite it, and gave a source and a target the same secon
 
 Found by the independent check. A mount waited out its kernel's hold on a name before it confirmed the recall, and later recalls queued behind that
 for up to 2.5 s. It now confirms at once and says how long the key lingers, and only changes to that key wait.
+
+## A fenced handle said "no answer"
+
+A client test failed in about one run in five. A fence ended a piece's wait for an arena, and the draft kept that wait's error, "no answer", if it
+got there before the fence's own. Nothing was published either way. A draft that fails after its epoch has ended now gives the fence as the cause: 0 failures in 200 runs.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 	"time"
@@ -383,13 +384,14 @@ func (d *draft) fail(cause error) {
 		return
 	}
 	c := d.file.client
-	d.err = cause
+	// A fence ends the calls that are under way, and those know only that they got no answer.
+	d.err = cmp.Or(d.life.ended(), cause)
 	if d.file.draft == d {
 		d.file.draft = nil
 	}
 	if len(d.pieces) > 0 {
 		c.metrics.lostDrafts.Inc()
-		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", cause)
+		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)
 	}
 	if tail := d.tail(); tail != nil {
 		c.writeBuffers.giveBack(tail.bytes)
