@@ -24,6 +24,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | [mount.md](mount.md) | What a file costs in the kernel |
 | [write-atomicity.md](write-atomicity.md) | Finding the end of a `write` that the kernel has cut into parts |
+| [cpu-per-call.md](cpu-per-call.md) | What a call costs in CPU, and which savings we left |
 | [rpc.md](rpc.md) | Which library carries calls |
 | [credentials.md](credentials.md) | Roles, revocation, and floods of strangers |
 | [overload.md](overload.md) | Too much load, and one runaway node |
