@@ -176,3 +176,7 @@ for up to 2.5 s. It now confirms at once and says how long the key lingers, and 
 
 A client test failed in about one run in five. A fence ended a piece's wait for an arena, and the draft kept that wait's error, "no answer", if it
 got there before the fence's own. Nothing was published either way. A draft that fails after its epoch has ended now gives the fence as the cause: 0 failures in 200 runs.
+## A hostile mount could spoil its arena for the next tenant
+
+The fuzzer published a piece that it had never written, just beyond its arena's end. The arena was handed on from that end, and the next
+tenant's first publication was refused as a repeat. An arena is now retired, and not handed on, if any partition has a piece that reaches past its end.

@@ -168,12 +168,17 @@ func settledThrough(tx store.Tx, e paddock.Epoch) (paddock.Token, error) {
 // endLoan takes the arena back once every copy has confirmed. It is handed on,
 // beyond its longest copy, only if each of them saw the whole tenure. One that has
 // restarted may have an old disk, and say that published bytes were never written.
+// Nor is it handed on if the tenant published bytes that really were never written.
 func (t *term) endLoan(l loan) error {
 	closed, err := t.closeLoan(t.ctx, l)
 	if err != nil {
 		return err
 	}
 	next := (closed.Length + pageBytes - 1) / pageBytes * pageBytes
+	claimed, err := t.claimedBeyond(l.Arena, next)
+	if err != nil {
+		return err
+	}
 	handedOn := false
 	err = t.update(t.ctx, func(tx store.Tx) error {
 		handedOn = false
@@ -186,7 +191,7 @@ func (t *term) endLoan(l loan) error {
 			return errStale
 		}
 		record.Owner = 0
-		if handedOn = closed.Witnessed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
+		if handedOn = closed.Witnessed && !claimed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
 			record.Sealed = next
 			tx.Put(schema.SpareKey(l.Arena), store.CounterValue(1))
 			tx.Add(schema.SweepKey(l.Arena), 1)

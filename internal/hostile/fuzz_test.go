@@ -75,6 +75,7 @@ func FuzzAMountCannotStopTheServers(f *testing.F) {
 	for seed := range uint64(20) {
 		f.Add(seed)
 	}
+	f.Add(uint64(516)) // publishes bytes beyond its arena's end
 	f.Add(uint64(864)) // stretches the bystander's file
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		onFarm(t, func(f *farm) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -79,6 +80,20 @@ func TestAMountCannotOverwriteWhatItHasPublished(t *testing.T) {
 		reply, err := block.Read.Call(f.Context(), m.pool.To("block"), &block.ReadRequest{Arena: again.Arena, Offset: again.Offset, Length: 6})
 		if writeErr == nil || err != nil || string(reply.Data) != "pixels" {
 			f.Errorf("the write gave %v, and the read %v, %v", writeErr, reply, err)
+		}
+	})
+}
+
+func TestPublishingWhatWasNeverWrittenDoesNotHurtTheArenasNextTenant(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		vandal := f.mount("vandal")
+		forged := vandal.piece
+		forged.Piece.Offset += 1 << 12
+		must(vandal, api.Publish, api.PublishRequest{Change: vandal.change(), Inode: vandal.file, Writes: []api.Write{forged}})
+		must(vandal, api.Leave, api.LeaveRequest{Epoch: vandal.epoch})
+		time.Sleep(time.Second) // for the arena to be taken back
+		if next := f.mount("next"); next.arena.Arena == vandal.arena.Arena {
+			f.Error("the arena was handed on")
 		}
 	})
 }
