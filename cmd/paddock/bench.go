@@ -81,6 +81,7 @@ func newFramesCommand() *cobra.Command {
 			c.FrameBytes = megabytes * 1e6
 			return bench.Frames(ctx, c)
 		})
+	l.addRateFlag(command)
 	command.Flags().Int64Var(&megabytes, "megabytes", 4000, "stop writing after so much, even before --duration is over")
 	command.Flags().BoolVar(&l.DropCaches, "drop-caches", false, "empty this machine's page cache before reading (needs root)")
 	return command
@@ -125,9 +126,13 @@ func (l *load) command(name, summary string, run loadFunc) *cobra.Command {
 	return command
 }
 
+func (l *load) addRateFlag(command *cobra.Command) {
+	command.Flags().Float64Var(&l.Rate, "rate", 0, "what this copy offers a second, on a fixed schedule (default flat out)")
+}
+
 func (l *load) addPaceFlags(command *cobra.Command, warmup time.Duration) {
+	l.addRateFlag(command)
 	flags := command.Flags()
-	flags.Float64Var(&l.Rate, "rate", 0, "what this copy offers a second, on a fixed schedule (default flat out)")
 	flags.DurationVar(&l.Warmup, "warmup", warmup, "how long to run before measuring")
 	flags.DurationVar(&l.FaultEvery, "fault-every", 0, "so often, pause a mount's process for up to 30s, or kill it and start it again")
 	flags.StringSliceVar(&l.victims, "victims", nil, "the mount `POINTS` that will be killed or paused, to report apart (default one for each fault, up to a quarter)")

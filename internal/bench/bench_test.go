@@ -88,6 +88,14 @@ func TestEveryLoadFindsALocalDiskRightAndLeavesNothing(t *testing.T) {
 	}
 }
 
+func TestFramesAreOfferedNoFasterThanTheRate(t *testing.T) {
+	c, _ := local(t)
+	c.Rate, c.FrameBytes = 0.5, 200e6
+	if done := must(t)(Frames(t.Context(), c)).Parts[0].Done; done != 1 {
+		t.Errorf("%d frames were written when one was due", done)
+	}
+}
+
 // A faulty mount changes what Open does.
 type faulty struct {
 	Mount

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const minFrameBytes, maxFrameBytes = 8 << 20, 40 << 20
@@ -39,9 +41,10 @@ func Frames(ctx context.Context, c Config) (*Result, error) {
 	}
 	var budget atomic.Int64
 	budget.Store(r.FrameBytes)
+	schedules := r.schedules(time.Now(), false)
 	writing, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
-	r.book.lasted("write", together(publishers, func(p *publisher) { p.writeFrames(writing, &budget) }))
+	r.book.lasted("write", together(publishers, func(p *publisher) { p.writeFrames(writing, &schedules[p.mount], &budget) }))
 	if r.DropCaches {
 		syscall.Sync()
 		if err := os.WriteFile("/proc/sys/vm/drop_caches", []byte("1"), 0); err != nil {
@@ -69,8 +72,8 @@ func together(publishers []*publisher, task func(*publisher)) time.Duration {
 	return time.Since(began)
 }
 
-func (p *publisher) writeFrames(ctx context.Context, budget *atomic.Int64) {
-	for ctx.Err() == nil {
+func (p *publisher) writeFrames(ctx context.Context, s *schedule, budget *atomic.Int64) {
+	for wait.Until(ctx, s.take()) {
 		size := minFrameBytes + p.random.Int64N(maxFrameBytes-minFrameBytes)
 		if budget.Add(-size) <= -size {
 			return
