@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 20, "how many times to plant random damage")
+	seeds     = flag.Uint64("seeds", 40, "how many times to plant random damage")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first")
 	nothing   = &wire.Empty{}
 )
