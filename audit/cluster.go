@@ -23,6 +23,7 @@ type node struct {
 	group   uint32 // its own group id, by which the packet filter knows its sockets
 	process *os.Process
 	ended   chan struct{}
+	exit    error // set when ended is closed
 }
 
 // A cluster is the nodes on this machine. Its first failure sticks, so that a fault reads as a plain list of steps.
@@ -77,7 +78,7 @@ func (c *cluster) start(nodes ...*node) {
 		if c.check(err); err == nil {
 			ended := make(chan struct{})
 			n.process, n.ended = cmd.Process, ended
-			go func() { cmd.Wait(); close(ended) }()
+			go func() { n.exit = cmd.Wait(); close(ended) }()
 		}
 	}
 }
@@ -94,6 +95,19 @@ func (c *cluster) kill(nodes ...*node) {
 	c.signal(syscall.SIGKILL, nodes...)
 	for _, n := range nodes {
 		<-n.ended
+	}
+}
+
+// stop wants the node to end cleanly on SIGTERM.
+func (c *cluster) stop(n *node) {
+	c.signal(syscall.SIGTERM, n)
+	select {
+	case <-n.ended:
+		if n.exit != nil {
+			c.check(fmt.Errorf("%s, on SIGTERM: %w", n.Name, n.exit))
+		}
+	case <-time.After(time.Minute):
+		c.check(fmt.Errorf("%s outlived SIGTERM by a minute", n.Name))
 	}
 }
 

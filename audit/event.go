@@ -35,6 +35,8 @@ const (
 	opRemove   op = "remove"   // made the subject absent; if refused, found it so
 	opRead     op = "read"     // found a value
 	opAppend   op = "append"   // appended to a ledger under its lock, and synced
+	opRename   op = "rename"   // took part in a race to rename one file
+	opOther    op = "other"    // judged only by its error
 	opLock     op = "lock"     // took a ledger's lock
 	opFound    op = "found"    // the read-back met this value in a ledger
 	opReadBack op = "readback" // everything was read through this mount
@@ -49,7 +51,9 @@ const never = math.MaxInt64
 
 func now() int64 { return time.Now().UnixNano() }
 
-func (e *event) changes() bool { return e.Op == opWrite || e.Op == opRemove || e.Op == opAppend }
+func (e *event) changes() bool {
+	return e.Op == opWrite || e.Op == opRemove || e.Op == opAppend || e.Op == opRename
+}
 
 func (e *event) answered() bool { return e.End != 0 && e.Err == "" }
 

@@ -27,6 +27,8 @@ var faults = map[string]func(*injector){
 	"nap-mount":    func(i *injector) { i.pauseFor(6, i.mount()) },
 	"cut-mount":    func(i *injector) { i.cutFor(15, i.mount()) },
 	"fence-mount":  (*injector).fence,
+	"stop-mount":   (*injector).stopMount,
+	"stop-servers": (*injector).stopServers,
 	"kill-meta":    func(i *injector) { i.killFor(4, i.leader()) },
 	"pause-meta":   func(i *injector) { i.pauseFor(6, i.leader()) },
 	"cut-meta":     func(i *injector) { i.cutFor(6, i.leader()) },
@@ -102,6 +104,26 @@ func (i *injector) fence() {
 		i.command(i.paddock, "fence", "--dir", i.dir, n.Name)
 		e.End = now()
 		i.log.add(e)
+		i.awaitWhole()
+	}
+}
+
+// stopMount sends SIGTERM while the mount is taking in a frame.
+func (i *injector) stopMount() {
+	n := i.mount()
+	for range 8 {
+		time.Sleep(onTheBeat(frameEvery, 0)() + time.Duration(i.random.IntN(20))*time.Millisecond)
+		i.stop(n)
+		i.start(n)
+		i.awaitWhole()
+	}
+}
+
+// stopServers restarts each server in turn, as an upgrade does.
+func (i *injector) stopServers() {
+	for _, n := range slices.Concat(i.shuffled("meta"), i.shuffled("block")) {
+		i.stop(n)
+		i.start(n)
 		i.awaitWhole()
 	}
 }

@@ -123,10 +123,10 @@ func (t *trial) withUnlisted(history []*event) []*event {
 
 func (t *trial) checkClaims() {
 	winners := map[string]*event{}
-	for _, e := range t.byOp[opWrite] {
-		if strings.HasPrefix(e.Subject, "claim/") && e.confirmed() {
+	for _, e := range slices.Concat(t.byOp[opWrite], t.byOp[opRename]) {
+		if (e.Op == opRename || strings.HasPrefix(e.Subject, "claim/")) && e.confirmed() {
 			if other := winners[e.Subject]; other != nil {
-				t.find("exclusive", "both %v and %v created the name", other, e)
+				t.find("exclusive", "both %v and %v won", other, e)
 			}
 			winners[e.Subject] = e
 		}

@@ -42,6 +42,7 @@ func TestTheJudgeConvictsTheGuiltyAndNobodyElse(t *testing.T) {
 		"there after its removal":      {"linearizable", []*event{one, removal, call("b", opRead, 1, 300, 301)}},
 		"an unlink that finds nothing": {"linearizable", []*event{one, call("a", opRemove, absent, 200, 210).refused()}},
 		"two creators of one name":     {"exclusive", []*event{call("a", opWrite, 1, 1, 5).on("claim/1"), call("b", opWrite, 2, 1, 5).on("claim/1")}},
+		"two winners of one rename":    {"exclusive", []*event{call("a", opRename, absent, 1, 5), call("b", opRename, absent, 1, 5)}},
 		"a file that survives":         {"", []*event{one, readBack, call("z", opRead, 1, 910, 911)}},
 		"a lost file":                  {"durable", []*event{one, readBack}},
 		"a lost append":                {"durable", []*event{appended, readBack}},

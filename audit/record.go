@@ -49,7 +49,7 @@ func record(mounts []*mount, start time.Time, duration time.Duration, rate int) 
 }
 
 func prepare(m *mount) (err error) {
-	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger"} {
+	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger", "race", "log"} {
 		err = errors.Join(err, makeDir(m.path(dir)))
 	}
 	for i := range outputDirs {
@@ -78,6 +78,10 @@ func (l *load) run(rate int) {
 	l.repeat(onTheBeat(claimEvery, 0), l.claim)
 	l.repeat(about(50*time.Millisecond), l.keepLedger)
 	l.repeat(about(100*time.Millisecond), l.visitLedger)
+	l.repeat(about(100*time.Millisecond), l.publishFrame)
+	l.repeat(onTheBeat(claimEvery, 0), l.raceRename)
+	l.repeat(about(50*time.Millisecond), l.growLog)
+	l.repeat(about(100*time.Millisecond), l.followLog)
 
 	<-l.ctx.Done()
 	done := make(chan struct{})

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The clients here aim at instants that the rest of the load would seldom hit.
+
+const (
+	frameEvery = 3 * time.Second
+	frameSize  = 8 << 20
+	logStill   = 4 * time.Second
+)
+
+// publishFrame begins one long write exactly on the beat, which is when stop-mount strikes.
+// A frame that failed is left for the read-back, and must be whole or empty.
+func (l *load) publishFrame() {
+	subject := fmt.Sprintf("%s/%s-%d", outputDir(0), l.tag, newValue())
+	v := newValue()
+	content := v.content(frameSize)
+	time.Sleep(onTheBeat(frameEvery, 0)())
+	if l.change(opWrite, subject, v, func(path string) error { return writeFile(path, unix.O_CREAT|unix.O_EXCL, content) }) {
+		l.change(opRemove, subject, absent, unlink)
+	}
+}
+
+// raceRename makes the same rename as all other mounts, and then sets up a later race.
+// Only the maker of a race's directory makes its file, so the file is there just once.
+func (l *load) raceRename() {
+	beat := now() / int64(claimEvery)
+	l.change(opRename, fmt.Sprint("race/", beat), absent, func(dir string) error {
+		return refusedIf(unix.ENOENT, unix.Rename(dir+"/a", dir+"/b"))
+	})
+	l.change(opOther, fmt.Sprint("race/", beat+5), absent, func(dir string) error {
+		if err := unix.Mkdir(dir, 0o755); err != nil {
+			return refusedIf(unix.EEXIST, err)
+		}
+		return touch(dir + "/a")
+	})
+}
+
+func logSuffix() string { return fmt.Sprint("-", now()/int64(calmPeriod)) }
+
+// growLog appends to this period's log. A log lies still after its first line, so that kernels keep its page.
+func (l *load) growLog() {
+	l.change(opOther, "log/"+l.tag+logSuffix(), absent, func(path string) error {
+		return writeFile(path, unix.O_CREAT|unix.O_APPEND, newValue().content(700))
+	})
+	if age := time.Duration(now()) % calmPeriod; age < logStill {
+		time.Sleep(logStill - age)
+	}
+}
+
+// followLog reads another mount's log for two seconds through one descriptor, as tail -f does.
+func (l *load) followLog() {
+	for _, name := range l.list("log") {
+		if strings.HasSuffix(name, logSuffix()) && !strings.HasPrefix(name, l.tag) {
+			l.change(opOther, "log/"+name, absent, follow)
+			return
+		}
+	}
+}
+
+func follow(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var seen bytes.Buffer
+	for end := time.Now().Add(2 * time.Second); err == nil && time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+		_, err = seen.ReadFrom(file)
+	}
+	for size := 0; err == nil && seen.Len() > 0; seen.Next(size) {
+		if _, size, err = firstContent(seen.Bytes()); errors.Is(err, errGarbled) {
+			err = fmt.Errorf("%w: %d from the end, %d of them zeros", err, seen.Len(), bytes.Count(seen.Bytes(), []byte{0}))
+		}
+	}
+	return err
+}
