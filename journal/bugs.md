@@ -45,11 +45,13 @@ Thinking through the store's limit of 8 MiB on a transaction showed that a seque
 exceed it, so such a publication now goes in steps. Trying that on real mounts hung every change in the partition for good. The
 decoder's limit on the length of an array also applies to bytes, so followers silently dropped any Raft entry over 1 MiB, and the
 leader sent it for ever. No test had committed a large transaction on more than one server. One does now.
+
 ## `status` said that all was healed in the middle of a move
 
 Found by `TestNoConfirmedPieceIsLostWhileServersComeAndGo`, in about one run in four. A server that had been emptied was being given its
 share again, and counted as catching up only while bytes were flowing to it. Between two steps of a move, an operator would have been told that it
 was safe to stop another server. No data was at risk. A server now counts as catching up until it has its share.
+
 ## A new leader never sent the snapshot that its first commit needed
 
 Found by the store's fault test, once in 400 schedules. A partition had a leader and committed nothing, for ever. Snapshots were sent under the
@@ -72,6 +74,7 @@ so both kept their leads, and one could not ask the other for an outcome. A serv
 
 Found by flipping bytes in each kind of file. With no later intact block to contradict it, Pebble took the damage for the end of the journal. The state
 was then ahead of the log, which we put down to a snapshot. A state now records whether it came from a snapshot, and otherwise this counts as damage.
+
 ## An interrupted move left a copy behind for good
 
 Found by the simulation (seed 1108), which deleted every file and waited in vain for empty disks. A drain was called off just as a
@@ -100,6 +103,7 @@ repair brings it back. The report counted it when it was found. A loss now count
 Found by random damage (seed 485). Bytes that are gone are mapped to an arena that does not exist, at offsets that each partition draws by
 itself. Two partitions drew the same one. The next round saw pieces that overlapped, gave both new offsets, and drew the same again.
 That arena is now exempt, and a repair that goes in circles stops and says that problems are left.
+
 ## A block server with an old disk was not shown as catching up
 
 Found by `TestAServerCatchesUpWhateverDiskItReturnsWith`, rarely. A server that is down and that no arena lists is marked as lacking nothing.
@@ -117,6 +121,7 @@ A renaming thread that meets an inode again now gets a second node id for it (`m
 The kernel takes in a greater size before it drops the padded last page. Reading files that had changed lately without the page cache hid
 this, and we called the rest a narrow race. Five threads on one still file that then grew met it within seconds. Pages are now dropped
 before the kernel hears of the size (`mount/growth.go`).
+
 ## A recall that overtook a look-up was lost
 
 Found in review, and shown on a real kernel. The mount answered a look-up from its cache, with a timeout, for a file that the kernel had evicted. The file's
@@ -143,6 +148,7 @@ label and exited, so the cluster did not heal when room came back. It now says s
 Found by the simulation (seed 105456), in which a loop that never waits stops time. A compaction met a bad checksum and was tried again at once,
 150,000 times, while the server waited for a sync so that it could close the disk. On a real machine that would burn a core for as long as the
 sync took. Each repeat now waits 10 ms.
+
 ## `stat` showed an old size beside a truncation
 
 Found by the audit, with no fault. While one mount had a `truncate` under way, `stat` there gave a size that another mount had already replaced. A trace cleared
@@ -176,6 +182,7 @@ for up to 2.5 s. It now confirms at once and says how long the key lingers, and 
 
 A client test failed in about one run in five. A fence ended a piece's wait for an arena, and the draft kept that wait's error, "no answer", if it
 got there before the fence's own. Nothing was published either way. A draft that fails after its epoch has ended now gives the fence as the cause: 0 failures in 200 runs.
+
 ## A hostile mount could spoil its arena for the next tenant
 
 The fuzzer published a piece that it had never written, just beyond its arena's end. The arena was handed on from that end, and the next
