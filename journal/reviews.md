@@ -46,3 +46,18 @@ Where a test was changed before its first commit, only its author's account of t
 | Sabotage of the block server's sync expects other words. | Yes. | The same scenario must still fail, and for lost data. |
 | `sim.Run` overlooks one goroutine that Pebble leaks after a failed compaction. | **Slightly less.** | The leak is the library's, and is real. It is matched by its function's name, and any other still fails. |
 | `TestPublicationHeld…` demands that each late publication be refused as fenced. | Stricter. | The test was wrong: it only counted them. |
+
+### Later changes
+
+A second reviewer, who wrote none of these, checked them in the same way.
+
+| Test and change | As strict? | Verdict |
+|---|---|---|
+| Under `-race`, each test on virtual time has its own process and one thread (`internal/bubble`). | Yes in seeds, limits and checks. **Narrower** in one way. | The failure was the detector's own crash. A planted race, failure and deadlock each still failed the package. `make test` repeats these tests on several threads, but without the detector, so a race on a path that only several threads take can escape it. |
+| `check` and `reclaim` use two threads. | Nearly. | Done for speed. They meet fewer orders than on many threads. |
+| `TestRandomDamageIsRepairedAndSparesOtherFiles`: 40 seeds became 20. | **No.** | It hid nothing: seeds 0 to 199 pass. **Restored.** |
+| The scrubber's test of each damage became part of `TestEachKindOfDamageIsFoundAndRepaired`. | Yes. | Every check of both is still made, and the repair after a scrub is now checked too. Damage that the scrubber mends is planted again for fsck alone. For other damage, fsck's repair now always follows a scrub that mended nothing. |
+| `FuzzAMountCannotStopTheServers`: the bystander empties its file if it is too long to append to. | Yes. | The test was wrong: any mount may set that size, and `EFBIG` is then right. No other case is excused, the append must still succeed, and the seed is kept. The fuzzer's other failure was fixed in the system. |
+| `TestRandomCallsGetTheLocalFilesystemsAnswers` keeps files open on two mounts again. | Yes. | **Restored** in 86fbc2d, with a change to the mount. This supersedes the verdict above. |
+| Seeded schedules kill those still running after the last allowed failure. | Yes. | The test has failed by then. |
+| The torture sleeps with `wait.For`, and `TestRecallWaitsOutALoan` shares a helper. | Yes. | No duration or check changed. |
