@@ -171,7 +171,10 @@ call had returned, and published the two parts that it had. A call whose last pa
 ## Two racing renames both won, again
 
 Found in the same run, once the judge no longer excused it. We kept each thread's last look-up in a table indexed by the low bits of its id, where
-another thread could overwrite it, and gave a source and a target the same second node id. We could not tell which of the two it was, and fixed both.
+another thread could overwrite it, and gave a source and a target the same second node id. We fixed both, and both were the wrong guess: the torture
+found it again in three runs of ten. The kernel looks the target up twice if it held another node under that name, and the first answer had pushed the
+source out of our memory. A stress test had missed this because Go's `os.Rename` looks at the target first. With the raw call it failed in 40 rounds of
+4,377, and in none of 4,246 once we kept each thread's last two names.
 
 ## One directory's rename held up changes to other keys
 

@@ -93,3 +93,24 @@ func TestUnmountingInTheMiddleOfAWritePublishesNoPartOfIt(t *testing.T) {
 		c.Restart("mount1")
 	}
 }
+
+func TestOnlyOneOfTwoRacingRenamesWinsWhenTheTargetHasChangedElsewhere(t *testing.T) {
+	c := clustertest.Start(t, "--mounts", "3")
+	must(t, errors.Join(os.Mkdir(c.Mount(3, "todo"), 0o755), os.Mkdir(c.Mount(3, "taken"), 0o755)))
+	for round := range 600 {
+		put(t, c.Mount(3, "todo"), "task", nil)
+		os.Stat(c.Mount(2, "taken", "task")) // leaves the kernel a name that is about to be stale
+		os.Remove(c.Mount(3, "taken", "task"))
+		var errs [2]error
+		var racers sync.WaitGroup
+		for i := range errs {
+			racers.Go(func() {
+				time.Sleep(time.Duration(i*round%20) * 50 * time.Microsecond)
+				errs[i] = syscall.Rename(c.Mount(i+1, "todo", "task"), c.Mount(i+1, "taken", "task"))
+			})
+		}
+		if racers.Wait(); (errs[0] == nil) == (errs[1] == nil) {
+			t.Fatalf("round %d: the renames gave %v", round, errs)
+		}
+	}
+}

@@ -30,10 +30,13 @@ func inodeOf(node uint64) paddock.Inode { return paddock.Inode(node & (1<<twinSh
 // meets an inode again under another name, it gets a second node id for it, and
 // the kernel asks us after all. The next look-up of that name sets the id right.
 type twins struct {
-	// last is the latest look-up of each thread.
-	last *lru.Cache[thread, sighting]
-	made atomic.Uint64
+	trails *lru.Cache[thread, trail]
+	made   atomic.Uint64
 }
+
+// A trail is the last two names that a thread looked up. The kernel asks for a
+// name twice running if it held another node there, and the answers may differ.
+type trail struct{ earlier, latest sighting }
 
 type sighting struct {
 	inode paddock.Inode
@@ -41,18 +44,23 @@ type sighting struct {
 }
 
 func newTwins() *twins {
-	last, _ := lru.New[thread, sighting](watchedRenamers) // fails only for a size below 1
-	return &twins{last: last}
+	trails, _ := lru.New[thread, trail](watchedRenamers) // fails only for a size below 1
+	return &twins{trails: trails}
 }
 
 // needed notes a look-up, and reports whether its answer must be a twin.
 func (t *twins) needed(by thread, now sighting) bool {
-	before, _ := t.last.Peek(by)
-	if now.inode != 0 && before.inode == now.inode && before.name != now.name && by.renaming() {
-		return true // before is kept, since the kernel asks again if it held another node under this name
+	seen, _ := t.trails.Peek(by)
+	if seen.latest.name != now.name {
+		seen.earlier = seen.latest
 	}
-	t.last.Add(by, now)
-	return false
+	seen.latest = now
+	twin := now.inode != 0 && now.inode == seen.earlier.inode
+	if twin && !by.renaming() {
+		twin, seen.earlier = false, sighting{}
+	}
+	t.trails.Add(by, seen)
+	return twin
 }
 
 // of returns another node id for the inode, and not one that the kernel was given lately.
@@ -61,7 +69,7 @@ func (t *twins) of(inode paddock.Inode) uint64 {
 }
 
 // forget is for a thread whose rename has reached us.
-func (t *twins) forget(by thread) { t.last.Remove(by) }
+func (t *twins) forget(by thread) { t.trails.Remove(by) }
 
 func (t thread) renaming() bool {
 	call, _ := t.awaitBlocked()
