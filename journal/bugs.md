@@ -190,3 +190,9 @@ got there before the fence's own. Nothing was published either way. A draft that
 
 The fuzzer published a piece that it had never written, just beyond its arena's end. The arena was handed on from that end, and the next
 tenant's first publication was refused as a repeat. An arena is now retired, and not handed on, if any partition has a piece that reaches past its end.
+
+## A read gave up on bytes that were about to come back
+
+Found by the torture after 31 minutes (seed 7003). One block server returned on an old disk, and the other copy's server then stayed down for longer than
+the grace, so its arenas were placed elsewhere. No listed copy had the bytes, and reads failed with `EIO` until it returned and gave them up. Nothing was
+lost. A read that finds no copy now keeps trying, up to its patience, while any block server is down or catching up.

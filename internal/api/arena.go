@@ -52,6 +52,8 @@ type LocateRequest struct{ Arena paddock.ArenaID }
 type Placement struct {
 	Arena paddock.ArenaID
 	Addrs []string
+	// Unsettled says that some block server is down or catching up, so bytes that no copy has may yet come back.
+	Unsettled bool
 }
 
 // A SpaceReply sums the block servers' disks. Divide by Copies for what files can hold.

@@ -110,8 +110,8 @@ func (z *LocateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arena")
@@ -121,6 +121,7 @@ func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Addrs {
 		o = msgp.AppendString(o, z.Addrs[za0001])
 	}
+	o = msgp.AppendBool(o, z.Unsettled)
 	return
 }
 
@@ -166,6 +167,14 @@ func (z *Placement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unsettled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsettled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -184,6 +193,7 @@ func (z *Placement) Msgsize() (s int) {
 	for za0001 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -315,16 +325,10 @@ func (z *TakeArenaReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Placement.Arena.MarshalMsg(o)
+	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Placement", "Arena")
+		err = msgp.WrapError(err, "Placement")
 		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Placement.Addrs)))
-	for za0001 := range z.Placement.Addrs {
-		o = msgp.AppendString(o, z.Placement.Addrs[za0001])
 	}
 	o, err = z.Token.MarshalMsg(o)
 	if err != nil {
@@ -345,53 +349,10 @@ func (z *TakeArenaReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Placement.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Placement")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Placement.Arena.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Placement", "Arena")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Placement", "Addrs")
-				return
-			}
-			if zb0003 > z5e670ceflimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Placement.Addrs) >= int(zb0003) {
-				z.Placement.Addrs = (z.Placement.Addrs)[:zb0003]
-			} else {
-				z.Placement.Addrs = make([]string, zb0003)
-			}
-			for za0001 := range z.Placement.Addrs {
-				z.Placement.Addrs[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Placement", "Addrs", za0001)
-					return
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -434,11 +395,7 @@ func (z *TakeArenaReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TakeArenaReply) Msgsize() (s int) {
-	s = 1 + 1 + z.Placement.Arena.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Placement.Addrs {
-		s += msgp.StringPrefixSize + len(z.Placement.Addrs[za0001])
-	}
-	s += z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Placement.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

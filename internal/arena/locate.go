@@ -77,7 +77,13 @@ func (m *Manager) placementOf(ctx context.Context, id paddock.ArenaID) (*api.Pla
 }
 
 func (t *term) locate(ctx context.Context, request *api.LocateRequest) (*api.Placement, error) {
-	return t.placementOf(ctx, request.Arena)
+	// A server that was given up for lost is in no record, but what only it has is restored if it returns.
+	unsettled := slices.ContainsFunc(t.fleet(), func(m member) bool { return m.record.State != schema.Abandoned && (!m.up || m.behind()) })
+	placement, err := t.placementOf(ctx, request.Arena)
+	if err == nil {
+		placement.Unsettled = unsettled
+	}
+	return placement, err
 }
 
 // Hints says where the extents' arenas were lately, as far as it can find out quickly.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -305,4 +306,26 @@ func TestInterruptedMoveLeavesNoCopyBehind(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadWaitsForALostServerThatHasTheOnlyCopy(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.AwaitHealth()
+		restores := []func(){c.Blocks[0].BackUp(), c.Blocks[1].BackUp(), c.Blocks[2].BackUp()}
+		names := c.publishEverywhere(a, "only")
+		restarts := []func(){c.Blocks[0].Kill(), c.Blocks[1].Kill(), c.Blocks[2].Kill()}
+		holder := slices.MaxFunc([]int{0, 1, 2}, func(i, j int) int {
+			free := func(i int) int64 { n, _ := c.Blocks[i].Disk().Free(); return n }
+			return cmp.Compare(free(j), free(i))
+		})
+		for i, restart := range restarts {
+			if i != holder {
+				restores[i]()
+				restart()
+			}
+		}
+		time.Sleep(3 * time.Minute) // the holder is given up, and its arenas are placed elsewhere
+		time.AfterFunc(20*time.Second, restarts[holder])
+		c.expect(b, names...)
+	})
 }
