@@ -196,3 +196,8 @@ tenant's first publication was refused as a repeat. An arena is now retired, and
 Found by the torture after 31 minutes (seed 7003). One block server returned on an old disk, and the other copy's server then stayed down for longer than
 the grace, so its arenas were placed elsewhere. No listed copy had the bytes, and reads failed with `EIO` until it returned and gave them up. Nothing was
 lost. A read that finds no copy now keeps trying, up to its patience, while any block server is down or catching up.
+
+## A hard link was refused for a file that was there
+
+Found by the torture (seed 7025). The kernel counts a file's names down when an unlink returns. A look-up on another thread had already given it the
+lower count, so it reached zero, and `link` failed with `ENOENT` without reaching us. A thread that is about to link is now told of a spare name (`mount/links.go`).

@@ -22,6 +22,7 @@ type filesystem struct {
 	dirNames *dirNames
 	pages    *pages
 	growth   growth
+	linked   linked
 	twins    *twins
 	resizes  resizes
 	files    table[*openFile]
@@ -31,7 +32,7 @@ type filesystem struct {
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames(), pages: newPages(), twins: newTwins()}
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames(), pages: newPages(), twins: newTwins(), linked: newLinked()}
 }
 
 // attach must be called before the first request is served.

@@ -22,6 +22,10 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	fs.admitSize(&answer.Attr)
 	fillEntry(out, &answer.Attr)
+	if fs.linked.needsSpare(thread(in.Pid), &answer.Attr) {
+		out.Nlink++
+		return r.end(err)
+	}
 	link := schema.Link{Dir: r.inode, Name: name}
 	if fs.twins.needed(thread(in.Pid), sighting{answer.Inode, link}) {
 		out.NodeId = fs.twins.of(answer.Inode)

@@ -114,3 +114,20 @@ func TestOnlyOneOfTwoRacingRenamesWinsWhenTheTargetHasChangedElsewhere(t *testin
 		}
 	}
 }
+
+func TestLinkSucceedsWhileAnotherNameOfTheFileIsRemoved(t *testing.T) {
+	c := clustertest.Start(t)
+	must(t, errors.Join(os.Mkdir(c.Mount(1, "a"), 0o755), os.Mkdir(c.Mount(1, "b"), 0o755)))
+	file, going, coming := c.Mount(1, "file"), c.Mount(1, "a", "going"), c.Mount(1, "b", "coming")
+	put(t, c.Mount(1), "file", nil)
+	for round := range 500 {
+		must(t, os.Link(file, going))
+		var errs [2]error
+		var racers sync.WaitGroup
+		racers.Go(func() { errs[0] = syscall.Unlink(going) })
+		time.Sleep(time.Duration(round%50) * 100 * time.Microsecond)
+		errs[1] = os.Link(file, coming)
+		racers.Wait()
+		must(t, errors.Join(errs[0], errs[1], syscall.Unlink(coming)))
+	}
+}

@@ -1,0 +1,43 @@
+package mount
+
+import (
+	"runtime"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+const (
+	rememberedLinks = 4096
+	// sysLink is link(2) on amd64.
+	sysLink = 86
+)
+
+// linked remembers the files that had several names lately.
+//
+// When an unlink returns, the kernel takes one from its count of the file's names. If
+// a look-up has meanwhile given it the count after that unlink, it subtracts twice, and
+// at zero it refuses link(2) without asking us. So a thread that is about to link is told of one name more.
+type linked struct {
+	*lru.Cache[paddock.Inode, struct{}]
+}
+
+func newLinked() linked {
+	files, _ := lru.New[paddock.Inode, struct{}](rememberedLinks) // fails only for a size below 1
+	return linked{files}
+}
+
+// needsSpare notes a look-up, and reports whether its count of names must be raised.
+func (l linked) needsSpare(by thread, attr *api.Attr) bool {
+	if attr.Links > 1 && attr.Mode&unix.S_IFMT != unix.S_IFDIR {
+		l.Add(attr.Inode, struct{}{})
+	}
+	if attr.Links != 1 || !l.Contains(attr.Inode) {
+		return false
+	}
+	call, _ := by.awaitBlocked()
+	return call.number == unix.SYS_LINKAT || call.number == sysLink && runtime.GOARCH == "amd64"
+}
