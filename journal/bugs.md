@@ -201,3 +201,8 @@ lost. A read that finds no copy now keeps trying, up to its patience, while any 
 
 Found by the torture (seed 7025). The kernel counts a file's names down when an unlink returns. A look-up on another thread had already given it the
 lower count, so it reached zero, and `link` failed with `ENOENT` without reaching us. A thread that is about to link is now told of a spare name (`mount/links.go`).
+
+## A moved directory could not be moved again, on a busy machine
+
+Found by CI. The cure for a directory's stale name counted on the kernel dropping it between a rename's first try and its retry. Under load the retry got
+the lock first, and failed with `ESTALE`. It is now given a second node id. With the drop delayed on purpose, so that the retry always wins, the test passes.

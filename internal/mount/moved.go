@@ -27,7 +27,8 @@ const (
 //
 // Dropping a name needs the lock of its directory, which the caller of the look-up
 // may hold. The look-up then gives up waiting, the call fails, the name is dropped
-// as the call lets go, and the one retry that the kernel makes succeeds.
+// as the call lets go, and the one retry that the kernel makes succeeds. If the
+// retry gets the lock back first, it is given a twin, which has no old name.
 type dirNames struct {
 	names *lru.Cache[paddock.Inode, dirName]
 	// dirs is the inverse, which shows whether an old name has gone to another directory.
@@ -74,16 +75,17 @@ func (n *dirNames) renamed(r *api.RenameRequest) {
 }
 
 // found must be called before the kernel is told that the name is the node's.
-func (fs *filesystem) found(attr *api.Attr, name schema.Link) {
+// It reports whether this is a retry, and the old name is still in the way.
+func (fs *filesystem) found(attr *api.Attr, name schema.Link) (stuck bool) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFDIR {
-		return
+		return false
 	}
 	dir := attr.Inode
 	old, _ := fs.dirNames.names.Get(dir)
 	holder, _ := fs.dirNames.dirs.Get(old.Link)
 	switch {
 	case holder == dir && old.Link == name:
-		awaitDrop(old.dropped, retryPatience)
+		return !awaitDrop(old.dropped, retryPatience)
 	case holder == dir && old.Dir != name.Dir:
 		dropped := make(chan struct{})
 		fs.dirNames.set(dir, dirName{name, dropped})
@@ -95,14 +97,17 @@ func (fs *filesystem) found(attr *api.Attr, name schema.Link) {
 	default:
 		fs.dirNames.set(dir, dirName{Link: name})
 	}
+	return false
 }
 
-func awaitDrop(dropped <-chan struct{}, patience time.Duration) {
+func awaitDrop(dropped <-chan struct{}, patience time.Duration) (done bool) {
 	if dropped == nil {
-		return
+		return true
 	}
 	select {
 	case <-dropped:
+		return true
 	case <-time.After(patience):
+		return false
 	}
 }

@@ -27,11 +27,10 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return r.end(err)
 	}
 	link := schema.Link{Dir: r.inode, Name: name}
-	if fs.twins.needed(thread(in.Pid), sighting{answer.Inode, link}) {
+	if fs.twins.needed(thread(in.Pid), sighting{answer.Inode, link}) || fs.found(&answer.Attr, link) && thread(in.Pid).renaming() {
 		out.NodeId = fs.twins.of(answer.Inode)
 		return r.end(err)
 	}
-	fs.found(&answer.Attr, link)
 	status := r.end(err)
 	if r.prompt() {
 		out.SetEntryTimeout(answer.NameLasts)
