@@ -206,3 +206,13 @@ lower count, so it reached zero, and `link` failed with `ENOENT` without reachin
 
 Found by CI. The cure for a directory's stale name counted on the kernel dropping it between a rename's first try and its retry. Under load the retry got
 the lock first, and failed with `ESTALE`. It is now given a second node id. With the drop delayed on purpose, so that the retry always wins, the test passes.
+
+## A paused mount also won the rename of a directory
+
+Found by the last independent check. The source's name was lent to the kernel, so we never saw it looked up, and did not know the target for the same
+inode. A rename that finds a directory under a new name in the same parent now gets a second node id as well.
+
+## Not fixed: two mounts outlived SIGKILL
+
+Found by the torture, once in about nine hours (seed 7012). We have no stack from it. The likely cause is a notice that tells the kernel to drop a name or a page:
+it sleeps on a lock whose holder waits for the mount, and while it sleeps the dead process keeps `/dev/fuse` open. `umount -f` should free both. The lease ends as usual.

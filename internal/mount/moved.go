@@ -75,8 +75,8 @@ func (n *dirNames) renamed(r *api.RenameRequest) {
 }
 
 // found must be called before the kernel is told that the name is the node's.
-// It reports whether this is a retry, and the old name is still in the way.
-func (fs *filesystem) found(attr *api.Attr, name schema.Link) (stuck bool) {
+// It reports whether a rename would trip over the old name.
+func (fs *filesystem) found(attr *api.Attr, name schema.Link) (inTheWay bool) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFDIR {
 		return false
 	}
@@ -94,6 +94,10 @@ func (fs *filesystem) found(attr *api.Attr, name schema.Link) (stuck bool) {
 			fs.device.ForgetName(uint64(old.Dir), old.Name)
 		}()
 		awaitDrop(dropped, dropPatience)
+	case holder == dir:
+		// If the old name was lent, it may be the source of this very rename, which we were never asked about.
+		fs.dirNames.set(dir, dirName{Link: name})
+		return true
 	default:
 		fs.dirNames.set(dir, dirName{Link: name})
 	}

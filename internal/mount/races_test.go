@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -129,5 +130,24 @@ func TestLinkSucceedsWhileAnotherNameOfTheFileIsRemoved(t *testing.T) {
 		errs[1] = os.Link(file, coming)
 		racers.Wait()
 		must(t, errors.Join(errs[0], errs[1], syscall.Unlink(coming)))
+	}
+}
+
+func TestPausedMountDoesNotAlsoWinTheRenameOfADirectoryThatItWasLent(t *testing.T) {
+	c := clustertest.Start(t)
+	must(t, os.Mkdir(c.Mount(1, "a"), 0o755))
+	runtime.LockOSThread() // so that the rename comes from a thread that has looked nothing up
+	defer runtime.UnlockOSThread()
+	for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(time.Millisecond) {
+		stat(t, c.Mount(2), "a")
+	}
+	c.Pause("mount2")
+	late := make(chan error, 1)
+	go func() { late <- syscall.Rename(c.Mount(2, "a"), c.Mount(2, "b")) }()
+	err := syscall.Rename(c.Mount(1, "a"), c.Mount(1, "b"))
+	c.Resume("mount2")
+	must(t, err)
+	if err := <-late; !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the second rename gave %v", err)
 	}
 }
