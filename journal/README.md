@@ -22,6 +22,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 | Mounts and connections | |
 |---|---|
+| [caching.md](caching.md) | A cache that is never stale, and what the kernel may keep |
 | [mount.md](mount.md) | What a file costs in the kernel |
 | [write-atomicity.md](write-atomicity.md) | Finding the end of a `write` that the kernel has cut into parts |
 | [cpu-per-call.md](cpu-per-call.md) | What a call costs in CPU, and which savings we left |
@@ -32,6 +33,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | Measuring it and breaking it | |
 |---|---|
 | [baseline.md](baseline.md) | The first whole version, against which later figures are read |
+| [speed.md](speed.md) | The bottleneck as it moved, on one machine |
+| [scale.md](scale.md) | What changed on separate machines |
 | [judges.md](judges.md) | One load and one judge, for the simulation and the torture |
 | [torture.md](torture.md) | Faults on real processes, on a network that is all loopback |
 | [reviews.md](reviews.md) | A second reading of the protocols, and of every test that its author changed |

@@ -58,7 +58,7 @@ The servers were restarted before the first of the three checks.
 
 The block server peaked at 30 MiB. The memory is mostly the store's 1 GiB of caches, and the collector's room above it.
 
-**300 million files have not been measured.** At these rates the check would take about 90 s, and the load 14 minutes on one server.
+**300 million files have not been measured on one machine.** On 15 servers the check took 19.8 s and the load 154 s ([docs/scale.md](../docs/scale.md)). At these rates the check would take about 90 s, and the load 14 minutes on one server.
 `SERVERS=8 compare/upkeep fsck 300000000` spreads it. The load goes through ordinary transactions, and we did not build a path that ingests whole tables.
 
 ### What the scrubber costs

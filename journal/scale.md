@@ -1,0 +1,19 @@
+# Going to separate machines
+
+[docs/scale.md](../docs/scale.md) has the results. This is what we learnt on the way.
+
+**On one machine the cost is CPU. On many it is round trips.** With 96 mounts on separate machines, at a rate that left every CPU idle more than half the time, the slowest
+1% took 71 ms. A look-up cost two round trips, because the leader asked its peers whether it still led, and caches filled slowly, because a name had to be
+missed twice. Changing both gave 38 ms ([caching.md](caching.md)). The first change makes reads rest on the rate of clocks, as the cache already did, and adds 100 ms to
+every election. `--no-cache` turns both off.
+
+**Nothing broke at 800 mounts.** We expected trouble from renewals, from 24,000 watches, and from 800 mounts taking arenas at once, and saw none.
+
+**Caches take a minute to fill.** A mount that makes 25 files a second meets its rarer inputs slowly. The slowest 1% was 72 ms after 25 s, and mostly between 33 and 45 after three minutes.
+Job start from cold misses its target for the same reason: 180 look-ups in turn, each a round trip. Fetching a directory's entries together is what we would try.
+
+**40,000 a second was too close to the edge.** The farm can do 43,000, so it takes long to recover from any delay, and each wait counts from when the file was due.
+We did not shorten the chain of round trips further. The look-ups before a create, a rename and an unlink are three of the ten, and tell the kernel nothing that
+the change itself will not check again. But FUSE does not say what a look-up is for, and a guess that is wrong is a wrong answer.
+
+**Many short tortures beat one long one.** Forty machines gave hours of faults in minutes. Four bugs that took ten minutes or more to appear were found only so ([bugs.md](bugs.md)).

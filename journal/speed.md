@@ -1,0 +1,64 @@
+# Following the bottleneck on one machine
+
+The target was 4 times MooseFS on the main job. **We reached about one and a half times.** Unless a line says otherwise, the load is `bench render`
+flat out on one otherwise idle 32-core virtual machine, with 32 mounts of 4 writers, 3 metadata and 3 block servers, two copies, TLS and every sync.
+The host was shared, and the same commit varied by a third from one hour to the next, so compare only within a table.
+
+## 1. Round trips
+
+The baseline made about a hundred calls a file. The [cache](caching.md) left about eight.
+
+## 2. Waking threads
+
+Profiles then showed the kernel waking and switching threads, and little of our code. go-fuse parks threads in blocking reads, so a request
+that needs the network passed through several. We put `/dev/fuse` in the runtime's poller, made socket calls without waking the runtime's
+monitor, and gave a mount one processor until it needs more. The loser is `c95757f`, and the change is `72a3d62` with `d2c6572`.
+
+| At `8bc7bf6`, in turn | Files/s | Slowest 1%, ms |
+|---|---|---|
+| With those two commits reverted | 2,483 / 2,601 / 2,582 | 105 / 97 / 97 |
+| As it is | 3,173 / 3,379 / 3,314 | 78 / 80 / 74 |
+
+## 3. Where it is now
+
+At 3,800 files a second (servers on tmpfs, caches warm), the machine spent 2.2 ms a file in the mounts, 1.5 in the metadata servers, 0.8 in the
+load and 0.7 in the block servers. It switched context about 100 times a file. The top of the whole machine's profile, in a run on disk:
+
+| Share | Where |
+|---|---|
+| 38% | idle |
+| 11% | `_raw_spin_unlock_irqrestore`, where the cost of waking another CPU lands |
+| 6% | `finish_task_switch` |
+| 2% | Pebble's skiplist |
+| under 1% each | everything else |
+
+A warm file is 29 FUSE requests: 16 look-ups, 3 releases, 2 opens, 2 access checks, and 6 that write, rename, delete or forget. The machine was a third
+idle with 30 to 100 threads ready to run, and a commit took 4 ms even where a sync took 0.07. So the limit is the number of times that one thread must
+wake another, on a virtual machine where that is slow. What we tried against it:
+
+| Tried | Result, one run each | Kept |
+|---|---|---|
+| Servers on tmpfs, to see what syncs cost | 2,652 against 2,103 | Not an option; syncs are a fifth of the gap at most |
+| One partition in place of four | 1,971 against 2,103 | No |
+| Short scheduler slices for servers and mounts | 3,251 to 3,865, between controls of 2,990 and 4,098 | No |
+| Four processors for a server, more only when busy | 3,827, between the same controls; slowest 1% 47 ms against 83 and 58 | Yes |
+| Fewer allocations, contexts and timers in the mount | 990 to 700 allocations a file; no change in rate that we could see | Yes |
+
+The controls drifted more than the options differed, so only the gain in the slowest 1% is believed.
+
+What would help is fewer requests, and we found no safe way to have them: lending the names of files to the kernel gives up either strictness or fast
+replacement ([caching.md](caching.md)), and `access` comes to us because the servers check permissions ([permissions.md](permissions.md)). FUSE over
+io_uring, which answers a request on the CPU that made it, is what we would try next.
+
+## Frames
+
+Block servers spent five cores on 700 MB/s. The cause was memory: on these virtual machines a page that has never been touched is slow, and a plain
+`dd` made 466 MB/s the first time and 3,500 the second. Large writes are now dropped from the page cache once they are on the disk (`b629c20`).
+On 8-core machines, one run each, 4 mounts went from 358 and 621 to 1,198 MB/s, and one writer from 446 to 995. It has a cost: frames that are read
+back at once now come from the disk, at 875 MB/s against 989 and 1,377.
+
+## Wrong guesses
+
+- That the servers would be the limit. The mounts and the programs above them are more than half of it.
+- That syncs were why a commit took 8 ms. Half of that remained without them.
+- That one processor for every process would be best. Servers then wait behind their own syncs: 980 files/s on 8 cores, against 1,394.
