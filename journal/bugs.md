@@ -214,5 +214,5 @@ inode. A rename that finds a directory under a new name in the same parent now g
 
 ## Not fixed: two mounts outlived SIGKILL
 
-Found by the torture, once in about nine hours (seed 7012). We have no stack from it. The likely cause is a notice that tells the kernel to drop a name or a page:
+Found by the torture, in one run of about ninety (seed 7012). We have no stack from it. The likely cause is a notice that tells the kernel to drop a name or a page:
 it sleeps on a lock whose holder waits for the mount, and while it sleeps the dead process keeps `/dev/fuse` open. `umount -f` should free both. The lease ends as usual.
