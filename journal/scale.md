@@ -16,4 +16,4 @@ Job start from cold misses its target for the same reason: 180 look-ups in turn,
 We did not shorten the chain of round trips further. The look-ups before a create, a rename and an unlink are three of the ten, and tell the kernel nothing that
 the change itself will not check again. But FUSE does not say what a look-up is for, and a guess that is wrong is a wrong answer.
 
-**Many short tortures beat one long one.** Forty machines gave hours of faults in minutes. Four bugs that took ten minutes or more to appear were found only so ([bugs.md](bugs.md)).
+**Many short tortures beat one long one.** Forty machines gave hours of faults in minutes. They met bugs that no short run on one machine had ([bugs.md](bugs.md)).
