@@ -212,7 +212,12 @@ the lock first, and failed with `ESTALE`. It is now given a second node id. With
 Found by the last independent check. The source's name was lent to the kernel, so we never saw it looked up, and did not know the target for the same
 inode. A rename that finds a directory under a new name in the same parent now gets a second node id as well.
 
-## Not fixed: two mounts outlived SIGKILL
+## Two mounts outlived SIGKILL
 
-Found by the torture, in one run of about ninety (seed 7012). We have no stack from it. The likely cause is a notice that tells the kernel to drop a name or a page:
-it sleeps on a lock whose holder waits for the mount, and while it sleeps the dead process keeps `/dev/fuse` open. `umount -f` should free both. The lease ends as usual.
+Found by the torture, in one run of about ninety (seed 7012). We have no stack from it. A notice that tells the kernel to drop a name or a page
+sleeps on a lock whose holder may be waiting for the mount, and while it sleeps the dead process keeps `/dev/fuse` open. So we stopped sending such notices.
+
+The name notices were there for moved directories, and had been patched three times (above). Calls still failed with `ESTALE` whenever a file was open beneath
+the directory, and a rename elsewhere held the kernel's lock. The mistake was older: one node id for each directory. Now a directory has one for each place
+where it is found (`mount/nodes.go`), so the kernel never has to move one, and never finds one under both names of a rename. The price is that `getcwd` does not
+follow a move by another node. Files keep their twins, which no longer need the right to trace the caller.

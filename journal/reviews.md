@@ -35,7 +35,7 @@ Where a test was changed before its first commit, only its author's account of t
 | Seeded schedules: a mount's patience went from 1.5 s to 2 s. | **No.** | The system was slow: it lent the kernel names too readily, which has been fixed. **Restored.** |
 | Seeded schedules: a fresh, patient mount did the final deleting. | **No.** It no longer showed that a mount which lived through the faults could. | The same cause. **Restored**, keeping the added demand for empty disks. |
 | Seeded schedules: in that same commit every seventh seed lost its cache, including 98, which had failed. | **No**, for those seeds. | Kept, since `--no-cache` needs schedules too. Seeds 1 to 1,500 pass with the cache in all of them and both of the above restored. |
-| `TestRandomCallsGetTheLocalFilesystemsAnswers`: seeds on two mounts keep no files open. | **No.** | **The test was right, and the system is not fixed.** With the files open, 1 seed of 200 gave `ESTALE`, and did not repeat. It fits the gap that `docs/posix.md` admits under moved directories. Not restored. |
+| `TestRandomCallsGetTheLocalFilesystemsAnswers`: seeds on two mounts keep no files open. | **No.** | **The test was right, and the system is not fixed.** With the files open, 1 seed of 200 gave `ESTALE`, and did not repeat. It fits the gap that `docs/posix.md` admits under moved directories. Restored later, with the fix. |
 | The same: `side.openUp`. | Yes. | The test was wrong. It could settle a call with two faults only as root. For root nothing has changed. |
 | The same: 4 seeds of 1,500 calls became 6 of 500. | Half the calls. | Not made to hide a failure: the first size passes, with files open. |
 | `TestALostServerThatReturnsGivesUpWhatOnlyItHas` waits for the server to be up. | Yes. | The test was wrong. Without the wait it checks before the leader has heard that the server is back. Every copy must still be whole. |

@@ -212,7 +212,7 @@ func TestRecallThatOvertakesAnAnswerIsMadeAgain(t *testing.T) {
 		c := f.mount("a")
 		var believed atomic.Bool
 		c.OnRecall(func(store.Key) bool { return believed.Swap(false) })
-		c.Read(func(tx *cache.Tx) { tx.Get(input); tx.Lasts() })
+		c.Read(func(tx *cache.Tx) { tx.Lasts(input) })
 		time.AfterFunc(cache.Slack/2, func() { believed.Store(true) })
 		f.replace(c)
 		if time.Sleep(cache.Slack); believed.Load() {
@@ -225,7 +225,7 @@ func TestRecallDoesNotWaitForABorrowerThatHasLongForgotten(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		c := f.mount("a")
 		c.OnRecall(func(store.Key) bool { return false })
-		c.Read(func(tx *cache.Tx) { tx.Get(input); tx.Lasts() })
+		c.Read(func(tx *cache.Tx) { tx.Lasts(input) })
 		time.Sleep(cache.Slack)
 		f.wantPrompt("the change", f.replace(c))
 	})

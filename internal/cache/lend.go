@@ -52,7 +52,7 @@ func (tx *Tx) Lend(k store.Key) time.Duration {
 	}
 	it.streakLasts = later(it.streakLasts, tx.now)
 	streak := tx.now.Sub(it.streakBegan)
-	loan := min(streak/2, tx.Lasts())
+	loan := min(streak/2, tx.longestLoan())
 	if streak < minStreak || loan == 0 {
 		return 0
 	}
@@ -64,13 +64,16 @@ func (tx *Tx) Lend(k store.Key) time.Duration {
 	return loan
 }
 
-// Lasts returns how long a borrower that heeds recalls may keep what the transaction has read.
-func (tx *Tx) Lasts() time.Duration {
-	for _, it := range tx.read {
-		it.arrivesBy = tx.now.Add(Slack)
+// Lasts returns how long a borrower that heeds recalls may keep the key.
+func (tx *Tx) Lasts(k store.Key) time.Duration {
+	if tx.Get(k); tx.err != nil {
+		return 0
 	}
-	return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan)
+	tx.read[len(tx.read)-1].arrivesBy = tx.now.Add(Slack)
+	return tx.longestLoan()
 }
+
+func (tx *Tx) longestLoan() time.Duration { return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan) }
 
 // reclaim returns once no borrower that heeds recalls can be using the dropped items. It reports false if the cache is closed first.
 func (c *Cache) reclaim(dropped map[store.Key]*item) bool {

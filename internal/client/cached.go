@@ -50,7 +50,7 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 			return err
 		}
 		if answer.partial = answer.Attr.IsDir(); !answer.partial {
-			answer.AttrLasts = tx.Lasts()
+			answer.AttrLasts = tx.Lasts(schema.InodeKey(child))
 		} else if parent, _ := call.Record(dir); parent.Mode&0o111 == 0o111 {
 			// The kernel checks no permissions on names that it holds, so they must be everybody's to see.
 			answer.NameLasts = tx.Lend(entry)
@@ -78,7 +78,7 @@ func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 		// A directory's are never lent, since Walk may overwrite them with less.
 		if err == nil {
 			if answer.Attr = *attr; !attr.IsDir() {
-				answer.AttrLasts = tx.Lasts()
+				answer.AttrLasts = tx.Lasts(schema.InodeKey(inode))
 			}
 		}
 		return err

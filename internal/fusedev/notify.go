@@ -24,15 +24,24 @@ func (d *Device) ForgetPages(node, from uint64) (heeded bool) {
 	return d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
 }
 
-// ForgetName takes a name out of the kernel's cache. It waits for the directory's lock.
-func (d *Device) ForgetName(dir uint64, name string) {
+// forgetLentName takes back a name, even if its reply is still on its way to the kernel's cache.
+//
+// The notice for one name waits for the directory's lock, whose holder may be waiting for us. A process
+// that is killed just then never ends, and never closes the device. So since Linux 6.16 all names go, which waits for nothing.
+func (d *Device) forgetLentName(dir uint64, name string) {
+	if d.notify(-fuse.NOTIFY_INC_EPOCH, nil) {
+		return
+	}
 	body := binary.NativeEndian.AppendUint64(nil, dir)
 	body = binary.NativeEndian.AppendUint32(body, uint32(len(name)))
 	body = binary.NativeEndian.AppendUint32(body, 0)
-	d.notify(-fuse.NOTIFY_INVAL_ENTRY, append(append(body, name...), 0))
+	body = append(append(body, name...), 0)
+	d.notify(-fuse.NOTIFY_INVAL_ENTRY, body)
+	time.Sleep(revokeAgainAfter)
+	d.notify(-fuse.NOTIFY_INVAL_ENTRY, body)
 }
 
-// notify fails only if the kernel has nothing to forget.
+// notify fails only if the kernel has nothing to forget, or does not know the notice.
 func (d *Device) notify(code int32, body []byte) (heeded bool) {
 	frame := append(appendOutHeader(nil, outHeaderBytes+len(body), code, 0), body...)
 	d.raw.Control(func(fd uintptr) {
@@ -57,10 +66,7 @@ func (d *Device) revoke(r request, reply []byte) {
 			d.ForgetAttributes(entry.NodeId)
 		}
 		if entry.EntryTimeout() > 0 {
-			name := string(r.frame[inHeaderBytes : len(r.frame)-1])
-			d.ForgetName(header.NodeId, name)
-			time.Sleep(revokeAgainAfter)
-			d.ForgetName(header.NodeId, name)
+			d.forgetLentName(header.NodeId, string(r.frame[inHeaderBytes:len(r.frame)-1]))
 		}
 	}
 }

@@ -20,15 +20,21 @@ type racer struct {
 	device *Device
 	size   atomic.Uint64
 	heeded atomic.Bool
+	// A mkdir sends on this as it starts, and again to end.
+	making chan struct{}
 }
 
 func (r *racer) attr() fuse.Attr {
 	return fuse.Attr{Ino: theFile, Mode: syscall.S_IFREG | 0o444, Size: r.size.Load()}
 }
 
-func (r *racer) Lookup(_ <-chan struct{}, _ *fuse.InHeader, _ string, out *fuse.EntryOut) fuse.Status {
+func (r *racer) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name != "file" {
+		return fuse.ENOENT
+	}
 	out.NodeId, out.Attr = theFile, r.attr()
 	out.SetAttrTimeout(time.Hour)
+	out.SetEntryTimeout(time.Hour)
 	r.size.Add(1)
 	r.heeded.Store(r.device.ForgetAttributes(theFile))
 	return fuse.OK
@@ -39,8 +45,14 @@ func (r *racer) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut)
 	return fuse.OK
 }
 
+func (r *racer) Mkdir(<-chan struct{}, *fuse.MkdirIn, string, *fuse.EntryOut) fuse.Status {
+	r.making <- struct{}{}
+	r.making <- struct{}{}
+	return fuse.EPERM
+}
+
 func mountRacer(t *testing.T) (_ *racer, dir string) {
-	r, dir := &racer{RawFileSystem: fuse.NewDefaultRawFileSystem()}, t.TempDir()
+	r, dir := &racer{RawFileSystem: fuse.NewDefaultRawFileSystem(), making: make(chan struct{})}, t.TempDir()
 	var err error
 	if r.device, err = Mount(dir, r, &fuse.MountOptions{FsName: "racer", Name: "racer", MaxWrite: 1 << 17}); err != nil {
 		t.Fatal(err)
@@ -73,5 +85,35 @@ func TestForgettingAttributesSaysWhetherItCameTooEarly(t *testing.T) {
 	}
 	if heeded, fresh := r.device.ForgetAttributes(theFile), isFresh(); !heeded || !fresh {
 		t.Errorf("after the reply: heeded is %v, and fresh is %v", heeded, fresh)
+	}
+}
+
+func TestALentNameIsTakenBackWhileItsDirectoryIsLocked(t *testing.T) {
+	r, dir := mountRacer(t)
+	waitsForTheLock := !r.device.notify(-fuse.NOTIFY_INC_EPOCH, nil) // before Linux 6.16
+	lookUps := func() uint64 {
+		syscall.Access(filepath.Join(dir, "file"), 0)
+		return r.size.Load()
+	}
+	if lookUps() != lookUps() {
+		t.Fatal("the name was not lent")
+	}
+	go syscall.Mkdir(filepath.Join(dir, "new"), 0)
+	<-r.making
+	forgotten := make(chan struct{})
+	go func() {
+		defer close(forgotten)
+		r.device.forgetLentName(fuse.FUSE_ROOT_ID, "file")
+	}()
+	if !waitsForTheLock {
+		select {
+		case <-forgotten:
+		case <-time.After(time.Minute):
+			t.Error("the notice waits for a request that waits for the mount")
+		}
+	}
+	<-r.making
+	if <-forgotten; lookUps() != 2 {
+		t.Error("the kernel kept the name")
 	}
 }

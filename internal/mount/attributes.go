@@ -37,13 +37,16 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	status := r.end(err)
-	if r.prompt() {
+	if r.prompt() && !isTwin(in.NodeId) { // a recall would not reach a twin
 		out.SetTimeout(answer.AttrLasts)
 	}
 	return status
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if fs.refusesTwin(in.NodeId, thread(in.Pid)) {
+		return stale
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}

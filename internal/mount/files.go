@@ -25,6 +25,9 @@ type openFile struct {
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.refusesTwin(in.NodeId, thread(in.Pid)) {
+		return stale
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {

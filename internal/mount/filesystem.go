@@ -15,24 +15,24 @@ import (
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
 type filesystem struct {
 	fuse.RawFileSystem
-	client   *client.Client
-	device   *fusedev.Device
-	log      *slog.Logger
-	threads  *threads
-	dirNames *dirNames
-	pages    *pages
-	growth   growth
-	linked   linked
-	twins    *twins
-	resizes  resizes
-	files    table[*openFile]
-	dirs     table[*openDir]
+	client  *client.Client
+	device  *fusedev.Device
+	log     *slog.Logger
+	threads *threads
+	nodes   *nodes
+	pages   *pages
+	growth  growth
+	linked  linked
+	trails  trails
+	resizes resizes
+	files   table[*openFile]
+	dirs    table[*openDir]
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), dirNames: newDirNames(), pages: newPages(), twins: newTwins(), linked: newLinked()}
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), nodes: newNodes(), pages: newPages(), trails: newTrails(), linked: newLinked()}
 }
 
 // attach must be called before the first request is served.

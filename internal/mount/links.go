@@ -21,6 +21,7 @@ const (
 // When an unlink returns, the kernel takes one from its count of the file's names. If
 // a look-up has meanwhile given it the count after that unlink, it subtracts twice, and
 // at zero it refuses link(2) without asking us. So a thread that is about to link is told of one name more.
+// So is one that cannot be traced. Its stat(2) is not misled, since the kernel asks again for that.
 type linked struct {
 	*lru.Cache[paddock.Inode, struct{}]
 }
@@ -38,6 +39,6 @@ func (l linked) needsSpare(by thread, attr *api.Attr) bool {
 	if attr.Links != 1 || !l.Contains(attr.Inode) {
 		return false
 	}
-	call, _ := by.awaitBlocked()
-	return call.number == unix.SYS_LINKAT || call.number == sysLink && runtime.GOARCH == "amd64"
+	call, ok := by.awaitBlocked()
+	return !ok || call.number == unix.SYS_LINKAT || call.number == sysLink && runtime.GOARCH == "amd64"
 }

@@ -1,7 +1,7 @@
 // Package mount turns the kernel's FUSE requests into client calls.
 //
-// A node id is an inode number, so there is no table of nodes and nothing to
-// forget. The kernel checks no permissions (the servers do), and holds no dirty
+// A file's node id is its inode number, and a directory's is an alias (nodes.go).
+// The kernel checks no permissions (the servers do), and holds no dirty
 // data but that of memory maps.
 //
 // A request says too little about the system call behind it in three places, and

@@ -13,6 +13,8 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 )
 
+const stale = fuse.Status(syscall.ESTALE)
+
 // A request is one call from the kernel, while it is being served.
 type request struct {
 	ctx    *signalWatch
@@ -25,11 +27,13 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 	caller := thread(header.Pid)
 	return request{
 		ctx:    &signalWatch{caller: caller, interrupted: interrupted, began: time.Now()},
-		inode:  inodeOf(header.NodeId),
+		inode:  fs.nodes.inode(header.NodeId),
 		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.groups, Within: caller.within},
 		log:    fs.log,
 	}
 }
+
+func (r *request) thread() thread { return r.ctx.caller }
 
 // prompt reports whether the reply may carry timeouts. The kernel counts them from
 // when it gets the reply, so one that was held up, as by a pause, would outlast its grant.

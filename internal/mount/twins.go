@@ -2,37 +2,30 @@ package mount
 
 import (
 	"runtime"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
 const (
-	// The bits from twinShift up make further node ids for an inode. No partition's number reaches them.
-	twinShift = 60
 	// watchedRenamers is more threads than look anything up between the two look-ups of one rename.
 	watchedRenamers = 4096
 	// sysRename is rename(2) on amd64.
 	sysRename = 82
 )
 
-func inodeOf(node uint64) paddock.Inode { return paddock.Inode(node & (1<<twinShift - 1)) }
-
-// twins keeps the kernel from answering a rename by itself.
+// trails keeps the kernel from answering the rename of a file by itself.
 //
 // A rename looks up its source and then its target. If another node makes the same
-// rename in between, the kernel finds one inode under both names, takes that for a
-// rename onto itself, and reports success: both would win. So when a renaming thread
-// meets an inode again under another name, it gets a second node id for it, and
-// the kernel asks us after all. The next look-up of that name sets the id right.
-type twins struct {
-	trails *lru.Cache[thread, trail]
-	made   atomic.Uint64
-}
+// rename in between, the kernel finds one file under both names, takes that for a
+// rename onto itself, and reports success: both would win. So when a thread meets a
+// file that has just moved, it is given a twin, which is another node id for the
+// file, and the kernel asks us after all. The next look-up of that name sets the id right.
+type trails struct{ threads *lru.Cache[thread, trail] }
 
 // A trail is the last two names that a thread looked up. The kernel asks for a
 // name twice running if it held another node there, and the answers may differ.
@@ -43,35 +36,48 @@ type sighting struct {
 	name  schema.Link
 }
 
-func newTwins() *twins {
-	trails, _ := lru.New[thread, trail](watchedRenamers) // fails only for a size below 1
-	return &twins{trails: trails}
+func newTrails() trails {
+	threads, _ := lru.New[thread, trail](watchedRenamers) // fails only for a size below 1
+	return trails{threads}
 }
 
-// needed notes a look-up, and reports whether its answer must be a twin.
-func (t *twins) needed(by thread, now sighting) bool {
-	seen, _ := t.trails.Peek(by)
+// follow notes a look-up, and returns the thread's last one of another name.
+func (t trails) follow(by thread, now sighting) (earlier sighting) {
+	seen, _ := t.threads.Peek(by)
 	if seen.latest.name != now.name {
 		seen.earlier = seen.latest
 	}
 	seen.latest = now
-	twin := now.inode != 0 && now.inode == seen.earlier.inode
-	if twin && !by.renaming() {
-		twin, seen.earlier = false, sighting{}
+	t.threads.Add(by, seen)
+	return seen.earlier
+}
+
+// end is for a thread whose last look-ups cannot be those of a rename that is still to come.
+func (t trails) end(by thread) { t.threads.Remove(by) }
+
+// needsTwin notes a look-up, and reports whether its answer must be a twin.
+func (fs *filesystem) needsTwin(r *request, name string, attr *api.Attr) bool {
+	earlier := fs.trails.follow(r.thread(), sighting{attr.Inode, schema.Link{Dir: r.inode, Name: name}})
+	if attr.Inode == 0 || attr.IsDir() || attr.Inode != earlier.inode || !r.thread().mayBeRenaming() {
+		return false
 	}
-	t.trails.Add(by, seen)
-	return twin
+	// If the file really has both names, the kernel's answer is the right one.
+	still, err := fs.client.Walk(r.ctx, r.caller, earlier.name.Dir, earlier.name.Name)
+	return err != nil || still.Inode != attr.Inode
 }
 
-// of returns another node id for the inode, and not one that the kernel was given lately.
-func (t *twins) of(inode paddock.Inode) uint64 {
-	return uint64(inode) | (1+t.made.Add(1)%(1<<(64-twinShift)-1))<<twinShift
+// refusesTwin is for a request that counts on the kernel having one node for the file. If it
+// names a twin, the caller was not renaming after all, and ESTALE makes the kernel look again.
+func (fs *filesystem) refusesTwin(node uint64, by thread) bool {
+	if !isTwin(node) {
+		return false
+	}
+	fs.trails.end(by)
+	return true
 }
 
-// forget is for a thread whose rename has reached us.
-func (t *twins) forget(by thread) { t.trails.Remove(by) }
-
-func (t thread) renaming() bool {
-	call, _ := t.awaitBlocked()
-	return call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || call.number == sysRename && runtime.GOARCH == "amd64"
+// mayBeRenaming is also true of a thread that this user may not trace.
+func (t thread) mayBeRenaming() bool {
+	call, ok := t.awaitBlocked()
+	return !ok || call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || call.number == sysRename && runtime.GOARCH == "amd64"
 }

@@ -25,7 +25,8 @@ type dice struct {
 	*rand.Rand
 	// model is the local directory, which steers paths towards what exists.
 	model string
-	holds bool
+	// usesHeld is false on two mounts, which need not see writes that the other has yet to sync.
+	usesHeld bool
 }
 
 func pick[T any](d *dice, choices ...T) T { return choices[d.IntN(len(choices))] }
@@ -213,9 +214,9 @@ func (d *dice) use() call {
 	}
 	text, work := d.work()
 	switch {
-	case !d.holds || d.IntN(4) == 0:
+	case d.IntN(4) == 0 || !d.usesHeld && d.IntN(4) > 0:
 		return on(path, fmt.Sprintf("open %o and %s", flags, text), func(p string) string { return withFile(p, flags, work) })
-	case d.IntN(4) > 0:
+	case d.usesHeld && d.IntN(4) > 0:
 		return call{fmt.Sprintf("file %d: %s", slot, text), func(s *side) string { return work(s.held[slot]) }}
 	}
 	return call{fmt.Sprintf("%.20q: open %o as file %d", path, flags, slot), func(s *side) string {

@@ -92,7 +92,7 @@ func (s *side) openUp() (restore func()) {
 	}
 }
 
-// Odd seeds use one mount, and keep files open between calls. Even seeds send
+// Odd seeds use one mount, and also use files that they keep open between calls. Even seeds send
 // each call through either of two, which must then be as good as one.
 func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) {
 	t.Parallel()
@@ -110,7 +110,7 @@ func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) {
 
 func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand) {
 	runtime.LockOSThread() // for good: the thread has been other users
-	d := &dice{Rand: random, model: local.root, holds: len(roots) == 1}
+	d := &dice{Rand: random, model: local.root, usesHeld: len(roots) == 1}
 	var story []string
 	succeeded := 0
 	for range *calls {

@@ -48,6 +48,8 @@ func TestTwoMountsActAsOneFilesystem(t *testing.T) {
 		"a signal ends a wait":                      aSignalEndsAWait,
 		"holes are found and punched":               holesAreFoundAndPunched,
 		"a moved directory can be moved again":      aDirectoryMovedElsewhereCanBeMovedAgain,
+		"also with a file open beneath it":          aDirectoryMovedElsewhereWithAFileOpenBeneathItCanBeMovedAgain,
+		"a moved directory is found at once":        aDirectoryMovedElsewhereIsFoundWhileOthersRename,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c.Mount(1, name), c.Mount(2, name)) })
 	}
