@@ -48,6 +48,18 @@ It costs a 1 MiB write one more request, of 4,095 bytes.
 | By length alone | 2: a `writev` of 1,000 fragments of 3 bytes showed 4,536 bytes, and one of a header and a body 1,043,676 |
 | By the count | 0 |
 
+## A write over more extents than a transaction can drop
+
+A transaction changes 8 MiB at most, which allows 16,384 extents to be overwritten. A longer publication used to go in steps, and a fence could leave it at any of them.
+
+| | |
+|---|---|
+| Fail the call | Right, but a file that was written at random could never be written over |
+| Record the publication, and let whoever comes next finish it | Every reader, the checker and compaction would have to know of half-applied files |
+| **Refuse it whole. The mount publishes the old bytes again in fewer extents, and retries** | The steps change no byte, so they may stop anywhere. Those bytes are read and written once more. |
+
+Each step holds only if the file is still at the version that was read, so it cannot undo another mount's write (`client/fragments.go`).
+
 ## Wrong guesses
 
 - We expected the length to be enough, and vectored writes to be exotic. A short header before a long body is enough to be cut early.

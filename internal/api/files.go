@@ -225,7 +225,17 @@ type PublishRequest struct {
 	Change
 	Inode  paddock.Inode
 	Writes []Write
+	// IfVersion, unless it is zero, is the version that the file must be at.
+	IfVersion uint64
 }
+
+// A publication that is refused for these reasons has changed nothing.
+const (
+	// ErrFragmented means that the writes cover more extents than one transaction can drop.
+	ErrFragmented = syscall.E2BIG
+	// ErrChanged means that the file is not at IfVersion.
+	ErrChanged = syscall.EAGAIN
+)
 
 // A Write is a piece that is synced on every copy, and where it belongs in the file.
 type Write struct {

@@ -1606,8 +1606,8 @@ func (z *OpenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -1633,6 +1633,7 @@ func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.IfVersion)
 	return
 }
 
@@ -1712,6 +1713,14 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IfVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1730,6 +1739,7 @@ func (z *PublishRequest) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

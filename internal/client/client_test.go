@@ -345,3 +345,36 @@ func TestAFileThatIsUnlinkedElsewhereLastsUntilItIsClosed(t *testing.T) {
 		})
 	})
 }
+
+// shred writes a file of that many extents, of one byte each.
+func (b bench) shred(name string, extents int) (*client.Handle, []byte) {
+	h, content := b.create(name, os.O_RDWR), noise(extents)
+	for i := extents - 1; i >= 0; i-- {
+		b.Must(h.WriteAt(b.Context(), content[i:i+1], uint64(i)))
+	}
+	b.Must(h.Sync(b.Context()))
+	return h, content
+}
+
+func TestAWriteOverMoreExtentsThanOneTransactionDropsIsSeenWholeOrNotAtAll(t *testing.T) {
+	run(t, func(b bench) {
+		h, old := b.shred("f", 20_000)
+		ctx, fresh, before := b.Context(), noise(len(old)+1), h.LastAttr().Version
+		b.Must(h.WriteAt(ctx, fresh, 0))
+		// The mount dies at the first change that another can see.
+		go h.Sync(ctx)
+		for attr := h.LastAttr(); attr.Version == before; {
+			var err error
+			attr, err = b.Mounts[1].Client().GetAttr(ctx, h.Inode())
+			b.Must(err)
+		}
+		b.client.Abandon()
+		if got, err := b.Mounts[1].ReadFile("f"); err != nil || !bytes.Equal(got, old) && !bytes.Equal(got, fresh) {
+			t.Fatalf("the file is neither the old one nor the new: %v", err)
+		}
+		again, err := b.Mounts[1].Client().Open(ctx, root, h.Inode(), os.O_WRONLY)
+		b.Must(err)
+		b.Must(errors.Join(again.WriteAt(ctx, fresh, 0), again.Close(ctx)))
+		b.expectPublished("f", fresh)
+	})
+}

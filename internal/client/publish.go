@@ -139,7 +139,12 @@ func (d *draft) publishCut() error {
 		return err
 	}
 	f, under := d.file, d.life
-	attr, err := changeUnder(under.lease.Context(), f.client, under, author, f.inode.Partition(), api.Publish, request)
+	attr, err := d.commit(author, request)
+	for pass := 0; errors.Is(err, api.ErrFragmented) && pass < maxJoinPasses; pass++ {
+		if err = d.joinExtentsUnder(author, request.Writes); err == nil {
+			attr, err = d.commit(author, request)
+		}
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -155,6 +160,10 @@ func (d *draft) publishCut() error {
 	d.forget(len(request.Writes))
 	f.client.metrics.publishedBytes.Add(float64(before - d.length))
 	return nil
+}
+
+func (d *draft) commit(author Caller, request *api.PublishRequest) (*api.Attr, error) {
+	return changeUnder(d.life.lease.Context(), d.file.client, d.life, author, d.file.inode.Partition(), api.Publish, request)
 }
 
 // storedWrites waits until the pieces before the cut are on the block servers.

@@ -17,6 +17,7 @@ const maxWindows = 8
 // A window is a stretch of a file's extent map, which may be too long to hold whole.
 type window struct {
 	from, through uint64
+	version       uint64          // of the file
 	extents       []schema.Extent // never changed, so they may be read without a lock
 }
 
@@ -59,7 +60,7 @@ func (f *file) addWindow(from uint64, reply *api.ExtentsReply) {
 	if len(f.windows) == maxWindows {
 		f.windows = slices.Delete(f.windows, 0, 1)
 	}
-	f.windows = append(f.windows, window{from: from, through: reply.Through, extents: reply.Extents})
+	f.windows = append(f.windows, window{from: from, through: reply.Through, version: reply.Attr.Version, extents: reply.Extents})
 }
 
 // forgetWindows is for a map that has proved stale. Compaction moves bytes without changing the file's version.

@@ -46,13 +46,14 @@ func (n node) putExtent(tx store.Tx, e *schema.Extent) {
 	schema.Put(tx, schema.ExtentKey(n.id, e.End()), e)
 }
 
-// insert maps e into a hole in the file, and counts it in its piece's owner.
-func (n node) insert(tx store.Tx, e *schema.Extent, owner *schema.Owner) {
-	n.putExtent(tx, e)
-	owner.Live += e.Length
-	schema.Put(tx, schema.OwnerKey(n.id.Partition(), e.Piece.Arena, e.Piece.Offset), owner)
-	n.Allocated += uint64(e.Length)
-	n.Size = max(n.Size, e.End())
+// insert maps a whole piece into a hole in the file, and makes the file its owner.
+func (n node) insert(tx store.Tx, start uint64, piece *schema.Piece) {
+	p, length := n.id.Partition(), piece.Length
+	n.putExtent(tx, &schema.Extent{Start: start, Length: length, Piece: *piece})
+	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), &schema.Owner{Inode: n.id, Start: start, Length: length, Live: length})
+	tx.Add(schema.OwnedBytes.Key(p), int64(length))
+	n.Allocated += uint64(length)
+	n.Size = max(n.Size, start+uint64(length))
 }
 
 // punch makes a hole that starts at from, and returns where it ends: at to, unless

@@ -141,7 +141,7 @@ func TestAFileOfManyExtentsShrinksFromItsEndInBoundedSteps(t *testing.T) {
 	}
 }
 
-func TestWritesOverTooManyExtentsShowAsAGrowingPrefix(t *testing.T) {
+func TestWritesOverTooManyExtentsAreRefusedWhole(t *testing.T) {
 	const size = extentsPerPublication + api.MaxWrites
 	f := newFile(t)
 	var crumbs []api.Write
@@ -151,19 +151,25 @@ func TestWritesOverTooManyExtentsShowAsAGrowingPrefix(t *testing.T) {
 	for writes := range slices.Chunk(crumbs, api.MaxWrites) {
 		f.must(f.publish(writes...))
 	}
-	want, first := f.read(), f.tail
-	check := func(done int) {
-		for i := range done {
-			want[i] = first + uint64(i)
-		}
-		if !slices.Equal(f.read(), want) {
-			t.Fatalf("the file is not the first %d new bytes and then the old ones", done)
-		}
+	before := f.read()
+	err := f.publish(f.store(0, 10), f.store(10, size-10))
+	if f.pieces -= 2; err != api.ErrFragmented || !slices.Equal(f.read(), before) {
+		t.Fatalf("the publication gave %v, and must have changed nothing", err)
 	}
-	request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(0, 10), f.store(10, size-10)}}
-	_, err := runSteps(f.tree, (*Call).Publish, request, func(*spy) { check(extentsPerPublication) })
-	f.must(err)
-	check(size)
+	f.must(f.publish(f.store(0, extentsPerPublication)))
+}
+
+func TestAConditionalPublicationDoesNotUndoAnother(t *testing.T) {
+	f := newFile(t)
+	f.must(f.publish(f.store(0, 10)))
+	_, read := f.extents()
+	f.must(f.publish(f.store(5, 1)))
+	request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(0, 10)}, IfVersion: read.Version}
+	if err := try(f.tree, (*Call).Publish, request); err != api.ErrChanged {
+		t.Fatalf("the publication gave %v", err)
+	}
+	request.IfVersion++
+	do(f.tree, (*Call).Publish, request)
 }
 
 func TestAHugeSparseFileIsPunchedAndFreed(t *testing.T) {
