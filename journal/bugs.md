@@ -221,3 +221,9 @@ The name notices were there for moved directories, and had been patched three ti
 the directory, and a rename elsewhere held the kernel's lock. The mistake was older: one node id for each directory. Now a directory has one for each place
 where it is found (`mount/nodes.go`), so the kernel never has to move one, and never finds one under both names of a rename. The price is that `getcwd` does not
 follow a move by another node. Files keep their twins, which no longer need the right to trace the caller.
+
+## `sendfile` gave a file's old end, and a reader had only 20 ms to finish with its padding
+
+Found by a directed test. While a size was being admitted, the kernel set aside the look-up that brought it, so an `open` beside a cached reader was followed by a
+`sendfile` of the old length. The mount now reopens the file itself, which drops the pages and delivers the size (`mount/reopen.go`). Reads get the half second
+that the cache already assumes. [mount.md](mount.md#a-cached-page-that-its-file-outgrows) says why no design with cached pages can do without it.

@@ -34,3 +34,18 @@ even though nobody waits for it.
 A mount counts a file as open before it asks to open it, so no report of open files can miss it. A create has no number to count until
 its reply comes, and by then another mount may have unlinked the file and a census have freed it. Holding the report until the reply
 would let one leaderless partition expire every lease. Instead the report goes out, but does not answer the census while a create that began before it is outstanding.
+
+## A cached page that its file outgrows
+
+`filemap_read` takes a page in hand and then reads the file's size, under no lock. While the attributes are lent, the mount never hears of that read.
+So once a padded page has been cached, nothing that a mount can see proves that it is safe to raise the size.
+
+| | |
+|---|---|
+| Direct I/O for every reader | Exact for `read`. But each `read` of an input is a request, large inputs are fetched again by every task, and each `mmap` drops a library's pages. It is what `--no-cache` does. |
+| A new node id when the file grows | Exact for new opens only, and two nodes have two locks, so the parts of two writes could interleave |
+| Mend the page with `NOTIFY_STORE` | The kernel raises the size before it copies |
+| **Drop the pages, wait, and then raise the size** | Assumes that a read gets its CPU within `cache.Slack` |
+
+The notice that drops pages sleeps on a page that is being read. Linux 7.3 lets SIGKILL end that sleep, and the older source that we read does not. So no
+such notice is sent. A thread without the device opens the file instead. Take `CLOSE_RANGE_UNSHARE` away, and `TestAMountThatIsKilledWhileItDropsPagesExits` fails.

@@ -24,6 +24,9 @@ type Answer struct {
 	partial              bool // see Walk
 }
 
+// Caches reports whether the client may assume anything of time. See Config.NoCache.
+func (c *Client) Caches() bool { return !c.config.NoCache }
+
 // OnRecall names a function that must make the kernel forget an inode's attributes before it returns,
 // or report that the kernel does not know the inode.
 func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {

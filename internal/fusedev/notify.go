@@ -15,12 +15,10 @@ const revokeAgainAfter = 10 * time.Millisecond
 
 // ForgetAttributes makes the kernel ask again for the node's attributes, and ignore those on their way. It waits for no lock.
 // It reports false if the kernel does not know the node, and so will still believe a look-up that is on its way.
-func (d *Device) ForgetAttributes(node uint64) bool { return d.ForgetPages(node, math.MaxUint64) }
-
-// ForgetPages is ForgetAttributes that also drops the node's pages from an offset on. It waits for reads and writes of them.
-func (d *Device) ForgetPages(node, from uint64) (heeded bool) {
+func (d *Device) ForgetAttributes(node uint64) (heeded bool) {
+	const noPages = math.MaxUint64
 	body := binary.NativeEndian.AppendUint64(nil, node)
-	body = binary.NativeEndian.AppendUint64(body, from)
+	body = binary.NativeEndian.AppendUint64(body, noPages)
 	return d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
 }
 

@@ -30,10 +30,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	} else if answer, err = fs.client.Stat(r.ctx, r.inode); err == nil && fs.resizes.outwait(r.ctx, r.inode, thread(in.Pid)) {
 		answer, err = fs.client.Stat(r.ctx, r.inode)
 	}
-	if f != nil && f.padded && f.Pristine() {
+	if f != nil {
 		fs.holdBackSize(&answer.Attr)
-	} else {
-		fs.admitSize(&answer.Attr)
+	} else if err == nil {
+		err = fs.awaitSize(r.ctx, answer.Attr)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	status := r.end(err)
@@ -61,9 +61,10 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	} else {
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
 	}
-	if request.Set&api.SetSize == 0 {
-		fs.admitSize(&attr) // a truncation holds pages locked, and clears the padding itself
+	if request.Set&api.SetSize != 0 {
+		fs.growth.extended(r.inode, attr.Size)
 	}
+	fs.holdBackSize(&attr)
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

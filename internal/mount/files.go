@@ -25,13 +25,21 @@ type openFile struct {
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.reopener.wanted(&in.InHeader) != nil {
+		out.OpenFlags = fuse.FOPEN_NOFLUSH // and no handle
+		return fuse.OK
+	}
 	if fs.refusesTwin(in.NodeId, thread(in.Pid)) {
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
-		fs.opened(handle, in.Flags, out)
+		if err = fs.awaitSize(r.ctx, handle.LastAttr()); err == nil {
+			fs.opened(handle, in.Flags, out)
+		} else {
+			handle.Release()
+		}
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
 		return r.endChange(err)
@@ -43,7 +51,9 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	r := fs.begin(cancel, &in.InHeader)
 	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
 	if err == nil {
-		fillEntry(&out.EntryOut, new(handle.LastAttr()))
+		attr := handle.LastAttr()
+		fs.holdBackSize(&attr)
+		fillEntry(&out.EntryOut, &attr)
 		fs.opened(handle, in.Flags, &out.OpenOut)
 	}
 	return r.endChange(err)
@@ -63,16 +73,15 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 		if !handle.MayBeLocked() {
 			out.OpenFlags = fuse.FOPEN_NOFLUSH
 		}
-		if fs.mapsDirectFiles && mayBeGrowing(new(handle.LastAttr())) {
+		if fs.mapsDirectFiles && (!fs.client.Caches() || mayBeGrowing(new(handle.LastAttr()))) {
 			out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
 		}
 	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
 		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
 	}
-	if f.padded = !f.direct && flags&syscall.O_ACCMODE == syscall.O_RDONLY; f.padded {
-		fs.growth.opened(f.LastAttr())
+	if f.padded = !f.direct && flags&syscall.O_ACCMODE != syscall.O_WRONLY; f.padded {
+		fs.growth.opened(handle)
 	}
-	fs.admitSize(new(f.LastAttr()))
 	if fs.pages.keep(f) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
@@ -88,6 +97,9 @@ func mayBeGrowing(attr *api.Attr) bool {
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only a direct read names an owner
+		fs.growth.paging(r.inode)
+	}
 	n, err := fs.files.get(in.Fh).ReadAt(r.ctx, buffer[:in.Size], in.Offset)
 	if err != nil {
 		return nil, r.end(err) // given any result, go-fuse may report that result's status in place of ours
@@ -113,6 +125,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		part.Call = nil
 	}
 	err := f.WritePart(r.ctx, part)
+	fs.growth.extended(r.inode, in.Offset+uint64(len(data)))
 	if err == nil && sync {
 		err = f.Sync(r.ctx)
 	}
@@ -139,7 +152,11 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.resizes.begin(r.inode, thread(in.Pid))()
-	return r.endChange(fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length))
+	err := fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length)
+	if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+		fs.growth.extended(r.inode, in.Offset+in.Length)
+	}
+	return r.endChange(err)
 }
 
 // Lseek is asked only for SEEK_DATA and SEEK_HOLE.
@@ -157,6 +174,9 @@ func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f := fs.files.remove(in.Fh)
+	if f == nil {
+		return // see reopener
+	}
 	fs.pages.closed(f)
 	if f.padded {
 		fs.growth.closed(f.Inode())

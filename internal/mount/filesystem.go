@@ -15,18 +15,19 @@ import (
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
 type filesystem struct {
 	fuse.RawFileSystem
-	client  *client.Client
-	device  *fusedev.Device
-	log     *slog.Logger
-	threads *threads
-	nodes   *nodes
-	pages   *pages
-	growth  growth
-	linked  linked
-	trails  trails
-	resizes resizes
-	files   table[*openFile]
-	dirs    table[*openDir]
+	client   *client.Client
+	device   *fusedev.Device
+	log      *slog.Logger
+	threads  *threads
+	nodes    *nodes
+	pages    *pages
+	growth   growth
+	reopener reopener
+	linked   linked
+	trails   trails
+	resizes  resizes
+	files    table[*openFile]
+	dirs     table[*openDir]
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
 }
@@ -36,7 +37,8 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 }
 
 // attach must be called before the first request is served.
-func (fs *filesystem) attach(device *fusedev.Device) {
+func (fs *filesystem) attach(device *fusedev.Device, mountpoint string) {
+	fs.reopener.mountpoint = mountpoint
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })

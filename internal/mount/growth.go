@@ -1,23 +1,27 @@
 package mount
 
 import (
+	"context"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cache"
+	"github.com/paddockfs/paddock/internal/client"
 )
-
-// padGrace lets a read that has already picked up a page finish with it.
-const padGrace = 20 * time.Millisecond
 
 // growth keeps the kernel from taking a file's padding for data.
 //
-// A cached last page is padded with zeros, and the kernel takes in a greater size
-// before it drops that page. If one thread learns that another node has appended
-// while a second reads, the reader gets the padding. So while a file is open through
-// the page cache, its pages are dropped before the kernel is told of a greater size.
+// A cached last page is padded with zeros. A read takes that page in hand and then looks at
+// the file's size, under no lock and perhaps without a word to us. If the size has risen in between,
+// the padding is returned. So while a file is open through the page cache, a greater size is
+// admitted in three steps: the pages are dropped, reads get cache.Slack to finish with
+// those that they hold, and only then is the kernel told.
+//
+// Opens, stats and locks wait for that. Other requests may hold locks that the
+// dropping needs (see reopener), so they are answered at once, with the old size.
 type growth struct {
 	mu    sync.Mutex
 	files map[paddock.Inode]*paddedFile
@@ -25,81 +29,107 @@ type growth struct {
 
 // A paddedFile is guarded by growth.mu.
 type paddedFile struct {
+	// handle is any of the readers'. It knows the file's latest attributes even once it is released.
+	handle  *client.Handle
 	readers int
-	// safe has a size that the kernel may be told, since no cached page is padded short of it.
-	safe     api.Attr
-	dropping sync.Mutex
+	// size may be told to the kernel, since no cached page is padded short of it.
+	size uint64
+	// paged says that the kernel may have read pages since they were last dropped.
+	paged bool
+	// admitted is nil unless a size is being admitted, and closes once it has been.
+	admitted chan struct{}
 }
 
-// accept ignores attributes that later ones have overtaken.
-func (f *paddedFile) accept(attr *api.Attr) {
-	if attr.Version >= f.safe.Version {
-		f.safe = *attr
-	}
+func (f *paddedFile) outgrownBy(attr *api.Attr) bool {
+	return attr.Size > f.size && f.size%uint64(os.Getpagesize()) != 0 && (f.paged || f.admitted != nil)
 }
 
-func (g *growth) opened(attr api.Attr) {
+func (g *growth) opened(handle *client.Handle) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.files == nil {
 		g.files = map[paddock.Inode]*paddedFile{}
 	}
-	if g.files[attr.Inode] == nil {
-		g.files[attr.Inode] = &paddedFile{safe: attr}
+	inode := handle.Inode()
+	if g.files[inode] == nil {
+		g.files[inode] = &paddedFile{handle: handle, size: handle.LastAttr().Size, paged: true}
 	}
-	g.files[attr.Inode].readers++
+	g.files[inode].readers++
 }
 
 func (g *growth) closed(inode paddock.Inode) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.files[inode].readers--; g.files[inode].readers == 0 {
-		delete(g.files, inode)
-	}
-}
-
-// outgrown returns the file, and its safe size, if the attributes would expose its padding.
-func (g *growth) outgrown(attr *api.Attr) (f *paddedFile, safe uint64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if f = g.files[attr.Inode]; f == nil {
-		return nil, 0
-	}
-	if safe = f.safe.Size; attr.Size > safe && safe%uint64(os.Getpagesize()) != 0 {
-		return f, safe
-	}
-	f.accept(attr)
-	return nil, 0
-}
-
-// admitSize must return before the kernel is told the attributes. If it has anything
-// to do, the kernel passes them on to its caller but keeps the old ones, and asks again.
-func (fs *filesystem) admitSize(attr *api.Attr) {
-	if f, _ := fs.growth.outgrown(attr); f != nil {
-		f.dropping.Lock()
-		fs.dropPadding(f, attr)
-	}
-}
-
-// holdBackSize is admitSize for the sake of a read, which goes by the size that the kernel
-// keeps. If each answer were set aside, a file that never stops growing could not be followed.
-func (fs *filesystem) holdBackSize(attr *api.Attr) {
-	if f, safe := fs.growth.outgrown(attr); f != nil {
-		if grown := *attr; f.dropping.TryLock() {
-			time.AfterFunc(time.Millisecond, func() { fs.dropPadding(f, &grown) })
+	g.update(inode, func(f *paddedFile) {
+		if f.readers--; f.readers == 0 {
+			delete(g.files, inode)
 		}
-		attr.Size = safe
+	})
+}
+
+// paging must be called before pages are read for the kernel.
+func (g *growth) paging(inode paddock.Inode) {
+	g.update(inode, func(f *paddedFile) { f.paged = true })
+}
+
+// extended notes a call through this mount, after which the kernel raises the size by itself.
+func (g *growth) extended(inode paddock.Inode, size uint64) {
+	g.update(inode, func(f *paddedFile) { f.size = max(f.size, size) })
+}
+
+// update does nothing unless the file is open through the page cache.
+func (g *growth) update(inode paddock.Inode, change func(*paddedFile)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if f := g.files[inode]; f != nil {
+		f.size = min(f.size, f.handle.LastAttr().Size)
+		change(f)
 	}
 }
 
-// dropPadding needs f.dropping, and releases it.
-func (fs *filesystem) dropPadding(f *paddedFile, attr *api.Attr) {
-	defer f.dropping.Unlock()
-	if still, safe := fs.growth.outgrown(attr); still == f {
-		fs.device.ForgetPages(uint64(attr.Inode), safe)
-		time.Sleep(padGrace)
-		fs.growth.mu.Lock()
-		defer fs.growth.mu.Unlock()
-		f.accept(attr)
+// holdBackSize lowers the size to one that the kernel may be told. If it had
+// to, it returns a channel that closes when a greater one has been admitted.
+func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
+	fs.growth.update(attr.Inode, func(f *paddedFile) {
+		if !f.outgrownBy(attr) {
+			f.size = max(f.size, attr.Size)
+			return
+		}
+		if f.admitted == nil {
+			f.admitted, f.paged = make(chan struct{}), false
+			go fs.admit(f, f.handle.LastAttr().Size)
+		}
+		attr.Size, admitted = f.size, f.admitted
+	})
+	return admitted
+}
+
+// awaitSize returns once the kernel may be told the size. It fails only if ctx ends.
+func (fs *filesystem) awaitSize(ctx context.Context, attr api.Attr) error {
+	for {
+		held := attr
+		admitted := fs.holdBackSize(&held)
+		if admitted == nil {
+			return nil
+		}
+		select {
+		case <-admitted:
+		case <-ctx.Done():
+			return paddock.ErrUnavailable
+		}
+		// A file that has shrunk since would never catch up with these attributes.
+		fs.growth.update(attr.Inode, func(f *paddedFile) { attr.Size = min(attr.Size, f.handle.LastAttr().Size) })
 	}
+}
+
+func (fs *filesystem) admit(f *paddedFile, size uint64) {
+	<-fs.reopen(f.handle)
+	time.Sleep(cache.Slack)
+	fs.growth.mu.Lock()
+	f.size = max(f.size, size)
+	fs.growth.mu.Unlock()
+
+	<-fs.reopen(f.handle) // no reply to an open or a lock can carry the size
+	fs.growth.mu.Lock()
+	defer fs.growth.mu.Unlock()
+	close(f.admitted)
+	f.admitted = nil
 }

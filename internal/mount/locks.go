@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -53,8 +54,8 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	}
 	if version := f.LastAttr().Version; err == nil && f.lockedAt.Swap(version) != version {
 		// The last holder's bytes must not hide behind cached pages, or mapped ones.
-		fs.admitSize(new(f.LastAttr()))
-		fs.device.ForgetPages(in.NodeId, 0)
+		<-fs.reopen(f.Handle)
+		_ = fs.awaitSize(context.Background(), f.LastAttr()) // the lock is taken, so the call must not give up
 	}
 	return r.endChange(err)
 }

@@ -9,6 +9,9 @@ import (
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if handle := fs.reopener.wanted(in); handle != nil {
+		return fs.lookUpReopened(handle, out)
+	}
 	r := fs.begin(cancel, in)
 	answer, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	if err == nil {
@@ -18,7 +21,9 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err != nil {
 		return r.end(err)
 	}
-	fs.admitSize(&answer.Attr)
+	if fs.holdBackSize(&answer.Attr) != nil {
+		answer.AttrLasts = 0
+	}
 	fillEntry(out, &answer.Attr)
 	out.NodeId = fs.nodes.found(&answer.Attr, place{in.NodeId, name})
 	switch {
@@ -62,7 +67,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	attr, err := fs.client.Link(r.ctx, r.caller, fs.nodes.inode(in.Oldnodeid), r.inode, name)
-	fs.admitSize(&attr)
+	fs.holdBackSize(&attr)
 	fillEntry(out, &attr)
 	return r.endChange(err)
 }

@@ -66,6 +66,10 @@ func TestReadersOfAStillFileThatGrowsNeverSeeItsPadding(t *testing.T) {
 		for range 25 {
 			write(t, writer, line)
 		}
+		clustertest.Eventually(t, "the kernel has a greater size", func() bool {
+			n, _ := reader.ReadAt(make([]byte, 1), int64(len(line)))
+			return n > 0
+		})
 		done.Store(true)
 		threads.Wait()
 	}

@@ -1,0 +1,114 @@
+package mount_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/cache"
+	"github.com/paddockfs/paddock/internal/clustertest"
+)
+
+// putStill writes a file that looks as if it had lain still for years, and so is read through the page cache.
+func putStill(t *testing.T, dir, name string, content []byte) {
+	t.Helper()
+	put(t, dir, name, content)
+	must(t, os.Chtimes(filepath.Join(dir, name), time.Time{}, time.Unix(1, 0)))
+}
+
+func TestCachedPages(t *testing.T) {
+	runScenarios(t, map[string]scenario{
+		"growth waits for stalled readers":   growthWaitsForStalledReaders,
+		"an open sees growth beside readers": openSeesGrowthBesideReaders,
+		"a lock refreshes a map":             lockRefreshesMap,
+	})
+}
+
+func growthWaitsForStalledReaders(t *testing.T, here, there string) {
+	putStill(t, here, "f", []byte("old"))
+	reader, got := open(t, there, "f", os.O_RDONLY), make([]byte, 10)
+	reader.ReadAt(got, 0)
+	began := time.Now()
+	write(t, open(t, here, "f", os.O_WRONLY|os.O_APPEND|os.O_SYNC), []byte("new"))
+	clustertest.Eventually(t, "the reader sees the new bytes", func() bool {
+		n, _ := reader.ReadAt(got, 0)
+		return string(got[:n]) == "oldnew"
+	})
+	if waited := time.Since(began); waited < cache.Slack {
+		t.Fatalf("a read that had the padded page in hand got only %v to finish", waited)
+	}
+}
+
+// sendfile(2) goes by the kernel's size, and asks for none.
+func openSeesGrowthBesideReaders(t *testing.T, here, there string) {
+	putStill(t, here, "f", []byte("old"))
+	open(t, there, "f", os.O_RDONLY).ReadAt(make([]byte, 10), 0)
+	write(t, open(t, here, "f", os.O_WRONLY|os.O_APPEND|os.O_SYNC), []byte("new"))
+	scratch := t.TempDir()
+	_, err := unix.Sendfile(int(open(t, scratch, "copy", os.O_CREATE|os.O_WRONLY).Fd()), int(open(t, there, "f", os.O_RDONLY).Fd()), nil, 100)
+	must(t, err)
+	expectContent(t, scratch, "copy", []byte("oldnew"))
+}
+
+func lockRefreshesMap(t *testing.T, here, there string) {
+	put(t, here, "f", []byte("old"))
+	f := open(t, there, "f", os.O_RDWR)
+	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED)
+	must(t, err)
+	defer unix.Munmap(mapped)
+	before := bytes.Clone(mapped)
+	write(t, open(t, here, "f", os.O_WRONLY|os.O_SYNC), []byte("new"))
+	must(t, unix.Flock(int(f.Fd()), unix.LOCK_SH))
+	if string(before) != "old" || string(mapped) != "new" {
+		t.Fatalf("the map showed %q, and after the lock %q", before, mapped)
+	}
+}
+
+func TestAMountThatIsKilledWhileItDropsPagesExits(t *testing.T) {
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
+	putStill(t, c.Mount(1), "f", []byte("content"))
+	reader := int(open(t, c.Mount(2), "f", os.O_RDONLY).Fd())
+	defer unix.Unmount(c.Mount(2), unix.MNT_FORCE) // frees a mount that does not exit
+	c.Pause("block1")
+	defer c.Resume("block1")
+	go syscall.Read(reader, make([]byte, 10)) // locks the page until the block server answers
+	clustertest.Eventually(t, "the read waits", func() bool { return anyThreadWaitsIn(os.Getpid(), "folio_wait") })
+	pid := c.Node("mount2").Pid()
+	go syscall.Flock(reader, syscall.LOCK_SH)
+	clustertest.Eventually(t, "the mount waits for the page", func() bool { return anyThreadWaitsIn(pid, "folio_wait") })
+	c.Node("mount2").Signal(syscall.SIGKILL)
+	clustertest.Eventually(t, "the mount has exited", func() bool { return c.Node("mount2").Pid() != pid })
+}
+
+// anyThreadWaitsIn reports whether one of the process's threads sleeps in a kernel function of that name.
+func anyThreadWaitsIn(pid int, function string) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", pid))
+	return slices.ContainsFunc(threads, func(path string) bool {
+		where, _ := os.ReadFile(path)
+		return strings.Contains(string(where), function)
+	})
+}
+
+func TestAMountWithNoCacheReadsPastThePageCache(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--mounts", "1")
+	putStill(t, c.Mount(1), "f", []byte("content"))
+	c.Stop("mount1")
+	process, err := c.Node("mount1").Start("--no-cache")
+	must(t, err)
+	must(t, process.Ready(t.Context()))
+	expectContent(t, c.Mount(1), "f", []byte("content"))
+	var pages unix.Cachestat_t
+	must(t, unix.Cachestat(uint(open(t, c.Mount(1), "f", os.O_RDONLY).Fd()), new(unix.CachestatRange), &pages, 0))
+	if pages.Cache > 0 {
+		t.Fatal("the kernel keeps the file's page")
+	}
+}
