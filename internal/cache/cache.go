@@ -74,6 +74,8 @@ func (c *Cache) Close(ctx context.Context) {
 	c.watches = nil
 	c.mu.Unlock()
 	c.running.Wait()
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
 	var goodbyes sync.WaitGroup
 	for _, w := range watches {
 		goodbyes.Go(func() { w.sayGoodbye(ctx) })

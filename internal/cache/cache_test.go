@@ -169,6 +169,18 @@ func TestCacheOutlivesAnElection(t *testing.T) {
 	})
 }
 
+func TestWatchThatLapsedInAnOutageHoldsUpNoLaterLeader(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		f.depose()
+		time.Sleep(3 * window)
+		f.elect()
+		time.Sleep(window / 20)
+		f.elect()
+		f.wantPrompt("the change", f.replace(c))
+	})
+}
+
 // lend uses the input until it is lent.
 func lend(c *cache.Cache) (loan time.Duration) {
 	for loan == 0 {

@@ -135,10 +135,9 @@ func (w *watch) dropAll() (lentUntil time.Time, mine bool) {
 	return w.used.Add(maxLoan + Slack), true
 }
 
-// sayGoodbye spares later changes the wait for this watch's window. It may fail.
+// sayGoodbye spares later changes the wait for this watch's window. It tries until ctx ends:
+// an outage lapses every watch of the farm, and the leader after it can learn that in no other way.
 func (w *watch) sayGoodbye(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
 	route.Call(ctx, w.cache.router, w.partition, grant.Poll, &grant.PollRequest{Partition: w.partition, Watch: w.id, Stage: grant.End})
 }
 

@@ -102,6 +102,9 @@ func (l *ledger) poll(ctx context.Context, r *PollRequest) (*PollReply, error) {
 			return nil, err
 		}
 	}
+	if r.Stage == End {
+		return &PollReply{Lapsed: true}, l.finish(ctx, r.Watch)
+	}
 	if quiet := l.acknowledge(ctx, r); quiet != nil {
 		select {
 		case <-quiet:
@@ -137,6 +140,23 @@ func (l *ledger) begin(ctx context.Context, id WatchID) error {
 	})
 }
 
+// finish ends the caller's watch, and removes its mark at once. A
+// leader that inherited the mark would wait out a window, and not be told again.
+func (l *ledger) finish(ctx context.Context, id WatchID) error {
+	l.mu.Lock()
+	if w := l.find(ctx, id); w != nil {
+		l.end(w)
+	}
+	l.mu.Unlock()
+	holder, mark := wire.PeerOf(ctx).Name, schema.WatchMarkKey(l.partition, uint64(id))
+	return l.db.Update(l.ctx, l.partition, func(tx store.Tx) error {
+		if string(tx.Get(mark)) == holder {
+			tx.Delete(mark)
+		}
+		return nil
+	})
+}
+
 // acknowledge takes back what the poll confirms. If there is nothing to answer
 // yet, it returns a channel that is closed when there is.
 func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan struct{}) {
@@ -144,10 +164,6 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 	defer l.mu.Unlock()
 	w := l.find(ctx, r.Watch)
 	if w == nil || r.Stage == Begin {
-		return nil
-	}
-	if r.Stage == End {
-		l.end(w)
 		return nil
 	}
 	for _, lingerer := range r.Lingering {
