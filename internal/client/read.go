@@ -33,7 +33,8 @@ func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *read
 		f.waitingReads.Add(1)
 		err := f.flush(ctx)
 		f.waitingReads.Add(-1)
-		if err != nil {
+		// Appends that were refused are gone, and the error is for their writers.
+		if err != nil && f.appendsBefore(offset+uint64(len(into))) {
 			return 0, err
 		}
 	}
