@@ -53,7 +53,7 @@ func newMetaCommand() *cobra.Command {
 	}
 	s.addFlags(command, "keep the store in this directory, at `PATH`")
 	command.Flags().Var(&memory, "memory", "the size of the store's caches; the process may take twice as much")
-	command.Flags().DurationVar(&grace, "rebuild-after", time.Minute, "how long a block server may be down before its copies are made again elsewhere")
+	command.Flags().DurationVar(&grace, "rebuild-after", time.Minute, "how long a server may be down before its replicas or copies are made again elsewhere")
 	command.AddCommand(newMetaAddCommand(), newMetaDrainCommand(), newMetaRemoveCommand(), newMetaVouchCommand(), newMetaSalvageCommand())
 	return command
 }

@@ -67,6 +67,8 @@ type serverStatus struct {
 	CatchingUp bool   `json:"catching_up"`
 	Draining   bool   `json:"draining"`
 	Full       bool   `json:"full"`
+	// Lost is true of a metadata server that was down for so long that its replicas were given to others.
+	Lost bool `json:"lost,omitempty"`
 	// Only block servers have these.
 	UsedBytes     uint64 `json:"used_bytes,omitempty"`
 	CapacityBytes uint64 `json:"capacity_bytes,omitempty"`
@@ -172,7 +174,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		}
 	}
 	for _, m := range newest.Members {
-		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: true, Draining: m.Draining}
+		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: !m.Lost, Draining: m.Draining, Lost: m.Lost}
 		if view := views[m.Addr]; view != nil {
 			own := memberAt(view, m.Addr)
 			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
@@ -234,6 +236,8 @@ func (c *console) diagnose(s *status, leaderErr error) {
 	}
 	for _, server := range s.Servers {
 		switch {
+		case !server.Up && server.Lost:
+			report("%s is lost, and other servers have been given its replicas. Start it, or run \"paddock meta remove %[1]s\".", server.Name)
 		case !server.Up:
 			report("%s does not answer at %s. Start it, or look at its log and its network.", server.Name, server.Addr)
 		case server.Full:

@@ -87,7 +87,7 @@ func (f *farm) startMeta() {
 	listener, err := node.Listen("meta1")
 	f.expect(err, nil)
 	pool, server := wire.NewPool(node), wire.NewServer(node)
-	s, err := store.Open(store.Config{
+	s, err := store.Open(f.Context(), store.Config{
 		Name: "meta1", Filesystem: "test", Founders: []store.Member{{Name: "meta1", Addr: "meta1"}},
 		Partitions: partitions, Replicas: 1, Pool: pool, Server: server, FS: f.metaFS, Dir: "data", Log: quiet,
 	})

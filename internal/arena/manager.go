@@ -52,6 +52,8 @@ type Config struct {
 	Server  *wire.Server
 	Holders Holders
 	Copies  int
+	// Rescue, if not nil, mends the arena's pieces on the servers at some addresses from the copy at another.
+	Rescue func(ctx context.Context, id paddock.ArenaID, addrs []string, from string) error
 	// Grace is how long a block server may be down before its copies are rebuilt elsewhere. Zero means the default.
 	Grace   time.Duration
 	Seed    uint64

@@ -167,10 +167,18 @@ func (p *pass) merge(into member, request *block.MergeRequest) (*block.MergeRepl
 // dismiss drops a copy that the record does not list. It first offers it to the listed
 // ones, so that no step of healing can destroy the last copy of anything.
 func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	var addrs []string
 	for _, name := range record.Copies {
+		addrs = append(addrs, p.member(name).record.Addr)
 		if m := p.member(name); !m.up {
 			return fmt.Errorf("%s is down", name)
 		} else if _, err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{stray.record.Addr}}); err != nil {
+			return err
+		}
+	}
+	// Its successor may have been made without it, and a merge copies rot as faithfully as data.
+	if stray.behind() && p.Rescue != nil {
+		if err := p.Rescue(p.ctx, id, addrs, stray.record.Addr); err != nil {
 			return err
 		}
 	}

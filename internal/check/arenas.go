@@ -212,26 +212,21 @@ func (x *examination) judgeSpace(ctx context.Context, a *arenaSurvey) error {
 		return nil
 	}
 	var unowned, leaked uint64
-	for _, held := range a.held {
+	for server, held := range a.held {
 		spare := reclaim.Without(held, a.owned.Ranges)
+		unowned = max(unowned, lengthOf(spare))
 		sealed := reclaim.Without(spare, []block.Range{{From: record.Sealed, To: block.ArenaBytes}})
-		unowned, leaked = max(unowned, lengthOf(spare)), max(leaked, lengthOf(reclaim.Without(sealed, a.dead)))
-	}
-	if leaked > 0 && !a.sweeping {
-		// A piece that died while one of its copies was away has left a request to sweep.
-		err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
-			a.sweeping = tx.Get(schema.SweepKey(a.id)) != nil
-			return nil
-		})
-		if err != nil {
-			return err
+		if suspect := reclaim.Without(sealed, a.dead); len(suspect) > 0 && !a.sweeping {
+			bytes, err := x.stillUnswept(ctx, a.layout, server, a.id, suspect)
+			if err != nil {
+				return err
+			}
+			leaked = max(leaked, bytes)
 		}
 	}
-	if leaked == 0 || a.sweeping {
-		x.reply.PendingBytes += unowned
+	if x.reply.PendingBytes += unowned - leaked; leaked == 0 {
 		return nil
 	}
-	x.reply.PendingBytes += unowned - leaked
 	x.report(Finding{Kind: LeakedSpace, Subject: Subject{arenaRule, string(schema.ArenaKey(a.id))}, Bytes: leaked,
 		Detail: fmt.Sprintf("%d bytes of arena %d belong to nothing", leaked, a.id)})
 	return nil
@@ -289,13 +284,12 @@ func (x *examination) judgeStray(ctx context.Context, l layout, server string, i
 	if err != nil || len(owned) > 0 {
 		return err
 	}
-	if survey, err := ask(ctx, x.pool, l, server, block.Survey, &block.SurveyRequest{Arena: id}); err != nil {
-		x.silent(server)
-	} else if bytes := lengthOf(survey.Held); bytes > 0 {
+	bytes, err := x.stillUnswept(ctx, l, server, id, []block.Range{{To: block.ArenaBytes}})
+	if bytes > 0 && err == nil {
 		x.report(Finding{Kind: StrayArena, Subject: Subject{arenaRule, string(schema.ArenaKey(id))}, Bytes: bytes,
 			Detail: fmt.Sprintf("%d bytes are in arena %d, which has no record", bytes, id)})
 	}
-	return nil
+	return err
 }
 
 // free has the arena swept. The sweep gathers its own evidence, so a stale finding frees nothing.

@@ -144,7 +144,11 @@ func (x *examination) verify(ctx context.Context, pieces []schema.Piece) error {
 }
 
 // A verdict names the servers that answered for one piece.
-type verdict struct{ sound, unsound []string }
+type verdict struct {
+	sound, unsound []string
+	// lacking are those of the unsound that do not have it at all.
+	lacking []string
+}
 
 func (x *examination) verdicts(ctx context.Context, l layout, pieces []schema.Piece) []verdict {
 	shares := map[string][]int{}
@@ -162,8 +166,11 @@ func (x *examination) verdicts(ctx context.Context, l layout, pieces []schema.Pi
 			mu.Lock()
 			defer mu.Unlock()
 			for at, i := range share {
-				if v := &verdicts[i]; ok && bad[at] {
-					v.unsound = append(v.unsound, server)
+				v := &verdicts[i]
+				if missing, unsound := bad[at]; unsound {
+					if v.unsound = append(v.unsound, server); missing {
+						v.lacking = append(v.lacking, server)
+					}
 				} else if ok {
 					v.sound = append(v.sound, server)
 				}
@@ -174,7 +181,7 @@ func (x *examination) verdicts(ctx context.Context, l layout, pieces []schema.Pi
 	return verdicts
 }
 
-// verifyOn returns the positions, in share, of the pieces that the server lacks or has wrong.
+// verifyOn returns the positions, in share, of the pieces that the server lacks (true) or has wrong (false).
 func (x *examination) verifyOn(ctx context.Context, l layout, server string, pieces []schema.Piece, share []int) (bad map[int]bool, answered bool) {
 	if x.isSilent(server) {
 		return nil, false
@@ -189,7 +196,10 @@ func (x *examination) verifyOn(ctx context.Context, l layout, server string, pie
 		return nil, false
 	}
 	bad = map[int]bool{}
-	for _, at := range slices.Concat(reply.Missing, reply.Corrupt) {
+	for _, at := range reply.Corrupt {
+		bad[at] = false
+	}
+	for _, at := range reply.Missing {
 		bad[at] = true
 	}
 	return bad, true
@@ -231,7 +241,10 @@ func (x *examination) judgeCopies(ctx context.Context, k store.Key) error {
 		return err
 	}
 	id := before.piece.Arena
-	v := x.verdicts(ctx, before.layout, []schema.Piece{*before.piece})[0]
+	v, err := x.settledVerdict(ctx, before)
+	if err != nil {
+		return err
+	}
 	s, err := x.sight(ctx, k)
 	if s == nil || err != nil || !slices.Equal(before.copies(id), s.copies(id)) {
 		return err

@@ -54,6 +54,17 @@ func (k Kind) String() string {
 // MarshalText makes JSON use the name.
 func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
+// UnmarshalText is the inverse of MarshalText.
+func (k *Kind) UnmarshalText(text []byte) error {
+	for i, kind := range kinds {
+		if kind.name == string(text) {
+			*k = Kind(i)
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is no kind of finding", text)
+}
+
 func (f *Finding) String() string {
 	if f.Path == "" {
 		return fmt.Sprintf("%s: %s", f.Kind, f.Detail)

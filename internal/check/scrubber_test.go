@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -127,5 +128,14 @@ func churn(mount *sim.Mount, random *rand.Rand, until time.Time) {
 				f.Close()
 			}
 		}
+	}
+}
+
+func TestAReportWithFindingsCanBeReadBackFromItsJSON(t *testing.T) {
+	written := check.Report{Kinds: map[check.Kind]int64{check.BadCopy: 1}, Findings: []check.Finding{{Kind: check.BadCopy}}}
+	text, _ := json.Marshal(written)
+	var read check.Report
+	if err := json.Unmarshal(text, &read); err != nil || read.Kinds[check.BadCopy] != 1 || read.Findings[0].Kind != check.BadCopy {
+		t.Fatalf("%s gave %+v: %v", text, read, err)
 	}
 }

@@ -102,7 +102,7 @@ func (r *Reader) fetch(ctx context.Context, part schema.Piece) ([]byte, error) {
 		}
 		r.placements.Add(part.Arena, placement.Addrs)
 		bytes, err := r.fetchFromAny(ctx, placement.Addrs, part, readPatience<<min(round, 5))
-		if errors.Is(err, paddock.ErrGone) && placement.Unsettled {
+		if (errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)) && placement.Unsettled {
 			return nil, errors.Join(err, paddock.ErrUnavailable)
 		}
 		if err == nil || errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt) {

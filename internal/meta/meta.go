@@ -35,7 +35,7 @@ type Config struct {
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
 	BlockServers []string
-	// Grace is how long a block server may be down before its copies are rebuilt. Zero means the default.
+	// Grace is how long a server may be down before its replicas or copies are rebuilt. Zero means the default.
 	Grace time.Duration
 
 	Network     wire.Network
@@ -62,10 +62,10 @@ func Run(ctx context.Context, cfg Config) error {
 	defer pool.Close()
 	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
 	watch := reclaim.NewWatch(grantor)
-	s, err := store.Open(store.Config{
+	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes,
-		BlockServers: cfg.BlockServers, Gate: watch, Log: cfg.Log, Metrics: cfg.Metrics,
+		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: watch, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return err
@@ -97,7 +97,8 @@ func Run(ctx context.Context, cfg Config) error {
 // assemble gives the store its duties and the server its methods.
 func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) {
 	holders := lease.NewHolders(s)
-	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, Grace: cfg.Grace, Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
+	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, Grace: cfg.Grace,
+		Rescue: check.NewRescuer(s, pool).Rescue, Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
 	keeper := lease.NewKeeper(lease.Config{DB: s, Server: server, Length: cfg.Lease, FenceArenas: arenas.Fence, Log: cfg.Log, Metrics: cfg.Metrics})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {

@@ -214,6 +214,24 @@ func TestADamagedFileIsNoticedAndItsReplicasAreRebuilt(t *testing.T) {
 	}
 }
 
+func TestDamageInAFollowersColdTableIsFoundThoughNobodyReadsIt(t *testing.T) {
+	t.Parallel()
+	const bytes = 256 << 10
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		s := c.except(c.leader(0))[0]
+		fill(c, 0, bytes)
+		c.stop(s)
+		c.start(s)
+		time.Sleep(30 * time.Second)
+		damage(c, s, "state/.sst")
+		c.eventually("the damage was mended", func() bool { return s.count("snapshots") > 0 })
+		c.awaitHealth()
+		c.crash(c.leader(0))
+		c.put(key(0, "k"), "v")
+	})
+}
+
 // damage flips the bytes of every file in a directory whose name contains something.
 func damage(c *cluster, s *server, pattern string) {
 	dir, part, _ := strings.Cut(pattern, "/")

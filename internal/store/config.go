@@ -2,6 +2,7 @@ package store
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,8 @@ type Config struct {
 	Replicas   int
 	// BlockServers are the addresses of some block servers, to be witnesses beside the founders.
 	BlockServers []string
+	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.
+	Grace time.Duration
 
 	Pool   *wire.Pool
 	Server *wire.Server
@@ -43,6 +46,9 @@ const (
 	// DefaultMemoryBytes suits a server that shares a workstation with the rest of its cluster.
 	DefaultMemoryBytes = 1 << 30
 	minMemoryBytes     = 4 << 20
+
+	// DefaultGrace outlasts a restart or an upgrade of a server's process.
+	DefaultGrace = time.Minute
 
 	// MaxPartitions bounds what servers must tell each other at every tick.
 	MaxPartitions = 1024

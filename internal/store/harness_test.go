@@ -51,6 +51,8 @@ type server struct {
 	onSync atomic.Pointer[func() error]
 	usage  atomic.Pointer[vfs.DiskUsage]
 	life   atomic.Pointer[life]
+
+	ledgerFails atomic.Bool
 }
 
 type life struct {
@@ -118,6 +120,9 @@ func (s *server) MaybeError(op errorfs.Op) error {
 	if usage := s.usage.Load(); usage != nil && usage.AvailBytes == 0 && op.Kind == errorfs.OpFileWrite {
 		return syscall.ENOSPC
 	}
+	if s.ledgerFails.Load() && strings.Contains(op.Path, "witness") && op.Kind == errorfs.OpFileSync {
+		return syscall.EIO
+	}
 	running := s.life.Load() != nil
 	if hook := s.onSync.Load(); hook != nil && running && strings.HasSuffix(op.Path, ".log") && op.Kind == errorfs.OpFileSyncData {
 		return (*hook)()
@@ -160,7 +165,7 @@ func (c *cluster) tryStart(s *server) (err error) {
 	if os.Getenv("PADDOCK_LOG") != "" {
 		config.Log = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("server", s.name)
 	}
-	if l.Store, err = Open(config); err != nil {
+	if l.Store, err = Open(c.t.Context(), config); err != nil {
 		l.node.Kill()
 		return err
 	}

@@ -154,6 +154,18 @@ func TestAFailedSyncStopsTheServerAndConfirmsNothing(t *testing.T) {
 	})
 }
 
+func TestAFailedSyncOfTheWitnessLedgerStopsTheServerToo(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		s := c.servers[0]
+		s.ledgerFails.Store(true)
+		c.put(key(0, "k"), "v")
+		c.eventually("the server stopped", func() bool { return s.life.Load().ctx.Err() != nil })
+		s.life.Store(nil)
+	})
+}
+
 // expectOnlyFrom checks that p's filler is whole on the server, by having it lead.
 func (c *cluster) expectOnlyFrom(s *server, p paddock.Partition, bytes int) {
 	c.t.Helper()
@@ -351,5 +363,73 @@ func TestAServerWithNoRoomAtAllWaitsForSome(t *testing.T) {
 		c.awaitHealth()
 		c.crash(c.except(full)[0])
 		c.put(key(0, "k"), "w")
+	})
+}
+
+func TestAServerThatStartsOnAFullDiskWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	for _, emptied := range []bool{false, true} {
+		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+			c.boot()
+			full := c.leader(0)
+			c.put(key(0, "k"), "v")
+			if c.crash(full); emptied {
+				full.fs = vfs.NewCrashableMem()
+			}
+			full.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30})
+			time.AfterFunc(5*time.Second, func() { full.usage.Store(nil) })
+			c.start(full)
+			c.awaitHealth()
+			c.crash(c.except(full)[0])
+			c.put(key(0, "k"), "w")
+		})
+	}
+}
+
+func (c *cluster) holds(s *server) (replicas int) {
+	for _, p := range c.status(c.leader(0)).Partitions {
+		if slices.Contains(p.Replicas, s.name) {
+			replicas++
+		}
+	}
+	return replicas
+}
+
+func TestADeadServersReplicasAreRebuiltUnaskedAndItGetsAShareWhenItIsBack(t *testing.T) {
+	t.Parallel()
+	simulate(t, 4, 4, func(t *testing.T, c *cluster) {
+		c.config.Grace = 10 * time.Second
+		c.boot()
+		dead := c.leader(0)
+		c.crash(dead)
+		if time.Sleep(c.config.Grace - time.Second); c.holds(dead) != 3 {
+			t.Fatal("replicas moved within the grace")
+		}
+		c.eventually("it held nothing", func() bool { return c.holds(dead) == 0 })
+		c.awaitHealth()
+		second := c.except(dead)[0]
+		c.crash(second)
+		for p := range paddock.Partition(4) {
+			c.put(key(p, "k"), "v")
+		}
+		c.start(dead, second)
+		c.eventually("it had its share", func() bool { return c.holds(dead) == 3 })
+	})
+}
+
+func TestADeadServerKeepsItsReplicasUntilThereIsAnotherToTakeThem(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.config.Grace = 5 * time.Second
+		c.boot()
+		dead, spare := c.leader(0), c.newServer()
+		c.crash(dead)
+		if time.Sleep(3 * c.config.Grace); c.holds(dead) != 2 {
+			t.Fatal("partitions were left with two replicas")
+		}
+		c.start(spare)
+		c.must(c.changeServers(AddServer, spare))
+		c.eventually("it held nothing", func() bool { return c.holds(dead) == 0 })
+		c.must(c.changeServers(RemoveServer, dead))
 	})
 }

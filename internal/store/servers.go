@@ -121,7 +121,7 @@ func mayAdd(c *ServerChange, r *host.Roster) error {
 func mayDrain(name string, replicas int, status *Status) error {
 	fit := 0
 	for _, m := range status.Members {
-		if m.Name != name && m.Up && !m.Draining && !m.Full {
+		if m.Name != name && m.Up && !m.Draining && !m.Lost && !m.Full {
 			fit++
 		}
 	}
@@ -132,7 +132,7 @@ func mayDrain(name string, replicas int, status *Status) error {
 }
 
 func mayRemove(server host.Server, status *Status) error {
-	if !server.Draining {
+	if !server.Draining && !server.Lost {
 		return fmt.Errorf("%s still has its replicas; drain it first", server.Name)
 	}
 	for p, partition := range status.Partitions {

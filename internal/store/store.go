@@ -46,12 +46,14 @@ type Store struct {
 }
 
 // Open opens the data directory, or makes it, and registers the store's methods with the server.
-func Open(config Config) (*Store, error) {
+// If the disk is full, it waits for room until ctx ends.
+func Open(ctx context.Context, config Config) (*Store, error) {
 	if len(config.Founders) == 0 || config.Partitions < 1 || config.Partitions > MaxPartitions {
 		return nil, fmt.Errorf("a store needs a founder, and from 1 to %d partitions", MaxPartitions)
 	}
 	config.Replicas = min(cmp.Or(config.Replicas, 3), len(config.Founders))
 	config.MemoryBytes = max(config.MemoryBytes, minMemoryBytes)
+	config.Grace = cmp.Or(config.Grace, DefaultGrace)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	var servers []host.Server
 	for _, m := range config.Founders {
@@ -63,7 +65,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.nonce.Store(xxhash.Sum64String(config.Name) << 32)
 	var err error
-	s.host, err = host.Open(host.Config{
+	s.host, err = host.Open(ctx, host.Config{
 		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
 		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},
 		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead,
@@ -79,6 +81,7 @@ func Open(config Config) (*Store, error) {
 		Name: "paddock_store_cross_partition_commits_total", Help: "Transactions that spanned partitions and were committed here."})
 	s.serveLeaders()
 	s.serveOperators()
+	s.WhileLeading(s.replaceLostServers)
 	return s, nil
 }
 

@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,52 +71,74 @@ type Host struct {
 var errBehind = errors.New("this disk has lost entries that it once confirmed")
 
 // Open claims the data directory and registers the host's methods with the server.
-func Open(config Config) (*Host, error) {
+// If the disk is full, it waits for room until ctx ends.
+func Open(ctx context.Context, config Config) (*Host, error) {
 	founding := config.Founding.describe()
-	lock, err := disk.Claim(config.Disk, disk.Stamp{Filesystem: config.Filesystem, Server: config.Name, Founding: founding})
+	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), metrics: newMetrics(config.Metrics)}
+	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
+	err := h.givenRoom(ctx, func() (err error) {
+		h.lock, err = disk.Claim(config.Disk, disk.Stamp{Filesystem: config.Filesystem, Server: config.Name, Founding: founding})
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), lock: lock, metrics: newMetrics(config.Metrics)}
-	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
 	files := config.Disk.FS
-	if err = witness.Serve(config.Server, disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}); err == nil {
-		err = h.openNode(false)
+	if err = witness.Serve(config.Server, ledger{disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}, h}); err == nil {
+		err = h.openNode(ctx, false)
 	}
 	if errors.Is(err, paddock.ErrCorrupt) {
-		err = h.startAfresh(err)
+		err = h.startAfresh(ctx, err)
 	}
 	if err != nil {
-		lock.Close()
+		h.lock.Close()
 		return nil, err
 	}
 	h.handle()
 	return h, nil
 }
 
-func (h *Host) openNode(behind bool) error {
-	d, err := disk.Open(h.Disk)
-	if err != nil {
-		return err
+// A ledger has the other servers' marks. A write to it that fails is the disk's failure, as any other is.
+type ledger struct {
+	disk.File
+	host *Host
+}
+
+func (l ledger) Save(contents []byte) error {
+	err := l.File.Save(contents)
+	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+		l.host.node.Load().disk.Fail(fmt.Errorf("writing %s: %w", l.Path, err))
 	}
-	n, err := newNode(h, d, behind)
-	if err != nil {
-		return cmp.Or(d.Close(), err)
-	}
-	h.node.Store(n)
-	return nil
+	return err
+}
+
+func (h *Host) openNode(ctx context.Context, behind bool) error {
+	return h.givenRoom(ctx, func() error {
+		d, err := disk.Open(h.Disk)
+		if err != nil {
+			return err
+		}
+		d.Patient.Store(true)
+		n, err := newNode(h, d, behind)
+		if err != nil || d.Err() != nil {
+			d.Patient.Store(false)
+			return cmp.Or(d.Close(), err)
+		}
+		h.node.Store(n)
+		return nil
+	})
 }
 
 // startAfresh gives up a damaged disk, unless nobody else has what is on it.
-func (h *Host) startAfresh(damage error) error {
+func (h *Host) startAfresh(ctx context.Context, damage error) error {
 	if len(h.Founding.Placement[0]) == 1 {
 		return fmt.Errorf("%w; there is no other replica to rebuild it from", damage)
 	}
 	h.Log.Error("the store is damaged, and will be rebuilt from the other servers", "damage", damage)
-	if err := disk.SetAside(h.Disk); err != nil {
+	if err := h.givenRoom(ctx, func() error { return disk.SetAside(h.Disk) }); err != nil {
 		return err
 	}
-	return h.openNode(true)
+	return h.openNode(ctx, true)
 }
 
 // Run serves until ctx ends or the disk refuses a write, and closes the directory.
@@ -125,9 +148,9 @@ func (h *Host) Run(ctx context.Context) error {
 		err := h.node.Load().run(ctx)
 		switch {
 		case errors.Is(err, errBehind):
-			err = h.openNode(true)
+			err = h.openNode(ctx, true)
 		case errors.Is(err, paddock.ErrCorrupt):
-			err = h.startAfresh(err)
+			err = h.startAfresh(ctx, err)
 		default:
 			return err
 		}

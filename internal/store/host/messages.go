@@ -40,6 +40,8 @@ type Roster struct {
 type Server struct {
 	Name, Addr        string
 	Draining, Removed bool
+	// Lost is Draining that nobody asked for: the server has been down too long. It ends when the server is back.
+	Lost bool
 }
 
 // An envelope is all that one server has to say to another in one turn of its loop.

@@ -113,7 +113,7 @@ func (n *node) run(ctx context.Context) error {
 	n.workers.Go(func() { n.writeLogs(ctx) })
 	n.work(n.keepMark)
 	n.work(n.watchSpace)
-	n.disk.Patient.Store(true)
+	n.work(func() error { return n.disk.Patrol(ctx) })
 	n.loop()
 	n.disk.Patient.Store(false)
 	close(n.stopped)

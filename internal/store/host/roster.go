@@ -78,7 +78,7 @@ func (r *Roster) addrsExcept(name string) (addrs []string) {
 // active returns the servers that replicas may be placed on.
 func (r *Roster) active() (ids []ServerID) {
 	for i, s := range r.Servers {
-		if !s.Draining && !s.Removed {
+		if !s.Draining && !s.Removed && !s.Lost {
 			ids = append(ids, ServerID(i+1))
 		}
 	}

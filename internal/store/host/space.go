@@ -1,6 +1,9 @@
 package host
 
 import (
+	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -32,6 +35,22 @@ func (n *node) watchSpace() error {
 		}
 		if !wait.For(n.ctx, pause) {
 			return nil
+		}
+	}
+}
+
+// givenRoom repeats a step of opening the disk for as long as it finds no room, and ctx lasts.
+func (h *Host) givenRoom(ctx context.Context, step func() error) error {
+	for warned := false; ; warned = true {
+		err := step()
+		if !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		if !warned {
+			h.Log.Error("the disk is full, so this server waits for room to start", "error", err)
+		}
+		if !wait.For(ctx, time.Second) {
+			return errors.Join(err, ctx.Err())
 		}
 	}
 }

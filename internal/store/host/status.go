@@ -27,6 +27,8 @@ type MemberStatus struct {
 	// Waiting means that it is up, and has yet to hear from its witnesses.
 	Waiting  bool
 	Draining bool
+	// Lost means that it was down for so long that its replicas were given to others.
+	Lost bool
 	// Full means that its disk is so full that its partitions refuse to grow.
 	Full bool
 }
@@ -64,7 +66,7 @@ func (n *node) status() *Status {
 	}
 	for i, server := range n.roster.Servers {
 		id := ServerID(i + 1)
-		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining}
+		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining, Lost: server.Lost}
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full = !n.started, n.full.Load()
 		} else if m.Up {

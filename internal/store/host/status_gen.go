@@ -14,9 +14,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Name"
-	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Addr"
 	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
@@ -33,6 +33,9 @@ func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Draining"
 	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Draining)
+	// string "Lost"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.Lost)
 	// string "Full"
 	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.Full)
@@ -93,6 +96,12 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Draining")
 				return
 			}
+		case "Lost":
+			z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
 		case "Full":
 			z.Full, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -113,7 +122,7 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MemberStatus) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Addr) + 3 + msgp.BoolSize + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Addr) + 3 + msgp.BoolSize + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

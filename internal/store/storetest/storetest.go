@@ -28,7 +28,7 @@ func Open(t testing.TB, partitions int, options ...func(*store.Config)) *store.S
 	for _, option := range options {
 		option(&config)
 	}
-	s, err := store.Open(config)
+	s, err := store.Open(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}

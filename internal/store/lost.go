@@ -1,0 +1,57 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const rollCallPause = time.Second
+
+// replaceLostServers runs on the control partition's leader. It gives the replicas of a server that has
+// been down for the grace to others, if enough are fit, and gives it a share again once it has been up as long.
+//
+// It changes only where replicas belong. Each partition's leader makes the moves, and only
+// while that is safe, so a leader that is mistaken about who is down wastes work and no more.
+func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
+	// Calls are counted, and not time, so that a leader that was paused blames nobody else.
+	misjudgedFor := map[string]time.Duration{}
+	for p == paddock.Control && wait.For(ctx, rollCallPause) {
+		status, err := s.host.Status(ctx)
+		if err != nil {
+			continue
+		}
+		for _, m := range status.Members {
+			if m.Up != m.Lost || m.Draining {
+				delete(misjudgedFor, m.Name)
+			} else if misjudgedFor[m.Name] += rollCallPause; misjudgedFor[m.Name] > s.config.Grace {
+				s.setLost(ctx, m.Name, !m.Up, status)
+			}
+		}
+	}
+}
+
+// setLost does nothing if it cannot. The next roll call tries again.
+func (s *Store) setLost(ctx context.Context, name string, lost bool, status *Status) {
+	if lost && mayDrain(name, s.config.Replicas, status) != nil {
+		return
+	}
+	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) {
+		at := slices.IndexFunc(r.Servers, func(s host.Server) bool { return s.Name == name })
+		if at < 0 {
+			return r, nil // a salvage has taken the roster back in time
+		}
+		server := r.Servers[at]
+		server.Lost = lost
+		return r.With(server)
+	})
+	if err == nil && lost {
+		s.config.Log.Warn("a metadata server is lost, so its replicas will be rebuilt on the others", "server", name, "after", s.config.Grace)
+	} else if err == nil {
+		s.config.Log.Info("a lost metadata server is back, and will be given its share", "server", name)
+	}
+}
