@@ -159,7 +159,7 @@ func (v *Verdict) judgeComplaint(c Complaint) {
 	for _, f := range v.record.Faults {
 		if f.Began < c.Ended {
 			waitingSince = max(waitingSince, min(f.Ended, c.Ended))
-			excused = excused || slices.Contains(f.Excuses, c.Mount) && f.Ended > c.Opened-v.record.Recovery
+			excused = excused || f.excuses(&c) && f.Ended > c.Opened-v.record.Recovery
 		}
 	}
 	if waited := c.Ended - waitingSince; waited > v.record.Recovery {

@@ -58,6 +58,10 @@ const (
 	verbRead Verb = "read"
 )
 
+func (v Verb) needsRoom() bool {
+	return !slices.Contains([]Verb{verbUnlink, verbRmdir, verbStat, verbFind, verbRead, "list", "probe"}, v)
+}
+
 // A Call is one operation and its answer.
 type Call struct {
 	// Subject is the room or file that it concerns. Each is judged by itself.
@@ -118,6 +122,8 @@ func (c *Call) overlaps(other *Call) bool { return c.Began < other.Ended && othe
 // A Complaint is a system call that failed without a POSIX reason, or was slow.
 type Complaint struct {
 	Mount, What, Error string
+	// NoRoom says that the call needed room, and the error was ENOSPC.
+	NoRoom bool
 	// Opened is when its file was opened, or else Began.
 	Opened, Began, Ended Time
 }
@@ -126,8 +132,14 @@ type Complaint struct {
 type Fault struct {
 	What string
 	// Excuses has the mounts that may get errors because of it.
-	Excuses      []string
+	Excuses []string
+	// Full says that disks were full, so that any mount may be refused room.
+	Full         bool
 	Began, Ended Time
+}
+
+func (f *Fault) excuses(c *Complaint) bool {
+	return slices.Contains(f.Excuses, c.Mount) || f.Full && c.NoRoom
 }
 
 // A Roll is what the metadata servers said of the epochs, at some moment between two times.
@@ -175,7 +187,17 @@ func (r *recorder) note(fn func(*Record)) {
 // Fault notes that a fault is about to begin. Calls on any mount may wait until it
 // has ended, but only those on the excused mounts may fail.
 func (r *recorder) Fault(what string, excuses ...string) (ended func()) {
-	fault, index := Fault{What: what, Excuses: excuses, Began: r.Now(), Ended: never}, 0
+	return r.begin(Fault{What: what, Excuses: excuses})
+}
+
+// FullDisks is Fault for one that excuses ENOSPC on every mount, but not from a read or a delete.
+func (r *recorder) FullDisks(what string) (ended func()) {
+	return r.begin(Fault{What: what, Full: true})
+}
+
+func (r *recorder) begin(fault Fault) (ended func()) {
+	var index int
+	fault.Began, fault.Ended = r.Now(), never
 	r.note(func(record *Record) { index, record.Faults = len(record.Faults), append(record.Faults, fault) })
 	return func() {
 		now := r.Now()

@@ -2,11 +2,13 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -125,7 +127,7 @@ func (w *worker) doSince(opened Time, verb Verb, path string, call func() error)
 	err := call()
 	c := Complaint{Mount: w.mount.Name, Opened: min(opened, began), Began: began, Ended: w.load.Now()}
 	if err != nil && (refusal(err) == 0 || opened != never) {
-		w.troubled, c.Error = true, err.Error()
+		w.troubled, c.Error, c.NoRoom = true, err.Error(), errors.Is(err, syscall.ENOSPC) && verb.needsRoom()
 	}
 	if c.Error != "" || c.Ended-began >= slowCall {
 		c.What = fmt.Sprint(verb, " ", path)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -69,6 +70,13 @@ func (b *BlockServer) Fill() (makeRoom func()) {
 	disk := b.Disk()
 	disk.SetCapacity(disk.Allocated())
 	return func() { b.Disk().SetCapacity(blockDiskBytes) }
+}
+
+// Slow adds to the time of each sync.
+func (b *BlockServer) Slow(by time.Duration) (hurry func()) {
+	usual := b.cluster.Shape.SyncTime
+	b.Disk().SetSyncTime(usual + by)
+	return func() { b.Disk().SetSyncTime(usual) }
 }
 
 // Stall holds up all that the running server does with its disk.

@@ -49,6 +49,8 @@ type Shape struct {
 	// Spares is how many metadata servers run without being members.
 	Spares          int
 	Lease, Patience time.Duration
+	// Grace is how long a server may be down before what it held is rebuilt elsewhere. Zero means the default.
+	Grace time.Duration
 	// Latency and SyncTime are never zero, so that a fault can come between any two steps.
 	Latency, SyncTime time.Duration
 	// Dawdle is the longest wait between two parts of one write(2).

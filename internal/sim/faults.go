@@ -23,14 +23,19 @@ func faults() []func(*strike) {
 		(*strike).ambush,
 		(*strike).ambush,
 		(*strike).interruptFence,
+		(*strike).flap,
 		(*strike).stallDisk,
+		(*strike).slowDisk,
 		(*strike).fillDisks,
 		(*strike).failSyncs,
 		(*strike).loseMetaDisk,
+		(*strike).amnesia,
 		(*strike).loseBlockDisk,
 		(*strike).rot,
 		(*strike).moveReplicas,
 		(*strike).moveCopies,
+		(*strike).removeMetaServer,
+		(*strike).removeBlockServer,
 		(*strike).scrub,
 		(*strike).interruptCompaction,
 	}
@@ -66,6 +71,19 @@ func (x *strike) hurt(n *Node) {
 			n.Kill()()
 			return release
 		})
+	}
+}
+
+// flap has a server come and go, each time for about as long as the others take to notice.
+func (x *strike) flap() {
+	n := pick(x.random, x.anyMeta().Node, x.anyBlock().Node)
+	leave := pick(x.random, n.Kill, func() func() { return x.Net.Isolate(n.Name) })
+	defer x.note("flap " + n.Name)()
+	for range 3 + x.random.IntN(6) {
+		comeBack := leave()
+		time.Sleep(time.Duration(x.random.Int64N(int64(time.Second))))
+		comeBack()
+		time.Sleep(time.Duration(x.random.Int64N(int64(time.Second))))
 	}
 }
 

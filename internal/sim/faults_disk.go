@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/paddockfs/paddock/internal/block"
 )
 
@@ -12,12 +15,22 @@ func (x *strike) stallDisk() {
 	}
 }
 
+func (x *strike) slowDisk() {
+	by := pick(x.random, 50*time.Millisecond, 250*time.Millisecond, time.Second)
+	if b, m := x.anyBlock(), x.anyMeta(); x.random.IntN(3) > 0 {
+		x.inflict("slow the disk of", []string{b.Name}, func() func() { return b.Slow(by) })
+	} else {
+		x.inflict("slow the disk of", []string{m.Name}, func() func() { return m.Slow(by) })
+	}
+}
+
 func (x *strike) fillDisks() {
-	x.inflict("fill disks under", Names(x.Mounts), func() func() {
-		var ends []func()
+	defer x.load.FullDisks("full disks")()
+	x.inflict("fill disks", nil, func() func() {
 		if x.random.IntN(3) == 0 {
-			return x.anyMeta().Fill()
+			return pick(x.random, (*MetaServer).Fill, (*MetaServer).Exhaust)(x.anyMeta())
 		}
+		var ends []func()
 		for _, b := range x.Blocks[x.random.IntN(len(x.Blocks)):] {
 			ends = append(ends, b.Fill())
 		}
@@ -46,17 +59,49 @@ type disk interface {
 }
 
 func (x *strike) loseMetaDisk() {
-	if !x.metaDiskLost.Swap(true) {
-		if m := x.anyMeta(); x.random.IntN(4) > 0 {
-			x.loseDisk(m)
-		} else {
-			x.inflict("damage a table of", []string{m.Name}, func() func() {
-				restart := m.Kill()
-				m.Damage(".sst")
-				return restart
-			})
-		}
+	if x.metaDiskLost.Swap(true) {
+		return
 	}
+	switch m := x.anyMeta(); x.random.IntN(6) {
+	case 0:
+		x.damage("a table", m, func() bool { return m.Damage(".sst") })
+	case 1:
+		x.inflict("restart", []string{m.Name}, func() func() { m.Kill()(); return func() {} })
+		x.damage("the journal", m, m.DamageJournal)
+	default:
+		x.loseDisk(m)
+	}
+}
+
+func (x *strike) damage(what string, m *MetaServer, do func() bool) {
+	x.inflict("damage "+what+" of", []string{m.Name}, func() func() {
+		restart := m.Kill()
+		do()
+		return restart
+	})
+}
+
+// amnesia is the hard case. While C is down, A and B commit. Then A is lost, and B returns on an older disk together with C.
+func (x *strike) amnesia() {
+	if x.metaDiskLost.Swap(true) {
+		return
+	}
+	order := x.random.Perm(x.Shape.Meta)
+	a, b, c := x.Metas[order[0]], x.Metas[order[1]], x.Metas[order[2]]
+	defer x.note(fmt.Sprint(b.Name, " returns on an older disk with ", c.Name, ", without ", a.Name))()
+	restartB := b.Kill()
+	goBack := b.BackUp()
+	restartB()
+	restartC := c.Kill()
+	time.Sleep(2 * time.Second)
+	x.load.Hurry()
+	x.waitSteps(40)
+	restartA, restartB := a.Kill(), b.Kill()
+	goBack()
+	restartB()
+	restartC()
+	x.waitAWhile()
+	restartA()
 }
 
 func (x *strike) loseBlockDisk() {

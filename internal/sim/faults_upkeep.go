@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
@@ -20,10 +21,36 @@ func (x *strike) moveReplicas() {
 		changes = append([]store.ServerChange{{Action: store.AddServer, Name: name, Addr: name}}, changes...)
 	}
 	for _, change := range changes {
-		_, err := control(x.Cluster, store.ChangeServers, &change)
-		x.log.Info("CHANGED SERVERS", "change", change, "err", err)
+		x.changeServers(change)
 		x.waitSteps(1000)
 	}
+}
+
+func (x *strike) changeServers(change store.ServerChange) {
+	_, err := control(x.Cluster, store.ChangeServers, &change)
+	x.log.Info("CHANGED SERVERS", "change", change, "err", err)
+}
+
+// removeMetaServer drains and removes a server, and then adds it as a new one.
+func (x *strike) removeMetaServer() {
+	name := x.anyMeta().Name
+	defer x.note("remove " + name)()
+	for _, action := range []store.ServerAction{store.DrainServer, store.RemoveServer, store.AddServer} {
+		x.changeServers(store.ServerChange{Action: action, Name: name, Addr: name})
+		x.waitAWhile()
+	}
+}
+
+// removeBlockServer removes a server, if there is time. It joins as a new one when it starts again.
+func (x *strike) removeBlockServer() {
+	b := x.anyBlock()
+	x.inflict("remove", []string{b.Name}, func() func() {
+		x.setState(b.Name, schema.Removing)
+		return func() {
+			x.setState(b.Name, schema.Active)
+			b.Kill()()
+		}
+	})
 }
 
 // moveCopies drains a block server, and then thinks better of it.
@@ -57,8 +84,7 @@ func (x *strike) interruptCompaction() {
 func (x *strike) scrub() {
 	defer x.note("scrub")()
 	check.ScrubOnce(x.ctx, x.router, check.Options{Found: func(f *check.Finding) {
-		// A block server that has restarted, or forgotten, may rightly lack copies or hold dead bytes.
-		if f.Kind != check.BadCopy && f.Kind != check.LeakedSpace {
+		if !slices.Contains(x.plantedKinds(), f.Kind) {
 			x.Errorf("the scrubber found %v", f)
 		}
 	}})

@@ -37,7 +37,7 @@ func (m *MetaServer) prepare(l *life) func() error {
 	c := m.cluster
 	m.drive = &drive{syncTime: c.Shape.SyncTime, stopped: l.ctx.Done()}
 	config := meta.Config{
-		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease,
+		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease, Grace: c.Shape.Grace,
 		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
 		BlockServers: Names(c.Blocks),
 		Network:      l.network, FS: errorfs.Wrap(sizedFS{m.disk, c.Shape.MetaDiskBytes, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
@@ -93,15 +93,28 @@ func (m *MetaServer) Damage(suffix string) bool {
 			}
 		}
 	}
-	if size == 0 {
-		return false
-	}
-	file, err := m.disk.OpenReadWrite(longest, vfs.WriteCategoryUnspecified)
+	return size > 0 && m.flipBit(longest, size/2)
+}
+
+// DamageJournal flips a bit at the head of the log's journal, on a server that is down. It does so
+// only if the journal goes back to the server's start, which the witnesses are sure to know of.
+func (m *MetaServer) DamageJournal() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	names, _ := m.disk.List("store/log")
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	return len(names) == 1 && m.flipBit("store/log/"+names[0], 0)
+}
+
+func (m *MetaServer) flipBit(path string, offset int64) bool {
+	file, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	m.cluster.Must(err)
 	defer file.Close()
-	middle := []byte{0}
-	file.ReadAt(middle, size/2)
-	file.WriteAt([]byte{middle[0] ^ 1}, size/2)
+	b := []byte{0}
+	if n, _ := file.ReadAt(b, offset); n == 0 {
+		return false
+	}
+	file.WriteAt([]byte{b[0] ^ 1}, offset)
 	return file.Sync() == nil
 }
 
@@ -109,6 +122,24 @@ func (m *MetaServer) Damage(suffix string) bool {
 func (m *MetaServer) Fill() (makeRoom func()) {
 	m.fillers.Add(1)
 	return sync.OnceFunc(func() { m.fillers.Add(-1) })
+}
+
+// Exhaust is Fill, and the running server's journal is refused even a byte.
+func (m *MetaServer) Exhaust() (makeRoom func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d := m.drive
+	d.exhausted.Store(true)
+	return all(m.Fill(), func() { d.exhausted.Store(false) })
+}
+
+// Slow adds to the time of each of the running server's syncs.
+func (m *MetaServer) Slow(by time.Duration) (hurry func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d := m.drive
+	d.delay.Store(int64(by))
+	return func() { d.delay.Store(0) }
 }
 
 // Stall holds up the syncs of the Raft log.
@@ -130,15 +161,19 @@ func (m *MetaServer) FailSyncs() (stopped <-chan struct{}) {
 
 // A drive is how one process's disk behaves.
 type drive struct {
-	syncTime time.Duration
-	stopped  <-chan struct{}
-	failing  atomic.Bool
-	stall    atomic.Pointer[chan struct{}]
+	syncTime           time.Duration
+	stopped            <-chan struct{}
+	failing, exhausted atomic.Bool
+	delay              atomic.Int64
+	stall              atomic.Pointer[chan struct{}]
 }
 
 // perform takes time only over the syncs that commit to the journal. Pebble makes
 // the others while it holds a mutex, and whoever waited for that would stop virtual time.
 func (d *drive) perform(op errorfs.Op) error {
+	if op.Kind == errorfs.OpFileWrite && d.exhausted.Load() && isCommit() {
+		return syscall.ENOSPC
+	}
 	if op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileSyncData {
 		return nil
 	}
@@ -149,7 +184,7 @@ func (d *drive) perform(op errorfs.Op) error {
 			case <-d.stopped:
 			}
 		}
-		time.Sleep(d.syncTime)
+		time.Sleep(d.syncTime + time.Duration(d.delay.Load()))
 	}
 	if d.failing.Load() {
 		return syscall.EIO

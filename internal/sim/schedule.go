@@ -72,6 +72,7 @@ func drawShape(random *rand.Rand) Shape {
 		SyncTime: pick(random, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
 	}
 	shape.MetaDiskBytes = pick[uint64](random, 256<<10, 2<<20, 100<<30)
+	shape.Grace = pick(random, 0, 0, 3*time.Second)
 	shape.Block = max(shape.Block, shape.Copies)
 	if shape.Meta == 5 {
 		shape.Replicas = pick(random, 3, 5)

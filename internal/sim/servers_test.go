@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
@@ -152,6 +154,31 @@ func TestBlockServerThatForgotGetsItsCopiesBack(t *testing.T) {
 	}
 }
 
+func TestScrubberRaisesNoAlarmOverAServerThatIsCatchingUp(t *testing.T) {
+	shape := Usual()
+	shape.Block = 2
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "deleted", "kept")
+		restore := c.Blocks[0].BackUp()
+		c.publish(a, "late")
+		c.Must(a.Unlink("deleted"))
+		c.Must(a.Unmount())
+		time.Sleep(10 * time.Second)
+		restart := c.Blocks[0].Kill()
+		restore()
+		mend := c.Net.Partition([]string{c.Blocks[0].Name}, []string{c.Blocks[1].Name})
+		restart()
+		time.Sleep(2 * time.Second)
+		report, err := check.ScrubOnce(c.ctx, c.router, check.Options{})
+		if c.Must(err); report.Problems > 0 || !slices.Equal(report.Unexamined, []string{c.Blocks[0].Name}) {
+			c.Fatalf("it left out %v, and found %v", report.Unexamined, report.Findings)
+		}
+		mend()
+		c.AwaitHealth()
+		c.CheckOffline()
+	})
+}
+
 func TestLostCopiesAreRebuiltOnTheSurvivors(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.publish(a, "frame")
@@ -207,6 +234,24 @@ func TestRottenCopyIsReadAroundAndMended(t *testing.T) {
 	})
 }
 
+func TestSoundCopyThatReturnsIsNotDroppedForOneRebuiltFromRot(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		rotten, away := copies[0], copies[1]
+		rotten.Disk().Rot(contentOf("frame")[100:132])
+		restart := away.Kill()
+		c.Await("the copy is rebuilt", 2*time.Minute, func() bool { return !slices.Contains(c.copiesOf(a, "frame"), away) })
+		if report, err := check.ScrubOnce(c.ctx, c.router, check.Options{}); err != nil || report.DamagedFiles > 0 {
+			c.Fatalf("the scrubber gave up on %v (%v)", report.DamagedPaths, err)
+		}
+		time.AfterFunc(5*time.Second, restart)
+		c.expect(b, "frame")
+		c.AwaitHealth()
+		c.CheckOffline()
+	})
+}
+
 func TestFailedSyncStopsTheServer(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.publish(a, "before")
@@ -243,6 +288,21 @@ func TestFullDisksRefuseGrowthButNotDeletes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadIsNotFailedByAnAppendBesideItThatFindsNoRoom(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "log")
+		defer c.Metas[0].Fill()()
+		time.Sleep(2 * time.Second)
+		appender, err := a.Open("log", os.O_WRONLY|os.O_APPEND)
+		c.Must(err)
+		c.Must(appender.Write([]byte("more"), 0))
+		c.expect(a, "log")
+		if err := appender.Close(); paddock.Errno(err) != syscall.ENOSPC {
+			c.Fatalf("the close gave %v", err)
+		}
+	})
 }
 
 func TestBlockServerOnABlankAndFullDiskWaitsForRoom(t *testing.T) {
