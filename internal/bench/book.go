@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/wait"
@@ -77,7 +78,9 @@ func (b *book) outcome(mount int, began, ended time.Time, err error) {
 	case errors.Is(err, errWrong):
 		t.Wrong++
 	default:
-		t.Errors++
+		if t.Errors++; errors.Is(err, syscall.ENOSPC) {
+			t.NoRoom++
+		}
 		row.Errors++
 		if !row.Victim {
 			b.second(ended).Errors++

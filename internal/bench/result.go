@@ -54,6 +54,8 @@ type Tally struct {
 	Errors       int64    `json:"errors"`
 	Wrong        int64    `json:"wrong_answers"`
 	Complaints   []string `json:"complaints,omitempty"`
+	// NoRoom counts those of the errors that were ENOSPC.
+	NoRoom int64 `json:"no_room,omitempty"`
 }
 
 // A MountRow shows which mounts suffered.
@@ -160,6 +162,7 @@ func (t *Tally) add(other *Tally) {
 	t.Deleted += other.Deleted
 	t.Checked += other.Checked
 	t.Errors += other.Errors
+	t.NoRoom += other.NoRoom
 	t.Wrong += other.Wrong
 	room := maxComplaints - len(t.Complaints)
 	t.Complaints = append(t.Complaints, other.Complaints[:min(room, len(other.Complaints))]...)

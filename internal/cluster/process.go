@@ -86,3 +86,6 @@ func LastWords(log string) error {
 
 // Signal signals the process, even one that has yet to claim its pidfile.
 func (p *Process) Signal(signal syscall.Signal) { p.command.Process.Signal(signal) }
+
+// Pid returns the process's id.
+func (p *Process) Pid() int { return p.command.Process.Pid }

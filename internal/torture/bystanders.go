@@ -3,6 +3,8 @@ package torture
 import (
 	"context"
 	"fmt"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/bench"
@@ -11,21 +13,26 @@ import (
 
 // renderBeside runs the main job through clients that no fault touches. The recorded load is
 // all contention and little bulk, so this is what keeps the servers' logs and disks turning
-// over. Whatever is done to the others, these clients must get no error and no wrong answer.
+// over. Whatever is done to the others, these clients must get no wrong answer,
+// and no error but ENOSPC in a round in which disks were full.
 func (t *torture) renderBeside(ctx context.Context, length time.Duration) {
 	if t.Rate == 0 {
 		return
 	}
 	var result bench.Result
+	began := time.Now()
 	_, err := t.tool(ctx, length+hungAfter, &result, "bench", "render", "--clients", "8", "--rate", fmt.Sprint(t.Rate),
 		"--seed", fmt.Sprint(t.renderSeed()), "--warmup", "0s", "--duration", length.String(), "--keep", "10s", "--check-every", "4", "--audit")
+	filled := t.fullDisks.since(began)
 	switch {
 	case ctx.Err() != nil:
+	case err != nil && filled && strings.Contains(err.Error(), syscall.ENOSPC.Error()):
+		t.say("the main job found no room for its inputs")
 	case err != nil:
 		t.broke(history.Unexcused, "the main job: %v", err)
 	case result.Wrong > 0:
 		t.broke(history.Whole, "the main job: %v: %q", result.Err(), result.Complaints)
-	case result.Errors > 0:
+	case result.Errors > result.NoRoom || result.Errors > 0 && !filled:
 		t.broke(history.Unexcused, "the main job: %v: %q", result.Err(), result.Complaints)
 	}
 	t.mu.Lock()

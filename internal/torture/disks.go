@@ -34,8 +34,12 @@ func (f *fault) emptyDisk() {
 	n := pick(f.random, f.servers())
 	defer f.seize(n)()
 	defer f.announce(nil, "%s", n.Name)()
-	f.onDisk(n, func() error { return errors.Join(os.RemoveAll(n.Data), os.Mkdir(n.Data, 0o700)) })
+	f.wipe(n)
 	n.start()
+}
+
+func (f *fault) wipe(n *node) {
+	f.onDisk(n, func() error { return errors.Join(os.RemoveAll(n.Data), os.Mkdir(n.Data, 0o700)) })
 }
 
 // olderDisk brings a server back on a copy of its disk that is seconds or many minutes old.
@@ -69,45 +73,6 @@ func (f *fault) goBack(n *node) {
 	f.onDisk(n, func() error {
 		return unix.Renameat2(unix.AT_FDCWD, n.Data, unix.AT_FDCWD, n.olderDisk(), unix.RENAME_EXCHANGE)
 	})
-}
-
-// drainable returns the servers that the cluster can do without.
-func (t *torture) drainable() (nodes []*node) {
-	if len(t.Cluster.Meta) > t.Cluster.Replicas {
-		nodes = t.withRole(cluster.RoleMeta)
-	}
-	if len(t.Cluster.Block) > t.Cluster.Copies {
-		nodes = append(nodes, t.withRole(cluster.RoleBlock)...)
-	}
-	return nodes
-}
-
-func lacksSpare(t *torture) string {
-	if len(t.drainable()) == 0 {
-		return "more servers than replicas or copies"
-	}
-	return ""
-}
-
-// drain moves a server's replicas or copies off it, and back again, whether or not they have all gone.
-func (f *fault) drain() {
-	n, length := pick(f.random, f.drainable()), f.length()
-	f.draining[n.Role].Lock()
-	defer f.draining[n.Role].Unlock()
-	defer f.announce(nil, "%s for %v", n.Name, length)()
-	f.tool(f.ctx, healTimeout, nil, n.Role, "drain", n.Name, "--detach") // it is rightly refused while other servers are down
-	wait.For(f.ctx, length)
-	undo := []string{"meta", "add", n.Name, n.Addr, "--detach"}
-	if n.Role == cluster.RoleBlock {
-		undo = []string{"block", "drain", n.Name, "--undo"}
-	}
-	err := await(f.ctx, func() error {
-		_, err := f.tool(f.ctx, healTimeout, nil, undo...)
-		return err
-	})
-	if err != nil {
-		f.broke(ruleHeals, "%v", err)
-	}
 }
 
 // amnesia is the hard case. While C is down, A and B commit. Then A is lost, and B

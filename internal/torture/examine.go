@@ -6,16 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os/exec"
-	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/torture/drive"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -52,7 +49,6 @@ func (t *torture) tool(ctx context.Context, limit time.Duration, report any, arg
 
 // A status is the part of "paddock status" that the torture reads.
 type status struct {
-	Leader     string
 	Partitions []struct {
 		ID       int
 		Leader   string
@@ -69,13 +65,16 @@ func (t *torture) status(ctx context.Context) (s status, err error) {
 	return s, err
 }
 
-// leaderOr returns the leader of the control partition if it can be found quickly.
-func (f *fault) leaderOr(otherwise *node) *node {
+// leaderOr returns the leader of the partition if it can be found quickly.
+func (f *fault) leaderOr(partition int, otherwise *node) *node {
 	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 	defer cancel()
-	s, _ := f.status(ctx)
-	if i := slices.IndexFunc(f.nodes, func(n *node) bool { return n.Name == s.Leader }); i >= 0 {
-		return f.nodes[i]
+	if s, _ := f.status(ctx); partition < len(s.Partitions) {
+		for _, n := range f.nodes {
+			if n.Name == s.Partitions[partition].Leader {
+				return n
+			}
+		}
 	}
 	return otherwise
 }
@@ -130,14 +129,16 @@ func (t *torture) checkWhole(ctx context.Context) error {
 	return nil
 }
 
-// keepScrubbing runs one pass after another. Faults may break a pass off, but none may find a problem.
+// keepScrubbing runs one pass after another. Faults may break a pass off, but none may find
+// a problem, except for a copy that was rotted on purpose.
 func (t *torture) keepScrubbing(ctx context.Context) {
 	for wait.For(ctx, 200*time.Millisecond) {
 		var found check.Report
+		began := time.Now()
 		if _, err := t.tool(ctx, healTimeout, &found, "scrub", "--once"); err != nil {
 			continue
 		}
-		if found.Problems > 0 {
+		if found.Problems > 0 && !(t.rotten.since(began) && onlyBadCopies(&found)) {
 			t.broke(ruleRepairable, "the scrubber found %s", describe(&found))
 		}
 		t.mu.Lock()
@@ -204,7 +205,7 @@ func (t *torture) checkReclaimed(ctx context.Context) error {
 	}
 	err = await(ctx, func() (err error) {
 		for _, n := range t.withRole(cluster.RoleBlock) {
-			if used := diskUse(n.Data); used > emptyBytes {
+			if used := drive.Used(n.Data); used > emptyBytes {
 				err = errors.Join(err, fmt.Errorf("%s still takes up %d bytes", n.Name, used))
 			}
 		}
@@ -216,16 +217,4 @@ func (t *torture) checkReclaimed(ctx context.Context) error {
 		t.say("every file is deleted, and the block servers' disks are empty")
 	}
 	return nil
-}
-
-// diskUse is du(1).
-func diskUse(dir string) (bytes int64) {
-	filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
-		var stat syscall.Stat_t
-		if syscall.Lstat(path, &stat) == nil {
-			bytes += stat.Blocks * 512
-		}
-		return nil
-	})
-	return bytes
 }

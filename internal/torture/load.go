@@ -50,6 +50,8 @@ type Order struct {
 type Notice struct {
 	What    string
 	Excuses []string
+	// Full says that disks are about to be full.
+	Full bool
 }
 
 // A Player is the load's process, as net/rpc sees it.
@@ -131,7 +133,11 @@ func (p *Player) watchEpochs(ctx context.Context) {
 func (p *Player) Begin(notice Notice, number *int) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	*number, p.ended = len(p.ended), append(p.ended, p.load.Fault(notice.What, notice.Excuses...))
+	if *number = len(p.ended); notice.Full {
+		p.ended = append(p.ended, p.load.FullDisks(notice.What))
+	} else {
+		p.ended = append(p.ended, p.load.Fault(notice.What, notice.Excuses...))
+	}
 	p.load.Hurry()
 	return nil
 }

@@ -1,7 +1,6 @@
 package torture
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/torture/drive"
 )
 
 const (
@@ -26,35 +26,36 @@ type node struct {
 	// Mutex is held by the fault that is stopping, pausing or starting the node.
 	sync.Mutex
 	life *life
+	// drive is under a server's disk, if any of the run's faults needs one.
+	drive *drive.Drive
 }
 
 // A life is one run of a node.
 type life struct {
 	*cluster.Process
 	doomed atomic.Bool
+	// logged is how long the node's log was at the start.
+	logged int64
+	// hurry ends whatever its drive is holding up.
+	hurry context.CancelFunc
 }
 
 // start runs the node, with its connections led through the torture's network.
 func (n *node) start() {
-	var logged int64
+	l := new(life)
 	if info, err := os.Stat(n.Log); err == nil {
-		logged = info.Size()
+		l.logged = info.Size()
 	}
-	flags := n.t.network.flags(n.Name)
-	if n.Role == cluster.RoleMeta {
-		// The longer outages of a block server then start a rebuild, which races with its return.
-		flags = append(flags, "--rebuild-after", n.t.lease().String())
-	}
-	process, err := n.Start(flags...)
+	detach, err := n.spawn(l)
 	if err != nil {
 		n.t.broke(ruleAlive, "%s cannot be started: %v", n.Name, err)
 		return
 	}
-	l := &life{Process: process}
 	n.life = l
 	go func() {
 		<-l.Ended()
-		if crash := crashIn(n.Log, logged); crash != nil {
+		detach()
+		if crash := crashLine.Find(n.logOf(l)); crash != nil { // even one that was being stopped
 			n.t.broke(ruleAlive, "%s crashed: %s (see %s)", n.Name, crash, n.Log)
 		} else if !l.doomed.Load() {
 			n.t.broke(ruleAlive, "%s ended unasked: %v", n.Name, cluster.LastWords(n.Log))
@@ -62,12 +63,32 @@ func (n *node) start() {
 	}()
 }
 
+func (n *node) spawn(l *life) (detach func(), err error) {
+	flags, detach := n.t.network.flags(n.Name), func() {}
+	if n.Role == cluster.RoleMeta {
+		// The longer outages of a server then start a rebuild, which races with its return.
+		flags = append(flags, "--rebuild-after", n.t.lease().String())
+	}
+	var ctx context.Context
+	if ctx, l.hurry = context.WithCancel(context.Background()); n.drive != nil {
+		var path string
+		if path, detach, err = n.drive.Attach(ctx); err != nil {
+			return nil, err
+		}
+		flags = append(flags, "--data", path)
+	}
+	if l.Process, err = n.Start(flags...); err != nil {
+		detach()
+	}
+	return detach, err
+}
+
 var crashLine = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 
-// crashIn finds a crash that was logged after the given offset, even by a node that was being stopped.
-func crashIn(log string, offset int64) []byte {
-	text, _ := os.ReadFile(log)
-	return bytes.TrimSpace(crashLine.Find(text[min(offset, int64(len(text))):]))
+// logOf returns what the node has logged since that life began.
+func (n *node) logOf(l *life) []byte {
+	text, _ := os.ReadFile(n.Log)
+	return text[min(l.logged, int64(len(text))):]
 }
 
 // signal sends a signal that is to end the node, and reports whether it did within patience.
@@ -78,8 +99,13 @@ func (n *node) signal(signal syscall.Signal, patience time.Duration) bool {
 	n.life.doomed.Store(true)
 	n.life.Signal(signal)
 	n.life.Signal(syscall.SIGCONT)
+	n.life.hurry()
+	return n.life.endsWithin(patience)
+}
+
+func (l *life) endsWithin(patience time.Duration) bool {
 	select {
-	case <-n.life.Ended():
+	case <-l.Ended():
 		return true
 	case <-time.After(patience):
 		return false

@@ -9,11 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
-
-const mostAtOnce = 4
 
 // A kind is one way to hurt the cluster.
 type kind struct {
@@ -26,9 +25,11 @@ type kind struct {
 	lacks func(*torture) string
 	// A costly fault spends the cluster's redundancy. It waits until the cluster is whole, and a storm has only one.
 	costly bool
+	// driven says that it needs the servers' disks to be on drives.
+	driven bool
 }
 
-// chooseKinds returns the kinds to draw from, each as often as its weight.
+// chooseKinds returns the kinds to draw from.
 func (t *torture) chooseKinds() (chosen []kind, err error) {
 	for _, k := range kinds() {
 		switch {
@@ -36,7 +37,7 @@ func (t *torture) chooseKinds() (chosen []kind, err error) {
 		case k.lacks != nil && k.lacks(t) != "":
 			t.omit(k.name + " needs " + k.lacks(t))
 		default:
-			chosen = append(chosen, slices.Repeat([]kind{k}, k.weight)...)
+			chosen = append(chosen, k)
 		}
 	}
 	if len(chosen) == 0 {
@@ -55,12 +56,7 @@ func Kinds() (names []string) {
 
 // storm lets the load run in peace for a moment, and then injects a few faults that overlap.
 func (t *torture) storm(ctx context.Context, load *loadProcess, random *rand.Rand) {
-	var drawn []kind
-	for want := 1 + random.IntN(mostAtOnce); want > 0; want-- {
-		if k := pick(random, t.kinds); !k.costly || !slices.ContainsFunc(drawn, isCostly) {
-			drawn = append(drawn, k)
-		}
-	}
+	drawn := t.deck.deal(random)
 	if slices.ContainsFunc(drawn, isCostly) {
 		t.awaitWhole(ctx)
 	}
@@ -100,17 +96,21 @@ type fault struct {
 
 // announce enters the fault in the record. Only the mounts among victims may get errors because of it.
 func (f *fault) announce(victims []*node, format string, args ...any) (ended func()) {
-	what := f.kind + " " + fmt.Sprintf(format, args...)
-	f.say("%s", what)
-	f.mu.Lock()
-	f.report.Faults[f.kind]++
-	f.mu.Unlock()
-	notice := Notice{What: what}
+	notice := Notice{What: fmt.Sprintf(format, args...)}
 	for _, n := range victims {
 		if n.Role == cluster.RoleMount {
 			notice.Excuses = append(notice.Excuses, n.Name)
 		}
 	}
+	return f.post(notice)
+}
+
+func (f *fault) post(notice Notice) (ended func()) {
+	notice.What = f.kind + " " + notice.What
+	f.say("%s", notice.What)
+	f.mu.Lock()
+	f.report.Faults[f.kind]++
+	f.mu.Unlock()
 	ended = f.load.announce(notice)
 	time.Sleep(between(f.random, 0, 5*time.Millisecond))
 	return ended
@@ -133,7 +133,7 @@ func (f *fault) victim() *node {
 	case draw < 7:
 		return pick(f.random, f.withRole(cluster.RoleBlock))
 	case draw < 9:
-		return f.leaderOr(meta)
+		return f.leaderOr(int(paddock.Control), meta)
 	}
 	return meta
 }
@@ -158,4 +158,29 @@ func names(nodes []*node) string {
 		all[i] = n.Name
 	}
 	return strings.Join(all, ",")
+}
+
+// spells remembers when something was going on.
+type spells struct {
+	mu       sync.Mutex
+	underWay int
+	endedAt  time.Time
+}
+
+func (s *spells) begin() (end func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.underWay++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.underWay, s.endedAt = s.underWay-1, time.Now()
+	}
+}
+
+// since reports whether it has been going on at any time from then until now.
+func (s *spells) since(then time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.underWay > 0 || s.endedAt.After(then)
 }

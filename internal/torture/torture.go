@@ -69,6 +69,8 @@ const (
 	ruleAlive history.Rule = "alive"
 	// ruleHeals is broken by a cluster that stays degraded, or a call that stays hung, with no fault left.
 	ruleHeals history.Rule = "heals"
+	// ruleStops is broken by a server that carries on after a failed sync.
+	ruleStops history.Rule = "stops"
 	// ruleRepairable is broken by a finding of the checker or the scrubber.
 	ruleRepairable history.Rule = "repairable"
 	// ruleReclaims is broken by space that outlives every file.
@@ -82,9 +84,11 @@ type torture struct {
 	dir, evidence string
 	nodes         []*node
 	network       *network
-	kinds         []kind
+	deck          deck
 	// draining is held for a role while one of its servers is being drained.
 	draining map[string]*sync.Mutex
+	// These say when ENOSPC, and a bad copy, are to be expected.
+	fullDisks, rotten spells
 	// stop ends the run at the first violation.
 	stop context.CancelFunc
 
@@ -122,17 +126,18 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	defer stop()
 	t.stop = stop
 
+	for _, n := range t.Cluster.Nodes {
+		t.nodes = append(t.nodes, &node{Node: n, t: t})
+	}
 	var err error
 	if t.network, err = newNetwork(t.Cluster.Nodes); err != nil {
 		return nil, err
 	}
 	defer t.network.close()
-	for _, n := range t.Cluster.Nodes {
-		t.nodes = append(t.nodes, &node{Node: n, t: t})
-	}
-	if t.kinds, err = t.chooseKinds(); err != nil {
+	if t.deck.kinds, err = t.chooseKinds(); err != nil {
 		return nil, err
 	}
+	t.fitDrives()
 	if err := os.MkdirAll(t.evidence, 0o755); err != nil {
 		return nil, err
 	}

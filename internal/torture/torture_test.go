@@ -60,3 +60,12 @@ func TestANodeThatEndsUnaskedFailsTheRunAndLeavesEvidence(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The fault reads the store's logs as they are written, so a change to their format would silently disarm it.
+func TestALeaderIsCaughtInTheMiddleOfACommit(t *testing.T) {
+	t.Parallel()
+	result := clustertest.Start(t).Run("torture", "--duration", "5s", "--faults", "mid-commit", "--json")
+	if r := report(t, result); !r.Passed || r.Faults["mid-commit"] == 0 {
+		t.Fatalf("%+v\n%s", r, result.Stderr)
+	}
+}

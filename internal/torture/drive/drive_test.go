@@ -1,0 +1,74 @@
+package drive_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/paddockfs/paddock/internal/torture/drive"
+)
+
+func openOnDrive(t *testing.T) (*drive.Drive, *os.File) {
+	d := drive.New(filepath.Join(t.TempDir(), "disk"))
+	path, detach, err := d.Attach(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(detach)
+	file, err := os.Create(filepath.Join(path, "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { file.Close() })
+	return d, file
+}
+
+func TestAFullDriveRefusesOnlyWritesThatNeedRoom(t *testing.T) {
+	d, file := openOnDrive(t)
+	page := bytes.Repeat([]byte{1}, 4096)
+	write := func(offset int64, want error) {
+		t.Helper()
+		if _, err := file.WriteAt(page, offset); !errors.Is(err, want) {
+			t.Fatalf("the write at %d gave %v, not %v", offset, err, want)
+		}
+	}
+	write(0, nil)
+	makeRoom := d.Fill(0)
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(file.Name(), &stat); err != nil || stat.Bavail != 0 {
+		t.Fatalf("%d blocks are free: %v", stat.Bavail, err)
+	}
+	write(0, nil)
+	write(4096, syscall.ENOSPC)
+	makeRoom()
+	write(4096, nil)
+}
+
+func TestOnlyTheNextSyncFails(t *testing.T) {
+	d, file := openOnDrive(t)
+	undo := d.FailOneSync()
+	if first, second := file.Sync(), file.Sync(); !errors.Is(first, syscall.EIO) || second != nil || !undo() {
+		t.Fatalf("the syncs gave %v and %v", first, second)
+	}
+}
+
+func TestATrappedWriteLandsOnlyOnceItIsReleased(t *testing.T) {
+	d, file := openOnDrive(t)
+	sprung, release := d.Trap(func(written []byte) bool { return string(written) == "b" })
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		file.WriteString("a")
+		file.WriteString("b")
+	}()
+	<-sprung
+	before, _ := os.ReadFile(filepath.Join(d.Dir, "file"))
+	release()
+	<-written
+	if after, _ := os.ReadFile(filepath.Join(d.Dir, "file")); string(before) != "a" || string(after) != "ab" {
+		t.Fatalf("the file held %q, and then %q", before, after)
+	}
+}
