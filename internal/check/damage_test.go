@@ -173,6 +173,18 @@ var damages = []damage{
 	{name: "seal below published bytes", kind: check.UnfinishedFence, plant: func(f *farm) {
 		edit(f, schema.ArenaKey(f.piece("top").Arena), func(a *schema.Arena) { a.Sealed = 0 })
 	}},
+	{name: "prepared transaction that does not decode", kind: check.UnfinishedTransaction, plant: func(f *farm) {
+		f.leaveTransaction(prepared, 1, 2, garbage)
+	}},
+	{name: "prepared transaction that no partition can decide", kind: check.UnfinishedTransaction, plant: func(f *farm) {
+		f.leaveTransaction(prepared, f.inodes["a"].Partition(), 900, removalOf(f.entryKey("a/small")))
+	}},
+	{name: "decision that does not decode", kind: check.UnfinishedTransaction, plant: func(f *farm) {
+		f.leaveTransaction(decided, paddock.Control, paddock.Control, garbage)
+	}},
+	{name: "decision that no partition can hear", kind: check.UnfinishedTransaction, plant: func(f *farm) {
+		f.leaveTransaction(decided, 1, 1, decisionFor(900))
+	}},
 	{name: "wrong count of inodes", kind: check.WrongAccount, plant: func(f *farm) { f.add(schema.InodeCount.Key(1), 7) }},
 	{name: "wrong count of bytes", kind: check.WrongAccount, plant: func(f *farm) { f.add(schema.OwnedBytes.Key(0), -7) }},
 	{name: "inode numbers about to be used again", kind: check.WrongAccount, plant: func(f *farm) {

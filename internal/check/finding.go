@@ -115,6 +115,8 @@ func (q *inquiry) apply(subject Subject) {
 		q.owner(k, q.tx.Get(k))
 	case fenceRule:
 		q.fence(k)
+	case transactionRule:
+		q.transaction(k, q.tx.Get(k))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/data"
@@ -82,7 +81,10 @@ func (c *checker) run(ctx context.Context) error {
 	if err := awaitBlockServers(ctx, c.router, c.Log); err != nil {
 		return err
 	}
-	steps := []func(context.Context, *round) error{c.checkTransactions, c.checkTree, c.checkArenas}
+	if err := c.awaitDecisions(ctx); err != nil {
+		return err
+	}
+	steps := []func(context.Context, *round) error{c.checkTree, c.checkArenas}
 	if c.VerifyData {
 		steps = append(steps, c.checkData)
 	}
@@ -226,9 +228,6 @@ func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, 
 
 // repairOne says too whether the finding's piece turned out to be unreadable.
 func (c *checker) repairOne(ctx context.Context, f Finding) (_ *mendReply, lost bool, err error) {
-	if f.Kind == UnfinishedTransaction {
-		return nil, false, fmt.Errorf("only the store can decide it: %w", syscall.ENOTSUP)
-	}
 	request := &mendRequest{Finding: f, Checker: c.lease.Epoch()}
 	if f.Kind != MissingExtent && f.Kind != DoubleOwned {
 		// A copy on which the piece is dead cannot be mended, but the piece can move.

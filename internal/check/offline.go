@@ -83,22 +83,19 @@ func awaitBlockServers(ctx context.Context, router *route.Router, log *slog.Logg
 	}
 }
 
-// checkTransactions gives the store time to decide what it has prepared. A scan would only wait on the same keys.
-func (c *checker) checkTransactions(ctx context.Context, r *round) error {
+// awaitDecisions gives the store time to finish what it has prepared. A scan would only wait on the
+// same keys, and a damaged decision may be dropped only when no part is left to ask for it.
+func (c *checker) awaitDecisions(ctx context.Context) error {
 	deadline := time.Now().Add(serverPatience)
-	for p := range paddock.Partition(c.partitions) {
-		for {
-			status, err := route.Call(ctx, c.router, p, store.GetStatus, &wire.Empty{})
-			if err != nil {
-				return err
-			}
-			if int(p) >= len(status.Partitions) || status.Partitions[p].Undecided == 0 {
-				break
-			}
-			if time.Now().After(deadline) || !wait.For(ctx, pollPause) {
-				c.gather(r, &sliceReply{Findings: []Finding{{Kind: UnfinishedTransaction, Detail: fmt.Sprintf("partition %d has prepared one that nobody decides", p)}}})
-				break
-			}
+	for p := 0; p < c.partitions; {
+		status, err := route.Call(ctx, c.router, paddock.Partition(p), store.GetStatus, &wire.Empty{})
+		switch {
+		case err != nil:
+			return err
+		case p >= len(status.Partitions) || status.Partitions[p].Undecided == 0:
+			p++
+		case time.Now().After(deadline) || !wait.For(ctx, pollPause):
+			return fmt.Errorf("partition %d cannot learn the outcome of a transaction; see that the metadata servers reach one another", p)
 		}
 	}
 	return nil

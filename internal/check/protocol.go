@@ -49,7 +49,7 @@ const (
 	WrongCount                        // of subdirectories or attributes
 	WronglyCondemned                  // something in use is listed as unlinked or dead
 	UnfinishedFence                   // a fence is recorded, but not in force everywhere
-	UnfinishedTransaction             // a transaction is prepared, and nobody decides it
+	UnfinishedTransaction             // a transaction is half done, and no leader can finish it
 	UnrecordedArena                   // files use an arena that only block servers know
 	BadCopy                           // a copy of a piece is missing or corrupt, and another is sound
 	LostData                          // no copy of a piece is sound
@@ -70,6 +70,7 @@ const (
 	entryRule
 	ownerRule
 	fenceRule
+	transactionRule
 	// The evidence for these lies partly outside any one transaction.
 	pieceRule
 	arenaRule

@@ -118,3 +118,11 @@ func (q *inquiry) fence(k store.Key) {
 			"epoch %d is fenced, but partition %d does not refuse it", epoch, k.Partition())
 	}
 }
+
+// transaction is the rule that the store can finish a transaction that it has begun. One that it cannot is given up,
+// and whatever it did in other partitions is then for the other rules to square.
+func (q *inquiry) transaction(k store.Key, value []byte) {
+	if why := store.WhyStranded(k, value, q.partitions); value != nil && why != nil {
+		q.find(UnfinishedTransaction, func() { q.tx.Delete(k) }, "partition %d cannot finish %q: %v", k.Partition(), k, why)
+	}
+}

@@ -196,12 +196,12 @@ func (s *sieve) owners(ctx context.Context) error {
 // ledger goes through the tables that do not grow with the number of files.
 func (s *sieve) ledger(ctx context.Context) error {
 	for _, table := range ledgerTables {
-		rows := s.snapshot.Iterate(table.In(s.Partition))
-		for rows.Next() {
-			k, value := rows.Key(), rows.Value()
-			s.try(recordRule, k, func(q *inquiry) { q.record(k, value) })
+		if err := s.tryRows(table.In(s.Partition), recordRule, (*inquiry).record); err != nil {
+			return err
 		}
-		if err := rows.Close(); err != nil {
+	}
+	for _, rows := range store.Transactions(s.Partition) {
+		if err := s.tryRows(rows, transactionRule, (*inquiry).transaction); err != nil {
 			return err
 		}
 	}
@@ -211,6 +211,15 @@ func (s *sieve) ledger(ctx context.Context) error {
 		s.try(fenceRule, k, func(q *inquiry) { q.fence(k) })
 	}
 	return err
+}
+
+func (s *sieve) tryRows(in store.Range, r rule, apply func(*inquiry, store.Key, []byte)) error {
+	rows := s.snapshot.Iterate(in)
+	for rows.Next() {
+		k, value := rows.Key(), rows.Value()
+		s.try(r, k, func(q *inquiry) { apply(q, k, value) })
+	}
+	return rows.Close()
 }
 
 // fencedEpochs reads a page to a transaction, because mounts may be joining all the while.

@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -183,20 +181,21 @@ func encode(record msgp.Marshaler) []byte {
 	return value
 }
 
-// eachRecord visits every record of one of the store's tables that are keyed by txID.
+// eachRecord visits every record of one of the store's tables that are keyed by txID, but for the stranded.
 func eachRecord[R any](l *leader, table byte, visit func(txID, *R)) error {
-	prefix := ownKey(l.term.Partition, table)
-	for rest := Prefix(prefix); rest.From < rest.To; {
+	for rest := Prefix(ownKey(l.term.Partition, table)); rest.From < rest.To; {
 		pairs, end, err := l.loadRange(rest, 1024)
 		if err != nil {
 			return err
 		}
 		for _, p := range pairs {
-			id, record := txID{}, new(R)
-			_, badKey := binary.Decode([]byte(p.Key[len(prefix):]), binary.BigEndian, &id)
-			if _, badValue := any(record).(msgp.Unmarshaler).UnmarshalMsg(p.Value); badKey != nil || badValue != nil {
-				return fmt.Errorf("%q: %w: %v", p.Key, paddock.ErrCorrupt, errors.Join(badKey, badValue))
+			if err := WhyStranded(p.Key, p.Value, l.store.Partitions()); err != nil {
+				l.store.config.Log.Error(`a transaction cannot be finished; run "paddock fsck --repair"`, "partition", l.term.Partition, "error", err)
+				continue
 			}
+			id, _ := idIn(p.Key)
+			record := new(R)
+			any(record).(msgp.Unmarshaler).UnmarshalMsg(p.Value)
 			visit(id, record)
 		}
 		rest.From = end

@@ -11,6 +11,9 @@ func (k Key) Partition() paddock.Partition {
 	return paddock.Partition(k[0])<<8 | paddock.Partition(k[1])
 }
 
+// tableAt is the byte of one of the store's own keys that names its table.
+const tableAt = 3
+
 // ownKey returns one of the store's own keys.
 func ownKey(p paddock.Partition, table byte, rest ...byte) Key {
 	return Key(append([]byte{byte(p >> 8), byte(p), 0, table}, rest...))
