@@ -45,6 +45,7 @@ func (v *volume) vacate(arena paddock.ArenaID, h *holding, c cell) {
 	if k := h.chunkOf(c); k != 0 && !h.held.overlaps(c.bytes()) && !h.claimed.overlaps(c.bytes()) {
 		v.log(record{recordPlace, arena, uint32(c), 0})
 		v.open.freed = append(v.open.freed, k)
+		v.ragged.discount(arenaCell{arena, c})
 	}
 }
 

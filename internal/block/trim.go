@@ -9,12 +9,15 @@ import (
 
 // Punching a hole holds up every write to the same file, so a server that mounts
 // are writing to waits for room to be used again, or for the rest of a cell to die.
-// One that is idle or short of room gives it back at once.
+// One that is idle or short of room gives it back at once. One whose dead bytes
+// are more than a share of those that it holds waits only for a batch of deletes to end.
 const (
-	warmTime   = 10 * time.Second
-	raggedTime = 30 * time.Second
-	idleTime   = 500 * time.Millisecond
-	scantBytes = 256 << 20
+	warmTime     = 10 * time.Second
+	raggedTime   = 30 * time.Second
+	bloatedTime  = 2 * time.Second
+	bloatedShare = 4
+	idleTime     = 500 * time.Millisecond
+	scantBytes   = 256 << 20
 
 	upkeepPause   = 250 * time.Millisecond
 	chunksPerTrim = 4
@@ -30,33 +33,52 @@ type arenaCell struct {
 // raggedCells is a queue of cells whose chunks may have pages that hold nothing.
 type raggedCells struct {
 	queue []arenaCell
-	since map[arenaCell]time.Time
+	cells map[arenaCell]raggedCell
+	// deadBytes is the sum over cells.
+	deadBytes uint64
 }
 
-func (q *raggedCells) add(c arenaCell) {
-	if q.since == nil {
-		q.since = map[arenaCell]time.Time{}
+type raggedCell struct {
+	since     time.Time
+	deadBytes uint64 // no less than a trim would give back
+}
+
+func (q *raggedCells) add(c arenaCell, deadBytes uint64) {
+	if q.cells == nil {
+		q.cells = map[arenaCell]raggedCell{}
 	}
-	if _, queued := q.since[c]; !queued {
-		q.queue, q.since[c] = append(q.queue, c), time.Now()
+	ragged, queued := q.cells[c]
+	if !queued {
+		q.queue, ragged.since = append(q.queue, c), time.Now()
+	}
+	q.cells[c] = raggedCell{ragged.since, ragged.deadBytes + deadBytes}
+	q.deadBytes += deadBytes
+}
+
+// discount notes that the cell's dead bytes take no more room. It keeps its place in the queue.
+func (q *raggedCells) discount(c arenaCell) {
+	if ragged, queued := q.cells[c]; queued {
+		q.deadBytes -= ragged.deadBytes
+		q.cells[c] = raggedCell{since: ragged.since}
 	}
 }
 
 func (q *raggedCells) takeStale(by time.Time) (c arenaCell, ok bool) {
-	if len(q.queue) == 0 || q.since[q.queue[0]].After(by) {
+	if len(q.queue) == 0 || q.cells[q.queue[0]].since.After(by) {
 		return c, false
 	}
 	c, q.queue = q.queue[0], q.queue[1:]
-	delete(q.since, c)
+	q.discount(c)
+	delete(q.cells, c)
 	return c, true
 }
 
 // tidy sees to the room of bytes that are not held: a cell with none held gives up its chunk, and others are trimmed later.
 func (v *volume) tidy(arena paddock.ArenaID, h *holding, r Range) {
-	for c := range r.cells() {
+	for c, part := range r.cells() {
 		v.vacate(arena, h, c)
 		if h.chunkOf(c) != 0 && v.disk.Sparse() && !h.held.covers(c.bytes()) {
-			v.ragged.add(arenaCell{arena, c})
+			v.ragged.add(arenaCell{arena, c}, part.Length())
 			v.upkeepWanted.Ring()
 		}
 	}
@@ -90,7 +112,7 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		v.mu.Lock()
 		busy := began.Sub(v.writtenAt) < idleTime && v.diskFree > scantBytes
 		if busy {
-			warmBy, raggedBy = began.Add(-warmTime), began.Add(-raggedTime)
+			warmBy, raggedBy = began.Add(-warmTime), began.Add(-v.raggedPatience())
 		}
 		rewrite := len(v.chain) >= v.rewriteAt
 		runs := v.pool.takeStale(warmBy, chunksPerTrim)
@@ -112,6 +134,13 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		}
 	}
 	return false, err
+}
+
+func (v *volume) raggedPatience() time.Duration {
+	if v.ragged.deadBytes > v.heldBytes/bloatedShare {
+		return bloatedTime
+	}
+	return raggedTime
 }
 
 func (v *volume) cool(runs []Range) error {

@@ -128,6 +128,30 @@ func TestDiscardedNeighboursGiveBackTheirPages(t *testing.T) {
 	})
 }
 
+func TestABusyServerTrimsSoonOnlyIfMuchIsDead(t *testing.T) {
+	const pieceBytes = 16 * pageBytes
+	for every, wantTrimmed := range map[int]bool{2: true, 16: false} {
+		inRack(t, func(r *rack) {
+			n := r.start("block1", memdisk.New(2*scantBytes))
+			n.open(1, 1)
+			n.open(2, 1)
+			pieces := packed(64, pieceBytes)
+			n.write(1, 1, pieces...)
+			full := n.disk.Allocated()
+			for i := 0; i < len(pieces); i += every {
+				n.discard(1, pieces[i])
+			}
+			for _, crumb := range packed(30, 1) {
+				n.write(2, 1, crumb)
+				time.Sleep(bloatedTime / 20)
+			}
+			if got := n.disk.Allocated(); got < full != wantTrimmed {
+				r.Errorf("with one piece in %d dead, %d bytes became %d", every, full, got)
+			}
+		})
+	}
+}
+
 func TestTrimmingThatACrashCutShortIsFinished(t *testing.T) {
 	inRack(t, func(r *rack) {
 		n := r.fresh("block1")

@@ -19,6 +19,8 @@ import (
 
 const (
 	renewalsPerLease = 10
+	// reportPause lets the opens that were under way at a new roll finish, so that its report is complete.
+	reportPause = 50 * time.Millisecond
 	// offlinePause is how often a mount asks whether the checker has finished.
 	offlinePause = 500 * time.Millisecond
 )
@@ -90,6 +92,8 @@ func (l *Lease) SquashesRoot() bool { return l.granted.SquashRoot }
 // Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
 func (l *Lease) Context() context.Context { return l.ctx }
 
+// keepAlive renews the lease. A reply with a new roll means that deleted space is
+// waiting for this mount's report, so one more renewal follows it soon.
 func (l *Lease) keepAlive() {
 	defer close(l.stopped)
 	ticker := time.NewTicker(l.granted.Lease / renewalsPerLease)
@@ -97,9 +101,13 @@ func (l *Lease) keepAlive() {
 	request := &api.RenewRequest{Epoch: l.Epoch()}
 	var roll uint64
 	var rolledAt time.Time
+	var soon <-chan time.Time
 	for {
+		regular := false
 		select {
 		case <-ticker.C:
+			regular = true
+		case <-soon:
 		case <-l.ctx.Done():
 			return
 		}
@@ -111,8 +119,11 @@ func (l *Lease) keepAlive() {
 			request.Roll = roll
 		}
 		reply, err := route.Call(l.ctx, l.router, paddock.Control, api.Renew, request)
-		if l.Notice(err) == nil {
-			roll, rolledAt = reply.Roll, time.Now()
+		if l.Notice(err) != nil {
+			continue
+		}
+		if roll, rolledAt = reply.Roll, time.Now(); regular && roll != request.Roll {
+			soon = time.After(reportPause)
 		}
 	}
 }

@@ -24,7 +24,7 @@ const (
 func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 	b := r.watch.follow(term, r.store, p, schema.DeadPieces)
 	b.drain(term, deadPause, func(keys []store.Key) {
-		spread(term, keys, piecesPerBatch, deadPause, func(batch []store.Key) {
+		spread(term, keys, piecesPerBatch, deadPause/2, func(batch []store.Key) {
 			if err := r.forward(term, p, batch); err != nil {
 				r.trouble(term, "discard dead pieces", err)
 				b.add(batch...)

@@ -87,6 +87,22 @@ func TestDeletedTruncatedAndOverwrittenBytesComeBack(t *testing.T) {
 	})
 }
 
+func TestEndlessCreateAndDeleteHoldsLittleBeyondTheLiveData(t *testing.T) {
+	const perSecond, standing, length = 10, 100, 5000
+	run(t, func(c *sim.Cluster, a, _ *sim.Mount) {
+		for i := range 3 * standing {
+			c.Must(a.WriteFile(fmt.Sprint(i), contents(byte(i), length)))
+			if i >= standing {
+				c.Must(a.Unlink(fmt.Sprint(i - standing)))
+			}
+			if held, live := c.LiveBytes(), uint64(copies*standing*length); held > live*7/5 {
+				t.Fatalf("after %d files, %d bytes are held for %d", i, held, live)
+			}
+			time.Sleep(time.Second / perSecond)
+		}
+	})
+}
+
 func TestAnOpenFileOutlivesItsNameAndHoldsUpNoOther(t *testing.T) {
 	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
 		c.Must(a.WriteFile("held", contents(1, 5000)))

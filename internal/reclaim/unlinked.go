@@ -3,7 +3,6 @@ package reclaim
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +20,10 @@ const (
 	// openGrace is how long an inode can still be opened after its last name goes,
 	// so that whoever looked the name up just before a rename replaced it does not fail.
 	openGrace = time.Second
-	// A round is freed over as long as it took to gather, up to maxSpread, because a burst would delay the foreground.
+	// Each round has the inodes that were unlinked in one roundPause, or more if the rounds before it are held up.
+	roundPause   = 500 * time.Millisecond
+	roundsAtOnce = 6
+	// Rounds are freed in turn, each over half as long as it took to gather, up to maxSpread, because a burst would delay the foreground.
 	maxSpread = 3 * time.Second
 	// inodesPerTransaction are freed together, and transactionsAtOnce overlap when the leader is behind.
 	inodesPerTransaction = 128
@@ -35,29 +37,42 @@ type unlinked struct {
 }
 
 // freeUnlinked frees p's unlinked inodes for as long as this server leads it.
+// A round spends most of its time waiting, so the next ones begin meanwhile.
 func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 	b := r.watch.follow(term, r.store, p, schema.UnlinkedInodes)
-	var freeing sync.WaitGroup // the last round, while the next waits for its census
-	defer freeing.Wait()
-	b.drain(term, openGrace, func(keys []store.Key) {
-		began := time.Now()
-		listed, open, err := r.closeAndCount(term, p, keys)
-		if err != nil {
-			r.trouble(term, "list unlinked inodes", err)
-			b.add(keys...)
-			return
+	var rounds errgroup.Group
+	rounds.SetLimit(roundsAtOnce)
+	defer rounds.Wait()
+	turn, lastBegan := make(chan struct{}, 1), time.Now()
+	b.drain(term, roundPause, func(keys []store.Key) {
+		over := min(time.Since(lastBegan)/2, maxSpread)
+		lastBegan = time.Now()
+		rounds.Go(func() error {
+			unheld := r.awaitUnheld(term, p, b, keys)
+			turn <- struct{}{}
+			defer func() { <-turn }()
+			spread(term, unheld, inodesPerTransaction, over, func(batch []unlinked) { b.add(r.free(term, p, batch)...) })
+			return nil
+		})
+	})
+}
+
+// awaitUnheld returns the inodes that nobody has open, or ever will. It puts the others back for a later round.
+func (r *reclaimer) awaitUnheld(ctx context.Context, p paddock.Partition, b *backlog, keys []store.Key) []unlinked {
+	if !wait.For(ctx, openGrace-roundPause) {
+		return nil
+	}
+	listed, open, err := r.closeAndCount(ctx, p, keys)
+	if err != nil {
+		r.trouble(ctx, "list unlinked inodes", err)
+		b.add(keys...)
+		return nil
+	}
+	return slices.DeleteFunc(listed, func(u unlinked) bool {
+		if open[u.inode] {
+			b.add(schema.UnlinkedKey(u.inode))
 		}
-		listed = slices.DeleteFunc(listed, func(u unlinked) bool {
-			if open[u.inode] {
-				b.add(schema.UnlinkedKey(u.inode))
-			}
-			return open[u.inode]
-		})
-		over := min(openGrace+time.Since(began), maxSpread)
-		freeing.Wait()
-		freeing.Go(func() {
-			spread(term, listed, inodesPerTransaction, over, func(batch []unlinked) { b.add(r.free(term, p, batch)...) })
-		})
+		return open[u.inode]
 	})
 }
 
