@@ -153,8 +153,9 @@ sync took. Each repeat now waits 10 ms.
 
 Found by the audit, with no fault. While one mount had a `truncate` under way, `stat` there gave a size that another mount had already replaced. A trace cleared
 the cache: we answered size 32, and the caller got 31 with the mtime of our answer. The kernel keeps its own size during a truncation. Such a `stat` now waits
-for the truncation and asks again. In a loop that does nothing else, 116 of 8,685 were stale before and 1 of 6,771 after. The rest cannot be cured from a mount, since the
-kernel stops listening before it tells us of the truncation. It is in `docs/posix.md`.
+for the truncation and asks again. In a loop that does nothing else, 116 of 8,685 were stale before and 1 of 6,771 after. We thought that the rest could not be cured, since the
+kernel stops listening before it tells us of the truncation. But a toy filesystem showed that it only ever *lowers* our answer to the size that it holds. So it is
+enough to see, before answering, that it holds a fresh one (`mount/sizes.go`). A sharper test, which failed within 28 rounds in five runs of five, now passes.
 
 ## The race detector crashed in the simulation
 
@@ -225,5 +226,5 @@ follow a move by another node. Files keep their twins, which no longer need the 
 ## `sendfile` gave a file's old end, and a reader had only 20 ms to finish with its padding
 
 Found by a directed test. While a size was being admitted, the kernel set aside the look-up that brought it, so an `open` beside a cached reader was followed by a
-`sendfile` of the old length. The mount now reopens the file itself, which drops the pages and delivers the size (`mount/reopen.go`). Reads get the half second
+`sendfile` of the old length. The mount now reopens the file itself, which drops the pages and delivers the size (`mount/visitors.go`). Reads get the half second
 that the cache already assumes. [mount.md](mount.md#a-cached-page-that-its-file-outgrows) says why no design with cached pages can do without it.

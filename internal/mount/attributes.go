@@ -1,11 +1,14 @@
 package mount
 
 import (
+	"context"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 )
@@ -24,16 +27,11 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
-	f := fs.files.get(in.Fh())
-	if f != nil {
+	if f := fs.files.get(in.Fh()); f != nil {
 		answer.Attr, err = f.Attr(r.ctx)
-	} else if answer, err = fs.client.Stat(r.ctx, r.inode); err == nil && fs.resizes.outwait(r.ctx, r.inode, thread(in.Pid)) {
-		answer, err = fs.client.Stat(r.ctx, r.inode)
-	}
-	if f != nil {
-		fs.holdBackSize(&answer.Attr)
-	} else if err == nil {
-		err = fs.awaitSize(r.ctx, answer.Attr)
+		fs.tell(&answer.Attr)
+	} else {
+		answer, err = fs.stat(r.ctx, r.inode)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	status := r.end(err)
@@ -41,6 +39,19 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.SetTimeout(answer.AttrLasts)
 	}
 	return status
+}
+
+// stat returns attributes once the kernel can be trusted with their size.
+func (fs *filesystem) stat(ctx context.Context, inode paddock.Inode) (client.Answer, error) {
+	answer, err := fs.client.Stat(ctx, inode)
+	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return answer, err
+	}
+	defer fs.sizes.told(&answer.Attr)
+	if err := fs.awaitSize(ctx, answer.Attr); err != nil {
+		return answer, err
+	}
+	return answer, fs.catchUp(ctx, &answer.Attr)
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -52,7 +63,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	if request.Set&api.SetSize != 0 {
-		defer fs.resizes.begin(r.inode, thread(in.Pid))()
+		defer fs.sizes.resizing(r.inode)()
 	}
 	var attr api.Attr
 	var err error
@@ -64,7 +75,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if request.Set&api.SetSize != 0 {
 		fs.growth.extended(r.inode, attr.Size)
 	}
-	fs.holdBackSize(&attr)
+	fs.tell(&attr)
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

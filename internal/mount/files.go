@@ -25,7 +25,7 @@ type openFile struct {
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if fs.reopener.wanted(&in.InHeader) != nil {
+	if fs.visitors.of(&in.InHeader) != nil {
 		out.OpenFlags = fuse.FOPEN_NOFLUSH // and no handle
 		return fuse.OK
 	}
@@ -52,7 +52,7 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
 	if err == nil {
 		attr := handle.LastAttr()
-		fs.holdBackSize(&attr)
+		fs.tell(&attr)
 		fillEntry(&out.EntryOut, &attr)
 		fs.opened(handle, in.Flags, &out.OpenOut)
 	}
@@ -126,6 +126,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	}
 	err := f.WritePart(r.ctx, part)
 	fs.growth.extended(r.inode, in.Offset+uint64(len(data)))
+	if err == nil && !part.Mapped {
+		fs.sizes.written(r.inode, in.Offset+uint64(len(data)))
+	}
 	if err == nil && sync {
 		err = f.Sync(r.ctx)
 	}
@@ -151,7 +154,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	defer fs.resizes.begin(r.inode, thread(in.Pid))()
+	defer fs.sizes.resizing(r.inode)()
 	err := fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length)
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 		fs.growth.extended(r.inode, in.Offset+in.Length)
@@ -175,7 +178,7 @@ func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f := fs.files.remove(in.Fh)
 	if f == nil {
-		return // see reopener
+		return // a visitor's
 	}
 	fs.pages.closed(f)
 	if f.padded {

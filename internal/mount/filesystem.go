@@ -22,10 +22,10 @@ type filesystem struct {
 	nodes    *nodes
 	pages    *pages
 	growth   growth
-	reopener reopener
+	visitors visitors
 	linked   linked
 	trails   trails
-	resizes  resizes
+	sizes    *sizes
 	files    table[*openFile]
 	dirs     table[*openDir]
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
@@ -33,12 +33,12 @@ type filesystem struct {
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), nodes: newNodes(), pages: newPages(), trails: newTrails(), linked: newLinked()}
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), nodes: newNodes(), pages: newPages(), sizes: newSizes(), trails: newTrails(), linked: newLinked()}
 }
 
 // attach must be called before the first request is served.
 func (fs *filesystem) attach(device *fusedev.Device, mountpoint string) {
-	fs.reopener.mountpoint = mountpoint
+	fs.visitors.mountpoint = mountpoint
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })

@@ -21,7 +21,7 @@ import (
 // those that they hold, and only then is the kernel told.
 //
 // Opens, stats and locks wait for that. Other requests may hold locks that the
-// dropping needs (see reopener), so they are answered at once, with the old size.
+// dropping needs (see visitors), so they are answered at once, with the old size.
 type growth struct {
 	mu    sync.Mutex
 	files map[paddock.Inode]*paddedFile
@@ -121,13 +121,13 @@ func (fs *filesystem) awaitSize(ctx context.Context, attr api.Attr) error {
 }
 
 func (fs *filesystem) admit(f *paddedFile, size uint64) {
-	<-fs.reopen(f.handle)
+	fs.reopen(f.handle)
 	time.Sleep(cache.Slack)
 	fs.growth.mu.Lock()
 	f.size = max(f.size, size)
 	fs.growth.mu.Unlock()
 
-	<-fs.reopen(f.handle) // no reply to an open or a lock can carry the size
+	fs.reopen(f.handle) // no reply to an open or a lock can carry the size
 	fs.growth.mu.Lock()
 	defer fs.growth.mu.Unlock()
 	close(f.admitted)

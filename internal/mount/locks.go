@@ -54,7 +54,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	}
 	if version := f.LastAttr().Version; err == nil && f.lockedAt.Swap(version) != version {
 		// The last holder's bytes must not hide behind cached pages, or mapped ones.
-		<-fs.reopen(f.Handle)
+		fs.reopen(f.Handle)
 		_ = fs.awaitSize(context.Background(), f.LastAttr()) // the lock is taken, so the call must not give up
 	}
 	return r.endChange(err)

@@ -9,8 +9,8 @@ import (
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if handle := fs.reopener.wanted(in); handle != nil {
-		return fs.lookUpReopened(handle, out)
+	if v := fs.visitors.of(in); v != nil {
+		return fs.lookUpVisited(v, out)
 	}
 	r := fs.begin(cancel, in)
 	answer, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
@@ -21,7 +21,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err != nil {
 		return r.end(err)
 	}
-	if fs.holdBackSize(&answer.Attr) != nil {
+	if fs.tell(&answer.Attr) {
 		answer.AttrLasts = 0
 	}
 	fillEntry(out, &answer.Attr)
@@ -67,7 +67,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	attr, err := fs.client.Link(r.ctx, r.caller, fs.nodes.inode(in.Oldnodeid), r.inode, name)
-	fs.holdBackSize(&attr)
+	fs.tell(&attr)
 	fillEntry(out, &attr)
 	return r.endChange(err)
 }

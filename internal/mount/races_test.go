@@ -155,3 +155,31 @@ func TestPausedMountDoesNotAlsoWinTheRenameOfADirectoryThatItWasLent(t *testing.
 		t.Errorf("the second rename gave %v", err)
 	}
 }
+
+// One mount keeps truncating to a small size. Another sets a greater one, and then no
+// stat may show a small size that the other saw replaced.
+func TestAStatBesideATruncationShowsNoReplacedSize(t *testing.T) {
+	c := clustertest.Start(t, "--meta", "1")
+	put(t, c.Mount(1), "f", nil)
+	here, there := open(t, c.Mount(1), "f", os.O_WRONLY), open(t, c.Mount(2), "f", os.O_WRONLY)
+	const great = 1 << 30
+	var done atomic.Bool
+	var truncator sync.WaitGroup
+	defer truncator.Wait()
+	defer done.Store(true)
+	truncator.Go(func() {
+		for size := int64(1); !done.Load() && here.Truncate(size) == nil; size++ {
+			time.Sleep(time.Duration(size%8) * 300 * time.Microsecond)
+		}
+	})
+	stats := []func() (os.FileInfo, error){here.Stat, func() (os.FileInfo, error) { return os.Stat(here.Name()) }}
+	for round := range 500 {
+		before, err := there.Stat()
+		must(t, errors.Join(err, there.Truncate(great)))
+		after, err := stats[round%2]()
+		must(t, err)
+		if after.Size() < great && after.Size() <= before.Size() && before.Size() < great {
+			t.Fatalf("round %d: stat shows %d, though %d was replaced before it began", round, after.Size(), before.Size())
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	sizesRemembered = 1 << 14
+	// resizePause is the time between two looks at a kernel that is in the middle of a truncation.
+	resizePause = 2 * time.Millisecond
+	// maxPeeks bounds the looks at any other time. Each write makes the kernel set aside what it is offered, and a stat must not wait for a writer to rest.
+	maxPeeks = 8
+)
+
+// sizes knows, for the files that were lately in use, the least size that the kernel may hold.
+//
+// During a truncation or an allocation, Linux 7.3 gives stat(2) the lesser of our answer and the size that
+// it holds, which another node may have replaced long ago. Such a call may begin just after we have
+// answered. So an answer that the kernel might lower waits until the kernel is seen to be up to date.
+type sizes struct {
+	mu    sync.Mutex
+	files *simplelru.LRU[paddock.Inode, toldSize]
+}
+
+type toldSize struct {
+	least   uint64
+	version uint64 // the newest that was told
+	resizes int    // that are under way, and may yet leave any size
+}
+
+func newSizes() *sizes {
+	files, _ := simplelru.NewLRU[paddock.Inode, toldSize](sizesRemembered, nil) // fails only for a size below 1
+	return &sizes{files: files}
+}
+
+// update takes a file that is not remembered to have that size.
+func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	told, known := s.files.Get(inode)
+	if !known {
+		told.least = size
+	}
+	change(&told)
+	s.files.Add(inode, told)
+}
+
+func (s *sizes) told(attr *api.Attr) {
+	s.update(attr.Inode, attr.Size, func(t *toldSize) { t.least, t.version = min(t.least, attr.Size), max(t.version, attr.Version) })
+}
+
+// written notes a write, after which the kernel raises the size by itself.
+func (s *sizes) written(inode paddock.Inode, end uint64) {
+	s.update(inode, 0, func(t *toldSize) { t.least = max(t.least, end) })
+}
+
+// resizing notes a truncation or an allocation. Call the result once its size has been told.
+func (s *sizes) resizing(inode paddock.Inode) (answered func()) {
+	s.update(inode, 0, func(t *toldSize) { t.resizes++ })
+	return func() { s.update(inode, 0, func(t *toldSize) { t.resizes = max(t.resizes-1, 0) }) }
+}
+
+// held notes that the kernel was seen to hold the attributes.
+func (s *sizes) held(attr *api.Attr) {
+	s.update(attr.Inode, 0, func(t *toldSize) {
+		if t.version == attr.Version {
+			t.least = attr.Size
+		}
+	})
+}
+
+func (s *sizes) of(inode paddock.Inode) (told toldSize) {
+	s.update(inode, 0, func(t *toldSize) { told = *t })
+	return told
+}
+
+// tell readies attributes for a reply, and reports whether it had to hold their size back.
+func (fs *filesystem) tell(attr *api.Attr) (heldBack bool) {
+	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
+		return false
+	}
+	heldBack = fs.holdBackSize(attr) != nil
+	fs.sizes.told(attr)
+	return heldBack
+}
+
+// catchUp returns once the kernel holds no size that is older than the attributes, if it might prefer one to theirs.
+func (fs *filesystem) catchUp(ctx context.Context, attr *api.Attr) error {
+	for peeks := 0; peeks < maxPeeks; {
+		told := fs.sizes.of(attr.Inode)
+		if told.resizes == 0 && told.least >= attr.Size {
+			return nil
+		}
+		if done, err := fs.offerNewer(ctx, attr); done || err != nil {
+			return err
+		}
+		if fs.sizes.of(attr.Inode).resizes == 0 {
+			peeks++
+		} else if !wait.For(ctx, resizePause) {
+			return paddock.ErrUnavailable
+		}
+	}
+	return nil
+}
+
+// offerNewer offers the kernel the file's latest attributes, and reports whether it then holds those or the given ones.
+func (fs *filesystem) offerNewer(ctx context.Context, attr *api.Attr) (taken bool, err error) {
+	var latest api.Attr
+	held, unseen := fs.peek(func() (api.Attr, error) {
+		latest, err = fs.client.GetAttr(ctx, attr.Inode)
+		return latest, err
+	})
+	if unseen != nil {
+		return true, err // with no way to look, the answer is as good as it can be
+	}
+	changed := time.Unix(held.Ctime.Sec, int64(held.Ctime.Nsec)).UnixNano()
+	for _, recent := range []api.Attr{latest, *attr} {
+		if changed == recent.Ctime && held.Size >= min(attr.Size, recent.Size) {
+			recent.Size = min(recent.Size, held.Size)
+			fs.sizes.held(&recent)
+			return true, nil
+		}
+	}
+	return false, nil
+}
