@@ -38,6 +38,9 @@ again: if it has moved, or the thread is gone, the call is over. Most files neve
 The odd `max_write` stays, for callers whose count cannot be read, and for io_uring, `io_submit` and `splice`, which are not counted.
 It costs a 1 MiB write one more request, of 4,095 bytes.
 
+A `pwritev2` with `RWF_DSYNC` must be published before the count moves, so for that call alone the mount adds up the caller's buffers, from `/proc/TID/mem`.
+Without `/proc`, FUSE leaves no way: a part of 256 fragments looks like a whole call of that length, and only a `max_write` of 256 bytes would tell them apart.
+
 ## The test, and what it does without the count
 
 `TestAWriteIsWhollyVisibleOrAbsent` closes duplicates of a descriptor while a thread writes, and watches the size from another mount.

@@ -64,6 +64,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
+		defer fs.growth.extending(r.inode, in.Size)()
 	}
 	var attr api.Attr
 	var err error
@@ -71,9 +72,6 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		attr, err = f.SetAttr(r.ctx, r.caller, request)
 	} else {
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
-	}
-	if request.Set&api.SetSize != 0 {
-		fs.growth.extended(r.inode, attr.Size)
 	}
 	fs.tell(&attr)
 	fillAttr(&out.Attr, &attr)

@@ -1,11 +1,15 @@
 package mount
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
+	"math"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -140,4 +144,54 @@ func readCount(f *os.File, read reading) (uint64, error) {
 		return 0, errors.Join(closed, err)
 	}
 	return strconv.ParseUint(field(text[:n], "syscw"), 10, 64)
+}
+
+// A syncedCall finds the last part of a direct write that must be published before it returns, which
+// is too soon for the count to tell. Only pwritev2(2), aio and io_uring can ask for that, with RWF_DSYNC.
+type syncedCall struct {
+	mu     sync.Mutex
+	thread thread
+	serial uint64
+	left   uint64 // of its bytes
+}
+
+// endsWith goes by the call's buffers, and if it cannot see them, by the part's length.
+func (s *syncedCall) endsWith(part *client.Part, writer thread) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	length := uint64(len(part.Data))
+	if part.Call == nil {
+		s.left = 0
+		return true
+	}
+	if s.left == 0 || s.thread != writer || s.serial != part.Call.Serial {
+		s.thread, s.serial, s.left = writer, part.Call.Serial, writer.vectoredBytes()
+	}
+	if s.left == 0 {
+		return length < maxPartBytes
+	}
+	s.left -= min(length, s.left)
+	return s.left == 0
+}
+
+// vectoredBytes returns the length of the pwritev2(2) that the thread waits in, or 0 if there is none to be seen.
+func (t thread) vectoredBytes() (total uint64) {
+	const maxBuffers, maxCallBytes = 1024, math.MaxInt32 &^ 4095 // the kernel's own limits
+	call, _ := t.awaitBlocked()
+	if call.number != unix.SYS_PWRITEV2 {
+		return 0
+	}
+	memory, err := os.Open(t.path("mem"))
+	if err != nil {
+		return 0
+	}
+	defer memory.Close()
+	buffers := make([]struct{ Address, Length uint64 }, min(call.args[2], maxBuffers))
+	if binary.Read(io.NewSectionReader(memory, int64(call.args[1]), int64(binary.Size(buffers))), binary.NativeEndian, buffers) != nil {
+		return 0
+	}
+	for _, buffer := range buffers {
+		total += buffer.Length
+	}
+	return min(total, maxCallBytes)
 }

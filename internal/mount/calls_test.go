@@ -31,13 +31,16 @@ func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
 		"a thousand fragments": {0, slices.Collect(slices.Chunk(memory[:3000], 3))},
 	} {
 		scenarios[name] = func(t *testing.T, here, there string) {
-			watchCalls(t, open(t, here, "f", os.O_CREATE|os.O_WRONLY|call.flags), filepath.Join(there, "f"), call.buffers)
+			watchCalls(t, open(t, here, "f", os.O_CREATE|os.O_WRONLY|call.flags), filepath.Join(there, "f"), call.buffers, 0)
 		}
+	}
+	scenarios["fragments that ask to be synced"] = func(t *testing.T, here, there string) {
+		watchCalls(t, open(t, here, "f", os.O_CREATE|os.O_WRONLY), filepath.Join(there, "f"), slices.Collect(slices.Chunk(memory[:3000], 3)), unix.RWF_DSYNC)
 	}
 	runScenarios(t, scenarios)
 }
 
-func watchCalls(t *testing.T, f *os.File, elsewhere string, buffers [][]byte) {
+func watchCalls(t *testing.T, f *os.File, elsewhere string, buffers [][]byte, flags int) {
 	const rounds = 5
 	fd, length := int(f.Fd()), int64(len(slices.Concat(buffers...)))
 	done := make(chan struct{})
@@ -55,7 +58,7 @@ func watchCalls(t *testing.T, f *os.File, elsewhere string, buffers [][]byte) {
 			case turns <- struct{}{}:
 			}
 			for range 2 {
-				if n, err := unix.Writev(fd, buffers); err != nil || int64(n) != length {
+				if n, err := unix.Pwritev2(fd, buffers, -1, flags); err != nil || int64(n) != length {
 					t.Errorf("wrote %d bytes of %d: %v", n, length, err)
 				}
 			}

@@ -22,6 +22,7 @@ type openFile struct {
 	lockedAt atomic.Uint64
 	// version is the file's when it was opened.
 	version uint64
+	synced  syncedCall
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -112,6 +113,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	f := fs.files.get(in.Fh)
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
 	if !part.Mapped {
+		defer fs.growth.extending(r.inode, in.Offset+uint64(len(data)))()
 		part.Append = in.Flags&syscall.O_APPEND != 0
 		part.Call = fs.threads.callOf(thread(in.Pid), len(data), f.direct)
 	}
@@ -120,12 +122,11 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		part.Call.CutShort = fs.device.Severed
 	}
 	// pwritev2(2) can ask this of a direct file, and no FSYNC will follow.
-	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && len(data) < maxPartBytes
+	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && f.synced.endsWith(&part, thread(in.Pid))
 	if sync {
 		part.Call = nil
 	}
 	err := f.WritePart(r.ctx, part)
-	fs.growth.extended(r.inode, in.Offset+uint64(len(data)))
 	if err == nil && !part.Mapped {
 		fs.sizes.written(r.inode, in.Offset+uint64(len(data)))
 	}
@@ -155,11 +156,10 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.sizes.resizing(r.inode)()
-	err := fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length)
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-		fs.growth.extended(r.inode, in.Offset+in.Length)
+		defer fs.growth.extending(r.inode, in.Offset+in.Length)()
 	}
-	return r.endChange(err)
+	return r.endChange(fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length))
 }
 
 // Lseek is asked only for SEEK_DATA and SEEK_HOLE.

@@ -34,6 +34,8 @@ type paddedFile struct {
 	readers int
 	// size may be told to the kernel, since no cached page is padded short of it.
 	size uint64
+	// coming is the size that a call through this mount is about to give the file.
+	coming uint64
 	// paged says that the kernel may have read pages since they were last dropped.
 	paged bool
 	// admitted is nil unless a size is being admitted, and closes once it has been.
@@ -70,9 +72,10 @@ func (g *growth) paging(inode paddock.Inode) {
 	g.update(inode, func(f *paddedFile) { f.paged = true })
 }
 
-// extended notes a call through this mount, after which the kernel raises the size by itself.
-func (g *growth) extended(inode paddock.Inode, size uint64) {
-	g.update(inode, func(f *paddedFile) { f.size = max(f.size, size) })
+// extending notes a call through this mount, after which the kernel raises the size by itself. The inode's lock allows one at a time.
+func (g *growth) extending(inode paddock.Inode, size uint64) (answered func()) {
+	g.update(inode, func(f *paddedFile) { f.coming = size })
+	return func() { g.update(inode, func(f *paddedFile) { f.coming = 0 }) }
 }
 
 // update does nothing unless the file is open through the page cache.
@@ -80,7 +83,7 @@ func (g *growth) update(inode paddock.Inode, change func(*paddedFile)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if f := g.files[inode]; f != nil {
-		f.size = min(f.size, f.handle.LastAttr().Size)
+		f.size = min(max(f.size, f.coming), f.handle.LastAttr().Size)
 		change(f)
 	}
 }

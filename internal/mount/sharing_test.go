@@ -184,9 +184,11 @@ func syncedWritesArePublished(t *testing.T, here, there string) {
 			expectContent(t, there, "f", want)
 		}
 	}
-	_, err := unix.Pwritev2(int(open(t, here, "g", os.O_CREATE|os.O_WRONLY).Fd()), [][]byte{randomBytes(5000)}, 0, unix.RWF_DSYNC)
-	must(t, err)
-	expectContent(t, there, "g", randomBytes(5000))
+	for _, size := range []int{5000, 255*4096 + 1, 3 << 20} {
+		_, err := unix.Pwritev2(int(open(t, here, "g", os.O_CREATE|os.O_WRONLY).Fd()), [][]byte{randomBytes(size)}, 0, unix.RWF_DSYNC)
+		must(t, err)
+		expectContent(t, there, "g", randomBytes(size))
+	}
 }
 
 func sharedMapIsPublished(t *testing.T, here, there string) {
