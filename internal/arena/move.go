@@ -158,10 +158,23 @@ func (p *pass) merge(into member, request *block.MergeRequest) (*block.MergeRepl
 	ctx, cancel := context.WithTimeout(p.ctx, mergeTimeout)
 	defer cancel()
 	reply, err := block.Merge.Call(ctx, p.client(into), request)
+	if err != nil || reply.CopiedBytes > 0 {
+		err = errors.Join(err, p.sweepIfGone(request.Arena))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", into.name, err)
 	}
 	return reply, nil
+}
+
+// sweepIfGone follows a merge, which may have brought back a copy of an arena that was dropped meanwhile.
+func (p *pass) sweepIfGone(id paddock.ArenaID) error {
+	return p.update(p.term.ctx, func(tx store.Tx) error {
+		if getArena(tx, id) == nil {
+			tx.Add(schema.SweepKey(id), 1)
+		}
+		return nil
+	})
 }
 
 // dismiss drops a copy that the record does not list. It first offers it to the listed
@@ -195,7 +208,7 @@ func (p *pass) dismissStrays(m member) error {
 	var first error
 	err := p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
 		if record == nil {
-			first = cmp.Or(first, p.update(p.ctx, func(tx store.Tx) error { tx.Add(schema.SweepKey(listed.Arena), 1); return nil }))
+			first = cmp.Or(first, p.sweepIfGone(listed.Arena))
 		} else if !slices.Contains(record.Copies, m.name) {
 			first = cmp.Or(first, p.dismiss(m, listed.Arena, record))
 		}

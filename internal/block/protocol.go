@@ -143,6 +143,8 @@ type DiscardRequest struct{ Arenas []ArenaRanges }
 type DiscardReply struct {
 	FreedBytes uint64
 	Copies     []Listed
+	// Boot is the run of the server that answers.
+	Boot uint64
 }
 
 // A DropRequest names an arena. If the arena's record is deleted, that is all it needs.

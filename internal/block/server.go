@@ -262,7 +262,7 @@ func (s *server) discard(_ context.Context, request *DiscardRequest) (*DiscardRe
 			return nil, err
 		}
 	}
-	reply := &DiscardReply{}
+	reply := &DiscardReply{Boot: s.boot}
 	for _, a := range request.Arenas {
 		reply.FreedBytes += s.volume.bury(a.Arena, a.Ranges)
 		reply.Copies = append(reply.Copies, s.volume.listed(a.Arena))

@@ -3,6 +3,8 @@ package reclaim
 import (
 	"context"
 	"fmt"
+	"iter"
+	"maps"
 	"sync"
 	"time"
 
@@ -78,27 +80,45 @@ func (r *reclaimer) discard(ctx context.Context, l layout, arenas []block.ArenaR
 			}
 		}
 	}
-	var mu sync.Mutex
-	var calls sync.WaitGroup
+	replies := askEach(maps.Keys(shares), func(server string) (*block.DiscardReply, error) {
+		reply, err := ask(ctx, r, l, server, block.Discard, &block.DiscardRequest{Arenas: shares[server]})
+		if err != nil {
+			r.trouble(ctx, "discard", err)
+		}
+		return reply, err
+	})
+	// A server that has restarted since may be on an older disk, and have caught up from a copy that had yet to hear.
+	since := askEach(maps.Keys(replies), func(server string) (*block.Description, error) {
+		return ask(ctx, r, l, server, block.Describe, &wire.Empty{})
+	})
 	outcomes := map[paddock.ArenaID]outcome{}
-	for server, share := range shares {
-		calls.Go(func() {
-			reply, err := ask(ctx, r, l, server, block.Discard, &block.DiscardRequest{Arenas: share})
-			if err != nil {
-				r.trouble(ctx, "discard", err)
-				return
-			}
-			freed.Add(float64(reply.FreedBytes))
-			mu.Lock()
-			defer mu.Unlock()
-			recordDiscards(outcomes, share, reply)
-		})
+	for server, reply := range replies {
+		if freed.Add(float64(reply.FreedBytes)); since[server] != nil && since[server].Boot == reply.Boot {
+			recordDiscards(outcomes, shares[server], reply)
+		}
 	}
-	calls.Wait()
 	for id, outcome := range outcomes {
 		r.candidates.consider(id, l.arenas[id], outcome.left)
 	}
 	return outcomes
+}
+
+// askEach calls the servers all at once, and returns the answers of those that gave one.
+func askEach[Reply any](servers iter.Seq[string], call func(server string) (*Reply, error)) map[string]*Reply {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	replies := map[string]*Reply{}
+	for server := range servers {
+		calls.Go(func() {
+			if reply, err := call(server); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[server] = reply
+			}
+		})
+	}
+	calls.Wait()
+	return replies
 }
 
 func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRanges, reply *block.DiscardReply) {

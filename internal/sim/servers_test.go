@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -152,6 +154,52 @@ func TestBlockServerThatForgotGetsItsCopiesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDiscardIsNotForgottenByADiskThatGoesBackWhileTheOtherCopyHasYetToHear(t *testing.T) {
+	shape := Usual()
+	shape.Block = 2
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		c.publish(b, "deleted", "kept")
+		c.Must(b.Unmount())
+		early, late := c.Blocks[0], c.Blocks[1]
+		time.Sleep(2 * time.Second)
+		restore := early.BackUp()
+		c.Must(a.Unlink("deleted"))
+		var once sync.Once
+		defer c.Watch(func(answer Answer) {
+			if answer.Method == "block.Discard" && answer.Server == early.Name {
+				once.Do(func() {
+					time.AfterFunc(10*time.Millisecond, func() { defer early.Kill()(); restore() })
+				})
+			}
+		})()
+		hurry := c.Net.Delay(c.Leader(paddock.Control).Name, late.Name, 300*time.Millisecond)
+		time.Sleep(4 * time.Second)
+		hurry()
+		c.AwaitHealth()
+		c.CheckOffline()
+	})
+}
+
+func TestArenaThatIsDroppedInTheMiddleOfAMergeLeavesNoCopyBehind(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		away := c.copiesOf(a, "frame")[0]
+		restart := away.Kill()
+		c.Await("the copy is rebuilt", 2*time.Minute, func() bool { return !slices.Contains(c.copiesOf(a, "frame"), away) })
+		c.Must(a.Unmount())
+		var surveyed atomic.Bool
+		defer c.Watch(func(answer Answer) {
+			if answer.Method == "block.Survey" && answer.Server == away.Name && !surveyed.Swap(true) {
+				b.Unlink("frame")
+				time.Sleep(15 * time.Second)
+			}
+		})()
+		restart()
+		c.AwaitHealth()
+		c.CheckOffline()
+	})
 }
 
 func TestScrubberRaisesNoAlarmOverAServerThatIsCatchingUp(t *testing.T) {
