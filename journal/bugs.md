@@ -228,3 +228,8 @@ follow a move by another node. Files keep their twins, which no longer need the 
 Found by a directed test. While a size was being admitted, the kernel set aside the look-up that brought it, so an `open` beside a cached reader was followed by a
 `sendfile` of the old length. The mount now reopens the file itself, which drops the pages and delivers the size (`mount/visitors.go`). Reads get the half second
 that the cache already assumes. [mount.md](mount.md#a-cached-page-that-its-file-outgrows) says why no design with cached pages can do without it.
+
+## An overwrite whose mtime was set back stayed hidden from an open reader
+
+Found by reading the kernel, which drops a file's pages only if its size or mtime has changed. After `cp -p` over a file of the same size and time, a reader that had it open on
+another mount kept the old bytes. The mount now goes by the version, and drops them itself.

@@ -20,6 +20,8 @@ import (
 // admitted in three steps: the pages are dropped, reads get cache.Slack to finish with
 // those that they hold, and only then is the kernel told.
 //
+// An overwrite whose mtime was set back goes the same way, since the kernel would keep its old pages.
+//
 // Opens, stats and locks wait for that. Other requests may hold locks that the
 // dropping needs (see visitors), so they are answered at once, with the old size.
 type growth struct {
@@ -36,6 +38,8 @@ type paddedFile struct {
 	size uint64
 	// coming is the size that a call through this mount is about to give the file.
 	coming uint64
+	// shown has the newest attributes that the kernel has been told.
+	shown api.Attr
 	// paged says that the kernel may have read pages since they were last dropped.
 	paged bool
 	// admitted is nil unless a size is being admitted, and closes once it has been.
@@ -46,15 +50,26 @@ func (f *paddedFile) outgrownBy(attr *api.Attr) bool {
 	return attr.Size > f.size && f.size%uint64(os.Getpagesize()) != 0 && (f.paged || f.admitted != nil)
 }
 
+// hides reports whether the bytes have changed, and left the size and mtime by which the kernel would notice.
+func (f *paddedFile) hides(attr *api.Attr) bool {
+	return attr.Version > f.shown.Version && attr.Size == f.shown.Size && attr.Mtime == f.shown.Mtime
+}
+
+func (f *paddedFile) show(attr *api.Attr) {
+	if attr.Version >= f.shown.Version {
+		f.shown = *attr
+	}
+}
+
 func (g *growth) opened(handle *client.Handle) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.files == nil {
 		g.files = map[paddock.Inode]*paddedFile{}
 	}
-	inode := handle.Inode()
+	inode, attr := handle.Inode(), handle.LastAttr()
 	if g.files[inode] == nil {
-		g.files[inode] = &paddedFile{handle: handle, size: handle.LastAttr().Size, paged: true}
+		g.files[inode] = &paddedFile{handle: handle, size: attr.Size, shown: attr, paged: true}
 	}
 	g.files[inode].readers++
 }
@@ -92,15 +107,16 @@ func (g *growth) update(inode paddock.Inode, change func(*paddedFile)) {
 // to, it returns a channel that closes when a greater one has been admitted.
 func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
 	fs.growth.update(attr.Inode, func(f *paddedFile) {
-		if !f.outgrownBy(attr) {
+		if !f.outgrownBy(attr) && !f.hides(attr) {
 			f.size = max(f.size, attr.Size)
+			f.show(attr)
 			return
 		}
 		if f.admitted == nil {
 			f.admitted, f.paged = make(chan struct{}), false
-			go fs.admit(f, f.handle.LastAttr().Size)
+			go fs.admit(f, f.handle.LastAttr())
 		}
-		attr.Size, admitted = f.size, f.admitted
+		attr.Size, admitted = min(attr.Size, f.size), f.admitted
 	})
 	return admitted
 }
@@ -123,11 +139,12 @@ func (fs *filesystem) awaitSize(ctx context.Context, attr api.Attr) error {
 	}
 }
 
-func (fs *filesystem) admit(f *paddedFile, size uint64) {
+func (fs *filesystem) admit(f *paddedFile, latest api.Attr) {
 	fs.reopen(f.handle)
 	time.Sleep(cache.Slack)
 	fs.growth.mu.Lock()
-	f.size = max(f.size, size)
+	f.size = max(f.size, latest.Size)
+	f.show(&latest)
 	fs.growth.mu.Unlock()
 
 	fs.reopen(f.handle) // no reply to an open or a lock can carry the size

@@ -28,6 +28,7 @@ func TestCachedPages(t *testing.T) {
 	runScenarios(t, map[string]scenario{
 		"growth waits for stalled readers":   growthWaitsForStalledReaders,
 		"an open sees growth beside readers": openSeesGrowthBesideReaders,
+		"a kept mtime hides no overwrite":    keptMtimeHidesNoOverwrite,
 		"a lock refreshes a map":             lockRefreshesMap,
 	})
 }
@@ -56,6 +57,17 @@ func openSeesGrowthBesideReaders(t *testing.T, here, there string) {
 	_, err := unix.Sendfile(int(open(t, scratch, "copy", os.O_CREATE|os.O_WRONLY).Fd()), int(open(t, there, "f", os.O_RDONLY).Fd()), nil, 100)
 	must(t, err)
 	expectContent(t, scratch, "copy", []byte("oldnew"))
+}
+
+func keptMtimeHidesNoOverwrite(t *testing.T, here, there string) {
+	putStill(t, here, "f", []byte("old"))
+	reader, got := open(t, there, "f", os.O_RDONLY), make([]byte, 3)
+	reader.ReadAt(got, 0)
+	putStill(t, here, "f", []byte("new"))
+	stat(t, there, "f")
+	if reader.ReadAt(got, 0); string(got) != "new" {
+		t.Fatalf("after a stat, the reader gets %q", got)
+	}
 }
 
 func lockRefreshesMap(t *testing.T, here, there string) {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -114,16 +115,20 @@ func (fs *filesystem) catchUp(ctx context.Context, attr *api.Attr) error {
 
 // offerNewer offers the kernel the file's latest attributes, and reports whether it then holds those or the given ones.
 func (fs *filesystem) offerNewer(ctx context.Context, attr *api.Attr) (taken bool, err error) {
-	var latest api.Attr
-	held, unseen := fs.peek(func() (api.Attr, error) {
-		latest, err = fs.client.GetAttr(ctx, attr.Inode)
-		return latest, err
+	var latest atomic.Pointer[api.Attr] // set by whichever goroutine serves the visitor's look-up
+	held, err := fs.peek(func() (api.Attr, error) {
+		offered, err := fs.client.GetAttr(ctx, attr.Inode)
+		latest.Store(&offered)
+		return offered, err
 	})
-	if unseen != nil {
-		return true, err // with no way to look, the answer is as good as it can be
+	switch {
+	case err != nil && latest.Load() != nil:
+		return false, err
+	case err != nil:
+		return true, nil // with no way to look, the answer is as good as it can be
 	}
 	changed := time.Unix(held.Ctime.Sec, int64(held.Ctime.Nsec)).UnixNano()
-	for _, recent := range []api.Attr{latest, *attr} {
+	for _, recent := range []api.Attr{*latest.Load(), *attr} {
 		if changed == recent.Ctime && held.Size >= min(attr.Size, recent.Size) {
 			recent.Size = min(recent.Size, held.Size)
 			fs.sizes.held(&recent)
