@@ -233,3 +233,34 @@ that the cache already assumes. [mount.md](mount.md#a-cached-page-that-its-file-
 
 Found by reading the kernel, which drops a file's pages only if its size or mtime has changed. After `cp -p` over a file of the same size and time, a reader that had it open on
 another mount kept the old bytes. The mount now goes by the version, and drops them itself.
+
+## An outage was followed by a second wait as long
+
+Found by the audit: calls took up to 33.9 s beside two outages of 12 s. An outage lapses every mount's watch. Each mount said so for a second, to nobody, and gave up. The next leader
+found the watches marked, and had to wait out a window for them. Before that was over it handed its lead back to a server that had returned, which began the window again, and a call
+that was still waiting then met the second outage. A mount now says goodbye until it is heard, and the mark goes before the answer. The same run then took 13.4 s.
+
+## The torture never heard what the scrubber found
+
+Found while teaching it to expect bad copies. A finding's kind was written to JSON by name, and could not be read back. The torture took the error for a pass that a fault had broken off,
+so only clean passes ever counted. With that mended, the next two runs failed at once: the scrubber called the copies on a server that was still catching up strays. It now asks, before and after it
+looks, whether the server had caught up (`check/healing.go`). The simulation had excused bad copies and leaks for the same reason, and no longer does.
+
+## A read failed with ENOSPC
+
+Found by the torture's first full disk. A read publishes the appends that its mount has made to the file, to learn where they land, and it passed on their error. The error is now only for their writers.
+
+## A rebuild from a rotten copy destroyed the sound one
+
+Found by reading, while adding rot to the torture. With one copy rotten and the other's server away, the rebuild copied the rot. When the server returned it had nothing that the
+others lacked, and its copy was dropped. The rebuilt copies are now checked against the extents first, and mended from it (`check/rescue.go`). Until then readers wait, where they got `EIO`.
+
+## Two leaks, each of a race with a merge
+
+Found by the simulation, once it had slow disks and a short grace. An arena was dropped while a returning server was being merged into its copies, and the merge brought it back (seed 2017).
+A merge now asks for a sweep if the record has gone. And a server confirmed a discard, went back to an older disk, and caught up from a copy that had yet to hear of it (seed 2066).
+A discard now counts only if its server has not restarted by the time that all have answered.
+
+## A metadata server would not start on a full disk, and outlived one kind of failed sync
+
+Both were found by reading, for the torture's new faults. It now waits for room, as a block server does. The sync was that of the witness's ledger, which did not pass through the breaker.

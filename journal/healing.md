@@ -23,3 +23,10 @@ an arena, for the sake of an event that is rare. The healer scans the table inst
 
 **A stray copy is merged before it is dropped.** A rebuild may have had to trust a survivor whose disk was old. When the lost
 server returns, it may be the only one with some bytes, and nobody could tell.
+
+**A metadata server that stays down is drained by the control partition's leader,** by the same change to the roster that an operator would make, and only
+if that would be allowed. It is not removed: it may come back, and it is one of the witnesses. The mark is a flag of its own, so that the server's return undoes it and
+an operator's drain stays.
+
+**Tables are patrolled by their own server, and not by the scrubber.** The scrubber reads through leaders, and Pebble answers it from its cache. Comparing replicas' checksums
+would also catch a bug in applying the log, but needs every replica to stop at one entry. We left that.

@@ -25,6 +25,25 @@ killed. So the load and its record live in a child, and the torture only waits f
 Faults that come at a steady rate would always excuse something, and never leave the cluster whole enough to lose a disk safely. So they come in storms, with a breath
 between, and a storm that loses a disk first waits for the last one to be mended. Rounds of a minute, each judged and then deleted, keep an hour's run as small as a minute's.
 
+## Disks that fail under a real process
+
+| Option | |
+|---|---|
+| A small tmpfs for each server | Needs root, has no sync to fail or slow, and is left mounted by a run that is killed. |
+| ext4 on a loop device | Its errors are the most real, but it needs root too, and a frozen one that is left behind hangs whoever touches it. |
+| Switches in the servers | They would be in the released program. |
+| The server's own directory, shown through FUSE | Needs nothing that a mount does not, and sees every write. |
+
+We took FUSE (`torture/drive`), and built no other. The mount is detached at once and reached through `/proc`, so nothing outlives the run. Because it
+sees what goes into the log, `mid-commit` can strike at a named step. The price is that full and failing disks are our imitation of them. The runbooks were tried on
+real ones: tmpfs filled to the last byte, and a loop device.
+
+## A clock that jumps
+
+Setting the machine's clock would hit every process on it. Time namespaces cannot move the wall clock, and `LD_PRELOAD` does nothing to a static Go program.
+So the torture patches `clock_gettime` in one mount's vDSO (`torture/clock`). We first moved the steady clock as well, and took that out: the kernel's timeouts would not
+move with it, which no real machine does. When both jump together the machine has been frozen, and that is `pause`.
+
 ## Stricter than the promises
 
 The promises allow `fsck --repair` to find leaked space after a crash. The design says that a fence reclaims it with no repair, so the torture fails on any finding at all.

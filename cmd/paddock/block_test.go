@@ -70,3 +70,15 @@ func TestABlockServerIsDrainedPutBackAndRemovedWhenDead(t *testing.T) {
 	c.Kill("block3")
 	verify()
 }
+
+func TestStatusSaysWhatHoldsUpHealing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "2")
+	writeFrames(t, c, "frame")
+	c.Kill("block1")
+	c.Kill("block2")
+	c.Restart("block1")
+	clustertest.Eventually(t, "status says why", func() bool {
+		return strings.Contains(c.Must("status"), "block1 cannot catch up while block2 is down")
+	})
+}

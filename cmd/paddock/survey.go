@@ -41,6 +41,10 @@ type status struct {
 	Servers       []serverStatus    `json:"servers"`
 	// AtRiskArenas have fewer good copies than they should.
 	AtRiskArenas int `json:"at_risk_arenas"`
+	// The healing that is under way has seen to HealedArenas, and has PendingArenas to go.
+	HealedArenas  int `json:"healed_arenas"`
+	PendingArenas int `json:"pending_arenas"`
+	heldUp        string
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }
@@ -132,6 +136,7 @@ func (c *console) blockServers(ctx context.Context, s *status) (servers []server
 		return nil, err
 	}
 	s.UsedBytes, s.CapacityBytes, s.AtRiskArenas = fleet.UsedBytes, fleet.CapacityBytes, fleet.AtRiskArenas
+	s.HealedArenas, s.PendingArenas, s.heldUp = fleet.HealedArenas, fleet.PendingArenas, fleet.HeldUp
 	for _, b := range fleet.Servers {
 		servers = append(servers, serverStatus{
 			Name: b.Name, Role: cluster.RoleBlock, Addr: b.Addr, Up: b.Up, CatchingUp: b.CatchingUp, Draining: b.State != "active",
@@ -248,6 +253,11 @@ func (c *console) diagnose(s *status, leaderErr error) {
 	}
 	if s.AtRiskArenas > 0 {
 		report("%d arenas are short of a copy. They heal by themselves; stop no other block server meanwhile.", s.AtRiskArenas)
+	}
+	if s.PendingArenas > 0 && s.heldUp != "" {
+		report("Healing has %d arenas to go, and is held up: %s.", s.PendingArenas, s.heldUp)
+	} else if s.PendingArenas > 0 {
+		report("Healing has seen to %d of %d arenas.", s.HealedArenas, s.HealedArenas+s.PendingArenas)
 	}
 	if s.UsedBytes > s.CapacityBytes/10*9 {
 		report("The block servers are %d%% full. Delete files, or add a block server.", 100*s.UsedBytes/max(s.CapacityBytes, 1))
