@@ -71,6 +71,8 @@ type WriteRequest struct {
 	Data   []byte `msg:",zerocopy"`
 	// Sums is schema.Sums(Data).
 	Sums []uint32
+
+	wire.Buffer `msg:"-"`
 }
 
 // MaxReadBytes bounds one read.
@@ -86,6 +88,8 @@ type ReadRequest struct {
 // A ReadReply has them, unchecked: only the reader knows their checksums.
 type ReadReply struct {
 	Data []byte `msg:",zerocopy"`
+
+	wire.Buffer `msg:"-"`
 }
 
 // A RegisterRequest introduces a server.

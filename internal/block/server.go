@@ -193,7 +193,8 @@ func (s *server) read(_ context.Context, request *ReadRequest) (*ReadReply, erro
 	if err := checkPiece(rangeAt(request.Offset, int(request.Length))); err != nil {
 		return nil, err
 	}
-	reply := &ReadReply{Data: make([]byte, request.Length)}
+	reply := &ReadReply{}
+	reply.Data = reply.Take(int(request.Length))
 	if err := s.volume.read(request.Arena, request.Offset, reply.Data); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
@@ -35,7 +36,7 @@ type prefetch struct {
 	extent schema.Extent
 	done   chan struct{}
 	// These are guarded by readAhead.mu.
-	bytes   []byte // set once they have arrived, until they are dropped
+	bytes   *block.ReadReply // set once they have arrived, until they are dropped
 	dropped bool
 }
 
@@ -117,7 +118,7 @@ func (r *readAhead) fill(ctx context.Context, f fetch) bool {
 	if p.bytes == nil {
 		return false
 	}
-	copy(f.into, p.bytes[f.from-f.extent.Start:])
+	copy(f.into, p.bytes.Data[f.from-f.extent.Start:])
 	return true
 }
 
@@ -153,6 +154,7 @@ func (r *readAhead) reset(c *Client) {
 
 func (p *prefetch) drop(c *Client) {
 	if p.bytes != nil {
+		p.bytes.Free()
 		c.aheadRoom.Release(p.cost())
 	}
 	p.bytes, p.dropped = nil, true

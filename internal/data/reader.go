@@ -55,12 +55,15 @@ func (r *Reader) Learn(hints []api.Placement) {
 // the error is ErrUnavailable too, a copy that did not answer may yet have the bytes.
 func (r *Reader) Read(ctx context.Context, extent schema.Extent, from uint64, into []byte) error {
 	bytes, err := r.Bytes(ctx, extent, from, len(into))
-	copy(into, bytes)
+	if err == nil {
+		copy(into, bytes.Data)
+		bytes.Free()
+	}
 	return err
 }
 
-// Bytes is Read without the copy. What it returns keeps up to schema.SumBytes more on each side in memory.
-func (r *Reader) Bytes(ctx context.Context, extent schema.Extent, from uint64, length int) ([]byte, error) {
+// Bytes is Read without the copy. What it returns keeps up to schema.SumBytes more on each side in memory, and should be freed.
+func (r *Reader) Bytes(ctx context.Context, extent schema.Extent, from uint64, length int) (*block.ReadReply, error) {
 	start := uint64(extent.Skip) + from - extent.Start
 	part, ok := covering(&extent.Piece, start, start+uint64(length))
 	if !ok || from < extent.Start {
@@ -70,7 +73,8 @@ func (r *Reader) Bytes(ctx context.Context, extent schema.Extent, from uint64, l
 	if err != nil {
 		return nil, err
 	}
-	return bytes[extent.Piece.Offset+start-part.Offset:][:length], nil
+	bytes.Data = bytes.Data[extent.Piece.Offset+start-part.Offset:][:length]
+	return bytes, nil
 }
 
 // covering returns the least part of the piece that has checksums of its own and holds the bytes from start to end.
@@ -89,7 +93,7 @@ func covering(piece *schema.Piece, start, end uint64) (part schema.Piece, ok boo
 }
 
 // fetch tries the copies that it knows of, and then those that the control partition names.
-func (r *Reader) fetch(ctx context.Context, part schema.Piece) ([]byte, error) {
+func (r *Reader) fetch(ctx context.Context, part schema.Piece) (*block.ReadReply, error) {
 	if addrs, ok := r.placements.Get(part.Arena); ok {
 		if bytes, err := r.fetchFromAny(ctx, addrs, part, readPatience); err == nil {
 			return bytes, nil
@@ -112,7 +116,7 @@ func (r *Reader) fetch(ctx context.Context, part schema.Piece) ([]byte, error) {
 	}
 }
 
-func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.Piece, patience time.Duration) ([]byte, error) {
+func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.Piece, patience time.Duration) (*block.ReadReply, error) {
 	var errs []error
 	for _, addr := range r.order(addrs, part) {
 		bytes, err := r.fetchFrom(ctx, addr, part, patience)
@@ -141,7 +145,7 @@ func (r *Reader) report(ctx context.Context, part schema.Piece) {
 	route.Call(ctx, r.router, paddock.Control, api.ReportDamage, &api.DamageReport{Piece: part})
 }
 
-func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, patience time.Duration) ([]byte, error) {
+func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, patience time.Duration) (*block.ReadReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	reply, err := block.Read.Call(ctx, r.pool.To(addr), &block.ReadRequest{Arena: part.Arena, Offset: part.Offset, Length: part.Length})
@@ -151,7 +155,7 @@ func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, 
 	if len(reply.Data) != int(part.Length) || !slices.Equal(schema.Sums(reply.Data), part.Sums) {
 		return nil, paddock.ErrCorrupt
 	}
-	return reply.Data, nil
+	return reply, nil
 }
 
 // order spreads reads over the copies, a few megabytes at a time, and puts suspects last.

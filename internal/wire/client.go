@@ -44,12 +44,18 @@ type connection struct {
 
 	mu      sync.Mutex
 	number  uint32
-	waiting map[uint32]chan<- answer // nil once the link has closed
+	waiting map[uint32]waiter // nil once the link has closed
 	watched bool
 }
 
+// A waiter is where the answer to a call goes.
+type waiter struct {
+	answered chan<- answer
+	buffered bool // its reply
+}
+
 type answer struct {
-	body []byte
+	body payload
 	err  error
 }
 
@@ -67,7 +73,7 @@ func (c *Client) connection() *connection {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.current == nil {
-		c.current = &connection{ready: make(chan struct{}), waiting: map[uint32]chan<- answer{}}
+		c.current = &connection{ready: make(chan struct{}), waiting: map[uint32]waiter{}}
 		go c.run(c.current)
 	}
 	return c.current
@@ -94,7 +100,7 @@ func (c *Client) run(conn *connection) {
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
 	for _, waiter := range conn.waiting {
-		waiter <- answer{err: conn.link.failure()}
+		waiter.answered <- answer{err: conn.link.failure()}
 	}
 	conn.waiting = nil
 }
@@ -107,7 +113,7 @@ type call struct {
 	err      error
 }
 
-func (c *Client) start(ctx context.Context, method uint16, request Message) call {
+func (c *Client) start(ctx context.Context, method uint16, request Message, buffered bool) call {
 	conn := c.connection()
 	select {
 	case <-conn.ready:
@@ -120,7 +126,7 @@ func (c *Client) start(ctx context.Context, method uint16, request Message) call
 		return call{err: conn.err}
 	}
 	answered := make(chan answer, 1)
-	number, ok := conn.expect(answered)
+	number, ok := conn.expect(waiter{answered, buffered})
 	if !ok {
 		return call{err: conn.link.failure()}
 	}
@@ -132,16 +138,16 @@ func (c *Client) start(ctx context.Context, method uint16, request Message) call
 	return call{conn: conn, number: number, answered: answered}
 }
 
-func (c call) wait(ctx context.Context) ([]byte, error) {
+func (c call) wait(ctx context.Context) (payload, error) {
 	if c.err != nil {
-		return nil, c.err
+		return payload{}, c.err
 	}
 	select {
 	case a := <-c.answered:
 		return a.body, a.err
 	case <-ctx.Done():
 		if c.conn.take(c.number) != nil {
-			return nil, unavailable(ctx.Err())
+			return payload{}, unavailable(ctx.Err())
 		}
 		a := <-c.answered // it came in time after all
 		return a.body, a.err
@@ -164,14 +170,14 @@ func (c *Client) notify(method uint16, request Message) bool {
 	return conn.link.post(header{kind: kindNotice, method: method}, request)
 }
 
-func (conn *connection) expect(waiter chan<- answer) (number uint32, ok bool) {
+func (conn *connection) expect(w waiter) (number uint32, ok bool) {
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
 	if conn.waiting == nil {
 		return 0, false
 	}
 	conn.number++
-	conn.waiting[conn.number] = waiter
+	conn.waiting[conn.number] = w
 	conn.ensureWatched()
 	return conn.number, true
 }
@@ -181,12 +187,18 @@ func (conn *connection) take(number uint32) chan<- answer {
 	defer conn.mu.Unlock()
 	waiter := conn.waiting[number]
 	delete(conn.waiting, number)
-	return waiter
+	return waiter.answered
+}
+
+func (conn *connection) wantsBuffer(h header) bool {
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	return h.kind == kindReply && conn.waiting[h.number].buffered
 }
 
 func (conn *connection) readLoop() error {
 	for {
-		h, body, err := conn.link.receive()
+		h, body, err := conn.link.receive(conn.wantsBuffer)
 		if err != nil {
 			return err
 		}
@@ -195,7 +207,7 @@ func (conn *connection) readLoop() error {
 		case kindPong:
 			continue
 		case kindFailure:
-			f, err := decode[failure]("failure", body)
+			f, err := decode[failure]("failure", body.bytes)
 			if err != nil {
 				return err
 			}

@@ -223,26 +223,34 @@ func (l *link) write() (more bool) {
 	return l.writing
 }
 
-// receive reads the next frame. Its body is the caller's to keep.
-func (l *link) receive() (header, []byte, error) {
+// A payload is the body of a frame that has arrived, and the Buffer that it is in, if any.
+type payload struct {
+	bytes  []byte
+	buffer Buffer
+}
+
+// receive reads the next frame. Its body is the caller's to keep or free.
+func (l *link) receive(wantsBuffer func(header) bool) (h header, body payload, err error) {
 	head := l.head[:]
 	if _, err := io.ReadFull(l.in, head); err != nil {
-		return header{}, nil, err
+		return h, body, err
 	}
 	if head[4] != version {
-		return header{}, nil, fmt.Errorf("%w: peer speaks protocol %d, this program %d", paddock.ErrVersion, head[4], version)
+		return h, body, fmt.Errorf("%w: peer speaks protocol %d, this program %d", paddock.ErrVersion, head[4], version)
 	}
 	length := int(binary.LittleEndian.Uint32(head))
 	if length > MaxMessageBytes {
-		return header{}, nil, fmt.Errorf("frame of %d bytes is too long", length)
+		return h, body, fmt.Errorf("frame of %d bytes is too long", length)
 	}
-	h := header{kind(head[5]), binary.LittleEndian.Uint16(head[6:]), binary.LittleEndian.Uint32(head[8:])}
-	var body []byte
-	for have := 0; have < length; have = len(body) {
+	h = header{kind(head[5]), binary.LittleEndian.Uint16(head[6:]), binary.LittleEndian.Uint32(head[8:])}
+	if length > 0 && length <= trustedLength && wantsBuffer(h) {
+		body.bytes = body.buffer.Take(length)[:0]
+	}
+	for have := 0; have < length; have = len(body.bytes) {
 		more := min(length-have, max(have, trustedLength))
-		body = slices.Grow(body, more)[:have+more]
-		if _, err := io.ReadFull(l.in, body[have:]); err != nil {
-			return h, nil, err
+		body.bytes = slices.Grow(body.bytes, more)[:have+more]
+		if _, err := io.ReadFull(l.in, body.bytes[have:]); err != nil {
+			return h, body, err
 		}
 	}
 	return h, body, nil

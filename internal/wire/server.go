@@ -34,7 +34,8 @@ type Served struct {
 
 type method struct {
 	Served
-	run func(context.Context, []byte) (Message, error)
+	run      func(context.Context, []byte) (Message, error)
+	buffered bool // its request
 }
 
 // A Server answers calls. Methods may be added while it runs; until then their callers are told ErrBusy.
@@ -107,7 +108,7 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 	l := newLink(context.WithValue(serving, peerKey{}, peer), conn)
 	var calls, bytes atomic.Int64
 	for {
-		h, body, err := l.receive()
+		h, body, err := l.receive(s.wantsBuffer)
 		if err != nil {
 			if errors.Is(err, paddock.ErrVersion) {
 				// Any frame shows the peer our version. It then hangs up.
@@ -128,19 +129,22 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 			l.flushLater()
 		default:
 			calls.Add(1)
-			bytes.Add(int64(len(body)))
+			bytes.Add(int64(len(body.bytes)))
 			s.spawn(serving, func() {
 				message, err := s.run(l.ctx, peer, h.method, body)
 				queueReply(l, h, message, err)
 				l.flushNow()
 				calls.Add(-1)
-				bytes.Add(-int64(len(body)))
+				bytes.Add(-int64(len(body.bytes)))
 			})
 		}
 	}
 }
 
-func (s *Server) run(ctx context.Context, peer Peer, id uint16, body []byte) (_ Message, err error) {
+func (s *Server) wantsBuffer(h header) bool { return (*s.methods.Load())[h.method].buffered }
+
+func (s *Server) run(ctx context.Context, peer Peer, id uint16, body payload) (_ Message, err error) {
+	defer body.buffer.Free()
 	m, ok := (*s.methods.Load())[id]
 	if !ok {
 		return nil, fmt.Errorf("method %d is not served here yet: %w", id, paddock.ErrBusy)
@@ -151,12 +155,15 @@ func (s *Server) run(ctx context.Context, peer Peer, id uint16, body []byte) (_ 
 	if m.Roles&peer.Role == 0 {
 		return nil, fmt.Errorf("%s by %s: %w", m.Name, peer.Name, paddock.ErrDenied)
 	}
-	return m.run(ctx, body)
+	return m.run(ctx, body.bytes)
 }
 
 func queueReply(l *link, call header, message Message, err error) {
 	if err == nil {
 		err = l.queue(l.ctx, header{kindReply, call.method, call.number}, message)
+	}
+	if reply, ok := message.(buffered); ok {
+		reply.buffer().Free()
 	}
 	if err != nil {
 		l.queue(l.ctx, header{kindFailure, call.method, call.number}, failureOf(err))

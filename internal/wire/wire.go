@@ -82,7 +82,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, c *Client, request *Re
 // Start sends the request, which is not kept, and leaves the caller free to make
 // other calls before it waits for this one. It may have to wait for a connection.
 func (m Method[Request, Reply]) Start(ctx context.Context, c *Client, request *Request) Pending[Reply] {
-	return Pending[Reply]{method: m.Name, call: c.start(ctx, m.ID, any(request).(Message))}
+	return Pending[Reply]{method: m.Name, call: c.start(ctx, m.ID, any(request).(Message), isBuffered[Reply]())}
 }
 
 // A Pending is a call that has been started. Wait for it exactly once.
@@ -97,7 +97,11 @@ func (p Pending[Reply]) Wait(ctx context.Context) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decode[Reply](p.method, body)
+	reply, err := decode[Reply](p.method, body.bytes)
+	if owner, ok := any(reply).(buffered); ok && err == nil {
+		*owner.buffer() = body.buffer
+	}
+	return reply, err
 }
 
 // Notify queues the request and expects no reply. It never waits: the request is
@@ -109,9 +113,10 @@ func (m Method[Request, Reply]) Notify(c *Client, request *Request) bool {
 
 // Handle makes s answer the method with handler. Calls run concurrently. A notice
 // is handled on its connection's reading goroutine, so its handler must not wait.
-// The context ends when the connection does. The handler owns the request.
+// The context ends when the connection does. The handler owns the request, unless that embeds a Buffer.
 func (m Method[Request, Reply]) Handle(s *Server, handler func(context.Context, *Request) (*Reply, error)) {
 	s.register(m.ID, method{Served: Served{Method[Empty, Empty](m), reflect.TypeFor[Request](), reflect.TypeFor[Reply]()},
+		buffered: isBuffered[Request](),
 		run: func(ctx context.Context, body []byte) (Message, error) {
 			request, err := decode[Request](m.Name, body)
 			if err != nil {

@@ -314,3 +314,38 @@ func FuzzAClientOutlastsGarbage(f *testing.F) {
 		})
 	})
 }
+
+// A bufferedBlob is a blob whose memory is used again.
+type bufferedBlob struct {
+	blob
+	wire.Buffer
+}
+
+func TestBuffersAreUsedAgainOnlyOnceTheyAreFree(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		slowEcho := wire.Method[bufferedBlob, bufferedBlob]{ID: 3, Name: "slowEcho", Roles: paddock.AnyRole}
+		slowEcho.Handle(r.server, func(_ context.Context, request *bufferedBlob) (*bufferedBlob, error) {
+			time.Sleep(time.Duration(request.bytes[0]) * time.Millisecond)
+			reply := &bufferedBlob{}
+			reply.bytes = reply.Take(len(request.bytes))
+			copy(reply.bytes, request.bytes)
+			return reply, nil
+		})
+		var callers sync.WaitGroup
+		for caller := range byte(8) {
+			callers.Go(func() {
+				for _, length := range []int{1, 5 << 10, 5<<10 + 1, 1 << 20, 1<<20 + 1<<10, 1<<20 + 1<<10 + 1, 3 << 20} {
+					sent := bytes.Repeat([]byte{caller}, length)
+					reply, err := slowEcho.Call(t.Context(), r.client, &bufferedBlob{blob: blob{sent}})
+					time.Sleep(10 * time.Millisecond)
+					if err != nil || !bytes.Equal(reply.bytes, sent) {
+						t.Errorf("%d bytes came back changed (%v)", length, err)
+						return
+					}
+					reply.Free()
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
