@@ -26,6 +26,9 @@ const (
 	mountComparePeriod = 5 * time.Minute
 	// farewellTimeout bounds the wait, at the end, to publish what is buffered and give the epoch back.
 	farewellTimeout = 8 * time.Second
+	// File data has one part in bufferShare of the memory, since each of its copies is encoded apart.
+	bufferShare         = 4
+	minMountMemoryBytes = 128 << 20
 )
 
 var kernelOptions = []string{"ro", "nosuid", "nodev", "noexec", "allow_other"}
@@ -33,14 +36,14 @@ var kernelOptions = []string{"ro", "nosuid", "nodev", "noexec", "allow_other"}
 type mounter struct {
 	node
 	wait, patience time.Duration
-	buffer         byteCount
+	memory         byteCount
 	source         string
 	options        []string
 	noCache        bool
 }
 
 func newMountCommand() *cobra.Command {
-	m := mounter{buffer: client.DefaultBufferBytes}
+	m := mounter{memory: bufferShare * client.DefaultBufferBytes}
 	command := &cobra.Command{
 		Use:   "mount --dir DIR MOUNTPOINT",
 		Short: "Mount the filesystem",
@@ -57,7 +60,7 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.StringSliceVarP(&m.options, "options", "o", nil, "for the kernel, as in mount(8): "+strings.Join(kernelOptions, ", "))
 	flags.DurationVar(&m.wait, "wait", 15*time.Second, "how long to wait for the servers at the start; 0 is for ever")
 	flags.DurationVar(&m.patience, "patience", client.DefaultPatience, "how long a call waits for servers before it fails")
-	flags.Var(&m.buffer, "buffer", "memory for file data that is on its way in or out")
+	flags.Var(&m.memory, "memory", "the most that the process should take; a quarter is for file data on its way in or out")
 	flags.BoolVar(&m.noCache, "no-cache", false, "ask a server at every call, so that no answer rests on the rate of a clock")
 	flags.StringVar(&m.source, "source", "", "what the mount table shows as the device")
 	flags.MarkHidden("source")
@@ -66,7 +69,10 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 }
 
 func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
-	tuneMount()
+	if m.memory < minMountMemoryBytes {
+		return usagef("--memory must be at least %d MiB", minMountMemoryBytes>>20)
+	}
+	tuneMount(int64(m.memory))
 	if m.mountpoint, err = filepath.Abs(mountpoint); err != nil {
 		return err
 	}
@@ -125,7 +131,7 @@ func (m *mounter) join(ctx context.Context) (*client.Client, error) {
 		return nil, err
 	}
 	c, err := client.Start(ctx, client.Config{
-		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.buffer),
+		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.memory) / bufferShare,
 		NoCache: m.noCache, Log: m.log, Metrics: m.metrics,
 	})
 	switch {

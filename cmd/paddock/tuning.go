@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"syscall"
 	"time"
 )
@@ -27,12 +28,32 @@ func tuneServer() {
 }
 
 // tuneMount does so for a mount, which shares its machine with renders or with hundreds of its kind.
-func tuneMount() {
+func tuneMount(memoryBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go keepHeapWithin(memoryBytes - programBytes)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(200)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		go fitProcessorsToLoad(1, min(maxMountProcessors, runtime.GOMAXPROCS(1)))
+	}
+}
+
+// programBytes allows for the program's own pages, which the runtime does not count.
+const programBytes = 24 << 20
+
+// keepHeapWithin has the collector work harder as the limit nears. What is in use, such as
+// the inodes that the kernel holds, may outgrow it. The limit then gives way, or the mount would do little but collect.
+func keepHeapWithin(limitBytes int64) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for inForce := int64(0); ; time.Sleep(time.Second) {
+		metrics.Read(live)
+		// Setting it stops every goroutine for a moment.
+		if wanted := max(limitBytes, int64(live[0].Value.Uint64())/4*5); wanted != inForce {
+			inForce = wanted
+			debug.SetMemoryLimit(wanted)
+		}
 	}
 }
 
