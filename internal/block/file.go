@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,8 +18,10 @@ const (
 
 	// Large writes reach the disk by themselves, a few at a time. Otherwise
 	// a stream of them would pile up in each sync that small writes wait for.
-	largeWriteBytes = 256 << 10
-	maxLargeWrites  = 8
+	largeBytes     = 256 << 10
+	maxLargeWrites = 8
+	// A large read is remembered until another takes its slot, about this many later. It is a prime.
+	rememberedReads = 16381
 
 	// maxExt4FileBytes is the longest file that ext4 allows with 4 KiB blocks.
 	maxExt4FileBytes = 16<<40 - chunkBytes
@@ -29,10 +32,11 @@ const (
 // A File is a Disk on a sparse file or a block device.
 type File struct {
 	file *os.File
-	// flusher is a second opening of file. Linux reports a failed write-back once to each,
-	// and the report to file must be left for Sync.
-	flusher     *os.File
+	// bulk is a second opening of file, for large reads and for writing back. Linux
+	// reports a failed write-back once to each, and the report to file must be left for Sync.
+	bulk        *os.File
 	largeWrites chan struct{}
+	largeReads  [rememberedReads]atomic.Int64 // their ends
 	size        int64
 	sparse      bool
 }
@@ -55,9 +59,11 @@ func OpenFile(path string) (_ *File, err error) {
 		err = unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	}
 	if err == nil {
-		f.flusher, err = os.OpenFile(f.file.Name(), os.O_WRONLY, 0)
+		f.bulk, err = os.OpenFile(f.file.Name(), os.O_RDWR, 0)
 	}
 	if err == nil {
+		// What follows a chunk is another arena's, and mounts do their own reading ahead.
+		unix.Fadvise(int(f.bulk.Fd()), 0, 0, unix.FADV_RANDOM)
 		return f, nil
 	}
 	f.file.Close()
@@ -108,11 +114,18 @@ func syncDir(path string) error {
 }
 
 // Close closes the file.
-func (f *File) Close() error { return errors.Join(f.flusher.Close(), f.file.Close()) }
+func (f *File) Close() error { return errors.Join(f.bulk.Close(), f.file.Close()) }
 
-// ReadAt implements Disk.
+// ReadAt implements Disk. What a large read brings stays in the page cache only if it was
+// asked for lately: a shared input does, and a frame that is read once does not push it out.
 func (f *File) ReadAt(into []byte, offset int64) (int, error) {
-	n, err := f.file.ReadAt(into, offset)
+	file := f.file
+	if len(into) >= largeBytes {
+		if file = f.bulk; !f.readLately(offset + int64(len(into))) {
+			defer f.uncache(offset, len(into))
+		}
+	}
+	n, err := file.ReadAt(into, offset)
 	if err == io.EOF {
 		clear(into[n:])
 		return len(into), nil
@@ -120,9 +133,19 @@ func (f *File) ReadAt(into []byte, offset int64) (int, error) {
 	return n, err
 }
 
+// readLately notes where a read ends, and reports whether a recent one ended there too.
+func (f *File) readLately(end int64) bool {
+	return f.largeReads[end%rememberedReads].Swap(end) == end
+}
+
+// uncache frees pages that are clean. The next read or write can use them while they are warm.
+func (f *File) uncache(offset int64, length int) {
+	unix.Fadvise(int(f.bulk.Fd()), offset, int64(length), unix.FADV_DONTNEED) // only advice
+}
+
 // WriteAt implements Disk.
 func (f *File) WriteAt(data []byte, offset int64) (int, error) {
-	if len(data) < largeWriteBytes {
+	if len(data) < largeBytes {
 		return f.file.WriteAt(data, offset)
 	}
 	f.largeWrites <- struct{}{}
@@ -131,12 +154,10 @@ func (f *File) WriteAt(data []byte, offset int64) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	fd := int(f.flusher.Fd())
-	if err := unix.SyncFileRange(fd, offset, int64(n), unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER); err != nil {
+	if err := unix.SyncFileRange(int(f.bulk.Fd()), offset, int64(n), unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER); err != nil {
 		return n, err
 	}
-	// Frames would push every input out of the page cache, and the next write can use these pages while they are warm.
-	unix.Fadvise(fd, offset, int64(n), unix.FADV_DONTNEED) // only advice
+	f.uncache(offset, n)
 	return n, nil
 }
 

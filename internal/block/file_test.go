@@ -8,6 +8,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/block/memdisk"
 )
@@ -94,5 +97,28 @@ func TestADeviceIsFullWhenItsChunksAre(t *testing.T) {
 	}
 	if err := crumb(filled); err != nil {
 		t.Fatalf("a freed chunk was not used again: %v", err)
+	}
+}
+
+func TestOnlyALargeReadThatIsRepeatedStaysInThePageCache(t *testing.T) {
+	file, data := openTestFile(t, t.TempDir()), make([]byte, chunkBytes)
+	if _, err := file.WriteAt(data, chunkBytes); err != nil {
+		t.Fatal(err)
+	}
+	mapped, err := unix.Mmap(int(file.file.Fd()), chunkBytes, chunkBytes, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Munmap(mapped)
+	cachedPages := func() int {
+		resident := make([]byte, chunkBytes/pageBytes)
+		unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), chunkBytes, uintptr(unsafe.Pointer(&resident[0])))
+		return bytes.Count(resident, []byte{1})
+	}
+	unread := cachedPages() // all of them on tmpfs, which has nowhere else to keep them
+	for i, want := range []int{unread, chunkBytes / pageBytes} {
+		if _, err := file.ReadAt(data, chunkBytes); err != nil || cachedPages() > want || i > 0 && cachedPages() < want {
+			t.Errorf("after read %d, %d pages are cached, not %d (%v)", i+1, cachedPages(), want, err)
+		}
 	}
 }
