@@ -11,6 +11,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 )
@@ -19,13 +20,13 @@ const scrubControlTimeout = 10 * time.Second
 
 func newScrubCommand() *cobra.Command {
 	var (
-		target              target
-		output              output
-		once, pause, resume bool
-		rate                int64
+		target                      target
+		output                      output
+		once, repack, pause, resume bool
+		rate                        int64
 	)
 	command := &cobra.Command{
-		Use:   "scrub --dir DIR [--once | --pause | --resume | --rate N]",
+		Use:   "scrub --dir DIR [--once | --repack | --pause | --resume | --rate N]",
 		Short: "Show or steer the scrubber, which checks the filesystem while it is in use",
 		Long: `The scrubber runs by itself. It checks what fsck does, and data against its checksums, and mends
 what is safe to mend beside live mounts. With no flag, this command shows how far it has come.
@@ -44,6 +45,9 @@ Space from deleted files and dead writers comes back whether or not the scrubber
 			if once {
 				return scrubOnce(command.Context(), console, output)
 			}
+			if repack {
+				return repackArenas(command.Context(), console, output)
+			}
 			var request check.ScrubRequest
 			if pause || resume {
 				request.Paused = &pause
@@ -57,11 +61,12 @@ Space from deleted files and dead writers comes back whether or not the scrubber
 	target.addFlags(command)
 	output.addFlags(command)
 	command.Flags().BoolVar(&once, "once", false, "run one whole pass now, at full speed and data included, and wait for it")
+	command.Flags().BoolVar(&repack, "repack", false, "compact every arena now, at full speed, and wait for it; this rewrites all the data")
 	command.Flags().BoolVar(&pause, "pause", false, "stop the scrubber where it is")
 	command.Flags().BoolVar(&resume, "resume", false, "let it carry on")
 	command.Flags().Int64Var(&rate, "rate", 0, "scrub `N` inodes a second, pass after pass; 0, the default, covers the filesystem once a day at least")
-	command.MarkFlagsMutuallyExclusive("once", "pause", "resume")
-	command.MarkFlagsMutuallyExclusive("once", "rate")
+	command.MarkFlagsMutuallyExclusive("once", "repack", "pause", "resume")
+	command.MarkFlagsMutuallyExclusive("once", "repack", "rate")
 	return command
 }
 
@@ -73,6 +78,16 @@ func scrubOnce(ctx context.Context, console *console, output output) error {
 	}
 	return output.print(report, func(w io.Writer) {
 		describeReport(w, report, began, `They need "paddock fsck --repair", or damaged files to be replaced.`)
+	})
+}
+
+func repackArenas(ctx context.Context, console *console, output output) error {
+	moved, err := reclaim.Repack(ctx, console.router)
+	if err != nil {
+		return err
+	}
+	return output.print(map[string]uint64{"rewritten_bytes": moved}, func(w io.Writer) {
+		fmt.Fprintf(w, "Rewrote %s.\n", humanize.IBytes(moved))
 	})
 }
 

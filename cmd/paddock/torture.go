@@ -103,7 +103,9 @@ func describeTorture(w io.Writer, r *torture.Report) {
 		faults = append(faults, fmt.Sprint(r.Faults[kind], " ", kind))
 	}
 	fmt.Fprintf(w, "Seed %d ran for %.0f s, with these faults: %s.\n", r.Seed, r.Seconds, strings.Join(faults, ", "))
-	fmt.Fprintf(w, "It judged %d calls, of which %d had unknown outcomes, beside %d files of the main job and %d passes of the scrubber.\n", r.Calls, r.Unknown, r.Files, r.Scrubs)
+	fmt.Fprintf(w, "It judged %d calls, of which %d had unknown outcomes, beside %d files of the main job.\n", r.Calls, r.Unknown, r.Files)
+	fmt.Fprintf(w, "Meanwhile the scrubber made %d passes by itself and %d on request, and compaction rewrote %d MB.\n",
+		r.Upkeep.ScrubberPasses, r.Scrubs, r.Upkeep.CompactedBytes/1e6)
 	for _, omitted := range r.Omitted {
 		fmt.Fprintf(w, "Omitted: %s.\n", omitted)
 	}

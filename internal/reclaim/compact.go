@@ -93,7 +93,8 @@ func (c *candidates) ripe(ctx context.Context) (ripe []paddock.ArenaID) {
 func (r *reclaimer) compactOnRequest(term context.Context) {
 	for term.Err() == nil {
 		if ripe := r.candidates.ripe(term); len(ripe) > 0 {
-			if err := r.compact(term, ripe); err != nil && !errors.Is(err, paddock.ErrOffline) && !errors.Is(err, paddock.ErrFenced) {
+			c := &compactor{reclaimer: r}
+			if err := c.compact(term, "compaction", ripe); err != nil && !errors.Is(err, paddock.ErrOffline) && !errors.Is(err, paddock.ErrFenced) {
 				r.trouble(term, "compact", err)
 			}
 		}
@@ -106,21 +107,26 @@ func (r *reclaimer) compactOnRequest(term context.Context) {
 // or ErrGone, and a piece that was overwritten meanwhile is simply not moved.
 type compactor struct {
 	*reclaimer
-	epoch  paddock.Epoch
-	writer *data.Writer
+	// An eager one never rests, and does not wait for a writer to seal what it has published.
+	eager bool
+
+	epoch      paddock.Epoch
+	writer     *data.Writer
+	movedBytes uint64
 }
 
-func (r *reclaimer) compact(ctx context.Context, arenas []paddock.ArenaID) error {
-	held, err := lease.Take(ctx, r.store.Router(), lease.Request{Name: "compaction", Purpose: schema.ForUpkeep})
+// compact empties the arenas, under a new epoch that ends any other of the same name.
+func (c *compactor) compact(ctx context.Context, name string, arenas []paddock.ArenaID) error {
+	held, err := lease.Take(ctx, c.store.Router(), lease.Request{Name: name, Purpose: schema.ForUpkeep})
 	if err != nil {
 		return err
 	}
 	defer held.Leave(ctx)
-	c := compactor{r, held.Epoch(), data.NewWriter(held, r.store.Router(), r.pool, r.log)}
+	c.epoch, c.writer = held.Epoch(), data.NewWriter(held, c.store.Router(), c.pool, c.log)
 	defer c.writer.Close()
 	for _, id := range arenas {
-		l, err := r.readLayout(ctx, id)
-		for p := 0; err == nil && l.arenas[id] != nil && p < r.store.Partitions(); p++ {
+		l, err := c.readLayout(ctx, id)
+		for p := 0; err == nil && l.arenas[id] != nil && p < c.store.Partitions(); p++ {
 			err = c.moveShare(ctx, l, id, paddock.Partition(p))
 		}
 		if err != nil {
@@ -130,9 +136,17 @@ func (r *reclaimer) compact(ctx context.Context, arenas []paddock.ArenaID) error
 	return nil
 }
 
-// moveShare moves p's pieces out of the sealed part of the arena.
-func (c compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, p paddock.Partition) error {
-	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, l.arenas[id].Sealed)}
+// reach returns where the compactor stops in an arena. It must not follow what it is writing itself.
+func (c *compactor) reach(record *schema.Arena) uint64 {
+	if c.eager && record.Owner != 0 && record.Owner != c.epoch {
+		return block.ArenaBytes
+	}
+	return record.Sealed
+}
+
+// moveShare moves p's pieces out of the arena.
+func (c *compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, p paddock.Partition) error {
+	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, c.reach(l.arenas[id]))}
 	for {
 		var rows []store.Pair
 		err := c.store.View(ctx, p, func(tx store.Tx) error {
@@ -148,7 +162,9 @@ func (c compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, 
 		if err := c.moveFromAnyCopy(ctx, l, p, block.ArenaRanges{Arena: id, Ranges: pieces}); err != nil {
 			return err
 		}
-		wait.For(ctx, moveRest*time.Since(began))
+		if !c.eager {
+			wait.For(ctx, moveRest*time.Since(began))
+		}
 	}
 }
 
@@ -168,7 +184,7 @@ func oneLoad(rows []store.Pair) (pieces []block.Range, used int) {
 }
 
 // moveFromAnyCopy leaves the pieces where they are if no copy has them sound. They are then the scrubber's business.
-func (c compactor) moveFromAnyCopy(ctx context.Context, l layout, p paddock.Partition, load block.ArenaRanges) error {
+func (c *compactor) moveFromAnyCopy(ctx context.Context, l layout, p paddock.Partition, load block.ArenaRanges) error {
 	ctx, cancel := context.WithTimeout(ctx, movePatience)
 	defer cancel()
 	for _, server := range l.arenas[load.Arena].Copies {
@@ -185,14 +201,13 @@ func (c compactor) moveFromAnyCopy(ctx context.Context, l layout, p paddock.Part
 
 // move writes the fetched bytes end to end, and repoints each piece that is wholly among them.
 // Relocate compares their checksums with the first writer's, and gives EINVAL if they differ.
-func (c compactor) move(ctx context.Context, p paddock.Partition, load block.ArenaRanges, fetched *block.FetchReply) error {
+func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.ArenaRanges, fetched *block.FetchReply) error {
 	written, err := c.writer.Store(ctx, fetched.Data)
 	if err != nil {
 		return err
 	}
 	defer c.writer.Settle(written)
-	c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
-	return c.store.Update(ctx, p, func(tx store.Tx) error {
+	err = c.store.Update(ctx, p, func(tx store.Tx) error {
 		for _, piece := range load.Ranges {
 			at, ok := positionIn(fetched, piece)
 			if !ok {
@@ -208,6 +223,11 @@ func (c compactor) move(ctx context.Context, p paddock.Partition, load block.Are
 		}
 		return nil
 	})
+	if err == nil {
+		c.movedBytes += uint64(len(fetched.Data))
+		c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
+	}
+	return err
 }
 
 // positionIn returns where the piece begins in the fetched data.

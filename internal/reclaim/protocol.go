@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces
+//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply
 
 const servers = paddock.RoleServer | paddock.RoleAdmin
 
@@ -20,6 +20,8 @@ var (
 	discardDead = wire.Method[block.DiscardRequest, wire.Empty]{ID: 701, Name: "reclaim.DiscardDead", Roles: paddock.RoleServer}
 	// listPieces reads a page of a partition's reverse map, or of its dead pieces, on its leader.
 	listPieces = wire.Method[piecesRequest, piecesReply]{ID: 702, Name: "reclaim.ListPieces", Roles: servers}
+	// repack asks the control partition's leader to compact a few arenas now.
+	repack = wire.Method[repackRequest, repackReply]{ID: 703, Name: "reclaim.Repack", Roles: servers}
 )
 
 // A SweepRequest names an arena.
@@ -30,6 +32,14 @@ type SweepReply struct {
 	// FreedBytes went from the copy that had most.
 	FreedBytes uint64
 	Dropped    bool
+}
+
+type repackRequest struct{ Through paddock.ArenaID }
+
+type repackReply struct {
+	// Next is the newest arena that is still to do, or zero.
+	Next       paddock.ArenaID
+	MovedBytes uint64
 }
 
 type piecesRequest struct{ From, To string }

@@ -17,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/bubble"
 	"github.com/paddockfs/paddock/internal/history"
+	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/sim"
 	"github.com/paddockfs/paddock/internal/store"
@@ -221,6 +222,24 @@ func TestCompactionPacksScatteredPiecesBesideReadersAndWriters(t *testing.T) {
 			expectFile(c, b, fmt.Sprint(i), contents(byte(i), length))
 		}
 		awaitLive(c, promptly, (files-2)*length+len("newer"))
+	})
+}
+
+func TestRepackingMovesEveryPieceOnceThoughItsWriterCarriesOn(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
+		large := contents(1, 3*schema.MaxPieceBytes)
+		c.Must(a.WriteFile("large", large))
+		c.Must(b.WriteFile("small", contents(2, 5000)))
+		unpublished := strand(c, a, "slow", large)
+		router, _ := c.Admin()
+		if moved, err := reclaim.Repack(c.Context(), router); err != nil || moved != uint64(len(large)+5000) {
+			t.Fatalf("it moved %d bytes; error %v", moved, err)
+		}
+		c.Must(unpublished.Close())
+		awaitLive(c, promptly, 2*len(large)+5000)
+		expectFile(c, b, "large", large)
+		expectFile(c, b, "slow", large)
+		expectFile(c, a, "small", contents(2, 5000))
 	})
 }
 

@@ -124,6 +124,14 @@ func (c *Cluster) unmountAll() {
 	}
 }
 
+func (c *Cluster) remountAll() {
+	c.Helper()
+	for _, m := range c.Mounts {
+		m.remount()
+	}
+	c.AwaitMounts()
+}
+
 // CheckOffline stops the mounts, and has the checker repair the filesystem. No crash
 // leaves anything to repair, so it may find only the kinds of damage that were
 // planted, and a second run must then find nothing.

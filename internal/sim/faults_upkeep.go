@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -80,9 +82,13 @@ func (x *strike) interruptCompaction() {
 	}
 }
 
-// scrub makes a whole pass beside the load. Faults may cut it short, but must not make it see what is not there.
+// scrub makes a whole pass beside the load, while compaction moves every piece.
+// Faults may cut it short, but must not make it see what is not there.
 func (x *strike) scrub() {
 	defer x.note("scrub")()
+	var compacting sync.WaitGroup
+	defer compacting.Wait()
+	compacting.Go(func() { reclaim.Repack(x.ctx, x.router) })
 	check.ScrubOnce(x.ctx, x.router, check.Options{Found: func(f *check.Finding) {
 		if !slices.Contains(x.plantedKinds(), f.Kind) {
 			x.Errorf("the scrubber found %v", f)

@@ -16,7 +16,8 @@ import (
 // A Mount is a client, with system calls to use it by. It is a history.FS.
 type Mount struct {
 	*Node
-	kernel atomic.Pointer[kernel] // nil unless the client is running
+	remount func()                 // undoes Unmount
+	kernel  atomic.Pointer[kernel] // nil unless the client is running
 }
 
 var root client.Caller
@@ -60,7 +61,7 @@ func (m *Mount) Client() *client.Client {
 // Unmount stops the mount cleanly, and leaves it stopped.
 func (m *Mount) Unmount() error {
 	err := m.Client().Close(m.cluster.ctx)
-	m.Kill()
+	m.remount = m.Kill()
 	return err
 }
 

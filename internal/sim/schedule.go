@@ -51,9 +51,12 @@ func Play(t *testing.T, seed uint64, level slog.Level, judge func(*history.Recor
 		s := &schedule{Cluster: c}
 		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() { s.storm(random) })
 		c.AwaitHealth()
-		if random.IntN(4) == 0 {
-			c.RemoveEverything()
+		// Every schedule ends with empty disks. Most have their files checked first, and the rest delete with the mounts that came through.
+		if random.IntN(4) != 0 {
+			c.CheckOffline(s.plantedKinds()...)
+			c.remountAll()
 		}
+		c.RemoveEverything()
 		c.CheckOffline(s.plantedKinds()...)
 	})
 }

@@ -49,7 +49,9 @@ type Report struct {
 	Seconds float64        `json:"seconds"`
 	Rounds  int            `json:"rounds"`
 	Faults  map[string]int `json:"faults"`
-	Scrubs  int            `json:"scrubber_passes"`
+	// Scrubs counts the passes of "scrub --once", which run beside the servers' own.
+	Scrubs int    `json:"scrubs"`
+	Upkeep Upkeep `json:"upkeep"`
 	// Files were published by the main job.
 	Files int64 `json:"files"`
 	// Calls were judged. Of those, Unknown had no known outcome. Errors were excused by a fault, or are violations.
@@ -149,6 +151,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 }
 
 func (t *torture) play(ctx context.Context) error {
+	restore, err := t.hurryScrubber(ctx)
+	if err != nil {
+		return err
+	}
+	defer restore()
 	random := rand.New(rand.NewPCG(t.Seed, 0))
 	for left := t.Duration; left > 0 && ctx.Err() == nil; {
 		began := time.Now()
@@ -185,17 +192,13 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 	return nil
 }
 
-// weather sends storms for about so long, with the scrubber running, and waits until the cluster is whole.
+// weather sends storms for about so long, with the scrubber and compaction running, and waits until the cluster is whole.
 func (t *torture) weather(ctx context.Context, load *loadProcess, random *rand.Rand, length time.Duration) {
-	scrubbing, stopScrubbing := context.WithCancel(ctx)
-	var scrubber sync.WaitGroup
-	scrubber.Go(func() { t.keepScrubbing(scrubbing) })
+	defer t.beginUpkeep(ctx)()
 	for end := time.Now().Add(length); time.Now().Before(end) && ctx.Err() == nil; {
 		t.storm(ctx, load, rand.New(rand.NewPCG(random.Uint64(), 0)))
 	}
 	t.awaitWhole(ctx)
-	stopScrubbing()
-	scrubber.Wait()
 }
 
 func (t *torture) judge(ctx context.Context, load *loadProcess) {

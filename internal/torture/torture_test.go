@@ -28,7 +28,7 @@ func TestARunningClusterIsTorturedAndHandedBackWithItsFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	result := c.Run("torture", "--duration", "5s", "--json")
-	if r := report(t, result); result.Code != 0 || !r.Passed || r.Calls == 0 || len(r.Faults) == 0 {
+	if r := report(t, result); result.Code != 0 || !r.Passed || r.Calls == 0 || len(r.Faults) == 0 || r.Upkeep.CompactedBytes == 0 {
 		t.Fatalf("%+v\n%s", r, result.Stderr)
 	}
 	if got, err := os.ReadFile(c.Mount(2, "mine")); string(got) != "mine" {
