@@ -18,6 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/bubble"
 	"github.com/paddockfs/paddock/internal/history"
 	"github.com/paddockfs/paddock/internal/reclaim"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/sim"
 	"github.com/paddockfs/paddock/internal/store"
@@ -150,6 +151,35 @@ func TestASweepThatCannotReadTheWholeReverseMapFreesNothing(t *testing.T) {
 		dead.Kill()
 		time.Sleep(time.Minute)
 		expectFile(c, reader, "published", contents(1, 5000))
+	})
+}
+
+func TestASlowSweepDoesNotClearALaterRequest(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, _ *sim.Mount) {
+		c.Must(a.WriteFile("kept", contents(1, 5000)))
+		c.Must(a.Unmount())
+		time.Sleep(promptly)
+		var id paddock.ArenaID
+		ask := func(tx store.Tx) {
+			id = schema.Number[paddock.ArenaID](tx.Scan(schema.Owners.In(paddock.Control), 1)[0].Key, 0)
+			tx.Add(schema.SweepKey(id), 1)
+		}
+		c.Tamper(paddock.Control, ask)
+		var slowed atomic.Bool
+		defer c.Watch(func(answer sim.Answer) {
+			if answer.Method == "block.Discard" && !slowed.Swap(true) {
+				time.Sleep(3 * time.Second) // the leader's own sweep answers the first request
+				c.Tamper(paddock.Control, ask)
+			}
+		})()
+		router, _ := c.Admin()
+		_, err := route.Call(c.Context(), router, paddock.Control, reclaim.Sweep, &reclaim.SweepRequest{Arena: id})
+		c.Must(err)
+		c.Tamper(paddock.Control, func(tx store.Tx) {
+			if tx.Get(schema.SweepKey(id)) == nil {
+				t.Error("the second request is gone, though no sweep has begun since it was made")
+			}
+		})
 	})
 }
 

@@ -46,7 +46,7 @@ func (r *reclaimer) sweepOnRequest(term context.Context) {
 		sweeps.SetLimit(sweepsAtOnce)
 		for _, k := range due {
 			sweeps.Go(func() error {
-				if _, err := r.sweep(term, &SweepRequest{Arena: schema.Number[paddock.ArenaID](k, 0)}); err != nil {
+				if err := r.answerRequest(term, k); err != nil {
 					r.trouble(term, "sweep an arena", err)
 					b.add(k)
 					mu.Lock()
@@ -60,6 +60,28 @@ func (r *reclaimer) sweepOnRequest(term context.Context) {
 	})
 }
 
+// answerRequest sweeps, and then removes the request under k unless it has been made again meanwhile. Nothing else
+// removes one. If two sweeps could, the slower might take a new request for the one that both had read.
+func (r *reclaimer) answerRequest(ctx context.Context, k store.Key) error {
+	var asked []byte
+	err := r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		asked = tx.Get(k)
+		return nil
+	})
+	if err == nil {
+		_, err = r.sweep(ctx, &SweepRequest{Arena: schema.Number[paddock.ArenaID](k, 0)})
+	}
+	if err != nil {
+		return err
+	}
+	return r.store.Update(striking(ctx, schema.Sweeps), paddock.Control, func(tx store.Tx) error {
+		if asked != nil && bytes.Equal(asked, tx.Get(k)) {
+			tx.Delete(k)
+		}
+		return nil
+	})
+}
+
 // sweep discards whatever lies below the arena's seal and has no Owner.
 //
 // The order of the two reads is the whole argument. Sealed is read first, and it
@@ -69,14 +91,6 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
 	defer cancel()
 	id, reply := request.Arena, &SweepReply{}
-	var asked []byte
-	err := r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
-		asked = tx.Get(schema.SweepKey(id))
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
 	l, err := r.readLayout(ctx, id)
 	if err != nil {
 		return nil, err
@@ -94,15 +108,7 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	if err == nil && len(owned[id].Ranges) == 0 {
 		reply.Dropped, err = r.drop(ctx, l, id)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return reply, r.store.Update(striking(ctx, schema.Sweeps), paddock.Control, func(tx store.Tx) error {
-		if asked != nil && bytes.Equal(asked, tx.Get(schema.SweepKey(id))) {
-			tx.Delete(schema.SweepKey(id))
-		}
-		return nil
-	})
+	return reply, err
 }
 
 func (r *reclaimer) discardOrphans(ctx context.Context, l layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {
