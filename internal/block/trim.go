@@ -15,7 +15,7 @@ const (
 	warmTime     = 10 * time.Second
 	raggedTime   = 30 * time.Second
 	bloatedTime  = 2 * time.Second
-	bloatedShare = 4
+	bloatedShare = 8
 	idleTime     = 500 * time.Millisecond
 	scantBytes   = 256 << 20
 

@@ -225,6 +225,9 @@ func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, mo
 		}
 		rest()
 		running.Go(func() { replies[i], errs[i] = s.examineOne(ctx, &next, scrubPatience) })
+		if next.Part == accountsPart {
+			running.Wait() // a recount is of a whole partition, and the lanes all come to theirs together
+		}
 	}
 	running.Wait()
 	for i, reply := range replies {
