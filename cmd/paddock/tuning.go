@@ -16,6 +16,7 @@ var ballast []byte
 
 // tuneServer suits the runtime to a server, unless the environment has its own ideas.
 func tuneServer() {
+	loosenTimers()
 	if os.Getenv("GOGC") == "" {
 		ballast = make([]byte, 192<<20)
 		runtime.KeepAlive(ballast)
@@ -25,6 +26,16 @@ func tuneServer() {
 		all := runtime.GOMAXPROCS(0)
 		time.AfterFunc(2*time.Second, func() { fitProcessorsToLoad(min(minServerProcessors, all), all) })
 	}
+}
+
+// timerSlack is how late the kernel may end a server's sleep. Go's own timers are no finer.
+const timerSlack = time.Millisecond
+
+// loosenTimers quietens the runtime's monitor thread, which naps for 20 µs at a time while
+// any call to the disk is under way. That was over a third of a block server's context switches.
+// It has no effect in a program that is linked with C.
+func loosenTimers() {
+	syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
 
 // tuneMount does so for a mount, which shares its machine with renders or with hundreds of its kind.
