@@ -264,3 +264,16 @@ A discard now counts only if its server has not restarted by the time that all h
 ## A metadata server would not start on a full disk, and outlived one kind of failed sync
 
 Both were found by reading, for the torture's new faults. It now waits for room, as a block server does. The sync was that of the witness's ledger, which did not pass through the breaker.
+
+## The torture hardly compacted, and never ran the scrubber
+
+We read the servers' counters through a run of two minutes. Compaction had rewritten 0.8 MB, since few arenas are ever worth it, and the servers' own scrubber had checked nothing, since its
+first pass is five minutes in. Only `scrub --once` had run. Now the one is set to full speed, `scrub --repack` runs in a loop, and a round fails unless the counters show both at work.
+
+Two of the first three such runs (seeds 81306152 and 106737777) found a stray arena, each just after a lost block server returned. That fits the merge that brings a dropped arena back, above, whose
+fix those runs lacked. Looking for the cause we found another: two sweeps of one arena could both clear its request, and the slower then cleared a new one. Only the leader's own sweep now does.
+
+## One bad record could keep fsck from starting
+
+Found by planting them. A prepared part or a decision that did not decode stopped each replica of its partition as it came to lead. One of an epoch or a block server left the control
+partition with a leader that served nothing. The first two are now passed over and left for fsck. The others are read as the record that promises least (`schema/damaged.go`).

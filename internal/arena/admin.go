@@ -89,9 +89,9 @@ func (t *term) setState(ctx context.Context, request *SetStateRequest) (*wire.Em
 
 func activeDomains(tx store.Tx, except string) int {
 	domains := map[string]bool{}
-	for _, row := range schema.Scan[schema.BlockServer](tx, schema.BlockServers.In(paddock.Control), math.MaxInt32) {
-		if row.Record.State == schema.Active && schema.BlockServerName(row.Key) != except {
-			domains[row.Record.Domain] = true
+	for _, row := range tx.Scan(schema.BlockServers.In(paddock.Control), math.MaxInt32) {
+		if record := schema.BlockServerIn(row.Value); record.State == schema.Active && record.Addr != "" && schema.BlockServerName(row.Key) != except {
+			domains[record.Domain] = true
 		}
 	}
 	return len(domains)

@@ -93,10 +93,8 @@ func (t *term) reload(ctx context.Context) error {
 	}
 	records := map[string]schema.BlockServer{}
 	err := t.scan(ctx, schema.BlockServers, func(pair store.Pair) error {
-		var record schema.BlockServer
-		err := schema.Decode(pair.Value, &record)
-		records[schema.BlockServerName(pair.Key)] = record
-		return err
+		records[schema.BlockServerName(pair.Key)] = *schema.BlockServerIn(pair.Value)
+		return nil
 	})
 	if err != nil {
 		return err

@@ -152,7 +152,7 @@ func (s site) names() (names []string) {
 
 // lend changes nothing if it fails.
 func lend(tx store.Tx, o *order) error {
-	if epoch := schema.Get[schema.Epoch](tx, schema.EpochKey(o.epoch)); epoch == nil || epoch.State != schema.Live {
+	if epoch := schema.GetEpoch(tx, o.epoch); epoch == nil || epoch.State != schema.Live {
 		return fmt.Errorf("epoch %d: %w", o.epoch, paddock.ErrFenced)
 	}
 	if !allActive(tx, o.site.names()...) {

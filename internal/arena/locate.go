@@ -138,7 +138,7 @@ func findTenure(tx store.Tx, id tenureID) (schema.Tenure, error) {
 	if tenure := schema.Get[schema.Tenure](tx, schema.TenureKey(id.epoch, id.token)); tenure != nil {
 		return *tenure, nil
 	}
-	if epoch := schema.Get[schema.Epoch](tx, schema.EpochKey(id.epoch)); epoch == nil || epoch.State != schema.Live {
+	if epoch := schema.GetEpoch(tx, id.epoch); epoch == nil || epoch.State != schema.Live {
 		return schema.Tenure{}, fmt.Errorf("epoch %d: %w", id.epoch, paddock.ErrFenced)
 	}
 	return schema.Tenure{}, fmt.Errorf("epoch %d does not hold token %d: %w", id.epoch, id.token, paddock.ErrBadToken)

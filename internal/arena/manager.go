@@ -186,7 +186,7 @@ func getArena(tx store.Tx, id paddock.ArenaID) *schema.Arena {
 }
 
 func getServer(tx store.Tx, name string) *schema.BlockServer {
-	return schema.Get[schema.BlockServer](tx, schema.BlockServerKey(name))
+	return schema.BlockServerIn(tx.Get(schema.BlockServerKey(name)))
 }
 
 // Delete removes the record of an arena that has no owner and nothing that a file refers to.

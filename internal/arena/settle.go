@@ -152,7 +152,7 @@ func (t *term) settleOnce(e paddock.Epoch) error {
 
 // settledThrough returns the greatest token under which no partition lets the epoch publish.
 func settledThrough(tx store.Tx, e paddock.Epoch) (paddock.Token, error) {
-	epoch := schema.Get[schema.Epoch](tx, schema.EpochKey(e))
+	epoch := schema.GetEpoch(tx, e)
 	standing := schema.Get[schema.Standing](tx, schema.StandingKey(paddock.Control, e))
 	switch {
 	case epoch == nil || epoch.State == schema.Fenced:

@@ -115,7 +115,7 @@ func (t *term) fence(e paddock.Epoch, log *slog.Logger, reason string) bool {
 
 func (t *term) revoke(e paddock.Epoch, reason string) error {
 	return t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
-		if record := schema.Get[schema.Epoch](tx, schema.EpochKey(e)); record != nil && record.State == schema.Live {
+		if record := schema.GetEpoch(tx, e); record != nil && record.State == schema.Live {
 			record.State, record.Reason, record.Ended = schema.Fencing, reason, time.Now().UnixNano()
 			schema.Put(tx, schema.EpochKey(e), record)
 		}
@@ -145,7 +145,7 @@ func (t *term) install(e paddock.Epoch) error {
 
 func (t *term) record(e paddock.Epoch) error {
 	return t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
-		record := schema.Get[schema.Epoch](tx, schema.EpochKey(e))
+		record := schema.GetEpoch(tx, e)
 		if record == nil || record.State == schema.Fenced {
 			return nil
 		}

@@ -28,7 +28,7 @@ func (h *Holders) Check(ctx context.Context, e paddock.Epoch) error {
 	holder, ok := h.known.Peek(e)
 	if !ok {
 		err := h.db.View(ctx, paddock.Control, func(tx store.Tx) error {
-			record := schema.Get[schema.Epoch](tx, schema.EpochKey(e))
+			record := schema.GetEpoch(tx, e)
 			if record == nil {
 				return fmt.Errorf("epoch %d: %w", e, paddock.ErrFenced)
 			}

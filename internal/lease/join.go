@@ -58,7 +58,7 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch) (epoch pad
 func admit(tx store.Tx, record *schema.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	latestKey := schema.LatestEpochKey(record.Holder, record.Name)
 	latest := paddock.Epoch(store.Counter(tx.Get(latestKey)))
-	if old := schema.Get[schema.Epoch](tx, schema.EpochKey(latest)); old != nil && old.State == schema.Live {
+	if old := schema.GetEpoch(tx, latest); old != nil && old.State == schema.Live {
 		if old.Nonce == record.Nonce {
 			epoch = latest // a repeated request
 		} else {

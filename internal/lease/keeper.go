@@ -94,9 +94,9 @@ func eachEpoch(tx store.Tx, from paddock.Epoch, visit func(paddock.Epoch, *schem
 	const page = 1024
 	rest := store.Range{From: schema.EpochKey(from), To: schema.Epochs.In(paddock.Control).To}
 	for {
-		rows := schema.Scan[schema.Epoch](tx, rest, page)
+		rows := tx.Scan(rest, page)
 		for _, row := range rows {
-			visit(schema.Number[paddock.Epoch](row.Key, 0), row.Record)
+			visit(schema.Number[paddock.Epoch](row.Key, 0), schema.EpochIn(row.Value))
 		}
 		if len(rows) < page {
 			return

@@ -77,7 +77,7 @@ func clearWay(tx store.Tx, held []schema.Lock, wanted schema.Lock) (kept []schem
 // fenceRecorded asks the control partition. The fence in the file's own partition
 // is not enough, because a lock may guard files in any other.
 func fenceRecorded(tx store.Tx, epoch paddock.Epoch) bool {
-	record := schema.Get[schema.Epoch](tx, schema.EpochKey(epoch))
+	record := schema.GetEpoch(tx, epoch)
 	return record == nil || record.State == schema.Fenced
 }
 
