@@ -14,18 +14,13 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-const (
-	// maxKeys bounds the cache. A watch that would pass it starts afresh.
-	maxKeys = 1 << 17
-	// sightings is how many misses are remembered, to tell which of them repeat.
-	sightings = 1 << 15
-)
+// maxKeys bounds the cache. A watch that would pass it starts afresh.
+const maxKeys = 1 << 17
 
 var errMiss = errors.New("not cached")
 
@@ -40,7 +35,7 @@ type Cache struct {
 	mu       sync.Mutex
 	watches  map[paddock.Partition]*watch
 	keys     int
-	sighted  []uint32
+	sighted  []uint32 // see sightings.go
 	recalled func(store.Key) (heeded bool)
 }
 
@@ -96,45 +91,6 @@ func (c *Cache) Read(rule func(*Tx)) (hit bool) {
 	return tx.err == nil
 }
 
-// Repeats notes that a server had to be asked about k, and reports whether it gave
-// the same answer last time. A key that is asked for only once, or that keeps
-// changing, costs more to cache than it saves.
-func (c *Cache) Repeats(k store.Key, answer uint64) bool {
-	if c == nil {
-		return false
-	}
-	hash := maphash.String(c.seed, string(k))
-	sighting := uint32(maphash.Comparable(c.seed, hash^answer)) | 1
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.sighted == nil {
-		c.sighted = make([]uint32, sightings)
-	}
-	last := &c.sighted[hash%sightings]
-	if *last == sighting {
-		*last = 0
-		return true
-	}
-	*last = sighting
-	return false
-}
-
-// Want fetches the key in the background, if it is not here. See grant.Wanted for onPath.
-func (c *Cache) Want(k store.Key, onPath bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.ctx.Err() != nil {
-		return
-	}
-	w := c.watches[k.Partition()]
-	if w == nil {
-		w = newWatch(c, k.Partition())
-		c.watches[w.partition] = w
-		c.running.Go(w.run)
-	}
-	w.want(grant.Wanted{Key: string(k), OnPath: onPath})
-}
-
 // A Tx is a store.Tx that can only get cached keys.
 type Tx struct {
 	cache *Cache
@@ -151,7 +107,12 @@ var _ schema.Keeper = (*Tx)(nil)
 // Get implements store.Tx.
 func (tx *Tx) Get(k store.Key) []byte {
 	w := tx.cache.watches[k.Partition()]
-	if w == nil || !w.open(tx.now) || w.items[k] == nil {
+	if w == nil || !w.open(tx.now) {
+		tx.Fail(errMiss)
+		return nil
+	}
+	it, value := w.find(k, tx.now)
+	if it == nil {
 		tx.Fail(errMiss)
 		return nil
 	}
@@ -160,9 +121,8 @@ func (tx *Tx) Get(k store.Key) []byte {
 	} else if w.closes.Before(tx.closes) {
 		tx.closes = w.closes
 	}
-	it := w.items[k]
 	w.used, tx.read = tx.now, append(tx.read, it)
-	return it.value
+	return value
 }
 
 // Kept implements schema.Keeper. Only rules that read may be run on a cache.

@@ -23,7 +23,12 @@ const (
 
 // An item is a granted key.
 type item struct {
-	value []byte
+	value   []byte
+	granted time.Time
+	// shelf is what it came with, if anything.
+	shelf *shelf
+	// complete says, of a grant.CompleteKey, that an entry which is not here is absent.
+	complete bool
 	// record is the value decoded, once a rule has needed it.
 	record any
 	// lentUntil is when no borrower can be using it any more.

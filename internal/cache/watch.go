@@ -18,8 +18,6 @@ import (
 const (
 	// maxIdle is how long a watch is kept up while none of its keys is read.
 	maxIdle = 2 * time.Minute
-	// fetchPause lets wanted keys gather, while a cold cache is filling.
-	fetchPause = 50 * time.Millisecond
 	// A poll that takes longer than this has outlived any window.
 	pollTimeout = 5 * time.Second
 )
@@ -35,10 +33,13 @@ type watch struct {
 	items  map[store.Key]*item
 	closes time.Time // of the window
 	used   time.Time
-	wanted map[store.Key]grant.Wanted
-	// fetching has the keys of the one fetch that is under way, less those that were recalled meanwhile.
-	fetching map[store.Key]struct{}
-	full     bool
+	full   bool
+
+	shelves       map[store.Key]*shelf
+	wanted        map[store.Key]grant.Wanted
+	wantedShelves map[paddock.Inode]grant.ShelfRequest
+	// overtaken has the keys that were recalled during the one fetch that is under way. It is nil between fetches.
+	overtaken map[store.Key]struct{}
 }
 
 func newWatch(c *Cache, p paddock.Partition) *watch {
@@ -46,20 +47,14 @@ func newWatch(c *Cache, p paddock.Partition) *watch {
 	var id [8]byte
 	rand.Read(id[:])
 	return &watch{cache: c, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
-		lent: map[store.Key]time.Time{}, items: map[store.Key]*item{}, wanted: map[store.Key]grant.Wanted{}, used: time.Now()}
+		lent: map[store.Key]time.Time{}, items: map[store.Key]*item{}, used: time.Now(), shelves: map[store.Key]*shelf{},
+		wanted: map[store.Key]grant.Wanted{}, wantedShelves: map[paddock.Inode]grant.ShelfRequest{}}
 }
 
 // open reports whether the window is. It asks the wall clock too, because the
 // steady one stands still while a machine is suspended.
 func (w *watch) open(now time.Time) bool {
 	return now.Before(w.closes) && now.UnixNano() < w.closes.UnixNano()
-}
-
-func (w *watch) want(wanted grant.Wanted) {
-	if k := store.Key(wanted.Key); w.items[k] == nil && len(w.wanted) < 4*grant.MaxFetch {
-		w.wanted[k] = wanted
-		w.wake.Ring()
-	}
 }
 
 // run polls until the watch lapses, is no longer worth keeping, or the cache is closed.
@@ -96,30 +91,55 @@ func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
 	}
 	dropped, keep := w.heed(reply, sent, request.Stage == grant.Begin)
 	request.Done, request.Lingering = reply.Position, w.linger(reply.Recalled, dropped)
+	request.Unwanted = w.idleShelves()
 	return keep && w.cache.reclaim(dropped)
 }
 
 // heed drops what the reply recalls and extends the window, in one step. If the window
 // closed before the reply came, changes may have gone ahead unannounced, so it stays closed.
+// What goes with a recalled shelf is added to the reply's recalls.
 func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (dropped map[store.Key]*item, keep bool) {
 	c := w.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	dropped = map[store.Key]*item{}
+	now := time.Now()
 	for _, k := range reply.Recalled {
-		delete(w.fetching, store.Key(k))
-		if it := w.items[store.Key(k)]; it != nil {
-			dropped[store.Key(k)] = it
-			delete(w.items, store.Key(k))
-			c.keys--
+		if it := w.items[store.Key(k)]; it != nil && now.Sub(it.granted) > steadyAfter {
+			c.noteSteady(store.Key(k))
 		}
 	}
-	now := time.Now()
+	reply.Recalled = w.withShelved(reply.Recalled)
+	for _, k := range reply.Recalled {
+		if it := w.drop(store.Key(k)); it != nil {
+			dropped[store.Key(k)] = it
+		}
+	}
 	if !first && !w.open(now) {
 		return dropped, false
 	}
 	w.closes = later(w.closes, sent.Add(reply.Window))
 	return dropped, !w.full && now.Sub(w.used) < maxIdle
+}
+
+func (w *watch) drop(k store.Key) *item {
+	if w.overtaken != nil {
+		w.overtaken[k] = struct{}{}
+	}
+	it := w.items[k]
+	if it == nil {
+		return nil
+	}
+	if it.shelf != nil {
+		delete(it.shelf.keys, k)
+	}
+	if voucher := w.completing(k); voucher != nil {
+		voucher.complete = false // or the entry would pass for absent
+	}
+	delete(w.shelves, k)
+	delete(w.items, k)
+	w.cache.keys--
+	return it
 }
 
 // dropAll takes the watch out of the cache, unless Close has, and says when its last loan ends.
@@ -139,57 +159,4 @@ func (w *watch) dropAll() (lentUntil time.Time, mine bool) {
 // an outage lapses every watch of the farm, and the leader after it can learn that in no other way.
 func (w *watch) sayGoodbye(ctx context.Context) {
 	route.Call(ctx, w.cache.router, w.partition, grant.Poll, &grant.PollRequest{Partition: w.partition, Watch: w.id, Stage: grant.End})
-}
-
-func (w *watch) fetchWanted(ctx context.Context) {
-	for {
-		select {
-		case <-w.wake:
-		case <-ctx.Done():
-			return
-		}
-		if request := w.beginFetch(); len(request.Keys) > 0 {
-			if reply, err := route.Call(ctx, w.cache.router, w.partition, grant.Fetch, request); err == nil {
-				w.keep(reply)
-			}
-			wait.For(ctx, fetchPause)
-		}
-	}
-}
-
-func (w *watch) beginFetch() *grant.FetchRequest {
-	w.cache.mu.Lock()
-	defer w.cache.mu.Unlock()
-	request := &grant.FetchRequest{Partition: w.partition, Watch: w.id}
-	w.fetching = map[store.Key]struct{}{}
-	for k, wanted := range w.wanted {
-		if len(request.Keys) == grant.MaxFetch {
-			w.wake.Ring()
-			break
-		}
-		if delete(w.wanted, k); w.items[k] == nil {
-			request.Keys, w.fetching[k] = append(request.Keys, wanted), struct{}{}
-		}
-	}
-	return request
-}
-
-func (w *watch) keep(reply *grant.FetchReply) {
-	c := w.cache
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, granted := range reply.Granted {
-		k := store.Key(granted.Key)
-		if _, standing := w.fetching[k]; !standing {
-			continue
-		}
-		if delete(w.fetching, k); c.keys >= maxKeys {
-			w.full = true
-			return
-		}
-		c.keys++
-		if w.items[k] = (&item{}); len(granted.Value) > 0 {
-			w.items[k].value = granted.Value
-		}
-	}
 }

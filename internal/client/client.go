@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -63,8 +62,8 @@ type Client struct {
 	pool    *wire.Pool
 	router  *route.Router
 	reader  *data.Reader
-	cache   *cache.Cache                        // nil if there is none
-	inputs  *lru.Cache[paddock.Inode, struct{}] // see consider
+	cache   *cache.Cache // nil if there is none
+	habits  *habits
 	files   *openFiles
 	lockers *lockers
 	metrics *metrics
@@ -93,13 +92,13 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:       config,
 		pool:         wire.NewPool(config.Network),
+		habits:       newHabits(),
 		files:        newOpenFiles(),
 		lockers:      &lockers{byInode: map[paddock.Inode][]*locker{}},
 		writeBuffers: newBuffers(config.BufferBytes / 4 * 3),
 		aheadRoom:    semaphore.NewWeighted(config.BufferBytes / 4),
 		rejoined:     make(chan struct{}),
 	}
-	c.inputs, _ = lru.New[paddock.Inode, struct{}](inputDirs) // fails only for a size below 1
 	c.router = route.New(c.pool, config.Meta)
 	c.reader = data.NewReader(c.router, c.pool)
 	first, err := c.join(ctx)

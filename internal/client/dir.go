@@ -50,6 +50,7 @@ func (c *Client) OpenDir(ctx context.Context, who Caller, inode paddock.Inode) (
 			return nil, err
 		}
 	}
+	c.habits.listed(inode)
 	return &Dir{client: c, inode: inode}, nil
 }
 

@@ -72,7 +72,7 @@ func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name
 	if err = cmp.Or(err, c.mayChange(who)); err != nil {
 		return nil, err
 	}
-	c.inputs.Remove(dir)
+	c.habits.wrote(dir)
 	defer c.files.creating()()
 	reply, err := changeUnder(ctx, c, under, who, dir.Partition(), api.Make, &api.MakeRequest{
 		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0})

@@ -75,7 +75,7 @@ func (c *Client) Link(ctx context.Context, who Caller, inode, dir paddock.Inode,
 
 // Unlink is unlink(2).
 func (c *Client) Unlink(ctx context.Context, who Caller, dir paddock.Inode, name string) error {
-	c.inputs.Remove(dir)
+	c.habits.wrote(dir)
 	_, err := change(ctx, c, who, dir.Partition(), api.Remove, &api.RemoveRequest{Dir: dir, Name: name})
 	return err
 }

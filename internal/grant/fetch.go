@@ -20,18 +20,32 @@ func (l *ledger) fetch(ctx context.Context, r *FetchRequest) (*FetchReply, error
 	if len(r.Keys) > MaxFetch {
 		return nil, fmt.Errorf("%d keys in one fetch: %w", len(r.Keys), syscall.EINVAL)
 	}
-	lent, unmarked := l.lend(ctx, r)
-	reply := &FetchReply{Granted: make([]Granted, len(lent))}
+	return l.read(l.lend(ctx, r), nil)
+}
+
+// A lending is the keys of one fetch. Those that have yet to be marked have their loans.
+type lending map[store.Key]*loan
+
+func (lent lending) add(k store.Key, loan *loan) {
+	if lent[k] = loan; loan.marked {
+		lent[k] = nil
+	}
+}
+
+// read marks the keys and returns their values. If isComplete is not nil, it is asked in the same transaction.
+func (l *ledger) read(lent lending, isComplete func(store.Tx) bool) (*FetchReply, error) {
+	reply := &FetchReply{}
 	if len(lent) == 0 {
 		return reply, nil
 	}
-	err := l.db.Update(l.ctx, l.partition, func(tx store.Tx) error {
-		for i, k := range lent {
-			reply.Granted[i] = Granted{Key: string(k), Value: tx.Get(k)}
+	err := l.db.Update(store.TrustingClocks(l.ctx), l.partition, func(tx store.Tx) error {
+		reply.Granted = make([]Granted, 0, len(lent))
+		for k, unmarked := range lent {
+			if reply.Granted = append(reply.Granted, Granted{Key: string(k), Value: tx.Get(k)}); unmarked != nil {
+				tx.Put(schema.GrantMarkKey(k), []byte{1})
+			}
 		}
-		for k := range unmarked {
-			tx.Put(schema.GrantMarkKey(k), []byte{1})
-		}
+		reply.Complete = isComplete != nil && isComplete(tx)
 		return nil
 	})
 	if err != nil {
@@ -39,44 +53,54 @@ func (l *ledger) fetch(ctx context.Context, r *FetchRequest) (*FetchReply, error
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, loan := range unmarked {
-		loan.marked = true
+	for _, unmarked := range lent {
+		if unmarked != nil {
+			unmarked.marked = true
+		}
 	}
 	return reply, nil
 }
 
 // lend makes the watch a holder of those keys that are fit to be cached.
-func (l *ledger) lend(ctx context.Context, r *FetchRequest) (lent []store.Key, unmarked map[store.Key]*loan) {
+func (l *ledger) lend(ctx context.Context, r *FetchRequest) lending {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := l.find(ctx, r.Watch)
 	if w == nil {
-		return nil, nil
+		return nil
 	}
-	l.changed.age(time.Now())
-	unmarked = map[store.Key]*loan{}
+	l.changed.age(time.Now(), settleTime)
+	lent := lending{}
 	for _, wanted := range r.Keys {
-		k := store.Key(wanted.Key)
-		if !l.lendable(k) || !wanted.OnPath && l.changed.has(k) {
-			continue
-		}
-		if l.loans[k] == nil {
-			l.loans[k] = &loan{}
-		}
-		loan := l.loans[k]
-		if loan.holders == nil {
-			loan.holders = map[*watch]uint64{}
-		}
-		loan.holders[w], w.held[k] = w.recalls(), struct{}{}
-		if lent = append(lent, k); !loan.marked {
-			unmarked[k] = loan
+		if k := store.Key(wanted.Key); l.lendable(k) && (wanted.EvenIfNew || !l.changed.has(k)) {
+			l.hold(w, k, lent)
 		}
 	}
-	return lent, unmarked
+	return lent
+}
+
+func (l *ledger) hold(w *watch, k store.Key, lent lending) *loan {
+	loan := l.loanOf(k)
+	if loan.holders == nil {
+		loan.holders = map[*watch]uint64{}
+	}
+	if _, holds := loan.holders[w]; !holds {
+		l.holdings++
+	}
+	loan.holders[w], w.held[k] = w.recalls(), struct{}{}
+	lent.add(k, loan)
+	return loan
+}
+
+func (l *ledger) loanOf(k store.Key) *loan {
+	if l.loans[k] == nil {
+		l.loans[k] = &loan{}
+	}
+	return l.loans[k]
 }
 
 func (l *ledger) lendable(k store.Key) bool {
-	if len(k) < 3 || len(k) > maxKeyBytes || k.Partition() != l.partition || !Cacheable(k) || l.changing[k] > 0 {
+	if len(k) < 3 || len(k) > maxKeyBytes || k.Partition() != l.partition || !Cacheable(k) || l.changing[k] > 0 || l.holdings >= maxHoldings {
 		return false
 	}
 	if loan := l.loans[k]; loan != nil {

@@ -3,6 +3,7 @@ package grant
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,12 @@ func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
 		}
 		return nil, paddock.ErrNotLeader
 	})
+	FetchShelf.Handle(server, func(ctx context.Context, r *ShelfRequest) (*FetchReply, error) {
+		if l, _ := g.ledger(r.Dir.Partition()); l != nil {
+			return l.fetchShelf(ctx, r)
+		}
+		return nil, paddock.ErrNotLeader
+	})
 	return g
 }
 
@@ -90,12 +97,7 @@ func (g *Grantor) ledger(p paddock.Partition) (*ledger, <-chan struct{}) {
 
 // Enter implements store.Gate. It returns once no mount can still use the keys.
 func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, _ uint64) (leave func(), err error) {
-	cacheable := make([]store.Key, 0, len(keys))
-	for _, k := range keys {
-		if Cacheable(k) {
-			cacheable = append(cacheable, k)
-		}
-	}
+	cacheable := spoiledBy(keys)
 	if len(cacheable) == 0 {
 		return func() {}, nil
 	}
@@ -112,4 +114,19 @@ func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []store.K
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// spoiledBy returns the cacheable keys that a change spoils. A repair changes entries without stamping their directory.
+func spoiledBy(changed []store.Key) []store.Key {
+	spoiled := make([]store.Key, 0, len(changed)+1)
+	for _, k := range changed {
+		if Cacheable(k) {
+			spoiled = append(spoiled, k)
+		}
+		if schema.TableOf(k) == schema.Entries {
+			spoiled = append(spoiled, CompleteKey(k))
+		}
+	}
+	slices.Sort(spoiled)
+	return slices.Compact(spoiled)
 }

@@ -13,8 +13,8 @@ import (
 
 const (
 	tidyPeriod = 500 * time.Millisecond
-	// maxLoans bounds the keys that one partition has granted.
-	maxLoans = 1 << 18
+	// maxLoans bounds the keys that one partition has granted, and maxHoldings the sum of their holders.
+	maxLoans, maxHoldings = 1 << 18, 1 << 20
 	// marksPerStep bounds the marks that one transaction reads or removes.
 	marksPerStep = 4096
 	// A key that changed within this long, or twice this long at most, is not granted. It will
@@ -25,19 +25,23 @@ const (
 // A ledger is one leader's record of the grants in one partition.
 //
 // Its invariant: if a mount may be using a key, then the key and the watch are
-// marked in the store, and here the key's loan names that watch or is inherited.
+// marked in the store, and here the key's loan names that watch, is on a shelf
+// whose loan does, or is inherited.
 type ledger struct {
 	ctx       context.Context // ends with the term
 	db        store.DB
 	partition paddock.Partition
 	window    time.Duration
 	id        uint64 // tells this leader's recalls from another's
+	began     time.Time
 
 	mu       sync.Mutex
 	watches  map[WatchID]*watch
 	loans    map[store.Key]*loan
+	holdings int               // the holders of all loans
 	changing map[store.Key]int // keys that have passed the gate, or wait at it
 	changed  recentKeys
+	restless recentKeys // see distrust
 	// heirlooms counts the watches that were inherited and still stand.
 	heirlooms int
 	// Marks that may be removed: of keys that had no holder when last seen, and of watches that are over.
@@ -51,6 +55,8 @@ type ledger struct {
 type loan struct {
 	// holders says for each watch how many recalls it had been sent when it was granted the key.
 	holders map[*watch]uint64
+	// on is the shelf whose holders may hold the key too, and heads the one that the key stands for.
+	on, heads *shelf
 	// inherited says that any watch that began under an earlier leader may hold the key too.
 	inherited bool
 	// lingersUntil is when the kernels of those who gave the key back are done with it.
@@ -60,7 +66,7 @@ type loan struct {
 }
 
 func newLedger(ctx context.Context, db store.DB, p paddock.Partition, window time.Duration) *ledger {
-	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()),
+	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(),
 		watches: map[WatchID]*watch{}, loans: map[store.Key]*loan{}, changing: map[store.Key]int{}, returned: map[store.Key]struct{}{}}
 }
 
@@ -148,7 +154,7 @@ func (l *ledger) findStaleMarks() (keys []store.Key, watches []WatchID) {
 		if loan != nil && now.Before(loan.lingersUntil) {
 			continue
 		}
-		if delete(l.returned, k); loan != nil && len(loan.holders) == 0 && !loan.inherited {
+		if delete(l.returned, k); loan != nil && len(loan.holders) == 0 && loan.on == nil && !loan.inherited {
 			loan.unmarking = true
 			if keys = append(keys, k); len(keys) == marksPerStep {
 				break
@@ -161,7 +167,7 @@ func (l *ledger) findStaleMarks() (keys []store.Key, watches []WatchID) {
 
 // makeRoom recalls some keys at random when there are nearly too many. Those in use are soon fetched again.
 func (l *ledger) makeRoom() {
-	if len(l.loans) < maxLoans-marksPerStep {
+	if len(l.loans) < maxLoans-marksPerStep && l.holdings < maxHoldings-marksPerStep {
 		return
 	}
 	recalled := 0
@@ -169,22 +175,22 @@ func (l *ledger) makeRoom() {
 		for w := range loan.holders {
 			w.recall(k)
 		}
-		if recalled++; recalled == marksPerStep {
+		if recalled += max(len(loan.holders), 1); recalled >= marksPerStep {
 			return
 		}
 	}
 }
 
-// recentKeys remembers keys for between one and two settleTimes.
+// recentKeys remembers keys for between one and two periods.
 type recentKeys struct {
 	young, old map[store.Key]struct{}
 	since      time.Time
 }
 
-func (r *recentKeys) age(now time.Time) {
-	if age := now.Sub(r.since); age > settleTime {
+func (r *recentKeys) age(now time.Time, period time.Duration) {
+	if age := now.Sub(r.since); age > period {
 		r.young, r.old, r.since = make(map[store.Key]struct{}, len(r.young)), r.young, now
-		if age > 2*settleTime {
+		if age > 2*period {
 			r.old = nil
 		}
 	}

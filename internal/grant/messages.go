@@ -9,6 +9,8 @@
 // So one small call a second keeps any number of keys cached, and a mount that
 // dies delays only changes to the very keys that it held, for one window at most.
 //
+// The entries of a directory that lies still can be granted together, as a shelf.
+//
 // Who holds what is kept in memory. The store has only marks: which watches there
 // are, and which keys are granted to any of them. A new leader assumes that every
 // marked watch holds every marked key, and lets all other changes through at once.
@@ -26,21 +28,23 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple PollRequest PollReply Position Lingerer FetchRequest Wanted FetchReply Granted
+//msgp:vartuple PollRequest PollReply Position Lingerer FetchRequest Wanted ShelfRequest FetchReply Granted
 
-// These calls go to the leader of the request's partition. Both are safe to repeat.
+// These calls go to the leader of the request's partition. All are safe to repeat.
 var (
 	// Poll confirms recalls, waits up to PollHold for more, and extends the window.
 	Poll = wire.Method[PollRequest, PollReply]{ID: 900, Name: "grant.Poll", Roles: paddock.AnyRole}
 	// Fetch grants keys and returns their values. It leaves out those that are not worth caching now.
 	Fetch = wire.Method[FetchRequest, FetchReply]{ID: 901, Name: "grant.Fetch", Roles: paddock.AnyRole}
+	// FetchShelf is Fetch for entries of a directory, and the inodes of their files. It grants ShelfKey too, or else nothing.
+	FetchShelf = wire.Method[ShelfRequest, FetchReply]{ID: 902, Name: "grant.FetchShelf", Roles: paddock.AnyRole}
 )
 
 const (
 	// PollHold is how long a poll waits for something to recall.
 	PollHold = time.Second
-	// MaxFetch bounds the keys of one fetch.
-	MaxFetch = 256
+	// MaxFetch bounds the keys of one fetch, and MaxShelf the entries.
+	MaxFetch, MaxShelf = 256, 256
 )
 
 // A WatchID is drawn at random by the mount.
@@ -68,6 +72,8 @@ type PollRequest struct {
 	Done Position
 	// Lingering lists the exceptions. Waiting for them here would hold up every later recall.
 	Lingering []Lingerer
+	// Unwanted asks for keys to be recalled. Simply handing them back could cross with a fetch of them.
+	Unwanted []string
 }
 
 // A Lingerer is a recalled key that the mount's kernel may use for a while yet.
@@ -96,12 +102,27 @@ type FetchRequest struct {
 // A Wanted is a key to be granted.
 type Wanted struct {
 	Key string
-	// OnPath says that paths lead through it, which makes it worth caching even if it is brand new.
-	OnPath bool
+	// EvenIfNew is for a key that is worth caching though it has just changed, such as one that paths lead through.
+	EvenIfNew bool
+}
+
+// A ShelfRequest asks for all the entries of a directory, if there are no more than Most.
+type ShelfRequest struct {
+	Dir   paddock.Inode
+	Watch WatchID
+	Most  int
+	// From, unless it is empty, is the name at which to begin if there are more.
+	From string
+	// Complete asks for word that there are no others.
+	Complete bool
 }
 
 // A FetchReply has the keys that were granted. A recall may overtake it, and then wins.
-type FetchReply struct{ Granted []Granted }
+type FetchReply struct {
+	Granted []Granted
+	// Complete says that the directory has no other entries, for as long as its CompleteKey is granted.
+	Complete bool
+}
 
 // A Granted is a key and its value, which is empty if the key is absent.
 type Granted struct {

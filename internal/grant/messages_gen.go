@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Granted)))
 	for za0001 := range z.Granted {
 		// array header, size 2
@@ -23,6 +23,7 @@ func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Granted[za0001].Key)
 		o = msgp.AppendBytes(o, z.Granted[za0001].Value)
 	}
+	o = msgp.AppendBool(o, z.Complete)
 	return
 }
 
@@ -102,6 +103,14 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Complete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Complete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -120,6 +129,7 @@ func (z *FetchReply) Msgsize() (s int) {
 	for za0001 := range z.Granted {
 		s += 1 + msgp.StringPrefixSize + len(z.Granted[za0001].Key) + msgp.BytesPrefixSize + len(z.Granted[za0001].Value)
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -139,7 +149,7 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		// array header, size 2
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.Keys[za0001].Key)
-		o = msgp.AppendBool(o, z.Keys[za0001].OnPath)
+		o = msgp.AppendBool(o, z.Keys[za0001].EvenIfNew)
 	}
 	return
 }
@@ -204,9 +214,9 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
-				z.Keys[za0001].OnPath, bts, err = msgp.ReadBoolBytes(bts)
+				z.Keys[za0001].EvenIfNew, bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0001, "OnPath")
+					err = msgp.WrapError(err, "Keys", za0001, "EvenIfNew")
 					return
 				}
 				if zb0004--; zb0004 == 0 {
@@ -494,8 +504,8 @@ func (z *PollReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -513,6 +523,10 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.Lingering[za0001].Key)
 		o = msgp.AppendDuration(o, z.Lingering[za0001].For)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unwanted)))
+	for za0002 := range z.Unwanted {
+		o = msgp.AppendString(o, z.Unwanted[za0002])
 	}
 	return
 }
@@ -643,6 +657,31 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unwanted")
+			return
+		}
+		if zb0007 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unwanted) >= int(zb0007) {
+			z.Unwanted = (z.Unwanted)[:zb0007]
+		} else {
+			z.Unwanted = make([]string, zb0007)
+		}
+		for za0002 := range z.Unwanted {
+			z.Unwanted[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unwanted", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -660,6 +699,10 @@ func (z *PollRequest) Msgsize() (s int) {
 	s = 1 + z.Partition.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Lingering {
 		s += 1 + msgp.StringPrefixSize + len(z.Lingering[za0001].Key) + msgp.DurationSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Unwanted {
+		s += msgp.StringPrefixSize + len(z.Unwanted[za0002])
 	}
 	return
 }
@@ -718,6 +761,94 @@ func (z Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ShelfRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dir")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Watch))
+	o = msgp.AppendInt(o, z.Most)
+	o = msgp.AppendString(o, z.From)
+	o = msgp.AppendBool(o, z.Complete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShelfRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Dir.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dir")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watch")
+				return
+			}
+			z.Watch = WatchID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Most, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Most")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Complete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Complete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShelfRequest) Msgsize() (s int) {
+	s = 1 + z.Dir.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Stage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -751,7 +882,7 @@ func (z Wanted) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Key)
-	o = msgp.AppendBool(o, z.OnPath)
+	o = msgp.AppendBool(o, z.EvenIfNew)
 	return
 }
 
@@ -772,9 +903,9 @@ func (z *Wanted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.OnPath, bts, err = msgp.ReadBoolBytes(bts)
+		z.EvenIfNew, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OnPath")
+			err = msgp.WrapError(err, "EvenIfNew")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

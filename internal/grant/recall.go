@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -41,7 +42,7 @@ func (l *ledger) enter(ctx context.Context, keys []store.Key) (leave func(), err
 func (l *ledger) recall(keys []store.Key) (owed map[*watch]uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.changed.age(time.Now())
+	l.changed.age(time.Now(), settleTime)
 	for _, k := range keys {
 		l.changing[k]++
 		l.changed.young[k] = struct{}{}
@@ -54,6 +55,11 @@ func (l *ledger) recall(keys []store.Key) (owed map[*watch]uint64) {
 		}
 		for w := range loan.holders {
 			owed[w] = w.recall(k)
+		}
+		if loan.on != nil {
+			l.recallShelved(loan.on, k, owed)
+		} else if len(loan.holders) > 0 && schema.TableOf(k) == schema.ChangeTimes {
+			l.distrust(k)
 		}
 		if loan.inherited {
 			for _, w := range l.watches {
@@ -94,6 +100,7 @@ func (l *ledger) settle(keys []store.Key) (until time.Time) {
 	for _, k := range keys {
 		if loan := l.loans[k]; loan != nil {
 			loan.inherited, until = false, later(until, loan.lingersUntil)
+			l.unshelve(k)
 			l.returned[k] = struct{}{}
 		}
 	}

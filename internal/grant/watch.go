@@ -82,8 +82,14 @@ func (l *ledger) end(w *watch) {
 func (l *ledger) takeBack(w *watch, k store.Key) {
 	delete(w.held, k)
 	loan := l.loans[k]
-	if delete(loan.holders, w); len(loan.holders) == 0 {
-		l.returned[k] = struct{}{}
+	l.holdings--
+	if delete(loan.holders, w); len(loan.holders) > 0 {
+		return
+	}
+	if l.returned[k] = struct{}{}; loan.heads != nil {
+		for shelved := range loan.heads.keys {
+			l.unshelve(shelved)
+		}
 	}
 }
 
@@ -170,6 +176,11 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 		if loan := l.loans[store.Key(lingerer.Key)]; loan != nil {
 			until := time.Now().Add(min(lingerer.For, l.window) * (100 + driftPercent) / 100)
 			loan.lingersUntil = later(loan.lingersUntil, until)
+		}
+	}
+	for _, k := range r.Unwanted {
+		if len(w.pending) < maxRecallsPerReply && len(k) <= maxKeyBytes {
+			w.recall(store.Key(k))
 		}
 	}
 	if r.Done.Leader != l.id {

@@ -15,6 +15,8 @@ type workload struct {
 	name string
 	// workers is how many each mount gives it.
 	workers int
+	// brief says that its rooms wear out sooner.
+	brief bool
 	// furnish makes what a new room starts with.
 	furnish func(*visit) error
 	step    func(*visit)
@@ -25,7 +27,7 @@ type workload struct {
 }
 
 func workloads() []*workload {
-	return []*workload{namesWorkload(), inputsWorkload(), ringWorkload(),
+	return []*workload{namesWorkload(), inputsWorkload(), libraryWorkload(), ringWorkload(),
 		overwriteWorkload(), appendWorkload(), framesWorkload(), editsWorkload(), locksWorkload()}
 }
 
@@ -42,6 +44,7 @@ func workloadOf(subject string) *workload {
 // A room is left once it has seen this much. Unknown outcomes are what make a history hard to check.
 const (
 	maxRoomCalls    = 500
+	briefRoomCalls  = 150
 	maxRoomUnknowns = 5
 )
 
@@ -49,6 +52,7 @@ type room struct {
 	*workload
 	dir    string
 	number uint64
+	ready  Time // when it had been furnished
 
 	calls, unknowns, written atomic.Int64
 
@@ -121,7 +125,7 @@ func (l *Load) newWorker(ctx context.Context, mount int) *worker {
 func (l *Load) Hurry() { close(*l.hurry.Swap(new(make(chan struct{})))) }
 
 func (l *Load) isWorn(r *room) bool {
-	return r.calls.Load() >= maxRoomCalls || r.unknowns.Load() >= maxRoomUnknowns ||
+	return r.calls.Load() >= maxRoomCalls || r.brief && r.calls.Load() >= briefRoomCalls || r.unknowns.Load() >= maxRoomUnknowns ||
 		r.written.Load() >= 4*int64(l.config.MaxWriteBytes)
 }
 

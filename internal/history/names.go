@@ -67,15 +67,18 @@ func (v *visit) stepBox() {
 }
 
 func stepInputs(v *visit) {
-	isChanger := uint64(v.place) == v.room.number%uint64(len(v.load.config.Mounts))
 	// The changer is quiet in every other stretch of Hold, so that caches fill.
 	isBusyTime := v.load.Now()/v.load.config.Hold%2 == 0
-	if name := pick(v.worker, "a/0", "b/0"); isChanger && (v.random.IntN(16) == 0 || isBusyTime && v.random.IntN(3) == 0) {
+	if name := pick(v.worker, "a/0", "b/0"); v.isChanger() && (v.random.IntN(16) == 0 || isBusyTime && v.random.IntN(3) == 0) {
 		pick(v.worker, v.publish, v.publish, v.unlink, v.chmod)(name)
 	}
 	for range 3 {
 		v.look(pick(v.worker, "a/0", "b/0"))
 	}
+}
+
+func (v *visit) isChanger() bool {
+	return uint64(v.place) == v.room.number%uint64(len(v.load.config.Mounts))
 }
 
 func auditNames(v *visit) {

@@ -19,7 +19,7 @@ var forMounts = strings.Fields(`
 	Join Renew Leave TakeArena Seal Locate Space ReportDamage
 	Lookup GetAttr Open Extents List Make Link Remove Rename SetAttr Publish Allocate
 	GetXattr ListXattrs SetXattr SetLock TestLock
-	grant.Poll grant.Fetch
+	grant.Poll grant.Fetch grant.FetchShelf
 	block.Write block.Read`)
 
 func TestAMountIsRefusedRaftFencesRepairsAndEveryOtherServersMethod(t *testing.T) {

@@ -93,7 +93,7 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 // The more often a file has changed, the longer it must lie still to be taken as finished.
 func mayBeGrowing(attr *api.Attr) bool {
 	const longestSeconds = 60
-	return time.Since(time.Unix(0, attr.Mtime)) < time.Duration(min(attr.Version+1, longestSeconds))*time.Second
+	return !client.IsPutInPlace(attr) && time.Since(time.Unix(0, attr.Mtime)) < time.Duration(min(attr.Version+1, longestSeconds))*time.Second
 }
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
