@@ -54,6 +54,16 @@ var safeguards = []struct {
 		patch{"meta/change.go", "schema.Put(tx, key, a.receipt)", ""},
 		"TestRetriedCallTakesEffectOnce", "linearizable: |whole: ",
 	},
+	{
+		"the recall from a shelf",
+		patch{"grant/shelf.go", "owed[w] = w.recall(k)", "_ = w"},
+		"TestNamesThatWereNeverAskedForAreCachedAndNeverStale", "linearizable: .*library",
+	},
+	{
+		"the recall of a complete directory",
+		patch{"grant/shelf.go", "l.hold(w, CompleteKey(own), lent)", "lent[CompleteKey(own)] = nil"},
+		"TestNamesThatWereNeverAskedForAreCachedAndNeverStale", "linearizable: .*library",
+	},
 }
 
 func TestSimulationMissesEachSafeguard(t *testing.T) {

@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/grant"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// stillAfter is long enough for a directory to count as still, and fetchTime for a shelf to arrive.
+	stillAfter, fetchTime = 4 * time.Second, 100 * time.Millisecond
+	// atOnce is far less than any wait for a dead mount.
+	atOnce = 200 * time.Millisecond
+)
+
+func book(i int) string { return fmt.Sprintf("lib/%04d", i) }
+
+// stock makes a directory of files, and lets it lie.
+func (c *Cluster) stock(m *Mount, files int) {
+	c.Must(m.Mkdir("lib"))
+	for i := range files {
+		c.publish(m, book(i))
+	}
+	time.Sleep(stillAfter)
+}
+
+// browse looks up each name, and gives what that sets off time to arrive.
+func browse(m *Mount, names ...string) {
+	for _, name := range names {
+		m.Stat(name)
+		time.Sleep(fetchTime)
+	}
+}
+
+// lookupsIn counts the look-ups that reach a server while fn runs.
+func (c *Cluster) lookupsIn(fn func()) int64 {
+	var count atomic.Int64
+	defer c.Watch(func(a Answer) {
+		if a.Method == api.Lookup.Name {
+			count.Add(1)
+		}
+	})()
+	fn()
+	return count.Load()
+}
+
+func (c *Cluster) wantAtOnce(what string, change func() error) {
+	c.Helper()
+	began := time.Now()
+	if c.Must(change()); time.Since(began) > atOnce {
+		c.Errorf("%s took %v of virtual time", what, time.Since(began))
+	}
+}
+
+func TestNamesThatWereNeverAskedForAreCachedAndNeverStale(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.stock(a, 5)
+		browse(b, book(0), "lib/x", "lib/y")
+		if n := c.lookupsIn(func() { browse(b, book(1), book(2), "lib/new") }); n > 0 {
+			c.Errorf("%d look-ups reached a server", n)
+		}
+		c.publish(a, "lib/new")
+		if _, err := b.Stat("lib/new"); err != nil {
+			c.Errorf("a new file: %v", err)
+		}
+		c.Must(a.Chmod(book(1), 0o600))
+		if info, err := b.Stat(book(1)); err != nil || info.Mode != 0o600 {
+			c.Errorf("after chmod: %o, %v", info.Mode, err)
+		}
+		c.Must(a.Unlink(book(2)))
+		if _, err := b.Stat(book(2)); !errors.Is(err, syscall.ENOENT) {
+			c.Errorf("after unlink: %v", err)
+		}
+		if n := c.lookupsIn(func() { browse(b, book(3)) }); n > 0 {
+			c.Error("a neighbour was dropped too")
+		}
+	})
+}
+
+func TestEntryThatIsPutBackWithoutAStampIsSeen(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.stock(a, 1)
+		dir, file := c.inodeOf(a, "lib"), c.inodeOf(a, book(0))
+		browse(b, "lib/x", "lib/y")
+		c.Tamper(dir.Partition(), func(tx store.Tx) {
+			schema.Put(tx, schema.EntryKey(dir, "found"), &schema.Entry{Inode: file, Type: syscall.S_IFREG})
+		})
+		_, err := b.Stat("lib/found")
+		c.Must(err)
+	})
+}
+
+func TestShelfOutlivesItsLeaderAndIsRecalledByTheNext(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.stock(a, 3)
+		browse(b, book(0), "lib/x", "lib/y")
+		defer c.Leader(c.inodeOf(a, "lib").Partition()).Kill()()
+		c.Must(a.Rename(book(1), "lib/new", 0))
+		_, gone := b.Stat(book(1))
+		if _, err := b.Stat("lib/new"); err != nil || !errors.Is(gone, syscall.ENOENT) {
+			c.Errorf("the old name: %v; the new: %v", gone, err)
+		}
+	})
+}
+
+func TestLargeDirectoryIsFetchedInStepWithItsLookups(t *testing.T) {
+	const files = 3 * grant.MaxShelf
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.stock(a, files)
+		n := c.lookupsIn(func() {
+			for i := range files {
+				_, err := b.Stat(book(i))
+				c.Must(err)
+			}
+		})
+		if n > files/10 {
+			c.Errorf("%d of %d look-ups reached a server", n, files)
+		}
+		browse(b, "lib/x", "lib/y")
+		c.publish(a, "lib/new")
+		_, err := b.Stat("lib/new")
+		c.Must(err)
+	})
+}
+
+func TestWritersDoNotWaitForADeadReadersShelf(t *testing.T) {
+	create := func(m *Mount) func() error { return func() error { return m.WriteFile("lib/new", contentOf("new")) } }
+	unlink := func(m *Mount) func() error { return func() error { return m.Unlink(book(4)) } }
+	for name, before := range map[string]func(c *Cluster, a, b *Mount) (change func() error){
+		"it missed no name": func(_ *Cluster, a, b *Mount) func() error {
+			browse(b, book(0), book(1))
+			return create(a)
+		},
+		"the directory was being written": func(c *Cluster, a, b *Mount) func() error {
+			c.publish(a, "lib/first")
+			browse(b, book(0), "lib/x", "lib/y")
+			return unlink(a)
+		},
+		"the directory had been taken for still before": func(c *Cluster, a, b *Mount) func() error {
+			browse(b, "lib/x", "lib/y")
+			c.publish(a, "lib/first")
+			time.Sleep(stillAfter)
+			for i := range 20 {
+				browse(b, fmt.Sprint("lib/missing", i))
+			}
+			return create(a)
+		},
+		"deletes had begun": func(c *Cluster, a, b *Mount) func() error {
+			browse(b, book(0))
+			c.Must(errors.Join(a.Unlink(book(1)), a.Unlink(book(2))))
+			time.Sleep(fetchTime)
+			return unlink(a)
+		},
+		"it had long lost interest": func(_ *Cluster, a, b *Mount) func() error {
+			browse(b, book(0), "lib/x", "lib/y")
+			time.Sleep(time.Minute)
+			return unlink(a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				c.stock(a, 5)
+				change := before(c, a, b)
+				defer c.Net.Isolate(b.Name)()
+				c.wantAtOnce("the change", change)
+			})
+		})
+	}
+}
+
+func TestReplacedInputIsCachedAgainAtOnceUnlessThatKeepsHappening(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.stock(a, 1)
+		browse(b, book(0), book(0))
+		time.Sleep(stillAfter)
+		for _, want := range []int64{1, 3} {
+			c.publish(a, "lib/draft")
+			c.Must(a.Rename("lib/draft", book(0), 0))
+			if n := c.lookupsIn(func() { browse(b, book(0), book(0), book(0)) }); n != want {
+				c.Errorf("%d look-ups reached a server, not %d", n, want)
+			}
+		}
+	})
+}
