@@ -85,7 +85,7 @@ type habit struct {
 func (h habit) shelf(dir paddock.Inode, entry store.Key, found bool) (_ grant.ShelfRequest, ok bool) {
 	switch {
 	case !found:
-		return grant.ShelfRequest{Dir: dir, Most: grant.MaxShelf, Complete: true}, h.missing%lookupsPerShelf == 2
+		return grant.ShelfRequest{Dir: dir, Most: grant.MaxShelf, Complete: true}, h.missing == 2 && !h.written || h.missing%lookupsPerShelf == 0
 	case h.found == 1:
 		return grant.ShelfRequest{Dir: dir, Most: entriesPerLookup}, !h.written
 	}
