@@ -46,6 +46,12 @@ that the loss has been reported. Where even the extent is gone, one is made that
 A dead writer's bytes are unowned until their sweep, a moment later. Counting them would make the exit status depend on timing. Bytes are leaked only
 if they are sealed, and no stored work covers them. It follows that a crash should never leave a finding, and the simulation and the torture hold it to that.
 
+## A transaction that nobody can finish
+
+The store decides whatever a crash leaves prepared, so the only transaction that stays unfinished is one whose record is damaged. A leader could stop, as it first did, but every replica has the same
+record, and then nothing is left to run a repair on. It could keep the keys locked, but it may not know them, and fsck's scans would wait on them too. So it passes the record over, and says so in its log.
+To fsck that is one more rule, whose cure is to drop the record. What the transaction did in other partitions is then ordinary damage, such as half a rename.
+
 ## Figures
 
 One 32-core machine that ran nothing else. `compare/upkeep fsck 3000000 30000000`, at 7ff151d: one metadata server, 16 partitions, one copy.
@@ -58,8 +64,17 @@ The servers were restarted before the first of the three checks.
 
 The block server peaked at 30 MiB. The memory is mostly the store's 1 GiB of caches, and the collector's room above it.
 
-**300 million files have not been measured on one machine.** On 15 servers the check took 19.8 s and the load 154 s ([docs/scale.md](../docs/scale.md)). At these rates the check would take about 90 s, and the load 14 minutes on one server.
-`SERVERS=8 compare/upkeep fsck 300000000` spreads it. The load goes through ordinary transactions, and we did not build a path that ingests whole tables.
+`SERVERS=8 compare/upkeep fsck 3000000 30000000 300000000`, at d38c436, on the same kind of machine: eight metadata servers, 32 partitions, one copy. The first check of each size follows a restart.
+
+| Files | populate | fsck | Million files a second | Peak of any metadata server, checking | and loading | Block server | The command | Metadata on disk |
+|---|---|---|---|---|---|---|---|---|
+| 3 million | 4 s | 0.7, 0.5, 0.5 s | 4.3 to 6 | 381 MiB | 869 MiB | 30 MiB | 34 MiB | 0.9 GiB |
+| 30 million | 24 s | 6.8, 5.3, 4.0 s | 4.4 to 7.5 | 1,814 MiB | 1,454 MiB | 39 MiB | 32 MiB | 2.8 GiB |
+| 300 million | 278 s | 48.9, 39.2 s | 6.1 to 7.7 | 2,544 MiB | 1,797 MiB | 87 MiB | 35 MiB | 20.5 GiB |
+
+Time grows with the files, and memory stops once the caches are full. The metadata fitted in the machine's page cache, so a cold disk would be slower. With `--verify-data`, 3 and 30 million
+took 3.2 and 28.1 s, and `scrub --once` took 4.0 and 43.8 s. On 15 machines the check of 300 million took 19.8 s ([docs/scale.md](../docs/scale.md)).
+The load goes through ordinary transactions, and we did not build a path that ingests whole tables.
 
 ### What the scrubber costs
 
