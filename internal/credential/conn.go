@@ -81,12 +81,21 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if len(p) <= recordBytes {
+	if 0 < len(p) && len(p) <= recordBytes {
 		return c.Conn.Write(p)
 	}
 	c.socket.hold()
 	n, err := c.Conn.Write(p)
 	return n, cmp.Or(err, c.socket.release())
+}
+
+// Offer implements wire.Offerer.
+func (c *conn) Offer(p []byte) (sent bool, _ error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.socket.hold()
+	_, err := c.Conn.Write(p)
+	return c.socket.releaseHastily(), err
 }
 
 // Close sends no farewell, which a stalled peer could hold up. Frames have lengths, so a cut is noticed anyway.

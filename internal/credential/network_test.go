@@ -297,3 +297,29 @@ func BenchmarkStream(b *testing.B) {
 		})
 	}
 }
+
+func TestAnOfferNeverWaitsAndWhatItLeavesIsSentInOrder(t *testing.T) {
+	n := join(t, must(NewAuthority("farm")), aServer, time.Hour)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	sender := n.secure(must(net.Dial("tcp", listener.Addr().String())), tls.Client, paddock.AnyRole)
+	receiver := n.secure(must(listener.Accept()), tls.Server, paddock.AnyRole)
+	defer receiver.Close()
+	go receiver.Handshake()
+	if err := sender.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	var offered []byte
+	for sent := true; sent; { // nobody reads yet, so the socket fills
+		offer := make([]byte, wire.MaxOfferBytes)
+		rand.Read(offer)
+		offered, sent = append(offered, offer...), must(sender.Offer(offer))
+	}
+	go func() {
+		defer sender.Close()
+		sender.Write(nil)
+	}()
+	if got, _ := io.ReadAll(receiver); !bytes.Equal(got, offered) {
+		t.Fatalf("%d bytes of %d arrived, or they differ", len(got), len(offered))
+	}
+}

@@ -31,6 +31,8 @@ type socket struct {
 	// TLS also writes on its own account, from inside Read.
 	mu   sync.Mutex
 	held []byte // non-nil between hold and release
+	// owed is what releaseHastily could not send. It goes before anything else.
+	owed []byte
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -60,10 +62,10 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
-		return s.Conn.Write(p)
+		return s.send(p)
 	}
 	if len(s.held)+len(p) > burstBytes {
-		if _, err := s.Conn.Write(s.held); err != nil {
+		if _, err := s.send(s.held); err != nil {
 			return 0, err
 		}
 		s.held = s.held[:0]
@@ -82,8 +84,39 @@ func (s *socket) hold() {
 func (s *socket) release() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.Conn.Write(s.held)
+	defer s.giveBack()
+	_, err := s.send(s.held)
+	return err
+}
+
+// releaseHastily is release without the waiting, and reports whether nothing is owed.
+func (s *socket) releaseHastily() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.giveBack()
+	sent := 0
+	if hasty, ok := s.Conn.(interface{ TryWrite([]byte) int }); ok && s.owed == nil {
+		sent = hasty.TryWrite(s.held)
+	}
+	s.owed = append(s.owed, s.held[sent:]...)
+	return s.owed == nil
+}
+
+func (s *socket) giveBack() {
 	bursts.Put((*burst)(s.held[:burstBytes]))
 	s.held = nil
-	return err
+}
+
+// send needs the mutex.
+func (s *socket) send(p []byte) (int, error) {
+	if s.owed != nil {
+		if _, err := s.Conn.Write(s.owed); err != nil {
+			return 0, err
+		}
+		s.owed = nil
+	}
+	if len(p) == 0 {
+		return 0, nil
+	}
+	return s.Conn.Write(p)
 }

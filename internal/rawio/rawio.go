@@ -68,6 +68,8 @@ type socket struct {
 	attempt func(uintptr) bool
 	unsent  []byte
 	errno   syscall.Errno
+	// hasty means that the present write must not wait for room.
+	hasty bool
 }
 
 // Socket returns conn with raw reads and writes, if it has a descriptor. It takes one of each at a time.
@@ -87,12 +89,20 @@ func Socket(conn net.Conn) net.Conn {
 			n, s.errno = Call(syscall.SYS_WRITE, fd, s.unsent)
 			s.unsent = s.unsent[n:]
 		}
-		return s.errno != syscall.EAGAIN
+		return s.errno != syscall.EAGAIN || s.hasty
 	}
 	return s
 }
 
 func (s *socket) Read(p []byte) (int, error) { return s.reader.Read(p) }
+
+// TryWrite writes what the socket has room for, and never waits. Any failure is left for Write to report.
+func (s *socket) TryWrite(p []byte) int {
+	s.hasty = true
+	n, _ := s.Write(p)
+	s.hasty = false
+	return n
+}
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.unsent = p

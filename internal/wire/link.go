@@ -106,10 +106,10 @@ func unavailable(cause error) error {
 	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, cause)
 }
 
-// post sends a frame in the background, unless the peer is far behind.
+// post sends a frame without waiting, unless the peer is far behind.
 func (l *link) post(h header, body Message) bool {
 	_, err := l.tryQueue(h, body)
-	l.flushLater()
+	l.flushHastily()
 	return err == nil
 }
 
@@ -181,7 +181,16 @@ func (l *link) flushLater() {
 
 // flushNow spares a caller that can afford to block the waking of another goroutine.
 func (l *link) flushNow() {
-	if l.claim() && l.write() {
+	if l.claim() && l.write(true) {
+		l.wake <- struct{}{}
+	}
+}
+
+// flushHastily does so for a caller that cannot, by leaving to that goroutine whatever would block.
+func (l *link) flushHastily() {
+	if _, able := l.conn.(Offerer); !able {
+		l.flushLater()
+	} else if l.claim() && l.write(false) {
 		l.wake <- struct{}{}
 	}
 }
@@ -190,7 +199,7 @@ func (l *link) writeLoop() {
 	for {
 		select {
 		case <-l.wake:
-			for l.write() {
+			for l.write(true) {
 			}
 		case <-l.ctx.Done():
 			return
@@ -198,17 +207,22 @@ func (l *link) writeLoop() {
 	}
 }
 
-// write sends one batch. If more has been queued meanwhile it reports true, and the caller keeps its claim.
-func (l *link) write() (more bool) {
+// write sends one batch. If anything is then left to send it reports true, and the caller keeps its claim.
+func (l *link) write(mayBlock bool) (more bool) {
 	l.mu.Lock()
 	batch := l.queued
+	if !mayBlock && len(batch) > MaxOfferBytes {
+		l.mu.Unlock()
+		return true
+	}
 	l.queued, l.spare = l.spare[:0], nil
 	if l.room != nil {
 		close(l.room)
 		l.room = nil
 	}
 	l.mu.Unlock()
-	if _, err := l.conn.Write(batch); err != nil {
+	sent, err := l.transmit(batch, mayBlock)
+	if err != nil {
 		l.cancel(err)
 		return false
 	}
@@ -219,8 +233,16 @@ func (l *link) write() (more bool) {
 	} else {
 		l.spare = batch
 	}
-	l.writing = len(l.queued) > 0
+	l.writing = len(l.queued) > 0 || !sent
 	return l.writing
+}
+
+func (l *link) transmit(batch []byte, mayBlock bool) (sent bool, err error) {
+	if !mayBlock {
+		return l.conn.(Offerer).Offer(batch)
+	}
+	_, err = l.conn.Write(batch)
+	return true, err
 }
 
 // A payload is the body of a frame that has arrived, and the Buffer that it is in, if any.

@@ -29,6 +29,16 @@ type Network interface {
 	Identify(ctx context.Context, conn net.Conn) (Peer, error)
 }
 
+// An Offerer is a connection that can be written to without waiting.
+type Offerer interface {
+	// Offer takes all of p, which is MaxOfferBytes at most, and reports whether all has been
+	// sent. If not, the rest leaves with the next Write, even an empty one.
+	Offer(p []byte) (sent bool, _ error)
+}
+
+// MaxOfferBytes is the most that is offered at once.
+const MaxOfferBytes = 128 << 10
+
 // A Peer is the proven identity of a caller.
 type Peer struct {
 	Name string
