@@ -74,7 +74,7 @@ type Database struct {
 func Open(config Config) (*Disk, error) {
 	d := &Disk{config: config, unused: make(chan struct{})}
 	d.healthy, d.fail = context.WithCancelCause(context.Background())
-	d.fs = breaker{config.FS, d}
+	d.fs = breaker{paver{config.FS}, d}
 	d.users.Store(1)
 	if err := config.FS.RemoveAll(d.path(stagingDir)); err != nil {
 		return nil, err

@@ -85,3 +85,30 @@ func checkRecovery(t *testing.T, files vfs.FS, logged, staged int) {
 		t.Fatalf("after staging %d, the state has %q", staged, keys)
 	}
 }
+
+func TestFewSyncsOfTheLogLengthenAFile(t *testing.T) {
+	files := vfs.NewMem()
+	d, err := Open(Config{FS: files, Dir: "/", MemoryBytes: 256 << 20, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	const syncs = 5000
+	lengths := map[string]bool{}
+	for i := range syncs {
+		batch := d.Log.NewBatch()
+		batch.Set(fmt.Append(nil, i), make([]byte, 1000), nil)
+		if err := d.Log.Commit(batch, pebble.Sync); err != nil {
+			t.Fatal(err)
+		}
+		names, _ := files.List(d.path(logDir))
+		for _, name := range names {
+			if info, err := files.Stat(d.path(logDir, name)); err == nil {
+				lengths[fmt.Sprint(name, " ", info.Size())] = true
+			}
+		}
+	}
+	if len(lengths) > syncs/20 {
+		t.Errorf("in %d syncs the files had %d lengths", syncs, len(lengths))
+	}
+}
