@@ -35,7 +35,7 @@ const (
 // An attempt is a commit that is under way.
 type attempt struct {
 	giveUp context.CancelFunc
-	// settled is closed once the state shows whether there is a decision, or the term is over.
+	// settled is closed once the log shows whether there is a decision, or the term is over.
 	settled chan struct{}
 }
 
@@ -168,6 +168,9 @@ func (l *leader) serveInquire(ctx context.Context, id *txID) (*outcome, error) {
 		case <-ctx.Done():
 			return nil, interrupted(ctx)
 		}
+	}
+	if err := l.term.CatchUp(ctx); err != nil {
+		return nil, err
 	}
 	value, err := l.load(id.key(id.Home, decidedTable))
 	if err != nil {

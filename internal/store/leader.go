@@ -153,7 +153,7 @@ func (l *leader) enterGate(ctx context.Context, p *part, origin uint64) (leave f
 	return gate.Enter(ctx, p.Partition, keys, origin)
 }
 
-// settle waits for the entry, and calls then once it is applied or the term is over, even if ctx ends first.
+// settle waits for the entry, and calls then once it is committed or the term is over, even if ctx ends first.
 func (l *leader) settle(ctx context.Context, entry *host.Entry, then func()) error {
 	err := entry.Wait(ctx)
 	if err == nil {
@@ -197,7 +197,7 @@ func (l *leader) lockWithCounters(changes []change) error {
 		if cold == nil {
 			return nil
 		}
-		at := l.term.Applied()
+		at := l.term.Committed()
 		l.mu.Unlock()
 		for i := range cold {
 			var err error

@@ -37,7 +37,7 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 	}
 	if place != (ticket{}) {
 		l.claim(place, span)
-		span.At = l.term.Applied()
+		span.At = l.term.Committed()
 		waits = append(waits, obstacle{entry: l.window.overwriter(span, l.window.latest)})
 	}
 	if len(waits) == 0 {
@@ -57,7 +57,7 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 func (l *leader) claim(place ticket, span read) {
 	h := l.claims[place]
 	if h == nil {
-		h = &holder{released: make(chan struct{}), ticket: place, since: l.term.Applied()}
+		h = &holder{released: make(chan struct{}), ticket: place, since: l.term.Committed()}
 		h.timer = time.AfterFunc(claimLifetime, func() { l.releaseClaims(place) })
 		l.claims[place] = h
 	} else {
@@ -85,8 +85,13 @@ func (l *leader) get(ctx context.Context, k Key, place ticket) (value []byte, at
 	if err := l.lockToRead(ctx, read{From: k}, place); err != nil {
 		return nil, 0, err
 	}
-	at = l.term.Applied()
+	at = l.term.Committed()
 	v, known := l.window.lookup(k)
+	if known && v.seq > at {
+		if earlier := l.unapplied(read{From: k}, at); len(earlier) > 0 {
+			v = version{value: earlier[len(earlier)-1].Value}
+		}
+	}
 	l.mu.Unlock()
 	if known && v.seq <= at {
 		return v.value, at, nil
@@ -98,6 +103,12 @@ func (l *leader) get(ctx context.Context, k Key, place ticket) (value []byte, at
 		l.mu.Unlock()
 	}
 	return value, at, err
+}
+
+// unapplied returns the writes to the span, up to the entry at, that the state may lack. It needs the mutex.
+func (l *leader) unapplied(span read, at host.Seq) []change {
+	span.At = l.term.Applied()
+	return l.window.between(span, at)
 }
 
 func (l *leader) load(k Key) ([]byte, error) {
@@ -154,9 +165,11 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 	if err := l.lockToRead(ctx, reply.Read, request.Ticket); err != nil {
 		return nil, err
 	}
-	reply.Read.At = l.term.Applied()
+	reply.Read.At = l.term.Committed()
+	unapplied := l.unapplied(reply.Read, reply.Read.At)
 	l.mu.Unlock()
 	reply.Pairs, reply.Read.To, err = l.loadRange(Range{request.From, request.To}, request.Limit)
+	reply.Pairs = overlay(reply.Pairs, unapplied, Range{request.From, reply.Read.To})
 	return reply, err
 }
 
@@ -165,7 +178,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 func (l *leader) validate(ctx context.Context, p *part) error {
 	l.mu.Lock()
 	reads := part{Term: p.Term, Reads: p.Reads}
-	o, blocked := l.obstacleTo(&reads, l.term.Applying(), ticket{}, false)
+	o, blocked := l.obstacleTo(&reads, l.term.Committed(), ticket{}, false)
 	l.mu.Unlock()
 	if blocked {
 		return l.lose(ctx, o)

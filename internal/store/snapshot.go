@@ -57,6 +57,9 @@ func (l *leader) trySnapshot(ctx context.Context, place ticket) (*Snapshot, erro
 	if !settled {
 		return nil, nil
 	}
+	if err := l.term.CatchUp(ctx); err != nil {
+		return nil, err
+	}
 	if err := l.term.Disk.Hold(); err != nil {
 		return nil, err
 	}

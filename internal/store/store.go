@@ -1,7 +1,7 @@
 // Package store is a sorted map, cut into partitions, replicated by Raft and
 // changed by conditional transactions. It knows nothing of files.
 //
-// A transaction is optimistic. Its function reads what the leaders have applied
+// A transaction is optimistic. Its function reads what the leaders have committed
 // and gathers changes (tx.go). The leader of its partition then checks the reads
 // against a window of recent writes, in memory, and puts only the changes in the
 // log (leader.go, window.go). One that spans partitions first prepares in the

@@ -173,7 +173,7 @@ func (t *tx) Scan(r Range, limit int) (pairs []Pair) {
 	return pairs[:max(min(len(pairs), limit), 0)]
 }
 
-// overlay returns the stored pairs of a range as a transaction's own puts and deletes leave them.
+// overlay returns the stored pairs of a range as some puts and deletes leave them.
 func overlay(pairs []pair, changes []change, r Range) []pair {
 	for i := range changes {
 		c := &changes[i]

@@ -7,8 +7,8 @@ import (
 )
 
 // A window is a leader's memory of the writes that it has lately let through,
-// including those that are not yet applied. Compares are decided against it, so
-// deciding one never reads the disk. It also keeps values that were lately read,
+// including those that are not yet applied, which reads must lay over the state. Compares are
+// decided against it, so deciding one never reads the disk. It also keeps values that were lately read,
 // which makes it the leader's cache.
 //
 // It has two generations. When the young one is full, the old one is dropped,
@@ -37,7 +37,7 @@ type version struct {
 
 type write struct {
 	key Key
-	seq host.Seq
+	version
 }
 
 // versionOverhead is roughly what remembering a key costs, besides the key and its value.
@@ -79,7 +79,7 @@ func (w *window) fill(k Key, value []byte, at host.Seq) {
 
 func (w *window) write(k Key, value []byte, seq host.Seq) {
 	w.remember(k, version{value, seq})
-	w.young.writes, w.latest = append(w.young.writes, write{k, seq}), seq
+	w.young.writes, w.latest = append(w.young.writes, write{k, version{value, seq}}), seq
 }
 
 func (w *window) isFull() bool { return w.young.bytes >= w.generationBytes }
@@ -124,6 +124,19 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 		return w.floor
 	}
 	return 0
+}
+
+// between returns, as changes in their order, the writes to what r reads that come after r.At and no later than through.
+func (w *window) between(r read, through host.Seq) (changes []change) {
+	for _, writes := range [][]write{w.young.writes, w.old.writes} {
+		for i := len(writes) - 1; i >= 0 && writes[i].seq > r.At; i-- {
+			if written := &writes[i]; written.seq <= through && r.covers(written.key) {
+				changes = append(changes, change{Key: written.key, Value: written.value})
+			}
+		}
+	}
+	slices.Reverse(changes)
+	return changes
 }
 
 func (r read) covers(k Key) bool { return k == r.From || r.From < k && k < r.To }

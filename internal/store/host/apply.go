@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// A follower leaves committed entries to gather for lazyTicks, or until they
-	// come to lazyBytes. Nobody is waiting for them, and one large batch is cheaper.
-	lazyTicks tick = 4
-	lazyBytes      = 256 << 10
+	// Committed entries gather for lazyTicks, or until they come to lazyBytes. Nobody is waiting
+	// for them, and one large batch is cheaper. A leader's scans must look through them, so it keeps fewer.
+	lazyTicks       tick = 4
+	lazyBytes            = 256 << 10
+	leaderLazyBytes      = 32 << 10
 	// The log is cut at checkpoints. A replica keeps the last keptCheckpoints of them,
 	// and a leader up to maxCheckpoints for a follower that is catching up.
 	keptCheckpoints = 4
@@ -26,18 +27,24 @@ type applyJob struct {
 	entries   []*pb.Entry
 	progress  progress
 	term      *Term // nil unless the entries are this server's own proposals
+	through   Seq   // the term's last among them
 	responses []*pb.Message
 
 	truncate position
 }
 
-// handOver gives committed entries to the applier.
+// handOver confirms committed entries to their writers, and gives them to the applier.
 func (g *group) handOver(m *pb.Message) {
 	job := applyJob{entries: m.GetEntries(), term: g.term, responses: m.GetResponses()}
+	// A term cannot begin, nor the members change again, until the state has caught up.
+	awaited := g.leading && g.term == nil
 	for _, e := range job.entries {
 		job.progress.Applied = position{e.GetIndex(), e.GetTerm()}
 		if e.GetType() == pb.EntryConfChange {
 			g.changeMembers(e)
+			awaited = g.leading
+		} else if g.term != nil && hasWrites(e) {
+			g.term.commit()
 		}
 		g.unappliedBytes += sizeOf(e)
 		if g.sinceCheckpoint += sizeOf(e); g.sinceCheckpoint >= g.node.logBytes/keptCheckpoints {
@@ -45,8 +52,11 @@ func (g *group) handOver(m *pb.Message) {
 		}
 	}
 	job.progress.Replica, job.progress.Members = g.id, g.log.progress.Members
+	if g.term != nil {
+		job.through = g.term.Committed()
+	}
 	g.applyJobs.add(job)
-	if g.leading || g.unappliedBytes >= lazyBytes {
+	if awaited || g.leading && g.unappliedBytes >= leaderLazyBytes || g.unappliedBytes >= lazyBytes {
 		g.wakeApplier()
 	}
 }
@@ -93,28 +103,26 @@ func (g *group) apply(ctx context.Context) {
 
 func (g *group) applyAll(jobs []applyJob, gathered *writeSet) error {
 	var all applyJob
-	var proposals Seq
 	for _, job := range jobs {
 		if len(job.entries) == 0 {
 			all.truncate = job.truncate
 			continue
 		}
-		count, err := gathered.add(job.entries)
-		if err != nil {
+		if err := gathered.add(job.entries); err != nil {
 			return err
 		}
-		if job.term != all.term {
-			proposals = 0 // the earlier term is over, and its waiters have been told
-		}
-		proposals += count
-		all.term, all.progress, all.responses = job.term, job.progress, append(all.responses, job.responses...)
+		all.term, all.through = job.term, job.through // any earlier term is over, and its waiters have been told
+		all.progress, all.responses = job.progress, append(all.responses, job.responses...)
 	}
 	if len(all.responses) > 0 {
 		state := g.node.disk.State
 		batch := gathered.drain(state.NewBatch())
 		batch.Set(progressKey(g.partition), encode(&all.progress), nil)
-		if err := all.term.show(proposals, func() error { return state.Commit(batch, pebble.NoSync) }); err != nil {
+		if err := state.Commit(batch, pebble.NoSync); err != nil {
 			return err
+		}
+		if all.term != nil {
+			all.term.noteApplied(all.through)
 		}
 		g.node.post(func() { g.applied(all.progress.Applied, all.responses) })
 	}

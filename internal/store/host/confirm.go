@@ -18,8 +18,8 @@ import (
 // at some moment after the read began. The library asks that with a heartbeat for
 // each group. Here one probe asks a peer about all groups at once, and both
 // the probe and its answer are handled on the goroutines that read the connections.
-// There is no index to wait for, because a write is confirmed only after the
-// leader has applied it.
+// There is no index to wait for, because a write is confirmed only by the
+// leader, whose reads see it from then on.
 //
 // Reads that wait together form a round. A round is closed when a probe first
 // names it, so an answer can only vouch for reads that began before its question.

@@ -13,10 +13,6 @@ import (
 	"github.com/paddockfs/paddock"
 )
 
-// While an entry is on its way, the writes that follow gather in the next for up
-// to gatherTime. A lone write leaves at once, and a busy partition sends few, large entries.
-const gatherTime = 2 * time.Millisecond
-
 // A group is this server's replica of a partition, at work. It belongs to the loop.
 type group struct {
 	node      *node
@@ -42,9 +38,8 @@ type group struct {
 	streams int
 
 	election
-	leading    bool
-	term       *Term // nil until a leader has caught up
-	proposedAt time.Time
+	leading bool
+	term    *Term // nil until a leader has caught up
 
 	stopped     bool
 	stopApplier context.CancelFunc
@@ -114,9 +109,8 @@ func (g *group) propose() {
 	if g.term == nil || !g.term.waiting.Load() {
 		return
 	}
-	now := time.Now()
-	if count := g.term.propose(now.Sub(g.proposedAt) >= gatherTime, g.raw.Propose); count > 0 {
-		g.stirred, g.proposedAt = true, now
+	if count := g.term.propose(g.raw.Propose); count > 0 {
+		g.stirred = true
 		g.node.metrics.entries.Add(float64(count))
 	}
 }
@@ -190,8 +184,7 @@ func (g *group) queueWrite(m *pb.Message, voted bool) {
 func (g *group) write(w logWrite) {
 	w.group = g
 	g.unsynced++
-	g.node.unsynced++
-	g.node.logWrites.add(w)
+	g.node.logWrites = append(g.node.logWrites, w)
 }
 
 func (g *group) synced(w logWrite) {
@@ -230,7 +223,7 @@ func (g *group) applied(through position, responses []*pb.Message) {
 
 func (g *group) beginTerm() {
 	n := g.node
-	t := &Term{Partition: g.partition, Number: g.log.hard.term, Disk: n.disk, node: n}
+	t := &Term{Partition: g.partition, Number: g.log.hard.term, Disk: n.disk, group: g}
 	t.ctx, t.stop = context.WithCancel(n.ctx)
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
 	t.quorum.hedge = time.AfterFunc(hedgeDelay, func() { t.probeVoters(true) })

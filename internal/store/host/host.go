@@ -6,8 +6,8 @@
 //
 // One goroutine, the node's loop, steps every group and never waits for a sync.
 // One more writes the logs of all groups, so they share their syncs. Each group
-// has an applier, which copies committed writes into the state. Whatever the
-// groups have to say to a peer in one turn of the loop leaves in one envelope.
+// has an applier, which copies committed writes into the state at its leisure.
+// Whatever the groups have to say to a peer in one turn of the loop leaves in one envelope.
 package host
 
 import (

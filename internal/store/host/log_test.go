@@ -22,7 +22,7 @@ func diskWith(t *testing.T, first, second []uint64) *disk.Disk {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { d.Close() })
-	g := &group{log: &raftLog{keys: logKeysOf(0, 0)}, node: &node{logWrites: newMailbox[logWrite]()}}
+	g := &group{log: &raftLog{keys: logKeysOf(0, 0)}, node: &node{}}
 	for from, terms := range [][]uint64{first, second} {
 		m := &pb.Message{}
 		for i, term := range terms {
@@ -31,7 +31,7 @@ func diskWith(t *testing.T, first, second []uint64) *disk.Disk {
 		g.queueWrite(m, false)
 	}
 	batch := d.Log.NewBatch()
-	for _, w := range g.node.logWrites.take(nil) {
+	for _, w := range g.node.logWrites {
 		w.addTo(batch, nil)
 	}
 	d.Log.Commit(batch, pebble.Sync)

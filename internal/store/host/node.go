@@ -37,11 +37,13 @@ type node struct {
 	// logBytes is how much log each replica keeps for peers that fall behind.
 	logBytes int
 
-	ctx       context.Context
-	stopped   chan struct{}
-	workers   sync.WaitGroup
-	inbox     *mailbox[func()]
-	logWrites *mailbox[logWrite]
+	ctx     context.Context
+	stopped chan struct{}
+	workers sync.WaitGroup
+	inbox   *mailbox[func()]
+	// syncs takes a batch to the log's writer. Syncing is set until the loop hears that it is done.
+	syncs   chan []logWrite
+	syncing atomic.Bool
 	// vouched is rung by an operator who answers for the disk when the witnesses cannot.
 	vouched       wait.Bell
 	rosterChanged wait.Bell
@@ -63,9 +65,9 @@ type node struct {
 	self   ServerID // zero until the roster names this server
 	// started means that the witnesses have spoken, and the slots say what this server holds.
 	started bool
-	// unsynced counts log writes under way, the last of which to finish did so at syncedAt.
-	unsynced int
-	syncedAt tick
+	// logWrites wait for the next sync. The last one began at syncBeganAt.
+	logWrites   []logWrite
+	syncBeganAt tick
 	// hears counts the peers that are up. At heardAllAt, none of them heard more.
 	hears      int
 	heardAllAt tick
@@ -79,7 +81,7 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 	partitions := len(h.Founding.Placement)
 	n := &node{
 		Host: h, disk: d, behind: behind, stopped: make(chan struct{}),
-		inbox: newMailbox[func()](), logWrites: newMailbox[logWrite](),
+		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions),
 	}
@@ -213,19 +215,24 @@ func (n *node) tick() {
 }
 
 // finishTurn carries out whatever the groups now want done.
+//
+// The log's syncs set the pace. While one is under way, new writes could not be synced here
+// anyway, so they gather. When it ends, one turn acknowledges what it held and proposes
+// what has gathered in every partition, so each peer gets one envelope for each sync.
 func (n *node) finishTurn() {
-	unsynced := n.unsynced
+	free := !n.syncing.Load()
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && n.disk.Err() == nil {
-			g.propose()
-			g.carryOut()
+			if g.carryOut(); free {
+				g.propose()
+				g.carryOut()
+			}
 		}
-	}
-	if n.unsynced > unsynced {
-		if unsynced == 0 {
-			n.syncedAt = n.now
-		}
-		n.logWrites.Ring()
 	}
 	n.sendEnvelopes()
+	if free && len(n.logWrites) > 0 {
+		n.syncing.Store(true)
+		n.syncs <- n.logWrites
+		n.logWrites, n.syncBeganAt = nil, n.now
+	}
 }

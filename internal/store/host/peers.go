@@ -107,7 +107,7 @@ func (n *node) judgePeers() {
 // disk has stalled, or it cannot hear a server that others can. Raft would let it
 // lead on, while transactions that need both servers waited for the cut to heal.
 func (n *node) isUnwell() bool {
-	return n.unsynced > 0 && n.now-n.syncedAt > stallTimeout || n.now-n.heardAllAt > electionTimeout
+	return n.syncing.Load() && n.now-n.syncBeganAt > stallTimeout || n.now-n.heardAllAt > electionTimeout
 }
 
 // adopt takes up a roster if it is newer, and saves it so that a restart can find the other servers.

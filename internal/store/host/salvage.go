@@ -71,7 +71,7 @@ func (n *node) salvage(p paddock.Partition, self ServerID, replica uint64) (foun
 			return false, err
 		}
 		var gathered writeSet
-		if _, err := gathered.add(entries); err != nil {
+		if err := gathered.add(entries); err != nil {
 			return false, err
 		}
 		if err := n.disk.State.Commit(gathered.drain(n.disk.State.NewBatch()), pebble.NoSync); err != nil {

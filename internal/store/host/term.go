@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
@@ -13,7 +14,10 @@ import (
 const (
 	// An entry takes no more writes once it has reached entryBytes.
 	entryBytes = 512 << 10
-	// maxBacklogBytes is how much may wait to be applied before Throttle holds writers back.
+	// While an entry is on its way, the writes that follow gather in the next for at least gatherTime.
+	// A lone write leaves at once, and a busy partition sends few, large entries however fast its disk.
+	gatherTime = 500 * time.Microsecond
+	// maxBacklogBytes is how much may wait to be committed before Throttle holds writers back.
 	maxBacklogBytes = 16 << 20
 )
 
@@ -23,6 +27,9 @@ type Seq uint64
 // A Term is one spell of this server's leadership of a partition. It begins when
 // every entry of earlier terms has been applied here, so until it ends the state
 // changes only through Write.
+//
+// A write is confirmed as soon as it is committed. The state follows later, in
+// batches, so whoever reads it must remember the writes after Applied, or call CatchUp.
 type Term struct {
 	Partition paddock.Partition
 	Number    uint64
@@ -31,21 +38,24 @@ type Term struct {
 	// Undecided is passed on to Status.
 	Undecided atomic.Int64
 
-	node *node
-	ctx  context.Context
-	stop context.CancelFunc
-	// The state has all entries up to applied, and none beyond applying.
-	applied, applying atomic.Uint64
+	group *group
+	ctx   context.Context
+	stop  context.CancelFunc
+	// The state has all entries up to applied, and none beyond committed.
+	applied, committed atomic.Uint64
 	// waiting means that the backlog has entries that Raft has not been given.
 	waiting atomic.Bool
 
 	mu sync.Mutex
-	// backlog is the entries after applied, of which Raft has the first proposed.
+	// backlog is the entries after committed, of which Raft has the first proposed.
 	backlog      []*Entry
 	backlogBytes int
 	proposed     int
+	proposedAt   time.Time
 	ended        bool
 	quorum       quorum
+	// advanced is non-nil while somebody waits for applied to rise.
+	advanced chan struct{}
 }
 
 // An Entry is writes on their way into the state.
@@ -56,7 +66,7 @@ type Entry struct {
 	err    error // set before done is closed
 }
 
-// Wait returns nil once the entry has been applied. ErrNotLeader means that it
+// Wait returns nil once the entry has been committed. ErrNotLeader means that it
 // never will be, and ErrUnavailable that it may yet.
 func (e *Entry) Wait(ctx context.Context) error {
 	select {
@@ -70,11 +80,34 @@ func (e *Entry) Wait(ctx context.Context) error {
 // Context ends when the term does.
 func (t *Term) Context() context.Context { return t.ctx }
 
-// Applied returns the last entry that every read from now on will see.
+// Committed returns the last entry whose writer can have been told, which every read from now on must see.
+func (t *Term) Committed() Seq { return Seq(t.committed.Load()) }
+
+// Applied returns the last entry that the state is known to have.
 func (t *Term) Applied() Seq { return Seq(t.applied.Load()) }
 
-// Applying returns the last entry that any read so far can have seen.
-func (t *Term) Applying() Seq { return Seq(t.applying.Load()) }
+// CatchUp returns nil once the state has all that was committed before the call.
+func (t *Term) CatchUp(ctx context.Context) error {
+	for wanted := t.Committed(); ; {
+		t.mu.Lock()
+		if t.advanced == nil {
+			t.advanced = make(chan struct{})
+		}
+		advanced := t.advanced
+		t.mu.Unlock()
+		if t.Applied() >= wanted {
+			return nil
+		}
+		t.group.node.post(t.group.wakeApplier)
+		select {
+		case <-advanced:
+		case <-t.ctx.Done():
+			return paddock.ErrNotLeader
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+		}
+	}
+}
 
 // Write puts writes, which it copies and which must not be empty, in the next entry.
 // They are applied all at once, and after those of every earlier call. It never waits.
@@ -85,25 +118,25 @@ func (t *Term) Write(writes Writes) (*Entry, error) {
 		return nil, paddock.ErrNotLeader
 	}
 	if n := len(t.backlog); n == t.proposed || len(t.backlog[n-1].writes) >= entryBytes {
-		t.backlog = append(t.backlog, &Entry{Seq: t.Applied() + Seq(n) + 1, done: make(chan struct{})})
+		t.backlog = append(t.backlog, &Entry{Seq: t.Committed() + Seq(n) + 1, done: make(chan struct{})})
 		t.waiting.Store(true)
-		if n == 0 {
-			t.node.inbox.Ring() // otherwise the entries ahead of this one will wake the loop
-		}
+	}
+	if !t.group.node.syncing.Load() && t.isDue() {
+		t.group.node.inbox.Ring() // otherwise the end of the sync, or of the entry ahead, will wake the loop
 	}
 	e := t.backlog[len(t.backlog)-1]
 	e.writes = append(e.writes, writes...)
 	t.backlogBytes += len(writes)
-	t.node.metrics.transactions.Inc()
+	t.group.node.metrics.transactions.Inc()
 	return e, nil
 }
 
-// Await returns once the entry has been applied, or it is clear that this term will not apply it.
+// Await returns once the entry has been committed, or the term is over.
 func (t *Term) Await(ctx context.Context, seq Seq) {
 	t.mu.Lock()
 	var e *Entry
-	if seq > t.Applied() && !t.ended {
-		e = t.backlog[seq-t.Applied()-1]
+	if seq > t.Committed() && !t.ended {
+		e = t.backlog[seq-t.Committed()-1]
 	}
 	t.mu.Unlock()
 	if e != nil {
@@ -111,11 +144,11 @@ func (t *Term) Await(ctx context.Context, seq Seq) {
 	}
 }
 
-// Throttle waits while too much has been written and not yet applied.
+// Throttle waits while too much has been written and not yet committed.
 func (t *Term) Throttle(ctx context.Context) {
 	for ctx.Err() == nil {
 		t.mu.Lock()
-		full, next := t.backlogBytes > maxBacklogBytes, t.Applied()+1
+		full, next := t.backlogBytes > maxBacklogBytes, t.Committed()+1
 		t.mu.Unlock()
 		if !full {
 			return
@@ -124,47 +157,43 @@ func (t *Term) Throttle(ctx context.Context) {
 	}
 }
 
-// propose offers the waiting entries in order, until one is refused.
-// Unless impatient, it offers none while earlier ones are still on their way.
-func (t *Term) propose(impatient bool, offer func([]byte) error) (count int) {
+// isDue reports whether the waiting writes have gathered for long enough. It needs the mutex.
+func (t *Term) isDue() bool { return t.proposed == 0 || time.Since(t.proposedAt) >= gatherTime }
+
+// propose offers the waiting entries in order, if they are due, until one is refused.
+func (t *Term) propose(offer func([]byte) error) (count int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.proposed > 0 && !impatient {
+	if !t.isDue() {
 		return 0
 	}
 	for ; t.proposed < len(t.backlog) && offer(t.backlog[t.proposed].writes) == nil; t.proposed++ {
 		count++
 	}
+	t.proposedAt = time.Now()
 	t.waiting.Store(t.proposed < len(t.backlog))
 	return count
 }
 
-// show runs commit, which puts the next count entries in the state, and tells their writers. A nil Term has none.
-func (t *Term) show(count Seq, commit func() error) error {
-	if t == nil {
-		return commit()
-	}
-	t.applying.Add(uint64(count))
-	if err := commit(); err != nil {
-		return err
-	}
+// commit tells the writers of the next entry.
+func (t *Term) commit() {
 	t.mu.Lock()
-	if t.ended {
-		t.mu.Unlock()
-		return nil
-	}
-	shown := t.backlog[:count]
-	t.backlog, t.proposed = t.backlog[count:], t.proposed-int(count)
-	t.applied.Add(uint64(count))
-	for _, e := range shown {
-		t.backlogBytes -= len(e.writes)
-		e.writes = nil
-	}
+	e := t.backlog[0]
+	t.backlog, t.proposed, t.backlogBytes = t.backlog[1:], t.proposed-1, t.backlogBytes-len(e.writes)
+	e.writes = nil
+	t.committed.Add(1)
 	t.mu.Unlock()
-	for _, e := range shown {
-		close(e.done)
+	close(e.done)
+}
+
+func (t *Term) noteApplied(through Seq) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.applied.Store(uint64(through))
+	if t.advanced != nil {
+		close(t.advanced)
+		t.advanced = nil
 	}
-	return nil
 }
 
 func (t *Term) end() {

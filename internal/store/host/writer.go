@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,16 +20,13 @@ type logWrite struct {
 
 // writeLogs syncs, in one go, whatever all the groups have asked for since the last sync.
 func (n *node) writeLogs(ctx context.Context) {
-	var writes []logWrite
 	var scratch []byte
 	for {
+		var writes []logWrite
 		select {
-		case <-n.logWrites.Bell:
+		case writes = <-n.syncs:
 		case <-ctx.Done():
 			return
-		}
-		if writes = n.logWrites.take(writes); len(writes) == 0 {
-			continue
 		}
 		batch, began := n.disk.Log.NewBatch(), time.Now()
 		for _, w := range writes {
@@ -41,13 +37,11 @@ func (n *node) writeLogs(ctx context.Context) {
 		}
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		n.written.Store(true)
-		synced := slices.Clone(writes)
 		n.post(func() {
-			for _, w := range synced {
+			for _, w := range writes {
 				w.group.synced(w)
 			}
-			n.unsynced -= len(synced)
-			n.syncedAt = n.now
+			n.syncing.Store(false)
 		})
 	}
 }

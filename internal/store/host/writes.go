@@ -52,22 +52,23 @@ type writeSet struct {
 
 type keyValue struct{ key, value []byte }
 
-// add returns how many of the entries had writes.
-func (s *writeSet) add(entries []*pb.Entry) (count Seq, _ error) {
+// hasWrites tells the entries that came from a Term from those that Raft makes for itself.
+func hasWrites(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 }
+
+func (s *writeSet) add(entries []*pb.Entry) error {
 	for _, e := range entries {
-		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
+		if !hasWrites(e) {
 			continue
 		}
-		count++
 		err := Writes(e.GetData()).each(func(key, value []byte) error {
 			s.writes, s.order = append(s.writes, keyValue{key, value}), append(s.order, int32(len(s.order)))
 			return nil
 		})
 		if err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return count, nil
+	return nil
 }
 
 // drain moves the writes to the batch.

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// putUnapplied commits the changes at a moment when the state will not take them in before time moves on.
+func putUnapplied(c *cluster, fn func(Tx) error) *leader {
+	l := c.leader(0).store().leader(0)
+	c.must(l.term.CatchUp(c.t.Context()))
+	c.must(l.store.Update(c.t.Context(), 0, fn))
+	if l.term.Applied() == l.term.Committed() {
+		c.t.Fatal("the write was applied before it was confirmed")
+	}
+	return l
+}
+
+func TestScansAndSnapshotsSeeWhatIsConfirmedButNotYetApplied(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		for _, name := range []string{"a", "b", "d", "e"} {
+			c.put(key(0, name), "old")
+		}
+		l := putUnapplied(c, func(tx Tx) error {
+			tx.Delete(key(0, "a"))
+			tx.Put(key(0, "b"), []byte("B"))
+			tx.Put(key(0, "c"), []byte("C"))
+			return nil
+		})
+		var values string
+		c.must(l.store.View(t.Context(), 0, func(tx Tx) error {
+			values = ""
+			for _, pair := range tx.Scan(table(0), 3) {
+				values += fmt.Sprintf("%s ", pair.Value)
+			}
+			return nil
+		}))
+		if values != "B C old " {
+			t.Errorf("the scan saw %q", values)
+		}
+		snapshot, err := l.store.Snapshot(t.Context(), 0)
+		c.must(err)
+		defer snapshot.Close()
+		if value, _ := snapshot.Get(key(0, "c")); string(value) != "C" {
+			t.Errorf("the snapshot has %q", value)
+		}
+	})
+}
+
+func TestAReadSeesAnUnappliedWriteBehindAnUncommittedOne(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		k := key(0, "k")
+		c.put(k, "applied")
+		l := putUnapplied(c, put(k, "committed"))
+		c.slowSyncs(time.Millisecond)
+		go l.store.Update(t.Context(), 0, put(k, "uncommitted"))
+		synctest.Wait()
+		c.expect(k, "committed")
+	})
+}
