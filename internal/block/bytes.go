@@ -57,7 +57,8 @@ func (v *volume) place(arena paddock.ArenaID, h *holding, ranges ...Range) (span
 		}
 		for c := range r.cells() {
 			if h.chunkOf(c) == 0 {
-				v.log(record{recordPlace, arena, uint32(c), uint32(v.pool.take())})
+				v.log(record{recordPlace, arena, uint32(c), uint32(v.chunkFor(r))})
+				v.trimLater(arenaCell{arena, c}, 0) // a warm chunk takes all its room, and the cell may never fill
 			}
 		}
 		spans = h.locate(spans, r)

@@ -29,6 +29,10 @@ func (p *chunkPool) take() chunk {
 		p.warm = p.warm[:last]
 		return k
 	}
+	return p.takeCold()
+}
+
+func (p *chunkPool) takeCold() chunk {
 	if len(p.cold) == 0 {
 		return 0
 	}

@@ -88,6 +88,16 @@ func (h *holding) missing(r Range) (parts []Range) {
 	return parts
 }
 
+// emptyPages returns the runs of the cell's pages in which no byte is held.
+func (h *holding) emptyPages(c cell) (runs []Range) {
+	for _, gap := range h.held.gaps(c.bytes()) {
+		if pages := (Range{roundUp(gap.From, pageBytes), gap.To / pageBytes * pageBytes}); pages.From < pages.To {
+			runs = append(runs, pages)
+		}
+	}
+	return runs
+}
+
 // allocated returns the room that the held bytes take on a disk that lends it in units of grain.
 func (h *holding) allocated(grain uint64) (total uint64) {
 	counted := uint64(0)

@@ -77,10 +77,16 @@ func (q *raggedCells) takeStale(by time.Time) (c arenaCell, ok bool) {
 func (v *volume) tidy(arena paddock.ArenaID, h *holding, r Range) {
 	for c, part := range r.cells() {
 		v.vacate(arena, h, c)
-		if h.chunkOf(c) != 0 && v.disk.Sparse() && !h.held.covers(c.bytes()) {
-			v.ragged.add(arenaCell{arena, c}, part.Length())
-			v.upkeepWanted.Ring()
+		if h.chunkOf(c) != 0 && !h.held.covers(c.bytes()) {
+			v.trimLater(arenaCell{arena, c}, part.Length())
 		}
+	}
+}
+
+func (v *volume) trimLater(c arenaCell, deadBytes uint64) {
+	if v.disk.Sparse() {
+		v.ragged.add(c, deadBytes)
+		v.upkeepWanted.Ring()
 	}
 }
 
@@ -116,7 +122,7 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		}
 		rewrite := len(v.chain) >= v.rewriteAt
 		runs := v.pool.takeStale(warmBy, chunksPerTrim)
-		c, ragged := v.ragged.takeStale(raggedBy)
+		c, ragged := v.takeRagged(raggedBy)
 		waiting = len(v.pool.warm)+len(v.ragged.queue) > 0
 		v.mu.Unlock()
 
@@ -134,6 +140,18 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		}
 	}
 	return false, err
+}
+
+// takeRagged passes over the cells that have filled or died since they were queued.
+func (v *volume) takeRagged(by time.Time) (c arenaCell, ok bool) {
+	for {
+		if c, ok = v.ragged.takeStale(by); !ok {
+			return c, false
+		}
+		if h := v.holdings[c.arena]; h != nil && h.chunkOf(c.cell) != 0 && len(h.emptyPages(c.cell)) > 0 {
+			return c, true
+		}
+	}
 }
 
 func (v *volume) raggedPatience() time.Duration {
@@ -172,9 +190,8 @@ func (v *volume) trimCell(c arenaCell) error {
 	}
 	h := v.claim(c.arena, c.cell.bytes())
 	var spans []span
-	for _, gap := range h.held.gaps(c.cell.bytes()) {
-		pages := Range{roundUp(gap.From, pageBytes), gap.To / pageBytes * pageBytes}
-		if pages.From < pages.To && h.chunkOf(c.cell) != 0 {
+	for _, pages := range h.emptyPages(c.cell) {
+		if h.chunkOf(c.cell) != 0 {
 			spans = h.locate(spans, pages)
 		}
 	}

@@ -37,8 +37,8 @@ type volume struct {
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
-	// commitWanted and upkeepWanted each wake one goroutine.
-	commitWanted, upkeepWanted wait.Bell
+	// Each bell wakes one goroutine.
+	commitWanted, upkeepWanted, primeWanted wait.Bell
 
 	mu sync.Mutex
 	index
@@ -65,7 +65,7 @@ func openVolume(disk Disk, filesystem, name string, limit uint64, metrics *metri
 	}
 	v := &volume{
 		disk: disk, limit: limit, metrics: metrics,
-		commitWanted: wait.NewBell(), upkeepWanted: wait.NewBell(),
+		commitWanted: wait.NewBell(), upkeepWanted: wait.NewBell(), primeWanted: wait.NewBell(),
 		index: index{holdings: map[paddock.ArenaID]*holding{}},
 		open:  newBatch(), rewriteAt: minRewriteChunks,
 	}
@@ -75,6 +75,7 @@ func openVolume(disk Disk, filesystem, name string, limit uint64, metrics *metri
 	v.life, v.stop = context.WithCancelCause(context.Background())
 	v.running.Go(v.commitLoop)
 	v.running.Go(v.upkeepLoop)
+	v.running.Go(v.primeLoop)
 	return v, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -132,11 +133,12 @@ func TestABusyServerTrimsSoonOnlyIfMuchIsDead(t *testing.T) {
 	const pieceBytes = 16 * pageBytes
 	for every, wantTrimmed := range map[int]bool{2: true, 16: false} {
 		inRack(t, func(r *rack) {
-			n := r.start("block1", memdisk.New(2*scantBytes))
-			n.open(1, 1)
+			n := r.roomy()
 			n.open(2, 1)
 			pieces := packed(64, pieceBytes)
 			n.write(1, 1, pieces...)
+			n.write(2, 1, rangeAt(pageBytes, chunkBytes-pageBytes)) // the crumbs will then take no more room
+			synctest.Wait()
 			full := n.disk.Allocated()
 			for i := 0; i < len(pieces); i += every {
 				n.discard(1, pieces[i])
