@@ -187,6 +187,7 @@ func TestACopyThatIsDownNeitherHoldsUpADiscardNorMissesIt(t *testing.T) {
 	run(t, func(c *sim.Cluster, a, _ *sim.Mount) {
 		c.Must(a.WriteFile("kept", contents(1, 5000)))
 		c.Must(a.WriteFile("deleted", contents(2, 500_000)))
+		letDisksSettle()
 		holders := slices.SortedFunc(slices.Values(c.Blocks), func(a, b *sim.BlockServer) int { return cmp.Compare(b.Disk().Allocated(), a.Disk().Allocated()) })
 		// A cut, and not a restart, so that no catching up does the sweep's work.
 		mend, full := c.Net.Isolate(holders[0].Name), holders[1].Disk().Allocated()
@@ -229,6 +230,7 @@ func TestCompactionPacksScatteredPiecesBesideReadersAndWriters(t *testing.T) {
 		held, err := b.Open("7", os.O_RDONLY)
 		c.Must(err)
 		defer held.Close()
+		letDisksSettle()
 		scattered := allocated(c)
 		c.Must(a.Unmount())
 
@@ -272,6 +274,9 @@ func TestRepackingMovesEveryPieceOnceThoughItsWriterCarriesOn(t *testing.T) {
 		expectFile(c, a, "small", contents(2, 5000))
 	})
 }
+
+// letDisksSettle waits for block servers to give back the room that they keep ready while they are written to.
+func letDisksSettle() { time.Sleep(time.Second) }
 
 func allocated(c *sim.Cluster) (total int64) {
 	for _, server := range c.Blocks {
