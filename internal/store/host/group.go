@@ -132,7 +132,7 @@ func (g *group) carryOut() {
 				// An empty append only brings news of a commit, which can wait for
 				// the next entry or heartbeat, unless it is how a follower is probed.
 				if len(m.GetEntries()) > 0 || g.asked {
-					g.node.enclose(g.partition, m, g.asked || !g.isSpare(m.GetTo()))
+					g.node.send(g.partition, m)
 				}
 			default:
 				g.node.send(g.partition, m)

@@ -73,8 +73,6 @@ type node struct {
 	heardAllAt tick
 	// handedOverAt is when this server last gave away a lead that it was fit to keep.
 	handedOverAt tick
-	// sparesDue is nil unless entries for spare followers may be waiting.
-	sparesDue <-chan time.Time
 	// announce asks for a report at the end of this turn.
 	announce bool
 }
@@ -184,8 +182,6 @@ func (n *node) loop() {
 		case <-n.inbox.Bell:
 		case <-ticker.C:
 			ticked = true
-		case <-n.sparesDue:
-			n.hurryOutboxes()
 		case <-n.disk.Failed():
 			return
 		case <-n.ctx.Done():

@@ -2,7 +2,6 @@ package host
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -40,8 +39,6 @@ type peer struct {
 	wellSince, probation tick
 	outbox               []message
 	outboxBytes          int
-	// urgent means that the outbox leaves at the end of this turn.
-	urgent bool
 }
 
 // peer returns nil for this server, and for one that is not in the roster. Any goroutine may call it.
@@ -164,33 +161,17 @@ func (n *node) publishRoutes() {
 	n.Router.Learn(routes)
 }
 
-func (n *node) send(p paddock.Partition, m *pb.Message) { n.enclose(p, m, true) }
-
-// enclose puts the message in the peer's next envelope.
-func (n *node) enclose(p paddock.Partition, m *pb.Message, urgent bool) {
+func (n *node) send(p paddock.Partition, m *pb.Message) {
 	peer := n.peer(serverOf(m.GetTo()))
 	if peer == nil {
 		return
 	}
-	peer.outbox, peer.urgent = append(peer.outbox, pack(p, m)), peer.urgent || urgent
-	if !urgent && n.sparesDue == nil {
-		n.sparesDue = time.After(spareDelay)
-	}
+	peer.outbox = append(peer.outbox, pack(p, m))
 	for _, e := range m.GetEntries() {
 		peer.outboxBytes += sizeOf(e)
 	}
 	if peer.outboxBytes >= envelopeBytes {
 		n.sendEnvelope(peer, nil)
-	}
-}
-
-// hurryOutboxes makes all that has been waiting urgent.
-func (n *node) hurryOutboxes() {
-	n.sparesDue = nil
-	for _, peer := range *n.peers.Load() {
-		if peer != nil {
-			peer.urgent = len(peer.outbox) > 0
-		}
 	}
 }
 
@@ -201,7 +182,7 @@ func (n *node) sendEnvelopes() {
 	}
 	n.announce = false
 	for _, peer := range *n.peers.Load() {
-		if peer != nil && (news != nil || peer.urgent) {
+		if peer != nil && (news != nil || len(peer.outbox) > 0) {
 			n.sendEnvelope(peer, news)
 		}
 	}
@@ -221,7 +202,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 		}
 	}
 	clear(to.outbox)
-	to.outbox, to.outboxBytes, to.urgent = to.outbox[:0], 0, false
+	to.outbox, to.outboxBytes = to.outbox[:0], 0
 }
 
 func (n *node) report() *report {
