@@ -223,10 +223,9 @@ func (n *node) finishTurn() {
 	free := !n.syncing.Load()
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && n.disk.Err() == nil {
-			if g.carryOut(); free {
-				g.propose()
-				g.carryOut()
-			}
+			g.carryOut()
+			g.propose()
+			g.carryOut()
 		}
 	}
 	n.sendEnvelopes()
