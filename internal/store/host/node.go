@@ -223,9 +223,10 @@ func (n *node) finishTurn() {
 	free := !n.syncing.Load()
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && n.disk.Err() == nil {
-			g.carryOut()
-			g.propose()
-			g.carryOut()
+			if g.carryOut(); free {
+				g.propose()
+				g.carryOut()
+			}
 		}
 	}
 	n.sendEnvelopes()

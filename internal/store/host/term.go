@@ -121,7 +121,7 @@ func (t *Term) Write(writes Writes) (*Entry, error) {
 		t.backlog = append(t.backlog, &Entry{Seq: t.Committed() + Seq(n) + 1, done: make(chan struct{})})
 		t.waiting.Store(true)
 	}
-	if t.isDue() {
+	if !t.group.node.syncing.Load() && t.isDue() {
 		t.group.node.inbox.Ring() // otherwise the end of the sync, or of the entry ahead, will wake the loop
 	}
 	e := t.backlog[len(t.backlog)-1]
