@@ -8,6 +8,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [store.md](store.md) | Why a state machine of our own in many Raft groups, and not etcd |
 | [transactions.md](transactions.md) | Why the leader decides a transaction before the log, and how one spans partitions |
 | [partitions.md](partitions.md) | What partitions buy, and what they cost |
+| [commits.md](commits.md) | Where a commit's time goes, and what shortened it |
 | [amnesia.md](amnesia.md) | How a server learns that its disk is old |
 | [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
 | [permissions.md](permissions.md) | Why the servers check permissions, and not the kernel |
