@@ -277,3 +277,8 @@ fix those runs lacked. Looking for the cause we found another: two sweeps of one
 
 Found by planting them. A prepared part or a decision that did not decode stopped each replica of its partition as it came to lead. One of an epoch or a block server left the control
 partition with a leader that served nothing. The first two are now passed over and left for fsck. The others are read as the record that promises least (`schema/damaged.go`).
+
+## A write that a full disk cut short was blamed on nothing
+
+This was the judge's fault, found by two runs of the torture (seeds 12 and 13). When the second part of a `write` gets `ENOSPC`, Linux returns the length of the first, as it does
+on any filesystem. The load saw only a short write, which a full disk did not excuse. It now asks `fsync` for the reason. A short write with any other reason, or none, fails as before.

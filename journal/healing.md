@@ -30,3 +30,21 @@ an operator's drain stays.
 
 **Tables are patrolled by their own server, and not by the scrubber.** The scrubber reads through leaders, and Pebble answers it from its cache. Comparing replicas' checksums
 would also catch a bug in applying the log, but needs every replica to stop at one entry. We left that.
+
+## What a failure costs
+
+`RATE=4000 compare/failures` at `24a1b7a`, six times, on one machine with 32 cores and 16 mounts. That rate is more than the machine carries, so the main job ran flat out.
+Each fault lasted 4 s. These are the longest that any thread spent on one file, in ms:
+
+| | Killed | Paused | Cut off |
+|---|---|---|---|
+| A block server | 72-128 | 740-761 | 732-765 |
+| The leader of partition 0 | 648-694 | 606-630 | 611-818 |
+
+With no fault it was 60-169. A server that is killed refuses connections, so its writers leave at once. One that is silent costs them a timeout.
+
+A lost block server's 3.2-3.4 GiB were rebuilt on the other three in 15, 17, 21, 24 and 28 s, beside the same load. The sixth run met our time limit first. That is 120-220 MiB/s, of the
+300 that three servers allow themselves. The longest stall in the first 11 s of a rebuild was 77-124 ms, against 58-139 before it.
+
+The rate was our mistake. Files fell seconds behind their schedule with no fault at all, so these runs say nothing of the slowest 1%, during a rebuild or otherwise. In the slowest run two windows
+fell over 10 s behind, and counted 4,911 and 1,474 files as failed. The script then added unfinished files to errors, so we can only infer that these were the former. Every other window counted none.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -94,7 +95,8 @@ func (fd descriptor) Read(into []byte, offset int64) (int, error) {
 func (fd descriptor) Write(data []byte, offset int64) error {
 	n, err := unix.Pwrite(int(fd), data, offset)
 	if err == nil && n < len(data) {
-		return io.ErrShortWrite
+		// Linux hides the error of any part but the first. It is still a failure, and the file can say why.
+		return errors.Join(io.ErrShortWrite, fd.Sync())
 	}
 	return err
 }
