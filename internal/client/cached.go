@@ -41,10 +41,23 @@ func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
 // Only the names of directories are lent to the kernel. A file's name is looked up
 // here at each use, so replacing a file never has to wait for a kernel.
 func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
+	answer, hit, err := c.WalkCached(who, dir, name)
+	if hit {
+		return answer, err
+	}
 	request := &api.LookupRequest{Dir: dir, Name: name, TrustClocks: !c.config.NoCache}
-	entry := schema.EntryKey(dir, name)
-	var answer Answer
-	hit, err := c.recall(who, &request.Caller, func(call *namespace.Call, tx *cache.Tx) error {
+	attr, err := askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller)
+	if c.cache != nil && (err == nil || errors.Is(err, syscall.ENOENT)) {
+		c.consider(dir, schema.EntryKey(dir, name), attr)
+	}
+	answer.Attr, err = c.seen(attr, err)
+	return answer, err
+}
+
+// WalkCached is Walk, if no server need be asked.
+func (c *Client) WalkCached(who Caller, dir paddock.Inode, name string) (answer Answer, hit bool, err error) {
+	request := &api.LookupRequest{Dir: dir, Name: name}
+	hit, err = c.recall(who, &request.Caller, func(call *namespace.Call, tx *cache.Tx) error {
 		child, err := call.Lookup(request)
 		if err != nil {
 			return err
@@ -56,20 +69,15 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 			answer.AttrLasts = tx.Lasts(schema.InodeKey(child))
 		} else if parent, _ := call.Record(dir); parent.Mode&0o111 == 0o111 {
 			// The kernel checks no permissions on names that it holds, so they must be everybody's to see.
-			answer.NameLasts = tx.Lend(entry)
+			answer.NameLasts = tx.Lend(schema.EntryKey(dir, name))
 		}
 		return nil
 	})
-	if hit {
-		return c.seenFor(answer, err)
+	if !hit {
+		return Answer{}, false, nil
 	}
-	attr, err := askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller)
-	if c.cache != nil && (err == nil || errors.Is(err, syscall.ENOENT)) {
-		c.consider(dir, entry, attr)
-	}
-	answer = Answer{}
-	answer.Attr, err = c.seen(attr, err)
-	return answer, err
+	answer, err = c.seenFor(answer, err)
+	return answer, true, err
 }
 
 // Stat is GetAttr for the kernel.

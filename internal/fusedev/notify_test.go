@@ -95,7 +95,7 @@ func TestALentNameIsTakenBackWhileItsDirectoryIsLocked(t *testing.T) {
 		syscall.Access(filepath.Join(dir, "file"), 0)
 		return r.size.Load()
 	}
-	if lookUps() != lookUps() {
+	if first := lookUps(); lookUps() != first {
 		t.Fatal("the name was not lent")
 	}
 	go syscall.Mkdir(filepath.Join(dir, "new"), 0)

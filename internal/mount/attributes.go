@@ -116,12 +116,6 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 	return r.end(err)
 }
 
-// fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
-func fillEntry(out *fuse.EntryOut, attr *api.Attr) {
-	out.NodeId = uint64(attr.Inode)
-	fillAttr(&out.Attr, attr)
-}
-
 func fillAttr(out *fuse.Attr, attr *api.Attr) {
 	*out = fuse.Attr{Ino: uint64(attr.Inode), Size: attr.Size, Blocks: (attr.Allocated + 511) / 512, Blksize: preferredIOBytes,
 		Mode: attr.Mode, Nlink: attr.Links, Owner: fuse.Owner{Uid: attr.UID, Gid: attr.GID}, Rdev: attr.Rdev}

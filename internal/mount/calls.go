@@ -12,11 +12,9 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/rawio"
 )
 
 // The kernel cuts a direct write into parts of at most maxPartPages runs of memory,
@@ -31,30 +29,16 @@ const (
 	// When nothing shows whether a call is over, it is taken to be after this long with no part.
 	countedSilence   = 30 * time.Second
 	uncountedSilence = 2 * time.Second
-	watchedThreads   = 64
 )
 
-// threads tells where a write(2) ends, which no FUSE request says.
+// callOf returns the call that a part of the given length belongs to, or nil if the part must be its last.
+// No FUSE request says where a write(2) ends, and one through the page cache may be cut anywhere.
 //
 // The kernel counts each thread's finished write calls in /proc. The count is read
 // while a part is in hand. Parts with one count are of one call, and that call
 // has returned once the count has moved. This is exact for write, pwrite, writev,
 // pwritev, sendfile and copy_file_range. Where there is no count to read, a part
 // that is not full ends its call, which is exact for write and pwrite.
-type threads struct {
-	// counters keeps the files open, so that a reading is one system call.
-	counters *lru.Cache[thread, *os.File]
-}
-
-func newThreads() *threads {
-	counters, _ := lru.NewWithEvict(watchedThreads, func(_ thread, f *os.File) { f.Close() }) // fails only for a size below 1
-	return &threads{counters}
-}
-
-func (ts *threads) close() { ts.counters.Purge() }
-
-// callOf returns the call that a part of the given length belongs to, or nil if the part must be its last.
-// A write through the page cache may be cut anywhere.
 func (ts *threads) callOf(writer thread, length int, direct bool) *client.Call {
 	if direct && length < maxPartPages {
 		return nil
@@ -100,50 +84,11 @@ func isWrite(call systemCall) bool {
 }
 
 func (ts *threads) finishedWrites(writer thread, read reading) (uint64, error) {
-	if f, ok := ts.counters.Get(writer); ok {
-		if count, err := readCount(f, read); err == nil {
-			return count, nil
-		}
-		ts.counters.Remove(writer) // the thread has ended, and another may have its number
-	}
-	fd, err := unix.Open(writer.path("io"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	text, err := ts.read(procFile{writer, "io"}, read)
 	if err != nil {
 		return 0, err
 	}
-	f := os.NewFile(uintptr(fd), "io")
-	count, err := readCount(f, read)
-	if known, _ := ts.counters.ContainsOrAdd(writer, f); known {
-		f.Close()
-	}
-	return count, err
-}
-
-// A reading is one pread(2) from the start of a file, where ReadAt would make two.
-type reading func(fd uintptr, into []byte) (int, error)
-
-func readPlainly(fd uintptr, into []byte) (int, error) { return unix.Pread(int(fd), into, 0) }
-
-// readRaw is only for the count of a thread that waits for our answer. Reading a count
-// blocks while its process is in execve(2), which cannot get that far before the thread is answered.
-func readRaw(fd uintptr, into []byte) (int, error) {
-	n, errno := rawio.Call(unix.SYS_PREAD64, fd, into)
-	if errno != 0 {
-		return 0, errno
-	}
-	return n, nil
-}
-
-func readCount(f *os.File, read reading) (uint64, error) {
-	conn, err := f.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var text [256]byte
-	var n int
-	if closed := conn.Control(func(fd uintptr) { n, err = read(fd, text[:]) }); closed != nil || err != nil {
-		return 0, errors.Join(closed, err)
-	}
-	return strconv.ParseUint(field(text[:n], "syscw"), 10, 64)
+	return strconv.ParseUint(field(text, "syscw"), 10, 64)
 }
 
 // A syncedCall finds the last part of a direct write that must be published before it returns, which

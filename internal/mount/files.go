@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
 // An openFile is a client's handle, and how the kernel was told to treat it.
@@ -54,8 +56,10 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if err == nil {
 		attr := handle.LastAttr()
 		fs.tell(&attr)
-		fillEntry(&out.EntryOut, &attr)
+		fs.fillEntry(&out.EntryOut, &attr, place{in.NodeId, name})
 		fs.opened(handle, in.Flags, &out.OpenOut)
+	} else if errors.Is(err, syscall.ESTALE) {
+		fs.trails.doubt(r.thread(), schema.Link{Dir: r.inode, Name: name})
 	}
 	return r.endChange(err)
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,19 +16,21 @@ import (
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
 type filesystem struct {
 	fuse.RawFileSystem
-	client   *client.Client
-	device   *fusedev.Device
-	log      *slog.Logger
-	threads  *threads
-	nodes    *nodes
-	pages    *pages
-	growth   growth
-	visitors visitors
-	linked   linked
-	trails   trails
-	sizes    *sizes
-	files    table[*openFile]
-	dirs     table[*openDir]
+	client     *client.Client
+	device     *fusedev.Device
+	log        *slog.Logger
+	threads    *threads
+	nodes      *nodes
+	pages      *pages
+	growth     growth
+	visitors   visitors
+	linked     linked
+	trails     trails
+	sizes      *sizes
+	files      table[*openFile]
+	dirs       table[*openDir]
+	mountpoint string // absolute, and through no symbolic link
+	readOnly   bool
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
 }
@@ -37,8 +40,8 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 }
 
 // attach must be called before the first request is served.
-func (fs *filesystem) attach(device *fusedev.Device, mountpoint string) {
-	fs.visitors.mountpoint = mountpoint
+func (fs *filesystem) attach(device *fusedev.Device, config Config) {
+	fs.mountpoint, fs.readOnly = resolve(config.Mountpoint), slices.Contains(config.Options, "ro")
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"runtime"
-
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
@@ -10,11 +8,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 )
 
-const (
-	rememberedLinks = 4096
-	// sysLink is link(2) on amd64.
-	sysLink = 86
-)
+const rememberedLinks = 4096
 
 // linked remembers the files that had several names lately.
 //
@@ -40,5 +34,5 @@ func (l linked) needsSpare(by thread, attr *api.Attr) bool {
 		return false
 	}
 	call, ok := by.awaitBlocked()
-	return !ok || call.number == unix.SYS_LINKAT || call.number == sysLink && runtime.GOARCH == "amd64"
+	return !ok || call.number == unix.SYS_LINKAT
 }

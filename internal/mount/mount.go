@@ -57,7 +57,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	if err != nil {
 		return fmt.Errorf("mounting %s: %w (is fuse3 installed, and may this user open /dev/fuse?)", config.Mountpoint, err)
 	}
-	fs.attach(device, config.Mountpoint)
+	fs.attach(device, config)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
 	if config.Ready != nil {

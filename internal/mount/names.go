@@ -1,31 +1,50 @@
 package mount
 
 import (
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if v := fs.visitors.of(in); v != nil {
 		return fs.lookUpVisited(v, out)
 	}
-	r := fs.begin(cancel, in)
-	answer, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
-	if err == nil {
-		err = fs.checkSpecial(&answer.Attr, r.caller, r.thread())
+	r, at := fs.begin(cancel, in), place{in.NodeId, name}
+	answer, cached, err := fs.client.WalkCached(r.caller, r.inode, name)
+	if !cached {
+		if status, answered := fs.answerPrelude(&r, at, out); answered {
+			return status
+		}
+		answer, err = fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	}
-	twin := fs.needsTwin(&r, name, &answer.Attr)
-	if err != nil {
-		return r.end(err)
+	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: schema.Link{Dir: r.inode, Name: name}})
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		fs.nodes.emptied(at)
+	case err != nil:
+	case answer.IsDir() && earlier.presumed && earlier.inode != 0:
+		// The kernel would refuse to rename a file onto this, and the source may be no file after all.
+		fs.trails.doubt(r.thread(), earlier.name)
+		err = syscall.ESTALE
+	default:
+		if err = fs.checkSpecial(&answer.Attr, r.caller, r.thread()); err == nil {
+			fs.fillFound(&r, at, &answer, fs.needsTwin(&r, earlier, &answer.Attr), out)
+		}
 	}
+	return r.end(err)
+}
+
+func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twin bool, out *fuse.EntryOut) {
 	if fs.tell(&answer.Attr) {
 		answer.AttrLasts = 0
 	}
-	fillEntry(out, &answer.Attr)
-	out.NodeId = fs.nodes.found(&answer.Attr, place{in.NodeId, name})
+	fs.fillEntry(out, &answer.Attr, at)
 	switch {
 	case twin:
 		out.NodeId = fs.nodes.twin(answer.Inode)
@@ -35,7 +54,12 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		out.SetEntryTimeout(answer.NameLasts)
 		out.SetAttrTimeout(answer.AttrLasts)
 	}
-	return r.end(nil)
+}
+
+// fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
+func (fs *filesystem) fillEntry(out *fuse.EntryOut, attr *api.Attr, at place) {
+	out.NodeId = fs.nodes.found(attr, at)
+	fillAttr(&out.Attr, attr)
 }
 
 func (fs *filesystem) Forget(node, replies uint64) { fs.nodes.forget(node, replies) }
@@ -56,8 +80,9 @@ func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.M
 	r := fs.begin(cancel, in)
 	node.Dir = r.inode
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
-	fillEntry(out, &attr)
-	out.NodeId = fs.nodes.found(&attr, place{in.NodeId, node.Name})
+	if err == nil {
+		fs.fillEntry(out, &attr, place{in.NodeId, node.Name})
+	}
 	return r.endChange(err)
 }
 
@@ -67,14 +92,21 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	attr, err := fs.client.Link(r.ctx, r.caller, fs.nodes.inode(in.Oldnodeid), r.inode, name)
-	fs.tell(&attr)
-	fillEntry(out, &attr)
+	if err == nil {
+		fs.tell(&attr)
+		fs.fillEntry(out, &attr, place{in.NodeId, name})
+	}
 	return r.endChange(err)
 }
 
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
+	fs.trails.end(r.thread())
+	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
+	if err == nil || errors.Is(err, syscall.ENOENT) {
+		fs.nodes.emptied(place{in.NodeId, name})
+	}
+	return r.endChange(err)
 }
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

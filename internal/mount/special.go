@@ -1,17 +1,12 @@
 package mount
 
 import (
-	"runtime"
-
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 )
-
-// sysOpen is open(2) on amd64. Newer architectures have only openat(2).
-const sysOpen = 2
 
 func isSpecial(attr *api.Attr) bool {
 	kind := attr.Mode & unix.S_IFMT
@@ -36,8 +31,6 @@ func wantedBy(call systemCall) uint32 {
 	switch {
 	case call.number == unix.SYS_OPENAT:
 		return wantedByOpen(int(call.args[2]))
-	case call.number == sysOpen && runtime.GOARCH == "amd64":
-		return wantedByOpen(int(call.args[1]))
 	case call.number == unix.SYS_OPENAT2: // its flags are out of sight
 		return access.Read | access.Write
 	case call.number == unix.SYS_CONNECT || call.number == unix.SYS_SENDTO || call.number == unix.SYS_SENDMSG:

@@ -71,17 +71,30 @@ func (t thread) toldToStop() bool {
 	return (set("SigPnd")|set("ShdPnd"))&^(set("SigBlk")|set("SigIgn")|handled|harmless) != 0
 }
 
-// A systemCall is what a thread is asleep in. Its number is -1 outside of any.
+// A systemCall is what a thread is asleep in, in its modern form. Its number is -1 outside of any.
 type systemCall struct {
 	number int
-	args   [3]uint64
+	args   [6]uint64
+}
+
+// parseCall reads a number, six arguments, a stack pointer and a program counter.
+func parseCall(text []byte) (call systemCall, ok bool) {
+	words := strings.Fields(string(text))
+	if len(words) != 9 || words[8] == "0x0" { // a worker of io_uring has only a copy of its maker's call
+		return systemCall{number: -1}, len(words) > 1
+	}
+	call.number, _ = strconv.Atoi(words[0])
+	for i := range call.args {
+		call.args[i], _ = strconv.ParseUint(words[1+i], 0, 64)
+	}
+	return call.modern(), true
 }
 
 // blockedIn fails if the thread is running, or this user may not trace it.
 func (t thread) blockedIn() (call systemCall, running, ok bool) {
-	text := string(t.read("syscall"))
-	n, _ := fmt.Sscanf(text, "%d %v %v %v", &call.number, &call.args[0], &call.args[1], &call.args[2])
-	return call, strings.HasPrefix(text, "running"), n > 0
+	text := t.read("syscall")
+	call, ok = parseCall(text)
+	return call, bytes.HasPrefix(text, []byte("running")), ok
 }
 
 // awaitBlocked is blockedIn for the caller of a request that has not been answered, which is about to sleep.

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"runtime"
-
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
@@ -11,12 +9,8 @@ import (
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
-const (
-	// watchedRenamers is more threads than look anything up between the two look-ups of one rename.
-	watchedRenamers = 4096
-	// sysRename is rename(2) on amd64.
-	sysRename = 82
-)
+// watchedRenamers is more threads than look anything up between the two look-ups of one rename.
+const watchedRenamers = 4096
 
 // trails keeps the kernel from answering the rename of a file by itself.
 //
@@ -29,11 +23,17 @@ type trails struct{ threads *lru.Cache[thread, trail] }
 
 // A trail is the last two names that a thread looked up. The kernel asks for a
 // name twice running if it held another node there, and the answers may differ.
-type trail struct{ earlier, latest sighting }
+type trail struct {
+	earlier, latest sighting
+	// doubted is a name for which a prelude misled the kernel. The thread's next try must be told the truth.
+	doubted schema.Link
+}
 
 type sighting struct {
 	inode paddock.Inode
 	name  schema.Link
+	// presumed marks the answer to a prelude.
+	presumed bool
 }
 
 func newTrails() trails {
@@ -41,9 +41,20 @@ func newTrails() trails {
 	return trails{threads}
 }
 
+func (t trails) of(by thread) trail {
+	seen, _ := t.threads.Peek(by)
+	return seen
+}
+
+func (t trails) doubt(by thread, name schema.Link) {
+	seen := t.of(by)
+	seen.doubted = name
+	t.threads.Add(by, seen)
+}
+
 // follow notes a look-up, and returns the thread's last one of another name.
 func (t trails) follow(by thread, now sighting) (earlier sighting) {
-	seen, _ := t.threads.Peek(by)
+	seen := t.of(by)
 	if seen.latest.name != now.name {
 		seen.earlier = seen.latest
 	}
@@ -55,9 +66,8 @@ func (t trails) follow(by thread, now sighting) (earlier sighting) {
 // end is for a thread whose last look-ups cannot be those of a rename that is still to come.
 func (t trails) end(by thread) { t.threads.Remove(by) }
 
-// needsTwin notes a look-up, and reports whether its answer must be a twin.
-func (fs *filesystem) needsTwin(r *request, name string, attr *api.Attr) bool {
-	earlier := fs.trails.follow(r.thread(), sighting{attr.Inode, schema.Link{Dir: r.inode, Name: name}})
+// needsTwin reports whether the answer to a look-up must be a twin.
+func (fs *filesystem) needsTwin(r *request, earlier sighting, attr *api.Attr) bool {
 	if attr.Inode == 0 || attr.IsDir() || attr.Inode != earlier.inode || !r.thread().mayBeRenaming() {
 		return false
 	}
@@ -79,5 +89,5 @@ func (fs *filesystem) refusesTwin(node uint64, by thread) bool {
 // mayBeRenaming is also true of a thread that this user may not trace.
 func (t thread) mayBeRenaming() bool {
 	call, ok := t.awaitBlocked()
-	return !ok || call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || call.number == sysRename && runtime.GOARCH == "amd64"
+	return !ok || call.number == unix.SYS_RENAMEAT2
 }

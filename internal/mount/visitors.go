@@ -24,8 +24,7 @@ import (
 // It finds its file in the root, under a name that is too long to be any file's. That takes the
 // root's lock, so no request that holds the lock of a directory or a file may wait for a visitor.
 type visitors struct {
-	mountpoint string
-	visits     sync.Map // by thread
+	visits sync.Map // by thread
 }
 
 // A visit gives the attributes that its look-up is answered with.
@@ -44,14 +43,15 @@ func (fs *filesystem) visit(v visit, use func(path string) error) error {
 		self := unix.Gettid()
 		fs.visitors.visits.Store(uint32(self), v)
 		defer fs.visitors.visits.Delete(uint32(self))
-		return use(filepath.Join(fs.visitors.mountpoint, strings.Repeat("_", maxNameBytes)+strconv.Itoa(self)))
+		return use(filepath.Join(fs.mountpoint, strings.Repeat("_", maxNameBytes)+strconv.Itoa(self)))
 	})
 }
 
 func (fs *filesystem) lookUpVisited(v visit, out *fuse.EntryOut) fuse.Status {
 	attr, err := v()
 	fs.tell(&attr)
-	fillEntry(out, &attr)
+	out.NodeId = uint64(attr.Inode)
+	fillAttr(&out.Attr, &attr)
 	return fuse.Status(paddock.Errno(err))
 }
 

@@ -1,0 +1,81 @@
+package mount
+
+import (
+	"errors"
+	"os"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/rawio"
+)
+
+const procFilesKept = 256
+
+// threads keeps open the files in /proc that are read for every create and write, so that a reading is one system call.
+type threads struct {
+	files *lru.Cache[procFile, *os.File]
+}
+
+type procFile struct {
+	thread thread
+	name   string
+}
+
+func newThreads() *threads {
+	files, _ := lru.NewWithEvict(procFilesKept, func(_ procFile, f *os.File) { f.Close() }) // fails only for a size below 1
+	return &threads{files}
+}
+
+func (ts *threads) close() { ts.files.Purge() }
+
+// waitingIn is a quick blockedIn for the caller of a request. It finds no call if that has yet to fall asleep.
+func (ts *threads) waitingIn(caller thread) systemCall {
+	text, _ := ts.read(procFile{caller, "syscall"}, readRaw)
+	call, _ := parseCall(text)
+	return call
+}
+
+func (ts *threads) read(file procFile, read reading) ([]byte, error) {
+	if f, ok := ts.files.Get(file); ok {
+		if text, err := read.from(f); err == nil {
+			return text, nil
+		}
+		ts.files.Remove(file) // the thread has ended, and another may have its number
+	}
+	fd, err := unix.Open(file.thread.path(file.name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	f := os.NewFile(uintptr(fd), file.name)
+	text, err := read.from(f)
+	if known, _ := ts.files.ContainsOrAdd(file, f); known {
+		f.Close()
+	}
+	return text, err
+}
+
+// A reading is one pread(2) from the start of a file, where ReadAt would make two.
+type reading func(fd uintptr, into []byte) (int, error)
+
+func readPlainly(fd uintptr, into []byte) (int, error) { return unix.Pread(int(fd), into, 0) }
+
+// readRaw is only for a thread that waits for our answer. Reading about it blocks while
+// its process is in execve(2), which cannot get that far before the thread is answered.
+func readRaw(fd uintptr, into []byte) (int, error) {
+	n, errno := rawio.Call(unix.SYS_PREAD64, fd, into)
+	if errno != 0 {
+		return 0, errno
+	}
+	return n, nil
+}
+
+func (read reading) from(f *os.File) ([]byte, error) {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	text, n := make([]byte, 256), 0
+	closed := conn.Control(func(fd uintptr) { n, err = read(fd, text) })
+	return text[:max(n, 0)], errors.Join(closed, err)
+}
