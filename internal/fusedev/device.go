@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,7 +65,6 @@ type Device struct {
 	larges  sync.Pool
 	work    chan request
 	idle    atomic.Int32
-	busy    atomic.Int32
 	workers sync.WaitGroup
 }
 
@@ -172,36 +170,12 @@ func (d *Device) dispatch(r request) {
 func (d *Device) answerFrom(r request) {
 	scratch := make([]byte, smallBytes)
 	for more := true; more; {
-		for ; more; r, more = d.linger() {
-			d.busy.Add(1)
-			d.answer(r, scratch)
-			d.busy.Add(-1)
-		}
+		d.answer(r, scratch)
 		if more = d.idle.Add(1) <= maxIdleWorkers; more {
 			r, more = <-d.work
 		}
 		d.idle.Add(-1)
 	}
-}
-
-const lingerFor = 80 * time.Microsecond
-
-// linger polls for the caller's next request, so that it need not wake us.
-func (d *Device) linger() (r request, ok bool) {
-	buffer := d.larges.Get().(*large)
-	for began := time.Now(); time.Since(began) < lingerFor && d.busy.Load() == 0; runtime.Gosched() {
-		var n int
-		d.raw.Control(func(fd uintptr) { n, _ = rawio.Call(syscall.SYS_READ, fd, buffer[:]) })
-		if n > smallBytes {
-			return request{frame: buffer[:n], borrowed: buffer}, true
-		} else if n > 0 {
-			defer d.larges.Put(buffer)
-			return request{frame: append(make([]byte, 0, max(n, inHeaderBytes)), buffer[:n]...)}, true
-		}
-		syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
-	}
-	d.larges.Put(buffer)
-	return r, false
 }
 
 func isBulky(opcode uint32) bool {
