@@ -51,8 +51,8 @@ func tuneMount(memoryBytes int64) {
 	}
 }
 
-// programBytes allows for the program's own pages, which the runtime does not count.
-const programBytes = 24 << 20
+// programBytes allows for the program's own pages, which the runtime does not count, and for its overshooting.
+const programBytes = 40 << 20
 
 // keepHeapWithin has the collector work harder as the limit nears. What is in use, such as
 // the inodes that the kernel holds, may outgrow it. The limit then gives way, or the mount would do little but collect.
