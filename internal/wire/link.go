@@ -27,6 +27,9 @@ const (
 	MaxMessageBytes = 16 << 20
 	// maxQueuedBytes is how far a peer may fall behind before senders wait.
 	maxQueuedBytes = 8 << 20
+	// A message with bulkBytes of file data waits until less than that is queued. So
+	// a stream of them takes little memory, and a small message has few to wait behind.
+	bulkBytes = 256 << 10
 	// maxIdleBufferBytes is the largest write buffer that a link always keeps.
 	maxIdleBufferBytes = 32 << 10
 	// A message longer than borrowAboveBytes is worth a large buffer, if one is spare.
@@ -63,6 +66,8 @@ type link struct {
 	cancel context.CancelCauseFunc
 	wake   chan struct{}
 	head   [headerSize]byte
+	// bulkTurn holds a value while a bulky message waits for room, so that they go in order.
+	bulkTurn chan struct{}
 
 	mu            sync.Mutex
 	queued, spare []byte
@@ -74,7 +79,7 @@ type link struct {
 var largeBuffers sync.Pool
 
 func newLink(ctx context.Context, conn net.Conn) *link {
-	l := &link{conn: conn, wake: make(chan struct{}, 1)}
+	l := &link{conn: conn, wake: make(chan struct{}, 1), bulkTurn: make(chan struct{}, 1)}
 	l.in = bufio.NewReaderSize(l, 16<<10)
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(l.ctx, func() { conn.Close() })
@@ -108,15 +113,25 @@ func unavailable(cause error) error {
 
 // post sends a frame without waiting, unless the peer is far behind.
 func (l *link) post(h header, body Message) bool {
-	_, err := l.tryQueue(h, body)
+	_, err := l.tryQueue(h, body, maxQueuedBytes)
 	l.flushHastily()
 	return err == nil
 }
 
 // queue adds a frame, waiting for room if need be. The caller must then flush.
 func (l *link) queue(ctx context.Context, h header, body Message) error {
+	limitBytes := maxQueuedBytes
+	if _, ok := body.(buffered); ok && sizeOf(body) >= bulkBytes {
+		select {
+		case l.bulkTurn <- struct{}{}:
+			defer func() { <-l.bulkTurn }()
+		case <-ctx.Done():
+			return unavailable(ctx.Err())
+		}
+		limitBytes = bulkBytes
+	}
 	for {
-		room, err := l.tryQueue(h, body)
+		room, err := l.tryQueue(h, body, limitBytes)
 		if err != errBehind {
 			return err
 		}
@@ -131,17 +146,17 @@ func (l *link) queue(ctx context.Context, h header, body Message) error {
 }
 
 // tryQueue adds a frame, or fails with errBehind and a channel to wait on.
-func (l *link) tryQueue(h header, body Message) (<-chan struct{}, error) {
+func (l *link) tryQueue(h header, body Message, limitBytes int) (<-chan struct{}, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	start := len(l.queued)
-	if start >= maxQueuedBytes {
+	if start >= limitBytes {
 		if l.room == nil {
 			l.room = make(chan struct{})
 		}
 		return l.room, errBehind
 	}
-	if sized, ok := body.(interface{ Msgsize() int }); ok && sized.Msgsize() > borrowAboveBytes && cap(l.queued) <= maxIdleBufferBytes {
+	if sizeOf(body) > borrowAboveBytes && cap(l.queued) <= maxIdleBufferBytes {
 		if lent, ok := largeBuffers.Get().(*[]byte); ok {
 			l.queued = append((*lent)[:0], l.queued...)
 		}
@@ -161,6 +176,14 @@ func (l *link) tryQueue(h header, body Message) (<-chan struct{}, error) {
 	binary.LittleEndian.PutUint32(head[8:], h.number)
 	l.queued = frame
 	return nil, nil
+}
+
+// sizeOf returns about how long the message will be, or 0 if it does not say.
+func sizeOf(body Message) int {
+	if sized, ok := body.(interface{ Msgsize() int }); ok {
+		return sized.Msgsize()
+	}
+	return 0
 }
 
 // claim reports whether the caller is now the one that must write what is queued.

@@ -349,3 +349,25 @@ func TestBuffersAreUsedAgainOnlyOnceTheyAreFree(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestFileDataLeavesRoomInTheQueueForSmallMessages(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		const pieces = 24
+		store := wire.Method[bufferedBlob, blob]{ID: 3, Name: "store", Roles: paddock.AnyRole}
+		store.Handle(r.server, func(context.Context, *bufferedBlob) (*blob, error) { return nil, nil })
+		if _, err := echo.Call(t.Context(), r.client, &blob{}); err != nil {
+			t.Fatal(err)
+		}
+		resume := r.node.Pause()
+		var callers sync.WaitGroup
+		for range pieces {
+			callers.Go(func() { store.Call(t.Context(), r.client, &bufferedBlob{blob: blob{make([]byte, 1<<20)}}) })
+		}
+		synctest.Wait()
+		if !echo.Notify(r.client, &blob{}) {
+			t.Error("file data has filled the queue")
+		}
+		resume()
+		callers.Wait()
+	})
+}
