@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"context"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -17,6 +16,16 @@ const (
 	// refusalPause keeps a key that is wanted at every call, and never granted, from doubling the calls.
 	refusalPause = 20 * time.Millisecond
 )
+
+// someKeys stands for the one fetch of single keys that a watch makes at a time. No directory has this number.
+const someKeys paddock.Inode = 0
+
+// A fetch is a call that is under way. The cache's lock guards it.
+type fetch struct {
+	// overtaken has the keys that were recalled meanwhile. The reply may have their old values.
+	overtaken map[store.Key]struct{}
+	over      chan struct{}
+}
 
 // Want fetches the key in the background, if it is not here. See grant.Wanted for evenIfNew.
 func (c *Cache) Want(k store.Key, evenIfNew bool) {
@@ -38,22 +47,25 @@ func (c *Cache) watchOn(p paddock.Partition) *watch {
 }
 
 // fetchWanted makes one call at a time. Whatever is wanted meanwhile shares the next.
-func (w *watch) fetchWanted(ctx context.Context) {
+func (w *watch) fetchWanted() {
 	for {
 		select {
 		case <-w.wake:
-		case <-ctx.Done():
+		case <-w.ctx.Done():
 			return
 		}
-		if request := w.nextShelf(); request != nil {
-			reply, _ := route.Call(ctx, w.cache.router, w.partition, grant.FetchShelf, request)
-			w.keepShelf(request.Dir, reply)
+		request := w.nextKeys()
+		if request == nil {
+			continue
 		}
-		if request := w.nextKeys(); request != nil {
-			reply, _ := route.Call(ctx, w.cache.router, w.partition, grant.Fetch, request)
-			if !w.keepKeys(reply) {
-				wait.For(ctx, refusalPause)
+		reply, err := route.Call(w.ctx, w.cache.router, w.partition, grant.Fetch, request)
+		w.endFetch(someKeys, err, func(f *fetch) {
+			for _, granted := range reply.Granted {
+				w.keep(f, granted)
 			}
+		})
+		if err != nil || len(reply.Granted) == 0 {
+			wait.For(w.ctx, refusalPause)
 		}
 	}
 }
@@ -76,30 +88,32 @@ func (w *watch) nextKeys() *grant.FetchRequest {
 	if len(request.Keys) == 0 {
 		return nil
 	}
-	w.overtaken = map[store.Key]struct{}{}
+	w.beginFetch(someKeys)
 	return request
 }
 
-// keepKeys ends a fetch, whose reply is nil if it failed, and reports whether anything was granted.
-func (w *watch) keepKeys(reply *grant.FetchReply) bool {
-	w.cache.mu.Lock()
-	defer w.cache.mu.Unlock()
-	defer w.endFetch()
-	if reply == nil {
-		return false
-	}
-	for _, granted := range reply.Granted {
-		w.keep(granted)
-	}
-	return len(reply.Granted) > 0
+// beginFetch needs the lock.
+func (w *watch) beginFetch(of paddock.Inode) *fetch {
+	w.fetches[of] = &fetch{overtaken: map[store.Key]struct{}{}, over: make(chan struct{})}
+	return w.fetches[of]
 }
 
-func (w *watch) endFetch() { w.overtaken = nil }
+// endFetch calls keep, under the lock, unless the fetch failed or the watch is over.
+func (w *watch) endFetch(of paddock.Inode, err error, keep func(*fetch)) {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	f := w.fetches[of]
+	if err == nil && w.ctx.Err() == nil {
+		keep(f)
+	}
+	delete(w.fetches, of)
+	close(f.over)
+}
 
 // keep returns the key's item, and whether it is new. It returns nil if a recall came first, or there is no room.
-func (w *watch) keep(granted grant.Granted) (it *item, isNew bool) {
+func (w *watch) keep(f *fetch, granted grant.Granted) (it *item, isNew bool) {
 	k := store.Key(granted.Key)
-	if _, recalled := w.overtaken[k]; recalled {
+	if _, recalled := f.overtaken[k]; recalled {
 		return nil, false
 	}
 	if it := w.items[k]; it != nil {

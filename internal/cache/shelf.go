@@ -5,6 +5,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/grant"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -13,21 +14,52 @@ import (
 // if the cache is half full. So a walk over a large tree does not push out what is in use.
 const shelfLife, crowdedShelfLife = 30 * time.Second, 500 * time.Millisecond
 
+// maxFetches bounds the calls that a watch has under way.
+const maxFetches = 64
+
 // A shelf is the keys that came with a grant.ShelfKey, and must go with it.
 type shelf struct {
 	keys map[store.Key]struct{}
 	used time.Time
 }
 
-// WantShelf fetches entries of a directory in the background, with the inodes of their files.
-func (c *Cache) WantShelf(request grant.ShelfRequest) {
+// WantShelf fetches a directory's inode in the background, with its entries and the inodes of their files
+// if the server will grant them. The channel is closed when that is over.
+func (c *Cache) WantShelf(request grant.ShelfRequest) (over <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if w := c.watchOn(request.Dir.Partition()); w != nil && len(w.wantedShelves) < maxWanted {
-		request.Watch = w.id
-		w.wantedShelves[request.Dir] = request
-		w.wake.Ring()
+	c.watchAllIfMany()
+	w := c.watchOn(request.Dir.Partition())
+	if w == nil || w.ctx.Err() != nil || len(w.fetches) >= maxFetches || request.Dir == someKeys {
+		none := make(chan struct{})
+		close(none)
+		return none
 	}
+	if w.fetches[request.Dir] == nil {
+		w.beginFetch(request.Dir)
+		c.running.Go(func() { w.fetchShelf(&request) })
+	}
+	return w.fetches[request.Dir].over
+}
+
+// watchAllIfMany begins the watches together that would otherwise be waited for one by one. Directories
+// are spread evenly, so a mount that has come to a few partitions will soon have come to most.
+func (c *Cache) watchAllIfMany() {
+	if all := c.router.Partitions(); len(c.watches) < all && len(c.watches) > max(all/8, 2) {
+		for p := range all {
+			c.watchOn(paddock.Partition(p))
+		}
+	}
+}
+
+func (w *watch) fetchShelf(request *grant.ShelfRequest) {
+	select {
+	case <-w.begun:
+	case <-w.ctx.Done():
+	}
+	request.Watch = w.id
+	reply, err := route.Call(w.ctx, w.cache.router, w.partition, grant.FetchShelf, request)
+	w.endFetch(request.Dir, err, func(f *fetch) { w.keepShelf(f, request.Dir, reply) })
 }
 
 // find returns k's value and the item that vouches for it, which is nil if there is none.
@@ -53,32 +85,17 @@ func (w *watch) completing(k store.Key) *item {
 	return nil
 }
 
-// nextShelf begins a fetch, unless it returns nil.
-func (w *watch) nextShelf() *grant.ShelfRequest {
-	w.cache.mu.Lock()
-	defer w.cache.mu.Unlock()
-	for dir, request := range w.wantedShelves {
-		if delete(w.wantedShelves, dir); len(w.wantedShelves) > 0 {
-			w.wake.Ring()
-		}
-		if request.From == "" || w.items[schema.EntryKey(dir, request.From)] == nil {
-			w.overtaken = map[store.Key]struct{}{}
-			return &request
+// keepShelf keeps the directory's inode, which is granted by itself, and the rest only if the shelf's own key stands.
+func (w *watch) keepShelf(f *fetch, dir paddock.Inode, reply *grant.FetchReply) {
+	own, inode := grant.ShelfKey(dir), schema.InodeKey(dir)
+	stands := false
+	for _, granted := range reply.Granted {
+		if k := store.Key(granted.Key); k == own || k == inode {
+			it, _ := w.keep(f, granted)
+			stands = stands || k == own && it != nil
 		}
 	}
-	return nil
-}
-
-// keepShelf ends a fetch, whose reply is nil if it failed.
-func (w *watch) keepShelf(dir paddock.Inode, reply *grant.FetchReply) {
-	w.cache.mu.Lock()
-	defer w.cache.mu.Unlock()
-	defer w.endFetch()
-	if reply == nil || len(reply.Granted) == 0 {
-		return
-	}
-	own := grant.ShelfKey(dir)
-	if it, _ := w.keep(grant.Granted{Key: string(own)}); it == nil {
+	if !stands {
 		return
 	}
 	if w.shelves[own] == nil {
@@ -87,13 +104,12 @@ func (w *watch) keepShelf(dir paddock.Inode, reply *grant.FetchReply) {
 	s, complete := w.shelves[own], reply.Complete
 	s.used = time.Now()
 	for _, granted := range reply.Granted {
-		it, isNew := w.keep(granted)
+		it, isNew := w.keep(f, granted)
 		if complete = complete && it != nil; isNew {
 			it.shelf, s.keys[store.Key(granted.Key)] = s, struct{}{}
 		}
 	}
-	if complete {
-		k := grant.CompleteKey(own)
+	if k := grant.CompleteKey(own); complete {
 		w.items[k].complete, w.items[k].shelf, s.keys[k] = true, s, struct{}{}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"sync"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -27,6 +26,8 @@ type watch struct {
 	cache     *Cache
 	partition paddock.Partition
 	id        grant.WatchID
+	ctx       context.Context // ends when it is no longer polled
+	cancel    context.CancelFunc
 	wake      wait.Bell // keys are wanted
 
 	lent   map[store.Key]time.Time // when the loans of recalled keys end; only the poller uses it
@@ -35,20 +36,22 @@ type watch struct {
 	used   time.Time
 	full   bool
 
-	shelves       map[store.Key]*shelf
-	wanted        map[store.Key]grant.Wanted
-	wantedShelves map[paddock.Inode]grant.ShelfRequest
-	// overtaken has the keys that were recalled during the one fetch that is under way. It is nil between fetches.
-	overtaken map[store.Key]struct{}
+	shelves map[store.Key]*shelf
+	wanted  map[store.Key]grant.Wanted
+	// begun is closed once the server knows the watch, and keys can be fetched.
+	begun chan struct{}
+	// The fetches that are under way, by the directory whose shelf they are for, or under someKeys.
+	fetches map[paddock.Inode]*fetch
 }
 
 func newWatch(c *Cache, p paddock.Partition) *watch {
 	// The id is not drawn from a seed, which a restarted process might repeat.
 	var id [8]byte
 	rand.Read(id[:])
-	return &watch{cache: c, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
+	ctx, cancel := context.WithCancel(c.ctx)
+	return &watch{cache: c, ctx: ctx, cancel: cancel, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
 		lent: map[store.Key]time.Time{}, items: map[store.Key]*item{}, used: time.Now(), shelves: map[store.Key]*shelf{},
-		wanted: map[store.Key]grant.Wanted{}, wantedShelves: map[paddock.Inode]grant.ShelfRequest{}}
+		wanted: map[store.Key]grant.Wanted{}, begun: make(chan struct{}), fetches: map[paddock.Inode]*fetch{}}
 }
 
 // open reports whether the window is. It asks the wall clock too, because the
@@ -59,17 +62,15 @@ func (w *watch) open(now time.Time) bool {
 
 // run polls until the watch lapses, is no longer worth keeping, or the cache is closed.
 func (w *watch) run() {
-	ctx, cancel := context.WithCancel(w.cache.ctx)
-	var fetcher sync.WaitGroup
 	request := &grant.PollRequest{Partition: w.partition, Watch: w.id, Stage: grant.Begin}
-	for w.poll(ctx, request) {
+	for w.poll(w.ctx, request) {
 		if request.Stage == grant.Begin {
 			request.Stage = grant.Continue
-			fetcher.Go(func() { w.fetchWanted(ctx) })
+			close(w.begun)
+			w.cache.running.Go(w.fetchWanted)
 		}
 	}
-	cancel()
-	fetcher.Wait()
+	w.cancel()
 	if lentUntil, mine := w.dropAll(); mine && wait.Until(w.cache.ctx, lentUntil) {
 		w.sayGoodbye(w.cache.ctx)
 	}
@@ -123,8 +124,8 @@ func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (droppe
 }
 
 func (w *watch) drop(k store.Key) *item {
-	if w.overtaken != nil {
-		w.overtaken[k] = struct{}{}
+	for _, f := range w.fetches {
+		f.overtaken[k] = struct{}{}
 	}
 	it := w.items[k]
 	if it == nil {

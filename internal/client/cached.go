@@ -45,6 +45,9 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 	if hit {
 		return answer, err
 	}
+	if c.enter(dir, name) {
+		return c.Walk(ctx, who, dir, name)
+	}
 	request := &api.LookupRequest{Dir: dir, Name: name, TrustClocks: !c.config.NoCache}
 	attr, err := askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller)
 	if c.cache != nil && (err == nil || errors.Is(err, syscall.ENOENT)) {

@@ -2,12 +2,14 @@ package client
 
 import (
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -16,6 +18,10 @@ import (
 const (
 	// youngFor is how long after a change a file is taken for output.
 	youngFor = 2 * time.Second
+	// longStill is how long a directory must have lain for its entries to be fetched on the way in.
+	longStill = 10 * time.Second
+	// enterPatience is how long a look-up waits for that, before it asks for its own name after all.
+	enterPatience = 100 * time.Millisecond
 	// knownDirs bounds the directories whose habits are remembered.
 	knownDirs = 1 << 13
 	// Each look-up that needs a server pays for this many entries to be fetched unasked.
@@ -35,11 +41,13 @@ func (c *Client) consider(dir paddock.Inode, entry store.Key, attr *api.Attr) {
 	switch {
 	case attr != nil && attr.IsDir():
 		c.want(dir, entry, attr, true)
+		if time.Since(time.Unix(0, attr.Ctime)) > longStill {
+			c.habits.update(attr.Inode, func(h *habit) { h.ahead = h.found+h.missing == 0 && !h.written })
+		}
 	case attr == nil || isSettled(attr):
 		repeats := c.cache.Repeats(entry, fingerprint(attr))
 		h := c.habits.lookedUp(dir, attr != nil, repeats)
 		if request, ok := h.shelf(dir, entry, attr != nil); ok {
-			c.cache.Want(schema.InodeKey(dir), true)
 			c.cache.WantShelf(request)
 		}
 		if h.proven {
@@ -49,6 +57,35 @@ func (c *Client) consider(dir paddock.Inode, entry store.Key, attr *api.Attr) {
 		c.want(dir, entry, attr, true) // an input has been replaced
 	default:
 		c.cache.Repeats(entry, fingerprint(attr))
+	}
+}
+
+// enter is for a look-up that the cache could not answer. If the path is about to lead into
+// a new directory, it fetches that in place of the one name, and reports whether that was granted.
+func (c *Client) enter(dir paddock.Inode, name string) bool {
+	if c.cache == nil {
+		return false
+	}
+	var next paddock.Inode
+	c.habits.update(dir, func(h *habit) {
+		if h.ahead {
+			next, h.ahead = dir, false
+		}
+	})
+	c.cache.Read(func(tx *cache.Tx) {
+		entry := schema.Get[schema.Entry](tx, schema.EntryKey(dir, name))
+		if entry != nil && entry.Type == syscall.S_IFDIR && tx.Get(schema.InodeKey(entry.Inode)) == nil {
+			next = entry.Inode
+		}
+	})
+	if next == 0 {
+		return false
+	}
+	select {
+	case <-c.cache.WantShelf(grant.ShelfRequest{Dir: next, Most: entriesPerLookup, StillFor: longStill}):
+		return c.cache.Read(func(tx *cache.Tx) { tx.Get(schema.InodeKey(next)) })
+	case <-time.After(enterPatience):
+		return false
 	}
 }
 
@@ -75,6 +112,8 @@ func IsPutInPlace(attr *api.Attr) bool { return attr.Ctime > attr.Mtime }
 // A habit is what this mount has done in a directory since it last wrote there.
 type habit struct {
 	written bool
+	// ahead says that it has lain still for long, and that nothing has been looked up in it yet.
+	ahead bool
 	// proven says that a name has got the same answer twice.
 	proven bool
 	// These count the look-ups that needed a server.
@@ -102,30 +141,30 @@ func newHabits() *habits {
 	return &habits{byDir: byDir}
 }
 
-func (hs *habits) wrote(dir paddock.Inode) {
+func (hs *habits) update(dir paddock.Inode, change func(*habit)) habit {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	hs.byDir.Add(dir, habit{written: true})
+	h, _ := hs.byDir.Get(dir)
+	change(&h)
+	hs.byDir.Add(dir, h)
+	return h
+}
+
+func (hs *habits) wrote(dir paddock.Inode) {
+	hs.update(dir, func(h *habit) { *h = habit{written: true} })
 }
 
 // listed has the second look-up that follows fetch a shelf. After the first, a recursive delete writes.
 func (hs *habits) listed(dir paddock.Inode) {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	h, _ := hs.byDir.Get(dir)
-	h.found = lookupsPerShelf - 2
-	hs.byDir.Add(dir, h)
+	hs.update(dir, func(h *habit) { h.ahead, h.found = false, lookupsPerShelf-2 })
 }
 
 func (hs *habits) lookedUp(dir paddock.Inode, found, repeats bool) habit {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	h, _ := hs.byDir.Get(dir)
-	if h.proven = h.proven || repeats; found {
-		h.found++
-	} else {
-		h.missing++
-	}
-	hs.byDir.Add(dir, h)
-	return h
+	return hs.update(dir, func(h *habit) {
+		if h.proven = h.proven || repeats; found {
+			h.found++
+		} else {
+			h.missing++
+		}
+	})
 }

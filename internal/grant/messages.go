@@ -36,7 +36,7 @@ var (
 	Poll = wire.Method[PollRequest, PollReply]{ID: 900, Name: "grant.Poll", Roles: paddock.AnyRole}
 	// Fetch grants keys and returns their values. It leaves out those that are not worth caching now.
 	Fetch = wire.Method[FetchRequest, FetchReply]{ID: 901, Name: "grant.Fetch", Roles: paddock.AnyRole}
-	// FetchShelf is Fetch for entries of a directory, and the inodes of their files. It grants ShelfKey too, or else nothing.
+	// FetchShelf is Fetch for a directory's inode and, if it lies still, for its ShelfKey, entries, and the inodes of their files.
 	FetchShelf = wire.Method[ShelfRequest, FetchReply]{ID: 902, Name: "grant.FetchShelf", Roles: paddock.AnyRole}
 )
 
@@ -115,6 +115,8 @@ type ShelfRequest struct {
 	From string
 	// Complete asks for word that there are no others.
 	Complete bool
+	// StillFor asks for no entries if the directory has changed as lately as this.
+	StillFor time.Duration
 }
 
 // A FetchReply has the keys that were granted. A recall may overtake it, and then wins.

@@ -763,8 +763,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShelfRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -774,6 +774,7 @@ func (z *ShelfRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Most)
 	o = msgp.AppendString(o, z.From)
 	o = msgp.AppendBool(o, z.Complete)
+	o = msgp.AppendDuration(o, z.StillFor)
 	return
 }
 
@@ -830,6 +831,14 @@ func (z *ShelfRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StillFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StillFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -844,7 +853,7 @@ func (z *ShelfRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShelfRequest) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize
+	s = 1 + z.Dir.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

@@ -47,26 +47,24 @@ func (l *ledger) fetchShelf(ctx context.Context, r *ShelfRequest) (*FetchReply, 
 	if r.Most < 1 || r.Most > MaxShelf || len(r.From) > maxKeyBytes {
 		return nil, syscall.EINVAL
 	}
-	if !l.isStill(r.Dir) {
-		return &FetchReply{}, nil
+	var found survey
+	if l.isStill(r.Dir) {
+		err := l.db.View(store.TrustingClocks(l.ctx), l.partition, func(tx store.Tx) error {
+			found = surveyFor(tx, r)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	var keys []store.Key
-	var whole bool
-	err := l.db.View(store.TrustingClocks(l.ctx), l.partition, func(tx store.Tx) error {
-		keys, whole = survey(tx, r)
-		return nil
-	})
-	if err != nil || len(keys) == 0 && !(whole && r.Complete) {
-		return &FetchReply{}, err
-	}
-	lent, complete := l.shelve(ctx, r, keys, whole && r.Complete)
-	if !complete {
+	lent := l.shelve(ctx, r, found)
+	if _, claimed := lent[CompleteKey(ShelfKey(r.Dir))]; !claimed {
 		return l.read(lent, nil)
 	}
 	return l.read(lent, func(tx store.Tx) bool {
 		return !slices.ContainsFunc(tx.Scan(schema.Entries.Of(r.Dir), r.Most+1), func(entry store.Pair) bool {
-			_, found := lent[entry.Key]
-			return !found
+			_, isLent := lent[entry.Key]
+			return !isLent
 		})
 	})
 }
@@ -81,52 +79,80 @@ func (l *ledger) isStill(dir paddock.Inode) bool {
 	return now.Sub(l.began) > settleTime && !l.changed.has(k) && !l.restless.has(k)
 }
 
-// survey returns the keys that the request is for, and whether they include every entry.
-func survey(tx store.Tx, r *ShelfRequest) (keys []store.Key, whole bool) {
+// A survey is the keys that a request is for.
+type survey struct {
+	keys []store.Key
+	// complete says that they include every entry, and that the request asks to be told so.
+	complete bool
+}
+
+func surveyFor(tx store.Tx, r *ShelfRequest) (found survey) {
+	if r.StillFor > 0 && time.Since(lastChange(tx, r.Dir)) < r.StillFor {
+		return found
+	}
 	all := schema.Entries.Of(r.Dir)
 	rows := schema.Scan[schema.Entry](tx, all, r.Most+1)
-	if whole = len(rows) <= r.Most; !whole {
-		if r.From == "" {
-			return nil, false
-		}
+	switch {
+	case len(rows) <= r.Most:
+		found.complete = r.Complete
+	case r.From == "":
+		return found
+	default:
 		rows = schema.Scan[schema.Entry](tx, store.Range{From: schema.EntryKey(r.Dir, r.From), To: all.To}, r.Most)
 	}
 	for _, row := range rows {
-		if keys = append(keys, row.Key); row.Record.Type != syscall.S_IFDIR {
-			keys = append(keys, schema.InodeKey(row.Record.Inode))
+		if found.keys = append(found.keys, row.Key); row.Record.Type != syscall.S_IFDIR {
+			found.keys = append(found.keys, schema.InodeKey(row.Record.Inode))
 		}
 	}
-	return keys, whole
+	return found
 }
 
-// shelve makes the watch a holder of the shelf, and puts on it those keys that are fit to be cached.
-func (l *ledger) shelve(ctx context.Context, r *ShelfRequest, keys []store.Key, wantComplete bool) (lent lending, complete bool) {
+func lastChange(tx store.Tx, dir paddock.Inode) time.Time {
+	changed := store.Counter(tx.Get(schema.ChangeTimeKey(dir)))
+	if record := schema.Get[schema.Inode](tx, schema.InodeKey(dir)); record != nil {
+		changed = max(changed, record.Ctime)
+	}
+	return time.Unix(0, changed)
+}
+
+// shelve makes the watch a holder of the directory's inode and, if anything was found, of its shelf.
+func (l *ledger) shelve(ctx context.Context, r *ShelfRequest, found survey) lending {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w, own := l.find(ctx, r.Watch), ShelfKey(r.Dir)
-	if w == nil || !l.lendable(own) {
-		return nil, false
+	if w == nil {
+		return nil
 	}
-	lent = make(lending, len(keys)+2)
+	lent := make(lending, len(found.keys)+3)
+	if k := schema.InodeKey(r.Dir); l.lendable(k) {
+		l.hold(w, k, lent)
+	}
+	if len(found.keys) == 0 && !found.complete || !l.lendable(own) {
+		return lent
+	}
 	loan := l.hold(w, own, lent)
 	if loan.heads == nil {
 		loan.heads = &shelf{dir: r.Dir, loan: loan, keys: map[store.Key]struct{}{}}
 	}
-	s := loan.heads
+	l.put(loan.heads, found.keys, lent)
+	if found.complete && l.lendable(CompleteKey(own)) {
+		l.hold(w, CompleteKey(own), lent)
+	}
+	return lent
+}
+
+// put puts on the shelf those keys that are fit to be cached. A file with names in two directories stays on the shelf of the first.
+func (l *ledger) put(s *shelf, keys []store.Key, lent lending) {
 	for _, k := range keys {
 		if !l.lendable(k) || l.changed.has(k) {
 			continue
 		}
-		// A file with names in two directories stays on the shelf of the first.
 		if loan := l.loanOf(k); loan.on == nil || loan.on == s {
 			loan.on, s.keys[k] = s, struct{}{}
 			lent.add(k, loan)
 		}
 	}
-	if complete = wantComplete && l.lendable(CompleteKey(own)); complete {
-		l.hold(w, CompleteKey(own), lent)
-	}
-	return lent, complete
 }
 
 // recallShelved tells the holders of a shelf that one of its keys is to change. If that keeps happening,

@@ -3,8 +3,8 @@ package history
 import "time"
 
 const (
-	// libraryRest is long enough for a directory to count as still.
-	libraryRest = 3200 * time.Millisecond
+	// These are long enough for a directory to count as still, and to be fetched on the way in.
+	shortRest, longRest = 3200 * time.Millisecond, 10200 * time.Millisecond
 	// libraryPause lets what a look-up has set off arrive before the next.
 	libraryPause = 200 * time.Millisecond
 )
@@ -22,11 +22,12 @@ func furnishLibrary(v *visit) error {
 			v.publish(name)
 		}
 	}
+	v.room.opens = v.load.Now() + pick(v.worker, shortRest, shortRest, shortRest, longRest)
 	return err
 }
 
 func stepLibrary(v *visit) {
-	v.doze(v.room.ready+libraryRest-v.load.Now(), nil)
+	v.doze(v.room.opens-v.load.Now(), nil)
 	for round := 0; round < 4 && !v.troubled; round++ {
 		for range 3 {
 			v.look(pick(v.worker, fileNames()...))

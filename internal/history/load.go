@@ -52,7 +52,7 @@ type room struct {
 	*workload
 	dir    string
 	number uint64
-	ready  Time // when it had been furnished
+	opens  Time // when a library may be looked into
 
 	calls, unknowns, written atomic.Int64
 

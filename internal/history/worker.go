@@ -58,7 +58,6 @@ func (w *worker) furnish(kind *workload) (*room, error) {
 	if err := kind.furnish(v); err != nil {
 		return nil, err
 	}
-	r.ready = w.load.Now()
 	w.load.furnished.Lock()
 	defer w.load.furnished.Unlock()
 	w.load.rooms = append(w.load.rooms, r)

@@ -104,6 +104,13 @@ func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, hold
 	return attempt(ctx, r.pool.To(addr))
 }
 
+// Partitions returns how many there are, or zero if no server has said yet.
+func (r *Router) Partitions() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.leads)
+}
+
 // Leader returns the address of p's last known leader, or "".
 func (r *Router) Leader(p paddock.Partition) string {
 	addr, _, _ := r.leader(p)

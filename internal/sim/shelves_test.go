@@ -85,6 +85,24 @@ func TestNamesThatWereNeverAskedForAreCachedAndNeverStale(t *testing.T) {
 	})
 }
 
+func TestPathThroughOldDirectoriesIsFetchedOnTheWayInAndNeverStale(t *testing.T) {
+	const name = "lib/a/b/c/file"
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.Must(errors.Join(a.Mkdir("lib"), a.Mkdir("lib/a"), a.Mkdir("lib/a/b"), a.Mkdir("lib/a/b/c"), a.Mkdir("lib/a/other")))
+		c.publish(a, name)
+		time.Sleep(time.Minute)
+		if n := c.lookupsIn(func() { browse(b, name) }); n != 1 {
+			c.Errorf("%d look-ups reached a server, and not only the first", n)
+		}
+		c.Must(errors.Join(a.Rename("lib/a/b", "lib/a/moved", 0), a.Rmdir("lib/a/other")))
+		for name, want := range map[string]error{name: syscall.ENOENT, "lib/a/other": syscall.ENOENT, "lib/a/moved/c/file": nil} {
+			if _, err := b.Stat(name); !errors.Is(err, want) {
+				c.Errorf("%s: %v", name, err)
+			}
+		}
+	})
+}
+
 func TestEntryThatIsPutBackWithoutAStampIsSeen(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.stock(a, 1)
@@ -152,6 +170,10 @@ func TestWritersDoNotWaitForADeadReadersShelf(t *testing.T) {
 				browse(b, fmt.Sprint("lib/missing", i))
 			}
 			return create(a)
+		},
+		"it only passed through, soon after the last write": func(_ *Cluster, a, b *Mount) func() error {
+			browse(b, "lib/x")
+			return unlink(a)
 		},
 		"deletes had begun": func(c *Cluster, a, b *Mount) func() error {
 			browse(b, book(0))
