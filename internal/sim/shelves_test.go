@@ -103,6 +103,25 @@ func TestPathThroughOldDirectoriesIsFetchedOnTheWayInAndNeverStale(t *testing.T)
 	})
 }
 
+func TestNameThatWasLentFromAShelfHoldsUpOnlyItsOwnRename(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.stock(a, 3)
+		c.Must(a.Mkdir("lib/sub"))
+		c.publish(a, "lib/sub/file")
+		time.Sleep(stillAfter)
+		browse(b, book(0))
+		for range 15 {
+			browse(b, "lib/sub/file")
+		}
+		c.wantAtOnce("deleting its neighbours", func() error { return errors.Join(a.Unlink(book(1)), a.Unlink(book(2))) })
+		time.Sleep(fetchTime)
+		c.Must(a.Rename("lib/sub", "lib/moved", 0))
+		if _, err := b.Stat("lib/sub/file"); !errors.Is(err, syscall.ENOENT) {
+			c.Errorf("under its old name: %v", err)
+		}
+	})
+}
+
 func TestEntryThatIsPutBackWithoutAStampIsSeen(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.stock(a, 1)
