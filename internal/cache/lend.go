@@ -88,6 +88,10 @@ func (c *Cache) reclaim(dropped map[store.Key]*item) bool {
 	var until time.Time
 	var unheeded []store.Key
 	for k, it := range dropped {
+		// A large shelf would hold up other recalls, and most of it was lent long ago or never.
+		if it.shelf != nil && time.Since(it.arrivesBy) > maxLoan+Slack {
+			continue
+		}
 		if !recalled(k) {
 			until, unheeded = later(until, it.arrivesBy), append(unheeded, k)
 		}
