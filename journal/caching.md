@@ -50,6 +50,8 @@ without asking its peers for 90 ms after it last did. The two were measured toge
 | Before | 31 | 71 | 5,715 |
 | After (`27f57fd`) | 20 | 38 | 4,370 |
 
+Even so a cold cache filled one name at a time. [shelves.md](shelves.md) is what we did about that.
+
 ## Wrong guesses
 
 - **That a directory which had been used in the last 10 s was in steady use.** `rm -r` then waited out a loan at every directory: 1,500 of them

@@ -37,7 +37,7 @@ journal is still beyond a schedule's length, and has a test of its own.
 
 ## Can they fail?
 
-`internal/sim/sabotage` builds the simulation six times, each with one safeguard patched out through the compiler's `-overlay`. A build tag would have
+`internal/sim/sabotage` builds the simulation eight times, each with one safeguard patched out through the compiler's `-overlay`. A build tag would have
 left a switch in the source. Each must fail a named scenario, and the seeded schedules too. In one run:
 
 | Taken out | Schedules that failed | How |
@@ -48,6 +48,8 @@ left a switch in the source. Each must fail a named scenario, and the seeded sch
 | The block server's sync | 9 of 100 | Confirmed bytes cannot be read |
 | The metadata server's sync | 10 of 129 | A confirmed name is missing |
 | The epoch check | 8 of 217 | A fenced epoch's call takes effect, late or twice |
+| The recall from a shelf | 8 of 18 | A replaced file is still read |
+| The recall of a complete directory | 8 of 11 | A new name is still missing |
 
 This found two faults in the judges themselves.
 

@@ -10,7 +10,7 @@ every election. `--no-cache` turns both off.
 **Nothing broke at 800 mounts.** We expected trouble from renewals, from 24,000 watches, and from 800 mounts taking arenas at once, and saw none.
 
 **Caches take a minute to fill.** A mount that makes 25 files a second meets its rarer inputs slowly. The slowest 1% was 72 ms after 25 s, and mostly between 33 and 45 after three minutes.
-Job start from cold misses its target for the same reason: 180 look-ups in turn, each a round trip. Fetching a directory's entries together is what we would try.
+Job start from cold misses its target for the same reason: 180 look-ups in turn, each a round trip. We have since fetched a directory's entries together ([shelves.md](shelves.md)).
 
 **40,000 a second was too close to the edge.** The farm can do 43,000, so it takes long to recover from any delay, and each wait counts from when the file was due.
 We did not shorten the chain of round trips further. The look-ups before a create, a rename and an unlink are three of the ten, and tell the kernel nothing that
