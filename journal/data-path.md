@@ -31,6 +31,9 @@ keeps a few chunks of zeros ready, written outside any sync (`f393312`). With no
 
 The price is that small pieces which make the disk grow are written twice. When deletes keep pace it neither helps nor costs.
 
+Punching holes undoes this. The benchmark keeps so little that its dead bytes pass the eighth at which a server trims early. That made a write take 1.05 / 0.98 / 1.12 ms
+against 0.81 / 0.85 / 0.87 without, and the main job 1,547 / 1,619 / 1,437 files a second against 1,601 / 1,574 / 1,564. We pay that to have the room back.
+
 **Left for later:** laying pieces end to end would take another third off a batch of eight. It needs a place in the index for each piece, and mixes
 the lifetimes of many mounts in one chunk, so that fewer chunks would come free whole. A log is as fast, but writes every byte twice for ever, and its
 checkpoints made the slowest 1% of batches wait up to 13 ms.
@@ -61,8 +64,21 @@ cache only the second time, which is how a shared input differs from a frame (`4
 
 We did not try `O_DIRECT` for reads: on ext4 it holds the lock that every buffered write needs, until the disk has answered.
 
-Beside 250 MB/s of 8 MiB files on one of four mounts, the slowest 1% of small files took 21, 24 and 36 ms, against 14 alone. In one more run it was 153 ms,
-and in one before these changes 578. We did not find what those stalls were.
+Against fio's direct writes and reads on the same disk, in six runs of `bench frames` with these changes, writes made 94% to 121% of the disk's rate divided by the copies,
+and reads 57% to 86% of its rate. One writer alone made 705 to 971 MB/s. One reader made 1,169 to 1,553, which is about half of the disk and **misses the
+target**. With the bytes in the servers' memory it made 1,693, so the limit is in the mount, which spends about a millisecond of CPU on each megabyte.
+
+## Memory
+
+An idle mount takes 23 to 25 MiB. With 32 writers of frames, one that was given `--memory 128MiB` reached 155: each connection queued up to 8 MiB of encoded
+pieces behind as many being sent. Now a piece waits its turn until the queue is nearly empty (`2027e51`). The same load reached 105 MiB, and 212 under a limit of 256.
+
+## Small files beside frames
+
+Four mounts were offered 400 files a second, and one of them also wrote 8 MiB files at 250 MB/s. Without the frames the slowest 1% of small files took 14 ms.
+With them it took 21 to 262 ms on one machine, and 0.6 to 1.3 s on a slower one. No single file took 100 ms there: the mount with the frames
+was slow enough at each to fall behind its schedule. **This is not solved.** The shorter queue made no difference. More processors for a process
+that is streaming gave 28 / 69 / 58 ms against 24 / 29 / 262, and 578 / 664 / 602 against 626 / 876 / 1,068, which was too little to keep.
 
 ## Wrong guesses
 
