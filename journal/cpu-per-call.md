@@ -31,7 +31,7 @@ So trimming Go code can win a tenth at most. Only fewer requests or fewer calls 
 - **Lending directories' names to the kernel more readily.** Replaying a trace, allowing gaps of 500 ms in place of 200 would save 3 requests a file, and
   lending always 5.5. With 500 ms the mount's read calls fell from 84 a file to 78, but `rm -r` after `ls -lR` fell from 305 to 114 files/s, waiting out loans.
 - **Skipping the look-up before a create, rename or unlink.** Those are about three of the seven calls. A look-up does not say whether its name is the
-  last of its path, and a guess about any other is a wrong answer.
+  last of its path, and a guess about any other is a wrong answer. We [found a way](look-ups.md) later.
 - **Letting the kernel keep a look-up's attributes for one tick.** `ls -l` asks a server twice for each uncached file, and this would make it once.
   But `fstat` could then miss a change that had returned on another mount.
 - **Serving releases and forgets on the reading goroutine.** On one processor the hand-off wakes no thread, so there is little to save.
