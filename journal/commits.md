@@ -1,7 +1,7 @@
 # Where a commit's time goes
 
 A file waits for three or four commits in turn, and under load each took four or five times as long as a sync of the log. We aimed at
-one round trip and one sync, and a third less CPU. **We got about a sixth off the time and an eighth off the CPU.** What is left is mostly waiting for a sync that is already under way.
+one round trip and one sync, and a third less CPU. **We got about a fifth off the time and an eighth off the CPU.** What is left is mostly waiting for a sync that is already under way.
 
 The load is `bench render` flat out, four writers a mount. The machines are virtual, on busy hosts, so compare only runs that were made in turn.
 
@@ -24,16 +24,21 @@ From an execution trace of a server, and timers at each step:
 | Zeros ahead of the journal (`199b78f`) | So a sync only overwrites. |
 | Notices are written inline (`5aca997`) | Only what the socket has no room for is left to the link's goroutine. |
 
-On 8-core machines, two runs each, in turn. *After* had the timers in it.
+From `1961922` to `92f0dee`, with 6 mounts on one 8-core machine. There were 16 pairs of runs, two on each of eight machines.
+
+| | Median before | Median after | Median ratio in a pair, and its range |
+|---|---|---|---|
+| Files/s | 986 | 1,047 | 1.11 (0.96-1.41) |
+| Slowest 1% of files, ms | 34.4 | 33.1 | 0.94 (0.76-1.13) |
+| A publication at the server, mean ms | 3.21 | 2.55 | 0.81 (0.59-0.91) |
+| Metadata servers' CPU for a file, ms | 2.14 | 1.86 | 0.87 (0.63-0.98) |
+
+We have not measured this change by itself on 32 cores. Earlier, on a draft with the timers in it, two runs each in turn:
 
 | | | Before | After |
 |---|---|---|---|
 | One machine, 8 mounts | Files/s | 802 / 806 | 909 / 852 |
-| | A publication at the server, ms | 5.2 / 4.8 | 4.1 / 4.4 |
-| | Metadata servers' CPU for a file, ms | 2.9 / 2.7 | 2.5 / 2.4 |
-| One machine, 4 mounts | Files/s | 758 / 760 | 917 / 794 |
-| | A publication, ms | 2.6 / 2.7 | 2.2 / 2.3 |
-| | CPU for a file, ms | 3.2 / 3.1 | 2.6 / 3.0 |
+| | A publication, ms | 5.2 / 4.8 | 4.1 / 4.4 |
 | A machine for each metadata server, 16 mounts on two more | Files/s | 1,400 / 1,224 | 1,534 / 1,446 |
 | | A publication, ms, by server | 2.6-2.9 / 3.3-3.8 | 2.2-2.5 / 2.2-2.5 |
 | | Publications over 5 ms, at the worst server | 0.7% / over 4.8% | 0.9% / 0.5% |
@@ -42,7 +47,7 @@ The packets for a transaction did not change.
 
 ## What is left
 
-Means in ms, from the first run after, at one server.
+Means in ms, from the draft's first run, at one server.
 
 | | One machine, 8 mounts | Separate machines |
 |---|---|---|
@@ -53,7 +58,7 @@ Means in ms, from the first run after, at one server.
 | ...and for its own | 0.91 | 0.20 |
 | Waking the caller | 0.26 | 0.03 |
 
-On separate machines, a commit is now within half a millisecond of the round trip and the sync. On one machine, six servers keep one disk busy, so a sync takes
+On separate machines that leaves about 1.7 ms of 2.2 for the network. On one machine, six servers keep one disk busy, so a sync takes
 six times what it takes alone, and a write meets a sync under way at the leader and again at a follower.
 
 ## What lost

@@ -17,7 +17,7 @@ those reads were the second of each key, because the metadata server had already
 | The leader locks keys as it reads them | 1 | A slow caller, or a recall that takes seconds, holds up everyone. |
 | The leader checks reads against its recent writes | 1, or none if lately used | Only the leader can decide, so a new leader makes transactions run again. |
 
-We took the third, which is how FoundationDB's resolver works. A read notes the last applied entry, and a compare asks whether any later
+We took the third, which is how FoundationDB's resolver works. A read notes the last committed entry, and a compare asks whether any later
 entry wrote that key or range. The window that answers is also a cache, so a publish finds the inode that its create has just written.
 Range compares come free, and keys need no versions. Followers read nothing, and apply in large batches.
 
