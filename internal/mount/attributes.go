@@ -106,6 +106,7 @@ func (fs *filesystem) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Sta
 
 func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	r := fs.begin(cancel, in)
+	fs.noteStacking(r.thread())
 	space, err := fs.client.Space(r.ctx)
 	if err == nil {
 		unit := blockBytes * uint64(max(space.Copies, 1))

@@ -40,6 +40,13 @@ func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
 	runScenarios(t, scenarios)
 }
 
+func writeBuffers(fd int, buffers [][]byte, flags int) (int, error) {
+	if flags == 0 {
+		return unix.Writev(fd, buffers)
+	}
+	return unix.Pwritev2(fd, buffers, -1, flags)
+}
+
 func watchCalls(t *testing.T, f *os.File, elsewhere string, buffers [][]byte, flags int) {
 	const rounds = 5
 	fd, length := int(f.Fd()), int64(len(slices.Concat(buffers...)))
@@ -58,7 +65,7 @@ func watchCalls(t *testing.T, f *os.File, elsewhere string, buffers [][]byte, fl
 			case turns <- struct{}{}:
 			}
 			for range 2 {
-				if n, err := unix.Pwritev2(fd, buffers, -1, flags); err != nil || int64(n) != length {
+				if n, err := writeBuffers(fd, buffers, flags); err != nil || int64(n) != length {
 					t.Errorf("wrote %d bytes of %d: %v", n, length, err)
 				}
 			}

@@ -54,14 +54,25 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	r := fs.begin(cancel, &in.InHeader)
 	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
 	if err == nil {
-		attr := handle.LastAttr()
-		fs.tell(&attr)
-		fs.fillEntry(&out.EntryOut, &attr, place{in.NodeId, name})
-		fs.opened(handle, in.Flags, &out.OpenOut)
-	} else if errors.Is(err, syscall.ESTALE) {
+		err = fs.created(handle, in.Flags, place{in.NodeId, name}, out)
+	}
+	if errors.Is(err, syscall.ESTALE) {
 		fs.trails.doubt(r.thread(), schema.Link{Dir: r.inode, Name: name})
 	}
 	return r.endChange(err)
+}
+
+// created gives up a file that was there already if its size must be waited for, which
+// only an open may do. ESTALE has the kernel look the name up, and make one.
+func (fs *filesystem) created(handle *client.Handle, flags uint32, at place, out *fuse.CreateOut) error {
+	attr := handle.LastAttr()
+	if heldBack := fs.tell(&attr); heldBack && flags&syscall.O_EXCL == 0 {
+		handle.Release()
+		return syscall.ESTALE
+	}
+	fs.fillEntry(&out.EntryOut, &attr, at)
+	fs.opened(handle, flags, &out.OpenOut)
+	return nil
 }
 
 // opened chooses how the kernel treats a file.

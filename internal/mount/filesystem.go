@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -31,6 +32,7 @@ type filesystem struct {
 	dirs       table[*openDir]
 	mountpoint string // absolute, and through no symbolic link
 	readOnly   bool
+	stacked    atomic.Bool // see noteStacking
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
 }

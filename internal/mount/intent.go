@@ -83,9 +83,17 @@ func (t thread) split(dirfd, address uint64) (dir, name string) {
 }
 
 // stringAt returns nothing for a string that is very long, or that this user may not read.
+//
+// It touches only the pages that the string is in, as the kernel just has. The next may be
+// of a file in this very mount, and a mount that is killed while it waits for itself never ends.
 func (t thread) stringAt(address uint64) string {
-	text := make([]byte, 512)
-	local := []unix.Iovec{{Base: &text[0], Len: uint64(len(text))}}
-	n, _ := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(text)}}, 0)
-	return string(text[:max(bytes.IndexByte(text[:max(n, 0)], 0), 0)])
+	text, page := make([]byte, 512), uint64(os.Getpagesize())
+	for _, length := range []int{min(len(text), int(page-address%page)), len(text)} {
+		local := []unix.Iovec{{Base: &text[0], Len: uint64(length)}}
+		n, _ := unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(address), Len: length}}, 0)
+		if end := bytes.IndexByte(text[:max(n, 0)], 0); end >= 0 {
+			return string(text[:end])
+		}
+	}
+	return ""
 }

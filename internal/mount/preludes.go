@@ -18,7 +18,7 @@ import (
 //
 // That would be a wrong answer to any other look-up, and a request does not say what it is for.
 // The caller's system call does. A look-up counts as a prelude only if the path in that call spells out
-// this very place, from the mount point down, so that no symbolic link or stacked filesystem can have led here.
+// this very place, from the mount point down, so that no symbolic link can have led here.
 //
 // Nothing of the answer outlives the call. It has no timeout, a name is called missing only if
 // the kernel does not hold it, and a file's attributes are ones that the kernel will ignore.
@@ -39,7 +39,7 @@ func (fs *filesystem) answerPrelude(r *request, at place, out *fuse.EntryOut) (_
 func (fs *filesystem) presume(r *request, at place) (_ paddock.Inode, ok bool) {
 	inode, ok := fs.nodes.fileAt(at)
 	seen := fs.trails.of(r.thread())
-	if !ok || fs.readOnly || seen.doubted == (schema.Link{Dir: r.inode, Name: at.name}) {
+	if !ok || fs.readOnly || fs.stacked.Load() || seen.doubted == (schema.Link{Dir: r.inode, Name: at.name}) {
 		return 0, false
 	}
 	want := r.thread().intentOf(fs.threads.waitingIn(r.thread()))
@@ -60,6 +60,14 @@ func (fs *filesystem) presume(r *request, at place) (_ paddock.Inode, ok bool) {
 	}
 	fs.linked.Add(inode, struct{}{}) // it will count a name off this file, whichever file loses one
 	return inode, true
+}
+
+// noteStacking ends preludes for good if a statfs may be an overlay's, which makes one as it is mounted.
+// An overlay looks names up for reasons of its own, and it may stand at our very path.
+func (fs *filesystem) noteStacking(caller thread) {
+	if call, ok := caller.awaitBlocked(); !ok || call.number == unix.SYS_MOUNT || call.number == unix.SYS_FSCONFIG {
+		fs.stacked.Store(true)
+	}
 }
 
 func (fs *filesystem) leadsTo(dir string, node uint64) bool {

@@ -2,10 +2,13 @@ package mount_test
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
 )
 
 func TestChangesAreJudgedByWhatIsThereAndNotByWhatTheKernelBelieves(t *testing.T) {
@@ -16,6 +19,8 @@ func TestChangesAreJudgedByWhatIsThereAndNotByWhatTheKernelBelieves(t *testing.T
 		"a link leads through the last name":   aLinkLeadsThroughTheLastName,
 		"a rename leads through its target":    aRenameLeadsThroughItsTarget,
 		"a file keeps its size through rename": aFileKeepsItsSizeThroughARename,
+		"create finds the end of a grown file": createFindsTheEndOfAFileThatGrewUnderAReader,
+		"a refused unlink leaves no doubt":     anUnlinkThatTheKernelRefusesFailsNoLaterCall,
 	})
 }
 
@@ -75,4 +80,35 @@ func aFileKeepsItsSizeThroughARename(t *testing.T, here, _ string) {
 	defer syscall.Munmap(mapped)
 	// A system call gets an error where the program itself would get SIGBUS.
 	must(t, os.WriteFile(filepath.Join(t.TempDir(), "copy"), mapped, 0o644))
+}
+
+func createFindsTheEndOfAFileThatGrewUnderAReader(t *testing.T, here, there string) {
+	shell(t, `cd "$1"; echo old > log; touch -d yesterday log`, there)
+	_, err := io.ReadAll(open(t, here, "log", os.O_RDONLY))
+	must(t, err)
+	shell(t, `cd "$1"; echo new >> log; mv log moved`, there)
+	if end, err := open(t, here, "moved", os.O_CREATE|os.O_RDWR).Seek(0, io.SeekEnd); end != int64(len("old\nnew\n")) {
+		t.Errorf("the file ends at %d (%v)", end, err)
+	}
+}
+
+// withOwnMounts is shell for a script that mounts things, which nobody else then sees.
+func withOwnMounts(t *testing.T, script string, args ...string) {
+	t.Helper()
+	shell(t, `unshare --map-root-user --mount bash -euc "$1" bash "${@:2}"`, append([]string{script}, args...)...)
+}
+
+func anUnlinkThatTheKernelRefusesFailsNoLaterCall(t *testing.T, here, _ string) {
+	withOwnMounts(t, `cd "$1"; mkdir dir; touch busy; mount --bind /dev/null busy
+		perl -e 'unlink "busy" and die; stat "dir" or die "stat: $!"'`, here)
+}
+
+// It has a cluster to itself, since an overlay changes how the whole mount answers.
+func TestAnOverlayInTheMountsOwnPlaceIsToldWhatIsThere(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1")
+	shell(t, `cd "$1"; mkdir dir; echo old > dir/file`, c.Mount(2))
+	withOwnMounts(t, `mount -t tmpfs none "$2"; mkdir "$2"/{upper,work}
+		mount -t overlay -o "lowerdir=$1,upperdir=$2/upper,workdir=$2/work" none "$1"
+		echo new >> "$1/file"; diff "$1/file" <(printf 'old\nnew\n')`, c.Mount(1, "dir"), t.TempDir())
 }

@@ -46,11 +46,8 @@ func (t trails) of(by thread) trail {
 	return seen
 }
 
-func (t trails) doubt(by thread, name schema.Link) {
-	seen := t.of(by)
-	seen.doubted = name
-	t.threads.Add(by, seen)
-}
+// doubt is for a thread that is about to get ESTALE. It starts its call again, and so a new trail.
+func (t trails) doubt(by thread, name schema.Link) { t.threads.Add(by, trail{doubted: name}) }
 
 // follow notes a look-up, and returns the thread's last one of another name.
 func (t trails) follow(by thread, now sighting) (earlier sighting) {
