@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 const (
@@ -55,7 +56,7 @@ func (fs *filesystem) stat(ctx context.Context, inode paddock.Inode) (client.Ans
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if fs.refusesTwin(in.NodeId, thread(in.Pid)) {
+	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)

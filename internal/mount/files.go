@@ -12,6 +12,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
@@ -32,7 +33,7 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		out.OpenFlags = fuse.FOPEN_NOFLUSH // and no handle
 		return fuse.OK
 	}
-	if fs.refusesTwin(in.NodeId, thread(in.Pid)) {
+	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)
@@ -130,14 +131,14 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	if !part.Mapped {
 		defer fs.growth.extending(r.inode, in.Offset+uint64(len(data)))()
 		part.Append = in.Flags&syscall.O_APPEND != 0
-		part.Call = fs.threads.callOf(thread(in.Pid), len(data), f.direct)
+		part.Call = fs.callOf(proc.Thread(in.Pid), len(data), f.direct)
 	}
 	if part.Call != nil && (len(data) == maxPartBytes || !f.direct) {
 		// A forced unmount makes the call return, though more of it was to come.
 		part.Call.CutShort = fs.device.Severed
 	}
 	// pwritev2(2) can ask this of a direct file, and no FSYNC will follow.
-	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && f.synced.endsWith(&part, thread(in.Pid))
+	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && f.synced.endsWith(&part, proc.Thread(in.Pid))
 	if sync {
 		part.Call = nil
 	}

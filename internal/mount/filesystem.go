@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fusedev"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
@@ -20,7 +21,7 @@ type filesystem struct {
 	client     *client.Client
 	device     *fusedev.Device
 	log        *slog.Logger
-	threads    *threads
+	threads    *proc.Threads
 	nodes      *nodes
 	pages      *pages
 	growth     growth
@@ -38,7 +39,7 @@ type filesystem struct {
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: newThreads(), nodes: newNodes(), pages: newPages(), sizes: newSizes(), trails: newTrails(), linked: newLinked()}
+	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: proc.NewThreads(), nodes: newNodes(), pages: newPages(), sizes: newSizes(), trails: newTrails(), linked: newLinked()}
 }
 
 // attach must be called before the first request is served.

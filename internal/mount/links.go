@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 const rememberedLinks = 4096
@@ -26,13 +27,12 @@ func newLinked() linked {
 }
 
 // needsSpare notes a look-up, and reports whether its count of names must be raised.
-func (l linked) needsSpare(by thread, attr *api.Attr) bool {
+func (l linked) needsSpare(by proc.Thread, attr *api.Attr) bool {
 	if attr.Links > 1 && attr.Mode&unix.S_IFMT != unix.S_IFDIR {
 		l.Add(attr.Inode, struct{}{})
 	}
 	if attr.Links != 1 || !l.Contains(attr.Inode) {
 		return false
 	}
-	call, ok := by.awaitBlocked()
-	return !ok || call.number == unix.SYS_LINKAT
+	return by.MayBeIn(unix.SYS_LINKAT)
 }

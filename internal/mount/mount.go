@@ -6,7 +6,7 @@
 //
 // A request says too little about the system call behind it in three places, and
 // /proc supplies the rest: which groups the caller is in and whether it is being
-// killed (thread.go), where a write(2) ends (calls.go), and whether a look-up is
+// killed (package proc), where a write(2) ends (calls.go), and whether a look-up is
 // about to open a FIFO or a device (special.go).
 package mount
 
@@ -52,7 +52,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return err
 	}
 	fs := newFilesystem(c, log)
-	defer fs.threads.close()
+	defer fs.threads.Close()
 	device, err := fusedev.Mount(config.Mountpoint, fs, options(config, log))
 	if err != nil {
 		return fmt.Errorf("mounting %s: %w (is fuse3 installed, and may this user open /dev/fuse?)", config.Mountpoint, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
@@ -87,7 +88,7 @@ func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.M
 }
 
 func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	if fs.refusesTwin(in.Oldnodeid, thread(in.Pid)) {
+	if fs.refusesTwin(in.Oldnodeid, proc.Thread(in.Pid)) {
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)

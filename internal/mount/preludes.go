@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
@@ -42,20 +43,20 @@ func (fs *filesystem) presume(r *request, at place) (_ paddock.Inode, ok bool) {
 	if !ok || fs.readOnly || fs.stacked.Load() || seen.doubted == (schema.Link{Dir: r.inode, Name: at.name}) {
 		return 0, false
 	}
-	want := r.thread().intentOf(fs.threads.waitingIn(r.thread()))
+	want := r.thread().IntentOf(fs.threads.WaitingIn(r.thread()))
 	switch {
-	case !fs.leadsTo(want.dir, at.parent):
+	case !fs.leadsTo(want.Dir, at.parent):
 		return 0, false
 	case inode == 0:
-		return 0, at.name == want.makes
-	case at.name == want.removes && want.makes != "":
-		_, ok = fs.nodes.fileAt(place{at.parent, want.makes})
+		return 0, at.name == want.Makes
+	case at.name == want.Removes && want.Makes != "":
+		_, ok = fs.nodes.fileAt(place{at.parent, want.Makes})
 		return inode, ok
 	}
 	// The kernel refuses by itself to put a directory in a file's place, and to put a file in its own.
 	source := seen.latest
-	replaces := at.name == want.makes && source.presumed && source.inode != inode && source.name == schema.Link{Dir: r.inode, Name: want.removes}
-	if !replaces && at.name != want.removes {
+	replaces := at.name == want.Makes && source.presumed && source.inode != inode && source.name == schema.Link{Dir: r.inode, Name: want.Removes}
+	if !replaces && at.name != want.Removes {
 		return 0, false
 	}
 	fs.linked.Add(inode, struct{}{}) // it will count a name off this file, whichever file loses one
@@ -64,8 +65,8 @@ func (fs *filesystem) presume(r *request, at place) (_ paddock.Inode, ok bool) {
 
 // noteStacking ends preludes for good if a statfs may be an overlay's, which makes one as it is mounted.
 // An overlay looks names up for reasons of its own, and it may stand at our very path.
-func (fs *filesystem) noteStacking(caller thread) {
-	if call, ok := caller.awaitBlocked(); !ok || call.number == unix.SYS_MOUNT || call.number == unix.SYS_FSCONFIG {
+func (fs *filesystem) noteStacking(caller proc.Thread) {
+	if caller.MayBeIn(unix.SYS_MOUNT, unix.SYS_FSCONFIG) {
 		fs.stacked.Store(true)
 	}
 }

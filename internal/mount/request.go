@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 const stale = fuse.Status(syscall.ESTALE)
@@ -24,16 +25,16 @@ type request struct {
 }
 
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {
-	caller := thread(header.Pid)
+	caller := proc.Thread(header.Pid)
 	return request{
 		ctx:    &signalWatch{caller: caller, interrupted: interrupted, began: time.Now()},
 		inode:  fs.nodes.inode(header.NodeId),
-		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.groups, Within: caller.within},
+		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.Groups, Within: caller.Within},
 		log:    fs.log,
 	}
 }
 
-func (r *request) thread() thread { return r.ctx.caller }
+func (r *request) thread() proc.Thread { return r.ctx.caller }
 
 // prompt reports whether the reply may carry timeouts. The kernel counts them from
 // when it gets the reply, so one that was held up, as by a pause, would outlast its grant.

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 // Most requests are answered from memory and wait for nothing, so there is no
 // timer or channel until somebody asks for Done. It must not be used after stop.
 type signalWatch struct {
-	caller      thread
+	caller      proc.Thread
 	interrupted <-chan struct{}
 	began       time.Time
 
@@ -70,7 +72,7 @@ func (w *signalWatch) awaitStop(ctx context.Context) {
 	case <-w.interrupted:
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil && !w.caller.toldToStop() {
+	for ctx.Err() == nil && !w.caller.ToldToStop() {
 		time.Sleep(signalPollInterval)
 	}
 }

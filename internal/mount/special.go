@@ -6,6 +6,7 @@ import (
 	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 func isSpecial(attr *api.Attr) bool {
@@ -15,11 +16,11 @@ func isSpecial(attr *api.Attr) bool {
 
 // checkSpecial refuses the look-up of a FIFO, socket or device if the caller is
 // about to use it without permission. The kernel opens those itself, with no further request.
-func (fs *filesystem) checkSpecial(attr *api.Attr, who client.Caller, caller thread) error {
+func (fs *filesystem) checkSpecial(attr *api.Attr, who client.Caller, caller proc.Thread) error {
 	if !isSpecial(attr) || fs.client.May(who, attr, access.Read|access.Write) == nil {
 		return nil
 	}
-	call, ok := caller.awaitBlocked()
+	call, ok := caller.AwaitBlocked()
 	if !ok {
 		return nil
 	}
@@ -27,13 +28,13 @@ func (fs *filesystem) checkSpecial(attr *api.Attr, who client.Caller, caller thr
 }
 
 // wantedBy returns the permissions that a system call needs on the last component of its path.
-func wantedBy(call systemCall) uint32 {
+func wantedBy(call proc.Call) uint32 {
 	switch {
-	case call.number == unix.SYS_OPENAT:
-		return wantedByOpen(int(call.args[2]))
-	case call.number == unix.SYS_OPENAT2: // its flags are out of sight
+	case call.Number == unix.SYS_OPENAT:
+		return wantedByOpen(int(call.Args[2]))
+	case call.Number == unix.SYS_OPENAT2: // its flags are out of sight
 		return access.Read | access.Write
-	case call.number == unix.SYS_CONNECT || call.number == unix.SYS_SENDTO || call.number == unix.SYS_SENDMSG:
+	case call.Number == unix.SYS_CONNECT || call.Number == unix.SYS_SENDTO || call.Number == unix.SYS_SENDMSG:
 		return access.Write
 	}
 	return 0

@@ -1,4 +1,4 @@
-package mount
+package proc
 
 import (
 	"os"
@@ -21,7 +21,7 @@ func TestAPathIsReadWithoutTouchingThePageAfterIt(t *testing.T) {
 	text := memory[page-5:]
 	for _, want := range []string{"near", "across the edge"} {
 		copy(text, want+"\x00")
-		got := thread(unix.Gettid()).stringAt(uint64(uintptr(unsafe.Pointer(&text[0]))))
+		got := Thread(unix.Gettid()).stringAt(uint64(uintptr(unsafe.Pointer(&text[0]))))
 		var resident [2]byte
 		unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), uintptr(unsafe.Pointer(&resident)))
 		if touched := resident[1] != 0; got != want || touched && want == "near" {

@@ -1,8 +1,9 @@
-package mount
+package proc
 
 import (
 	"errors"
 	"os"
+	"strconv"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
@@ -12,31 +13,47 @@ import (
 
 const procFilesKept = 256
 
-// threads keeps open the files in /proc that are read for every create and write, so that a reading is one system call.
-type threads struct {
+// Threads keeps open the files in /proc that are read for every create and write, so that a reading is one system call.
+type Threads struct {
 	files *lru.Cache[procFile, *os.File]
 }
 
 type procFile struct {
-	thread thread
+	thread Thread
 	name   string
 }
 
-func newThreads() *threads {
+// NewThreads opens nothing until it is asked about a thread.
+func NewThreads() *Threads {
 	files, _ := lru.NewWithEvict(procFilesKept, func(_ procFile, f *os.File) { f.Close() }) // fails only for a size below 1
-	return &threads{files}
+	return &Threads{files}
 }
 
-func (ts *threads) close() { ts.files.Purge() }
+// Close closes the files that are kept open.
+func (ts *Threads) Close() { ts.files.Purge() }
 
-// waitingIn is a quick blockedIn for the caller of a request. It finds no call if that has yet to fall asleep.
-func (ts *threads) waitingIn(caller thread) systemCall {
+// WaitingIn is a quick BlockedIn for the caller of a request. It finds no call if that has yet to fall asleep.
+func (ts *Threads) WaitingIn(caller Thread) Call {
 	text, _ := ts.read(procFile{caller, "syscall"}, readRaw)
 	call, _ := parseCall(text)
 	return call
 }
 
-func (ts *threads) read(file procFile, read reading) ([]byte, error) {
+// WritesBefore returns how many write calls a thread had finished before the one that now waits for our answer.
+func (ts *Threads) WritesBefore(caller Thread) (uint64, error) { return ts.writes(caller, readRaw) }
+
+// Writes returns how many write calls a thread has finished, whatever it is doing now.
+func (ts *Threads) Writes(t Thread) (uint64, error) { return ts.writes(t, readPlainly) }
+
+func (ts *Threads) writes(t Thread, read reading) (uint64, error) {
+	text, err := ts.read(procFile{t, "io"}, read)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(field(text, "syscw"), 10, 64)
+}
+
+func (ts *Threads) read(file procFile, read reading) ([]byte, error) {
 	if f, ok := ts.files.Get(file); ok {
 		if text, err := read.from(f); err == nil {
 			return text, nil

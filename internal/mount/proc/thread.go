@@ -1,0 +1,82 @@
+// Package proc finds out what a FUSE request does not say about the thread that made it: its groups and
+// signals (thread.go), the system call that it waits in (call.go), and the paths in that call (intent.go).
+//
+// The thread may have ended, and a mount that is not root's may not trace other users' threads.
+// So every reading can come back empty, and whoever asks must have a safe answer for that.
+package proc
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Thread is the caller of a request, as /proc shows it. It is 0 if the caller
+// is the kernel, or lives outside this process's pid namespace.
+type Thread uint32
+
+func (t Thread) path(file string) string { return fmt.Sprintf("/proc/%d/task/%d/%s", t, t, file) }
+
+// read returns nothing if the thread is gone, or hidden from this user.
+func (t Thread) read(file string) []byte {
+	text, _ := os.ReadFile(t.path(file))
+	return text
+}
+
+// field returns the rest of the line that starts with the name and a colon.
+func field(text []byte, name string) string {
+	_, rest, _ := bytes.Cut(text, []byte("\n"+name+":"))
+	line, _, _ := bytes.Cut(rest, []byte("\n"))
+	return string(bytes.TrimSpace(line))
+}
+
+// Groups returns the thread's supplementary groups, which a request leaves out.
+func (t Thread) Groups() (groups []uint32) {
+	for word := range strings.FieldsSeq(field(t.read("status"), "Groups")) {
+		if gid, err := strconv.ParseUint(word, 10, 32); err == nil {
+			groups = append(groups, uint32(gid))
+		}
+	}
+	return groups
+}
+
+// Within reports whether the thread belongs to the process, or to one of its descendants.
+func (t Thread) Within(process uint32) bool {
+	for t != 0 {
+		status := t.read("status")
+		if field(status, "Tgid") == fmt.Sprint(process) {
+			return true
+		}
+		parent, _ := strconv.ParseUint(field(status, "PPid"), 10, 32)
+		t = Thread(parent)
+	}
+	return false
+}
+
+// Uninterruptible reports whether the thread is in a sleep that no signal ends.
+func (t Thread) Uninterruptible() bool {
+	return strings.HasPrefix(field(t.read("status"), "State"), "D")
+}
+
+func signalSet(signals ...unix.Signal) (set uint64) {
+	for _, signal := range signals {
+		set |= 1 << (signal - 1)
+	}
+	return set
+}
+
+// ToldToStop reports whether a signal is pending that will kill the thread, or that asks it to finish.
+func (t Thread) ToldToStop() bool {
+	status := t.read("status")
+	set := func(name string) uint64 {
+		bits, _ := strconv.ParseUint(field(status, name), 16, 64)
+		return bits
+	}
+	harmless := signalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+	handled := set("SigCgt") &^ signalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM)
+	return (set("SigPnd")|set("ShdPnd"))&^(set("SigBlk")|set("SigIgn")|handled|harmless) != 0
+}
