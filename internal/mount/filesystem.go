@@ -18,28 +18,43 @@ import (
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
 type filesystem struct {
 	fuse.RawFileSystem
-	client     *client.Client
-	device     *fusedev.Device
-	log        *slog.Logger
-	threads    *proc.Threads
-	nodes      *nodes
-	pages      *pages
-	growth     growth
-	visitors   visitors
-	linked     linked
-	trails     trails
-	sizes      *sizes
-	files      table[*openFile]
-	dirs       table[*openDir]
+	client  *client.Client
+	device  *fusedev.Device
+	log     *slog.Logger
+	threads *proc.Threads
+	files   table[*openFile]
+	dirs    table[*openDir]
+
+	// What the kernel believes of names.
+	nodes   *nodes
+	trails  trails
+	linked  linked
+	stacked atomic.Bool // see noteStacking
+
+	// What it believes of pages and sizes.
+	pages    *pages
+	growth   growth
+	sizes    *sizes
+	visitors visitors
+
 	mountpoint string // absolute, and through no symbolic link
 	readOnly   bool
-	stacked    atomic.Bool // see noteStacking
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
-	return &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: c, log: log, threads: proc.NewThreads(), nodes: newNodes(), pages: newPages(), sizes: newSizes(), trails: newTrails(), linked: newLinked()}
+	return &filesystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		client:        c,
+		log:           log,
+		threads:       proc.NewThreads(),
+		nodes:         newNodes(),
+		trails:        newTrails(),
+		linked:        newLinked(),
+		pages:         newPages(),
+		sizes:         newSizes(),
+	}
 }
 
 // attach must be called before the first request is served.

@@ -139,6 +139,7 @@ func (fs *filesystem) awaitSize(ctx context.Context, attr api.Attr) error {
 	}
 }
 
+// admit takes the three steps that growth describes.
 func (fs *filesystem) admit(f *paddedFile, latest api.Attr) {
 	fs.reopen(f.handle)
 	time.Sleep(cache.Slack)

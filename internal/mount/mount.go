@@ -1,13 +1,3 @@
-// Package mount turns the kernel's FUSE requests into client calls.
-//
-// A file's node id is its inode number, and a directory's is an alias (nodes.go).
-// The kernel checks no permissions (the servers do), and holds no dirty
-// data but that of memory maps.
-//
-// A request says too little about the system call behind it in three places, and
-// /proc supplies the rest: which groups the caller is in and whether it is being
-// killed (package proc), where a write(2) ends (calls.go), and whether a look-up is
-// about to open a FIFO or a device (special.go).
 package mount
 
 import (

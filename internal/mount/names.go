@@ -41,6 +41,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	return r.end(err)
 }
 
+// fillFound gives no timeouts to an answer that is bent for one thread, since the kernel would give it to others.
 func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twin bool, out *fuse.EntryOut) {
 	if fs.tell(&answer.Attr) {
 		answer.AttrLasts = 0

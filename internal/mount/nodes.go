@@ -96,7 +96,8 @@ func (n *nodes) emptied(at place) {
 	n.files.Remove(at)
 }
 
-// fileAt returns the regular file that the kernel holds at the place, or zero if it holds nothing. It fails if it may hold anything else.
+// fileAt returns the regular file that the kernel holds at the place, or zero if it holds nothing.
+// It fails if the kernel may hold anything else.
 func (n *nodes) fileAt(at place) (_ paddock.Inode, ok bool) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
@@ -117,7 +118,7 @@ func (n *nodes) placeOf(node uint64) (_ place, ok bool) {
 	return place{}, false
 }
 
-// twin returns an alias for a file, for one reply only. See trails.
+// twin returns an alias for a file, for one reply only. See twins.go.
 func (n *nodes) twin(inode paddock.Inode) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -131,7 +132,8 @@ func (n *nodes) renamed(from, to place, flags uint32) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	putSource, putTarget := n.lift(from), n.lift(to)
-	if putSource(to); flags&unix.RENAME_EXCHANGE != 0 {
+	putSource(to)
+	if flags&unix.RENAME_EXCHANGE != 0 {
 		putTarget(from)
 	}
 }

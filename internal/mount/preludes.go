@@ -47,13 +47,14 @@ func (fs *filesystem) presume(r *request, at place) (_ paddock.Inode, ok bool) {
 	switch {
 	case !fs.leadsTo(want.Dir, at.parent):
 		return 0, false
-	case inode == 0:
+	case inode == 0: // a create, or a rename to a free name
 		return 0, at.name == want.Makes
-	case at.name == want.Removes && want.Makes != "":
+	case at.name == want.Removes && want.Makes != "": // a rename's source, whose target must be a prelude too
 		_, ok = fs.nodes.fileAt(place{at.parent, want.Makes})
 		return inode, ok
 	}
-	// The kernel refuses by itself to put a directory in a file's place, and to put a file in its own.
+	// This leaves an unlink, and a rename onto a file. The kernel refuses that by itself if the source is
+	// a directory, and skips it if the source is the same file. So the source must have been presumed another file.
 	source := seen.latest
 	replaces := at.name == want.Makes && source.presumed && source.inode != inode && source.name == schema.Link{Dir: r.inode, Name: want.Removes}
 	if !replaces && at.name != want.Removes {
@@ -71,6 +72,7 @@ func (fs *filesystem) noteStacking(caller proc.Thread) {
 	}
 }
 
+// leadsTo reports whether an absolute path names the node, step by step through the places that the kernel holds.
 func (fs *filesystem) leadsTo(dir string, node uint64) bool {
 	for node != fuse.FUSE_ROOT_ID {
 		at, ok := fs.nodes.placeOf(node)

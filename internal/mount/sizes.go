@@ -18,7 +18,8 @@ const (
 	sizesRemembered = 1 << 14
 	// resizePause is the time between two looks at a kernel that is in the middle of a truncation.
 	resizePause = 2 * time.Millisecond
-	// maxPeeks bounds the looks at any other time. Each write makes the kernel set aside what it is offered, and a stat must not wait for a writer to rest.
+	// maxPeeks bounds the looks at any other time.
+	// Each write makes the kernel set aside what it is offered, and a stat must not wait for a writer to rest.
 	maxPeeks = 8
 )
 

@@ -75,6 +75,7 @@ func (ts *Threads) read(file procFile, read reading) ([]byte, error) {
 // A reading is one pread(2) from the start of a file, where ReadAt would make two.
 type reading func(fd uintptr, into []byte) (int, error)
 
+// readPlainly may block.
 func readPlainly(fd uintptr, into []byte) (int, error) { return unix.Pread(int(fd), into, 0) }
 
 // readRaw is only for a thread that waits for our answer. Reading about it blocks while

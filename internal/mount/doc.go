@@ -1,0 +1,41 @@
+// Package mount turns the kernel's FUSE requests into client calls.
+//
+// The kernel checks no permissions (the servers do), and holds no dirty data but that of memory maps.
+// Each request is one method of filesystem, in names.go, dirs.go, files.go, attributes.go, locks.go or
+// xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
+//
+// The other files work around the kernel, which takes itself for the only one that changes
+// the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.
+// Preludes and pages are there for speed, and the rest so that programs get right answers.
+//
+// # A request does not say who wants it, or what for
+//
+// Package proc reads that in /proc, for these and for several below.
+//
+//	calls.go     where a write(2) ends, so that it is published whole
+//	signals.go   whether an interrupt is meant to stop the caller
+//	special.go   whether a look-up is about to open a FIFO or a device, which needs permission
+//
+// # The kernel decides things from the names that it holds
+//
+//	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
+//	trails.go    each thread's last look-ups, for twins and preludes
+//	twins.go     a second node for a file, so that only one of two racing renames succeeds
+//	preludes.go  the look-up before a create, rename or unlink is answered without a server
+//	links.go     a spare name in a file's count, so that link(2) is not refused unasked
+//
+// # The kernel keeps pages and sizes that another mount has made stale
+//
+//	pages.go     whether an open may keep the file's pages
+//	growth.go    a greater size is held back until no page is padded short of it
+//	sizes.go     a stat waits while the kernel might prefer an older size to ours
+//	visitors.go  our own threads open a file to drop its pages, or stat it to see its size
+//
+// # Rules for a new request
+//
+//   - The attributes of a file that may have bytes pass through tell or stat before they go into a reply.
+//   - A reply that puts an inode at a name is made by fillEntry, so that nodes hears of it.
+//   - A node id becomes an inode only through nodes.inode.
+//   - A request that holds a kernel lock on a file or a directory never waits for a visitor.
+//   - A request that changes anything ends with endChange, and never says EINTR.
+package mount
