@@ -38,7 +38,7 @@ func loosenTimers() {
 	syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
 
-// tuneMount does so for a mount, which shares its machine with renders or with hundreds of its kind.
+// tuneMount suits the runtime to a mount, which shares its machine with renders or with hundreds of its kind.
 func tuneMount(memoryBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		go keepHeapWithin(memoryBytes - programBytes)

@@ -93,9 +93,8 @@ func (w *watch) nextKeys() *grant.FetchRequest {
 }
 
 // beginFetch needs the lock.
-func (w *watch) beginFetch(of paddock.Inode) *fetch {
+func (w *watch) beginFetch(of paddock.Inode) {
 	w.fetches[of] = &fetch{overtaken: map[store.Key]struct{}{}, over: make(chan struct{})}
-	return w.fetches[of]
 }
 
 // endFetch calls keep, under the lock, unless the fetch failed or the watch is over.
@@ -124,8 +123,10 @@ func (w *watch) keep(f *fetch, granted grant.Granted) (it *item, isNew bool) {
 		return nil, false
 	}
 	w.cache.keys++
-	if w.items[k] = (&item{granted: time.Now()}); len(granted.Value) > 0 {
-		w.items[k].value = granted.Value
+	it = &item{granted: time.Now()}
+	if len(granted.Value) > 0 {
+		it.value = granted.Value
 	}
-	return w.items[k], true
+	w.items[k] = it
+	return it, true
 }

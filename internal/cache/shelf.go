@@ -105,7 +105,8 @@ func (w *watch) keepShelf(f *fetch, dir paddock.Inode, reply *grant.FetchReply) 
 	s.used = time.Now()
 	for _, granted := range reply.Granted {
 		it, isNew := w.keep(f, granted)
-		if complete = complete && it != nil; isNew {
+		complete = complete && it != nil
+		if isNew {
 			it.shelf, s.keys[store.Key(granted.Key)] = s, struct{}{}
 		}
 	}
@@ -126,6 +127,7 @@ func (w *watch) withShelved(recalled []string) []string {
 	return recalled
 }
 
+// idleShelves returns the keys to give back so that the shelves which nobody reads go.
 func (w *watch) idleShelves() (keys []string) {
 	w.cache.mu.Lock()
 	defer w.cache.mu.Unlock()
@@ -138,7 +140,8 @@ func (w *watch) idleShelves() (keys []string) {
 		if now.Sub(s.used) < life || len(keys) >= maxWanted {
 			continue
 		}
-		if keys = append(keys, string(k)); w.completing(k) != nil {
+		keys = append(keys, string(k))
+		if w.completing(k) != nil {
 			keys = append(keys, string(grant.CompleteKey(k)))
 		}
 	}

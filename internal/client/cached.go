@@ -60,7 +60,7 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 // WalkCached is Walk, if no server need be asked.
 func (c *Client) WalkCached(who Caller, dir paddock.Inode, name string) (answer Answer, hit bool, err error) {
 	request := &api.LookupRequest{Dir: dir, Name: name}
-	hit, err = c.recall(who, &request.Caller, func(call *namespace.Call, tx *cache.Tx) error {
+	hit, err = c.fromCache(who, &request.Caller, func(call *namespace.Call, tx *cache.Tx) error {
 		child, err := call.Lookup(request)
 		if err != nil {
 			return err
@@ -87,7 +87,7 @@ func (c *Client) WalkCached(who Caller, dir paddock.Inode, name string) (answer 
 func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) {
 	request := &api.InodeRequest{Inode: inode, TrustClocks: !c.config.NoCache}
 	var answer Answer
-	hit, err := c.recall(Caller{}, new(api.Caller), func(call *namespace.Call, tx *cache.Tx) error {
+	hit, err := c.fromCache(Caller{}, new(api.Caller), func(call *namespace.Call, tx *cache.Tx) error {
 		attr, err := call.GetAttr(request)
 		// A directory's are never lent, since Walk may overwrite them with less.
 		if err == nil {
@@ -113,15 +113,15 @@ func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 
 // cachedRecord returns enough of the attributes to check permissions, if the inode is cached and has a name.
 func (c *Client) cachedRecord(inode paddock.Inode) (attr api.Attr, ok bool) {
-	hit, err := c.recall(Caller{}, new(api.Caller), func(call *namespace.Call, _ *cache.Tx) (err error) {
+	hit, err := c.fromCache(Caller{}, new(api.Caller), func(call *namespace.Call, _ *cache.Tx) (err error) {
 		attr, err = call.Record(inode)
 		return err
 	})
 	return attr, hit && err == nil && attr.Links > 0
 }
 
-// recall runs a rule on the cache, and reports whether that had all that the rule needed.
-func (c *Client) recall(who Caller, sent *api.Caller, rule func(*namespace.Call, *cache.Tx) error) (hit bool, err error) {
+// fromCache runs a rule on the cache, and reports whether that had all that the rule needed.
+func (c *Client) fromCache(who Caller, sent *api.Caller, rule func(*namespace.Call, *cache.Tx) error) (hit bool, err error) {
 	err = as(who, sent, func() (err error) {
 		hit = c.cache.Read(func(tx *cache.Tx) { err = rule(&namespace.Call{Tx: tx, Caller: c.countsAs(*sent)}, tx) })
 		if !hit {

@@ -14,7 +14,7 @@ import (
 const (
 	// A shelf is recalled as a whole once this many of its keys have changed.
 	maxShelfChanges = 4
-	// restlessTime is how long, or twice this at most, a directory that only seemed still is not trusted again.
+	// A directory whose shelf kept changing gets no other for between one and two restlessTimes.
 	restlessTime = time.Minute
 )
 
@@ -42,7 +42,8 @@ func CompleteKey(entry store.Key) store.Key {
 	return schema.ChangeTimeKey(schema.Number[paddock.Inode](entry, 0))
 }
 
-// fetchShelf looks only to learn which keys to lend. It then reads them as fetch does.
+// fetchShelf scans the directory only to learn which keys to lend. Their values are read once
+// they are lent, as in fetch, so that no change can fall between a value and its loan.
 func (l *ledger) fetchShelf(ctx context.Context, r *ShelfRequest) (*FetchReply, error) {
 	if r.Most < 1 || r.Most > MaxShelf || len(r.From) > maxKeyBytes {
 		return nil, syscall.EINVAL
@@ -101,7 +102,8 @@ func surveyFor(tx store.Tx, r *ShelfRequest) (found survey) {
 		rows = schema.Scan[schema.Entry](tx, store.Range{From: schema.EntryKey(r.Dir, r.From), To: all.To}, r.Most)
 	}
 	for _, row := range rows {
-		if found.keys = append(found.keys, row.Key); row.Record.Type != syscall.S_IFDIR {
+		found.keys = append(found.keys, row.Key)
+		if row.Record.Type != syscall.S_IFDIR {
 			found.keys = append(found.keys, schema.InodeKey(row.Record.Inode))
 		}
 	}

@@ -18,7 +18,8 @@ const rollCallPause = time.Second
 // It changes only where replicas belong. Each partition's leader makes the moves, and only
 // while that is safe, so a leader that is mistaken about who is down wastes work and no more.
 func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
-	// Calls are counted, and not time, so that a leader that was paused blames nobody else.
+	// misjudgedFor is how long each server has been down though not marked lost, or up though marked.
+	// It counts roll calls, and not time, so that a leader that was paused blames nobody else.
 	misjudgedFor := map[string]time.Duration{}
 	for p == paddock.Control && wait.For(ctx, rollCallPause) {
 		status, err := s.host.Status(ctx)

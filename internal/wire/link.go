@@ -209,7 +209,7 @@ func (l *link) flushNow() {
 	}
 }
 
-// flushHastily does so for a caller that cannot, by leaving to that goroutine whatever would block.
+// flushHastily is flushNow for a caller that must not block. Whatever would is left to the link's own goroutine.
 func (l *link) flushHastily() {
 	if _, able := l.conn.(Offerer); !able {
 		l.flushLater()

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/grant"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// knownDirs bounds the directories whose habits are remembered.
+	knownDirs = 1 << 13
+	// Each look-up that needs a server pays for this many entries to be fetched unasked.
+	// That bounds the waste in a directory of any size, whatever the order of its look-ups.
+	entriesPerLookup = 32
+	lookupsPerShelf  = grant.MaxShelf / entriesPerLookup
+)
+
+// A habit is what this mount has done in a directory since it last wrote there.
+type habit struct {
+	written bool
+	// ahead says that it has lain still for long, and that nothing has been looked up in it yet.
+	ahead bool
+	// proven says that a name has got the same answer twice.
+	proven bool
+	// These count the look-ups that needed a server.
+	found, missing int
+}
+
+// shelf says what to fetch after the latest look-up. One missing name means nothing, as every create begins with one.
+func (h habit) shelf(dir paddock.Inode, entry store.Key, found bool) (_ grant.ShelfRequest, ok bool) {
+	switch {
+	case !found:
+		return grant.ShelfRequest{Dir: dir, Most: grant.MaxShelf, Complete: true}, h.missing == 2 && !h.written || h.missing%lookupsPerShelf == 0
+	case h.found == 1:
+		return grant.ShelfRequest{Dir: dir, Most: entriesPerLookup}, !h.written
+	}
+	return grant.ShelfRequest{Dir: dir, Most: grant.MaxShelf, From: schema.Name(entry)}, h.found%lookupsPerShelf == 0
+}
+
+// habits remembers the habit of each directory that was lately in use.
+type habits struct {
+	mu    sync.Mutex
+	byDir *simplelru.LRU[paddock.Inode, habit]
+}
+
+func newHabits() *habits {
+	byDir, _ := simplelru.NewLRU[paddock.Inode, habit](knownDirs, nil) // fails only for a size below 1
+	return &habits{byDir: byDir}
+}
+
+func (hs *habits) update(dir paddock.Inode, change func(*habit)) habit {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	h, _ := hs.byDir.Get(dir)
+	change(&h)
+	hs.byDir.Add(dir, h)
+	return h
+}
+
+func (hs *habits) wrote(dir paddock.Inode) {
+	hs.update(dir, func(h *habit) { *h = habit{written: true} })
+}
+
+// listed expects the entries to be looked up next, and sets the count so that the second look-up fetches a shelf.
+// The first must not: it may be a recursive delete's, which would then have to recall all that was fetched.
+func (hs *habits) listed(dir paddock.Inode) {
+	hs.update(dir, func(h *habit) { h.ahead, h.found = false, lookupsPerShelf-2 })
+}
+
+func (hs *habits) lookedUp(dir paddock.Inode, found, repeats bool) habit {
+	return hs.update(dir, func(h *habit) {
+		h.proven = h.proven || repeats
+		if found {
+			h.found++
+		} else {
+			h.missing++
+		}
+	})
+}
