@@ -26,6 +26,9 @@ type event struct {
 	Refused bool   `json:"refused,omitempty"`
 	Garbled bool   `json:"garbled,omitempty"`
 	Err     string `json:"err,omitempty"`
+	Call    string `json:"call,omitempty"` // a step of a relay,
+	Got     string `json:"got,omitempty"`  // its outcome,
+	Want    string `json:"want,omitempty"` // and its outcome on a local filesystem
 }
 
 type op string
@@ -36,6 +39,8 @@ const (
 	opRead     op = "read"     // found a value
 	opAppend   op = "append"   // appended to a ledger under its lock, and synced
 	opRename   op = "rename"   // took part in a race to rename one file
+	opCreate   op = "create"   // took part in a race to create one file with O_EXCL
+	opStep     op = "step"     // made one call of a relay
 	opOther    op = "other"    // judged only by its error
 	opLock     op = "lock"     // took a ledger's lock
 	opFound    op = "found"    // the read-back met this value in a ledger
@@ -47,12 +52,15 @@ const (
 	opOutage op = "outage" // all this while there was no metadata majority
 )
 
-const never = math.MaxInt64
+const (
+	never    = math.MaxInt64
+	anywhere = -1 // the offset of an append that was made without a lock
+)
 
 func now() int64 { return time.Now().UnixNano() }
 
 func (e *event) changes() bool {
-	return e.Op == opWrite || e.Op == opRemove || e.Op == opAppend || e.Op == opRename
+	return e.Op == opWrite || e.Op == opRemove || e.Op == opAppend || e.Op == opRename || e.Op == opCreate
 }
 
 func (e *event) answered() bool { return e.End != 0 && e.Err == "" }

@@ -48,6 +48,7 @@ func judge(events []*event, skew time.Duration) *trial {
 	t.checkRegisters()
 	t.checkClaims()
 	t.checkLedgers()
+	t.checkRelays()
 	t.checkOutages()
 	t.checkErrors()
 	return t
@@ -123,8 +124,8 @@ func (t *trial) withUnlisted(history []*event) []*event {
 
 func (t *trial) checkClaims() {
 	winners := map[string]*event{}
-	for _, e := range slices.Concat(t.byOp[opWrite], t.byOp[opRename]) {
-		if (e.Op == opRename || strings.HasPrefix(e.Subject, "claim/")) && e.confirmed() {
+	for _, e := range slices.Concat(t.byOp[opWrite], t.byOp[opRename], t.byOp[opCreate]) {
+		if (e.Op != opWrite || strings.HasPrefix(e.Subject, "claim/")) && e.confirmed() {
 			if other := winners[e.Subject]; other != nil {
 				t.find("exclusive", "both %v and %v won", other, e)
 			}
@@ -158,13 +159,21 @@ func (t *trial) checkFound(found, appended *event) {
 		t.find("whole", "%v was not appended, or not this often", found)
 		return
 	}
-	if found.Offset != appended.Offset {
+	if appended.Offset != anywhere && found.Offset != appended.Offset {
 		t.find("fenced", "%v belongs at %d and is at %d", appended, appended.Offset, found.Offset)
 	}
 	for _, fence := range t.byOp[opFence] {
 		f := t.frameOf(appended)
 		if fence.Mount == appended.Mount && appended.Locked < f.start(fence) && f.end(fence) < appended.Start {
 			t.find("fenced", "%v took effect after %v", appended, fence)
+		}
+	}
+}
+
+func (t *trial) checkRelays() {
+	for _, e := range t.byOp[opStep] {
+		if e.answered() && e.Got != e.Want {
+			t.find("as local", "%v: %s gave %q, not %q", e, e.Call, e.Got, e.Want)
 		}
 	}
 }

@@ -21,6 +21,8 @@ func (e *event) failed() *event           { e.Err = "EIO"; return e }
 func (e *event) refused() *event          { e.Refused = true; return e }
 func (e *event) garbled() *event          { e.Garbled = true; return e.failed() }
 
+func (e *event) gave(got, want string) *event { e.Got, e.Want = got, want; return e }
+
 func TestTheJudgeConvictsTheGuiltyAndNobodyElse(t *testing.T) {
 	one, two := call("a", opWrite, 1, 100, 110), call("a", opWrite, 2, 200, 210)
 	removal, appended := call("a", opRemove, absent, 200, 210), call("a", opAppend, 1, 200, 210)
@@ -43,6 +45,10 @@ func TestTheJudgeConvictsTheGuiltyAndNobodyElse(t *testing.T) {
 		"an unlink that finds nothing": {"linearizable", []*event{one, call("a", opRemove, absent, 200, 210).refused()}},
 		"two creators of one name":     {"exclusive", []*event{call("a", opWrite, 1, 1, 5).on("claim/1"), call("b", opWrite, 2, 1, 5).on("claim/1")}},
 		"two winners of one rename":    {"exclusive", []*event{call("a", opRename, absent, 1, 5), call("b", opRename, absent, 1, 5)}},
+		"two winners of one O_EXCL":    {"exclusive", []*event{call("a", opCreate, absent, 1, 5), call("b", opCreate, absent, 1, 5)}},
+		"a step as on a local disk":    {"", []*event{call("a", opStep, absent, 1, 2).gave("EEXIST", "EEXIST")}},
+		"a step that differs":          {"as local", []*event{call("a", opStep, absent, 1, 2).gave("ok", "EEXIST")}},
+		"an append without a lock":     {"", []*event{call("a", opAppend, 1, 1, 2).at(anywhere), readBack, call("z", opFound, 1, 910, 911).at(7)}},
 		"a file that survives":         {"", []*event{one, readBack, call("z", opRead, 1, 910, 911)}},
 		"a lost file":                  {"durable", []*event{one, readBack}},
 		"a lost append":                {"durable", []*event{appended, readBack}},

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -13,14 +14,15 @@ import (
 
 // A mount makes calls below one mount point, and records them.
 //
-// Every path starts at a descriptor of the audit's tree. While a killed mount is being replaced its
-// mount point is an empty local directory, whose answers must not be taken for Paddock's.
+// Half of the paths start at a descriptor of the audit's tree, and half are absolute, since a mount may treat those differently.
+// While a killed mount is being replaced its mount point is an empty local directory, whose answers must not be taken for Paddock's.
 type mount struct {
-	name string
-	tree string
-	root atomic.Int64 // the descriptor; old ones stay open, so that no number is used again
-	dead atomic.Bool
-	log  *recordFile
+	name  string
+	point string
+	tree  string
+	root  atomic.Int64 // the descriptor; old ones stay open, so that no number is used again
+	dead  atomic.Bool
+	log   *recordFile
 }
 
 // errRefused says that a change lost a race, and so certainly did nothing.
@@ -31,7 +33,11 @@ func attach(log *recordFile, point, tree string) (*mount, error) {
 	if err := unix.Statfs(point, &fs); err != nil || fs.Type != unix.FUSE_SUPER_MAGIC {
 		return nil, fmt.Errorf("%q is not a working FUSE mount", point)
 	}
-	m := &mount{name: log.host + ":" + point, tree: filepath.Join(point, tree), log: log}
+	point, err := filepath.Abs(point)
+	if err != nil {
+		return nil, err
+	}
+	m := &mount{name: log.host + ":" + point, point: point, tree: filepath.Join(point, tree), log: log}
 	if err := os.MkdirAll(m.tree, 0o755); err != nil {
 		return nil, err
 	}
@@ -57,23 +63,46 @@ func (m *mount) path(subject string) string {
 	return fmt.Sprintf("/proc/self/fd/%d/%s", m.root.Load(), subject)
 }
 
+// gone reports whether the mount that root was opened on has left the mount point. It asks only the kernel.
+func (m *mount) gone(root int64) bool {
+	var then, now unix.Statx_t
+	return unix.Statx(int(root), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &then) != nil ||
+		unix.Statx(unix.AT_FDCWD, m.point, unix.AT_STATX_DONT_SYNC, 0, &now) != nil ||
+		then.Dev_major != now.Dev_major || then.Dev_minor != now.Dev_minor
+}
+
+// at calls do with one spelling or the other of a subject's path.
+func (m *mount) at(subject string, do func(path string) error) error {
+	if rand.N(2) == 0 {
+		return do(m.path(subject))
+	}
+	root := m.root.Load()
+	err := do(filepath.Join(m.tree, subject))
+	if err != nil && !errors.Is(err, errGarbled) && m.gone(root) {
+		return unix.ENOTCONN
+	}
+	return err
+}
+
 // read records what get finds, and returns it.
 func (m *mount) read(subject string, get func(path string) (value, error)) value {
 	e := event{Op: opRead, Mount: m.name, Subject: subject, Start: now()}
-	v, err := get(m.path(subject))
+	err := m.at(subject, func(path string) (err error) {
+		e.Value, err = get(path)
+		return err
+	})
 	if errors.Is(err, unix.ENOENT) {
 		err = nil
 	}
-	e.Value = v
 	m.finish(e, err)
-	return v
+	return e.Value
 }
 
 // change records an attempt, and reports whether it was confirmed.
 func (m *mount) change(op op, subject string, v value, do func(path string) error) bool {
 	e := event{Op: op, Mount: m.name, Subject: subject, Value: v, Start: now()}
 	m.log.add(e)
-	err := do(m.path(subject))
+	err := m.at(subject, do)
 	m.finish(e, err)
 	return err == nil
 }

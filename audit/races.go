@@ -46,6 +46,27 @@ func (l *load) raceRename() {
 	})
 }
 
+// raceCreate creates the same new file as all other mounts, without a look at it first. One of them may win.
+func (l *load) raceCreate() {
+	l.change(opCreate, fmt.Sprint("race/file-", now()/int64(claimEvery)), absent, func(path string) error {
+		fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o644)
+		if err != nil {
+			return refusedIf(unix.EEXIST, err)
+		}
+		return unix.Close(fd)
+	})
+}
+
+// signRoll does the same without O_EXCL, and appends. All must succeed, and in the one file.
+func (l *load) signRoll() {
+	e := event{Op: opAppend, Mount: l.name, Value: newValue(), Offset: anywhere, Start: now()}
+	e.Subject, e.Locked = fmt.Sprint("roll/", e.Start/int64(time.Second)), e.Start
+	l.log.add(e)
+	l.finish(e, l.at(e.Subject, func(path string) error {
+		return writeFile(path, unix.O_CREAT|unix.O_APPEND, e.Value.content(300))
+	}))
+}
+
 func logSuffix() string { return fmt.Sprint("-", now()/int64(calmPeriod)) }
 
 // growLog appends to this period's log. A log lies still after its first line, so that kernels keep its page.

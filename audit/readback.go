@@ -25,6 +25,12 @@ func readBack(mounts []*mount) error {
 		}
 		each("claim", func(subject string) { m.read(subject, getSymlink) })
 		each("ledger", m.readLedger)
+		each("roll", m.readLedger)
+		for _, dir := range m.list("input") {
+			if dir != "aside" {
+				each("input/"+dir, func(subject string) { m.read(subject, getFile) })
+			}
+		}
 		m.finish(pass, readers.Wait())
 	}
 	return nil

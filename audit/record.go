@@ -23,6 +23,7 @@ const (
 // A load is the clients of one mount. Loads on different hosts share nothing but the filesystem and the time of day.
 type load struct {
 	*mount
+	partner *mount // another on this host, if there is one
 	ctx     context.Context
 	clients sync.WaitGroup
 	tag     string // in the names of this load's own files
@@ -40,8 +41,8 @@ func record(mounts []*mount, start time.Time, duration time.Duration, rate int) 
 	}
 	time.Sleep(time.Until(start))
 	var loads sync.WaitGroup
-	for _, m := range mounts {
-		l := &load{mount: m, ctx: ctx, tag: fmt.Sprint(newValue())}
+	for i, m := range mounts {
+		l := &load{mount: m, partner: mounts[(i+1)%len(mounts)], ctx: ctx, tag: fmt.Sprint(newValue())}
 		loads.Go(func() { l.run(rate) })
 	}
 	loads.Wait()
@@ -49,7 +50,7 @@ func record(mounts []*mount, start time.Time, duration time.Duration, rate int) 
 }
 
 func prepare(m *mount) (err error) {
-	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger", "race", "log"} {
+	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger", "race", "log", "roll", "input/aside", "relay"} {
 		err = errors.Join(err, makeDir(m.path(dir)))
 	}
 	for i := range outputDirs {
@@ -82,6 +83,14 @@ func (l *load) run(rate int) {
 	l.repeat(onTheBeat(claimEvery, 0), l.raceRename)
 	l.repeat(about(50*time.Millisecond), l.growLog)
 	l.repeat(about(100*time.Millisecond), l.followLog)
+	l.repeat(onTheBeat(claimEvery, 0), l.raceCreate)
+	l.repeat(onTheBeat(time.Second, 0), l.signRoll)
+	l.repeat(onTheBeat(inputPeriod, 0), func() { l.clients.Go(l.stockInputs) })
+	l.repeat(about(5*time.Millisecond), l.consultInput)
+	l.repeat(onTheBeat(inputPeriod, inputPeriod/2), l.changeInput)
+	for _, still := range []time.Duration{0, 0, 3 * time.Second, 12 * time.Second, 12 * time.Second} {
+		l.repeat(about(time.Second), func() { l.runRelay(still) })
+	}
 
 	<-l.ctx.Done()
 	done := make(chan struct{})
