@@ -8,7 +8,7 @@ fi
 ip link set lo up
 dir=$PADDOCK_DIR paddock=${PADDOCK:-$(dirname "$(realpath "$0")")/../bin/paddock}
 
-up() { "$paddock" up --detach "$@" >/dev/null 2>"$dir/up" || { tail -3 "$dir/up" >&2 && exit 1; }; }
+up() { local said; said=$("$paddock" up --detach "$@" 2>&1) || { tail -3 <<<"$said" >&2 && exit 1; }; }
 
 mounts() { seq -s, -f "$dir/mnt/mount%g" "$@"; }
 
