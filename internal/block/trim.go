@@ -21,7 +21,6 @@ const (
 
 	upkeepPause   = 250 * time.Millisecond
 	chunksPerTrim = 4
-	cellsPerTrim  = 32
 	// A busy server rests this many times as long as a trim took.
 	trimRest = 3
 )
@@ -123,18 +122,18 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		}
 		rewrite := len(v.chain) >= v.rewriteAt
 		runs := v.pool.takeStale(warmBy, chunksPerTrim)
-		ragged := v.takeRagged(raggedBy)
+		c, ragged := v.takeRagged(raggedBy)
 		waiting = len(v.pool.warm)+len(v.ragged.queue) > 0
 		v.mu.Unlock()
 
-		if !rewrite && len(ragged)+len(runs) == 0 {
+		if !rewrite && !ragged && len(runs) == 0 {
 			return waiting, nil
 		}
-		if err = v.cool(runs); busy {
-			time.Sleep(trimRest * time.Since(began))
+		if err = v.cool(runs); err == nil && ragged {
+			err = v.trimCell(c)
 		}
-		if err == nil && len(ragged) > 0 {
-			err = v.trimCells(ragged, busy)
+		if busy {
+			time.Sleep(trimRest * time.Since(began))
 		}
 		if err == nil && rewrite {
 			err = v.rewriteJournal()
@@ -144,17 +143,15 @@ func (v *volume) upkeep() (waiting bool, err error) {
 }
 
 // takeRagged passes over the cells that have filled or died since they were queued.
-func (v *volume) takeRagged(by time.Time) (cells []arenaCell) {
-	for len(cells) < cellsPerTrim {
-		c, ok := v.ragged.takeStale(by)
-		if !ok {
-			break
+func (v *volume) takeRagged(by time.Time) (c arenaCell, ok bool) {
+	for {
+		if c, ok = v.ragged.takeStale(by); !ok {
+			return c, false
 		}
 		if h := v.holdings[c.arena]; h != nil && h.chunkOf(c.cell) != 0 && len(h.emptyPages(c.cell)) > 0 {
-			cells = append(cells, c)
+			return c, true
 		}
 	}
-	return cells
 }
 
 func (v *volume) raggedPatience() time.Duration {
@@ -184,26 +181,7 @@ func (v *volume) trimChunks(numbers Range) error {
 	return v.disk.Trim(chunk(numbers.From).offset(), int64(numbers.Length())*chunkBytes)
 }
 
-// trimCells syncs once for all the cells. A discard must be durable before its pages
-// go, or a crash could leave zeros where the journal says that bytes are held.
-func (v *volume) trimCells(cells []arenaCell, busy bool) error {
-	if err := v.syncLog(); err != nil {
-		return err
-	}
-	for _, c := range cells {
-		began := time.Now()
-		if err := v.trimCell(c); err != nil {
-			return err
-		}
-		if busy {
-			time.Sleep(trimRest * time.Since(began))
-		}
-	}
-	return v.syncLog() // for the chunks that emptied while they were claimed
-}
-
-// trimCell gives back every page of the cell in which no byte is held. A cell
-// that has been queued again has lost bytes since the last sync, and needs another.
+// trimCell gives back every page of the cell in which no byte is held.
 func (v *volume) trimCell(c arenaCell) error {
 	v.mu.Lock()
 	if h := v.holdings[c.arena]; h == nil || h.chunkOf(c.cell) == 0 {
@@ -211,7 +189,6 @@ func (v *volume) trimCell(c arenaCell) error {
 		return nil
 	}
 	h := v.claim(c.arena, c.cell.bytes())
-	_, queuedAgain := v.ragged.cells[c]
 	var spans []span
 	for _, pages := range h.emptyPages(c.cell) {
 		if h.chunkOf(c.cell) != 0 {
@@ -220,10 +197,7 @@ func (v *volume) trimCell(c arenaCell) error {
 	}
 	v.mu.Unlock()
 
-	var err error
-	if queuedAgain {
-		err = v.syncLog()
-	}
+	err := v.syncLog() // or a crash could leave zeros where the journal says that bytes are held
 	for _, s := range spans {
 		if err == nil {
 			err = v.disk.Trim(s.offset, s.length)
@@ -233,5 +207,8 @@ func (v *volume) trimCell(c arenaCell) error {
 	v.mu.Lock()
 	v.release(c.arena, h, c.cell.bytes())
 	v.mu.Unlock()
-	return err
+	if err != nil {
+		return err
+	}
+	return v.syncLog()
 }
