@@ -78,17 +78,26 @@ The load goes through ordinary transactions, and we did not build a path that in
 
 ### What the scrubber costs
 
-`RATE=1500 DURATION=6 compare/upkeep scrub`, at aacb72d: three metadata servers, 16 mounts and 3 million files, all on that machine. Three rounds, in turn; the median is in bold.
+The aim is under 5% of the main job's rate, and under 10% on its slowest 1%. Our first try (aacb72d) compared separate runs of 6 s, and showed 10% and 37%. Its rounds differed by more than that, it
+charged the scrubber for the killed writers' own writing, and its larger writers published what they should have stranded. Now one run of the main job goes on while five conditions take
+turns, 8 s each, and the killed writers are also measured with the scrubber paused.
 
-| Pace | Flat out, files/s | Slowest 1% at 1,500/s, ms | Stranded in 22 s, MB | Swept, MB |
+`ROUNDS=5 compare/upkeep scrub`: three metadata servers, 16 mounts and 3 million files, all on one 32-core machine. Each figure is the mean of five windows, with its standard error.
+The last column is the mean of each second's slowest 1%.
+
+| Scrubber | Killed writers | Flat out, files/s, at 03d6982 | and at 8c43359 | Slowest 1% at 1,500/s, ms, at 8c43359 |
 |---|---|---|---|---|
-| Paused, and nobody killed | 2,297, **2,900**, 2,925 | 24, **25**, 36 | 0 | 0 to 8 |
-| A day: 3,500 inodes/s, and a writer killed every 2 s | 2,399, **2,614**, 2,633 | 27, **35**, 36 | 280 | 272 to 280 |
-| An hour: 83,400 inodes/s, and larger writers | 2,350, **2,397**, 2,625 | 45, **50**, 54 | 228 to 240 | 1,670 to 2,877 |
+| Paused | None | 3,299 ± 73 | 3,110 ± 120 | 16.4 ± 0.7 |
+| Paused | A day's: 29 MB every 2 s | 3,175 ± 116 | 3,024 ± 166 | 22.3 ± 2.6 |
+| A day: 3,500 inodes/s | The same | 3,241 ± 106 | 3,129 ± 94 | 19.2 ± 0.9 |
+| Paused | An hour's: 294 MB every second | 2,792 ± 72 | 2,833 ± 51 | 37.8 ± 2.0 |
+| An hour: 83,400 inodes/s | The same | 2,790 ± 87 | 2,705 ± 37 | 36.1 ± 3.0 |
 
-**The aim, under 5% of the rate and 10% of the slowest 1% at a day's pace, is not shown.** The medians differ by 10% and 37%. The ranges overlap, since the first
-paused round was the slowest of all, and runs of 6 s are too short to settle it. The comparison also charges the scrubber for the killed writers themselves,
-whose mounts start, write and are fenced on the same cores. The next measurement should kill writers in the paused rounds too.
+In the two runs the writers left 46,389 and 47,857 MB unpublished, and sweeps freed 46,815 and 47,842 MB. That is about 15 MB/s at a day's pace, and 280 MB/s at an hour's.
 
-The hour's row stranded 10 MB/s, and not the 280 that it was meant to: those writers published most of what they wrote before they were killed. We take the
-rest of what was swept to be those published bytes, which the next writer truncated, and which a sweep reached before their discard did.
+Beside the same killed writers, the scrubber's pass costs nothing that these runs can show at a day's pace, and 0% and 4.5% of the rate at an hour's. The errors are 3 to 6%, so 5% is at the edge of what they resolve.
+**Against a quiet cluster, the aim for the slowest 1% is missed:** a day's scrubbing and killed writers together cost under 2% of the rate but 17% of the wait, and an hour's 13 to 15% and 120%.
+Nearly all of that is there with the scrubber paused. It is the mounts that start, write and are fenced on the same cores and disk, and the sweeps that follow them, and we could not tell those two apart.
+The first run offered 3,000 files a second, which is all that the machine carries. Its waits (41 ms quiet, 311 and 1,124 ms at the two paces, 360 and 949 ms with the writers alone) measure only the backlog.
+
+On an idle cluster the hour's pace took 1.6 cores, about 20 µs an inode, most of it in the seeks that look each reference up. We left that as it is.

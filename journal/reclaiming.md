@@ -23,8 +23,8 @@ Opens are not logged, so the order is everything: read the row, close the inode 
 still the one that was read. No step compares two clocks. A first sketch freed whatever was stamped before the census began, which
 is wrong, because a slow transaction can commit an old stamp afterwards.
 
-All partitions' censuses end at the same moment, when the last mount reports. Freeing at once would make a burst every few seconds, and after a
-mount has died a burst of ten seconds' deletes. Each round is therefore spread over the time that the next one spends waiting.
+Rounds begin every half second and overlap, since each mostly waits. After a mount has died they all end at once, with ten seconds' deletes,
+so they are freed in turn, each spread over half the time that it took to gather.
 
 ## A copy that is down
 
@@ -41,16 +41,28 @@ scrubber frees leaks only after it has checked every extent against the map.
 
 A discard costs no copying, but frees only whole pages. Writers start each piece on a page, so that is nearly everything, and discards come first.
 
-`RATE=1500 DURATION=6 compare/upkeep churn` runs the main job, deleting as fast as it makes (one run, at 7ff151d, two copies):
+`compare/upkeep churn` deletes as fast as it makes, and compares the disks with the bytes that have a name, times their two copies. The aim is under 1.5 times, plus the open arenas.
+An open arena takes no room beyond what was written to it, so we leave that allowance out. An estimate of 2.4, from files that lived for 6 s, proved to have two causes.
 
-| Seconds | 6 | 12 | 18 | 24 | 30 | 36 | 42 | All deleted |
-|---|---|---|---|---|---|---|---|---|
-| Held by the block servers, MiB | 487 | 933 | 1,019 | 999 | 999 | 1,048 | 989 | 0 |
-| On their disks, MiB | 547 | 1,079 | 1,247 | 1,276 | 1,286 | 1,272 | 1,268 | 8 |
+- **A deleted file was held for about 6 s.** It waited for the round before its own, a second's grace, two renewals for the census, and then its turn in a spread of 3 s. Now rounds overlap,
+  and a mount that hears of a census reports again 50 ms later. That leaves about 3 s, which we keep: opens are not logged, so somebody has to ask.
+- **A busy block server left partly dead cells for 30 s.** That costs little if the oldest files go first, since whole cells then die. If files die at random it is 30 s of deletes.
+  Now it waits only 2 s while the dead bytes are more than an eighth of those held.
 
-Disk use levels off at 1.2 to 1.3 times what is held, and compaction rewrote nothing. What is held includes files in their last few seconds, between
-the unlink and the discard. Here files live for only 6 s, so by arithmetic just over half of it had a name, and the disks took about 2.4 times that. The excess is a
-few seconds of deletes, however much is stored: it is under half of the live data once files live for half a minute.
+Disk over named bytes, for files that live 15 s. The first two rows had 4 mounts and 400 files a second, on a machine that was busy with other work.
+
+| | Oldest first | At random | Compaction rewrote |
+|---|---|---|---|
+| Before, at d38c436 | 1.76 to 1.85 | 2.86 to 3.02 | 0 MB |
+| Both changes, at a quarter (as in c00f2a8) | 1.34 to 1.60 | 1.57 to 1.60 | 0 MB |
+| At an eighth, at 8c43359: 16 mounts, 1,500 a second, a quiet machine | 1.50, 1.45 | **1.78, 2.03**, and then the run was cut off | 0 MB in the first; not read in the second |
+
+The main job's rate did not move: 2,692, 2,792 and 3,087 files a second before (8ba2262), 2,638, 3,030 and 3,090 at a quarter (03d6982), and 2,593, 3,000 and 3,134 at an eighth.
+
+The excess is some seconds of deletes, however much is stored, so the ratio falls as files live longer: at 30 s it was about 1.35 even before, by arithmetic from the rate. **For files that die at random within seconds, at 1,500 a second, the aim is missed.**
+Little was held beyond the named bytes there (1.11 to 1.15), so it is punching that fell behind, at a hole for each file and three rests for each punch. We guessed that the two syncs for each cell were the cost, and
+tried one for 32 cells (the commit "block: sync once for a batch of trims"). On the busy machine that gave 1.36 to 1.52 against 1.40 to 1.56, with lives of 10 to 12 s, which is no gain that we can show, so we took it out.
+Not tried: punching only the pages that have newly died, or resting less, which would hold up writers.
 
 Discards fail where pieces are much smaller than a page. 8,000 files of 500 bytes took 66 MiB on the three disks. Compaction packed them into 11 MiB,
 of which 3 MiB is what empty disks take, and rewrote 5 MB to do it (`compare/upkeep compact`). So compaction is kept for that, and for emptying arenas that are down to a remnant,
