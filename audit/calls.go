@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -112,7 +111,10 @@ func (c relayCall) on(s *side) (string, error) {
 }
 
 func (c relayCall) place(s *side, i int) place {
-	below := strings.TrimSuffix(slots[c.dirs[i]]+"/"+c.names[i], "/")
+	below := slots[c.dirs[i]]
+	if c.names[i] != "" {
+		below += "/" + c.names[i]
+	}
 	switch {
 	case c.spelling == absolute:
 		return place{unix.AT_FDCWD, s.top + "/" + below}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -73,7 +74,7 @@ func (e *event) String() string {
 	if e.End != 0 {
 		end = clock(e.End)
 	}
-	return fmt.Sprintf("[%s %s %s=%d %s..%s %s]", e.Mount, e.Op, e.Subject, e.Value, clock(e.Start), end, e.Err)
+	return fmt.Sprintf("[%s %s %s=%d %s..%s %s]", e.Mount, cmp.Or(e.Call, string(e.Op)), e.Subject, e.Value, clock(e.Start), end, e.Err)
 }
 
 // A recordFile is written without a buffer, so that SIGKILL loses none of it.

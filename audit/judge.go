@@ -173,7 +173,7 @@ func (t *trial) checkFound(found, appended *event) {
 func (t *trial) checkRelays() {
 	for _, e := range t.byOp[opStep] {
 		if e.answered() && e.Got != e.Want {
-			t.find("as local", "%v: %s gave %q, not %q", e, e.Call, e.Got, e.Want)
+			t.find("as local", "%v gave %q, not %q", e, e.Got, e.Want)
 		}
 	}
 }

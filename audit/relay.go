@@ -33,11 +33,14 @@ type side struct {
 	held   [2]int // files that are kept open for reading; the twin has one for each mount
 }
 
-const relaySteps = 150
+const (
+	relaySteps = 150
+	scrambled  = "scramble/tree"
+)
 
 var (
 	slots = []string{"p/u", "q/u", "p/v", "q/v"} // the work directories begin in the first two
-	names = []string{"a", "a", "a", "b", "b", "c", "a/x"}
+	names = []string{"a", "a", "a", "a", "a", "b", "b", "b", "c", "c", "a/x", "a/a", "a/", "./b", "a/../b"}
 
 	// verdicts are the errors that say something of names. Any other is a failure, and ends the relay.
 	verdicts = []unix.Errno{unix.ENOENT, unix.EEXIST, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.ELOOP, unix.EINVAL, unix.EPERM}
@@ -75,6 +78,25 @@ func (l *load) runRelay(still time.Duration) {
 	time.Sleep(min(still, 200*time.Millisecond))
 	withOwnDirectory(func() {
 		for i := 0; i < relaySteps && l.ctx.Err() == nil && r.step(someCall(still > 0 && i < relaySteps/2)); i++ {
+		}
+	})
+}
+
+// scramble makes a relay's calls in a tree where all mounts do so at once. No twin can say what
+// they should give, but it must be a verdict on names: a local disk has no ESTALE or EIO for a lost race.
+func (l *load) scramble() {
+	s := &side{mount: l.mount, root: l.root.Load(), top: l.tree + "/" + scrambled}
+	defer s.leave()
+	if !l.change(opOther, scrambled, absent, func(string) error { return s.enter(0) }) {
+		return
+	}
+	withOwnDirectory(func() {
+		for i := 0; i < relaySteps && l.ctx.Err() == nil && !s.gone(s.root); i++ {
+			if c := someCall(false); c.names[0] != "" {
+				e := event{Op: opOther, Mount: l.name, Subject: scrambled, Call: c.String(), Start: now()}
+				_, err := outcome(c.on(s))
+				l.finish(e, err)
+			}
 		}
 	})
 }
