@@ -61,7 +61,7 @@ The main job's rate did not move: 2,692, 2,792 and 3,087 files a second before (
 
 The excess is some seconds of deletes, however much is stored, so the ratio falls as files live longer: at 30 s it was about 1.35 even before, by arithmetic from the rate. **For files that die at random within seconds, at 1,500 a second, the aim is missed.**
 Little was held beyond the named bytes there (1.11 to 1.15), so it is punching that fell behind, at a hole for each file and three rests for each punch. We guessed that the two syncs for each cell were the cost, and
-tried one for 32 cells (the commit "block: sync once for a batch of trims"). On the busy machine that gave 1.36 to 1.52 against 1.40 to 1.56, with lives of 10 to 12 s, which is no gain that we can show, so we took it out.
+tried one for 32 cells (c7dfdd0). On the busy machine that gave 1.36 to 1.52 against 1.40 to 1.56, with lives of 10 to 12 s, which is no gain that we can show, so we took it out.
 Not tried: punching only the pages that have newly died, or resting less, which would hold up writers.
 
 Discards fail where pieces are much smaller than a page. 8,000 files of 500 bytes took 66 MiB on the three disks. Compaction packed them into 11 MiB,
