@@ -5,7 +5,7 @@
 Found by the random calls of `internal/posix`, sent through two mounts. `rename` gave `ESTALE`, and kept giving it. The kernel
 still knew the directory by its old name. It moves such a name only if it can take its rename lock without waiting, and the
 `rename` that was asking held that lock. The mount now remembers each directory's name, and has the kernel drop the old one
-first (`mount/moved.go`). A hundred more seeds found two more ways to the same error. That memory took a file, renamed from a
+first (`mount/moved.go`, which the aliases of `mount/nodes.go` have since replaced). A hundred more seeds found two more ways to the same error. That memory took a file, renamed from a
 directory's old name, for the directory; this is fixed. And the kernel cannot drop a name that has an open file beneath it. We
 have no cure for that: it is in `docs/posix.md`, and two of the first 200 seeds (50 and 190) meet it when they run beside others.
 We tried giving such directories a second node id, which moved the error to other seeds.
