@@ -7,7 +7,7 @@ still knew the directory by its old name. It moves such a name only if it can ta
 `rename` that was asking held that lock. The mount now remembers each directory's name, and has the kernel drop the old one
 first (`mount/moved.go`, which the aliases of `mount/nodes.go` have since replaced). A hundred more seeds found two more ways to the same error. That memory took a file, renamed from a
 directory's old name, for the directory; this is fixed. And the kernel cannot drop a name that has an open file beneath it. We
-have no cure for that: it is in `docs/posix.md`, and two of the first 200 seeds (50 and 190) meet it when they run beside others.
+had no cure for that at the time, and two of the first 200 seeds (50 and 190) met it when they ran beside others.
 We tried giving such directories a second node id, which moved the error to other seeds.
 
 ## Reading a log while appending to it hung the file
