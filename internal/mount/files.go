@@ -114,10 +114,15 @@ func mayBeGrowing(attr *api.Attr) bool {
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
-	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only a direct read names an owner
+	f, paged := fs.files.get(in.Fh), in.ReadFlags&fuse.READ_LOCKOWNER == 0 // only a direct read names an owner
+	if paged {
 		fs.growth.paging(r.inode)
 	}
-	n, err := fs.files.get(in.Fh).ReadAt(r.ctx, buffer[:in.Size], in.Offset)
+	n, err := f.ReadAt(r.ctx, buffer[:in.Size], in.Offset)
+	if paged && err == nil && n < int(in.Size) && in.Offset+uint64(n) < fs.sizes.of(r.inode).most {
+		fs.lowerSize(f.Handle)
+		n, err = f.ReadAt(r.ctx, buffer[:in.Size], in.Offset) // it may have grown again
+	}
 	if err != nil {
 		return nil, r.end(err) // given any result, go-fuse may report that result's status in place of ours
 	}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +32,7 @@ func TestCachedPages(t *testing.T) {
 		"an open sees growth beside readers": openSeesGrowthBesideReaders,
 		"a kept mtime hides no overwrite":    keptMtimeHidesNoOverwrite,
 		"a lock refreshes a map":             lockRefreshesMap,
+		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
 	})
 }
 
@@ -57,6 +60,30 @@ func openSeesGrowthBesideReaders(t *testing.T, here, there string) {
 	_, err := unix.Sendfile(int(open(t, scratch, "copy", os.O_CREATE|os.O_WRONLY).Fd()), int(open(t, there, "f", os.O_RDONLY).Fd()), nil, 100)
 	must(t, err)
 	expectContent(t, scratch, "copy", []byte("oldnew"))
+}
+
+// Renames keep the kernel from believing a short read, and sendfile(2) asks for no size first.
+func truncationElsewhereLeavesNoZeros(t *testing.T, here, there string) {
+	scratch := t.TempDir()
+	for round := range 20 {
+		name := fmt.Sprint(round)
+		putStill(t, there, name, []byte("kept, and cut off"))
+		reader, copied := open(t, here, name, os.O_RDONLY), open(t, scratch, name, os.O_CREATE|os.O_WRONLY)
+		must(t, os.Truncate(filepath.Join(there, name), int64(len("kept"))))
+		time.Sleep(100 * time.Millisecond) // an open file may lag by so much
+		var done atomic.Bool
+		var renamer sync.WaitGroup
+		renamer.Go(func() {
+			for from, to := reader.Name(), reader.Name()+"~"; !done.Load(); from, to = to, from {
+				syscall.Rename(from, to)
+			}
+		})
+		_, err := unix.Sendfile(int(copied.Fd()), int(reader.Fd()), nil, 100)
+		done.Store(true)
+		renamer.Wait()
+		must(t, err)
+		expectContent(t, scratch, name, []byte("kept"))
+	}
 }
 
 func keptMtimeHidesNoOverwrite(t *testing.T, here, there string) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -23,7 +24,7 @@ const (
 	maxPeeks = 8
 )
 
-// sizes knows, for the files that were lately in use, the least size that the kernel may hold.
+// sizes knows, for the files that were lately in use, the least and the greatest size that the kernel may hold.
 //
 // During a truncation or an allocation, Linux 7.3 gives stat(2) the lesser of our answer and the size that
 // it holds, which another node may have replaced long ago. Such a call may begin just after we have
@@ -34,9 +35,9 @@ type sizes struct {
 }
 
 type toldSize struct {
-	least   uint64
-	version uint64 // the newest that was told
-	resizes int    // that are under way, and may yet leave any size
+	least, most uint64
+	version     uint64 // the newest that was told
+	resizes     int    // that are under way, and may yet leave any size
 }
 
 func newSizes() *sizes {
@@ -57,12 +58,14 @@ func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize))
 }
 
 func (s *sizes) told(attr *api.Attr) {
-	s.update(attr.Inode, attr.Size, func(t *toldSize) { t.least, t.version = min(t.least, attr.Size), max(t.version, attr.Version) })
+	s.update(attr.Inode, attr.Size, func(t *toldSize) {
+		t.least, t.most, t.version = min(t.least, attr.Size), max(t.most, attr.Size), max(t.version, attr.Version)
+	})
 }
 
 // written notes a write, after which the kernel raises the size by itself.
 func (s *sizes) written(inode paddock.Inode, end uint64) {
-	s.update(inode, 0, func(t *toldSize) { t.least = max(t.least, end) })
+	s.update(inode, 0, func(t *toldSize) { t.least, t.most = max(t.least, end), max(t.most, end) })
 }
 
 // resizing notes a truncation or an allocation. Call the result once its size has been told.
@@ -76,6 +79,15 @@ func (s *sizes) held(attr *api.Attr) {
 	s.update(attr.Inode, 0, func(t *toldSize) {
 		if t.version == attr.Version {
 			t.least = attr.Size
+		}
+	})
+}
+
+// lowered notes that the kernel was seen to hold no more than the attributes' size.
+func (s *sizes) lowered(attr *api.Attr) {
+	s.update(attr.Inode, 0, func(t *toldSize) {
+		if t.version <= attr.Version {
+			t.most = attr.Size
 		}
 	})
 }
@@ -137,4 +149,28 @@ func (fs *filesystem) offerNewer(ctx context.Context, attr *api.Attr) (taken boo
 		}
 	}
 	return false, nil
+}
+
+// lowerSize must come before a read of pages is answered short of the size that the kernel may hold.
+//
+// The kernel fills the rest with zeros. It takes the short answer for the file's new end, but not if
+// anything has touched the inode meanwhile, and the zeros then pass for data. So it is given the size first.
+// The visitor whose offer is taken then sleeps on the pages that we are reading, and it takes another to see that it was.
+func (fs *filesystem) lowerSize(handle *client.Handle) {
+	taken := make(chan bool, maxPeeks)
+	for try := range maxPeeks {
+		attr := handle.LastAttr()
+		go func() {
+			held, err := fs.peek(func() (api.Attr, error) { return handle.LastAttr(), nil })
+			taken <- err != nil || held.Size <= attr.Size
+		}()
+		select {
+		case done := <-taken:
+			if done {
+				fs.sizes.lowered(&attr)
+				return
+			}
+		case <-time.After(resizePause << try):
+		}
+	}
 }
