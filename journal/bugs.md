@@ -282,3 +282,18 @@ partition with a leader that served nothing. The first two are now passed over a
 
 This was the judge's fault, found by two runs of the torture (seeds 12 and 13). When the second part of a `write` gets `ENOSPC`, Linux returns the length of the first, as it does
 on any filesystem. The load saw only a short write, which a full disk did not excuse. It now asks `fsync` for the reason. A short write with any other reason, or none, fails as before.
+
+## A file that another node truncated could be read as zeros
+
+Found in review, by six threads on two mounts that created, renamed, linked and read four names: 11 of about 9,000 reads ended in zeros. A trace showed that our answer to the
+kernel's read was short, as it should be. The kernel then lowers the size, but not if anything has touched the inode during the read, and its padding passes for data.
+The hole was old. It opened wider when files that were just renamed began to use the page cache, and preludes began to touch inodes. The kernel is now given the size first (`mount/sizes.go`).
+
+## Four ways in which a prelude misled
+
+Found in review, by reading. Each then failed a test.
+
+- An overlay that was mounted at the mount's own path was told that a file was missing, so an append lost the old bytes. A mount now answers no preludes once it lies under an overlay.
+- `O_CREAT` of a file that had grown under a cached reader skipped the wait for its size, and `SEEK_END` gave the old end.
+- After an unlink that the kernel refused by itself, that thread got `ESTALE` for the next directory that it looked up.
+- Reading the caller's path touched the page after it, which could belong to a file in the same mount. A mount that was killed just then would never have ended. We tested the touch, not the hang.

@@ -23,7 +23,7 @@ about what the mount spends, since reading another process's memory may block, a
 
 It is narrow on purpose. A rename between directories, a path with `..` or through a symbolic link, and a caller that the mount may not trace all ask a server as before.
 
-- **Matching only the last name of the path** would be wrong for `link/out`, where `link` leads through another `out`, and for a filesystem stacked on ours. So the whole path must match.
+- **Matching only the last name of the path** would be wrong for `link/out`, where `link` leads through another `out`, and for a filesystem stacked on ours. So the whole path must match. Even that is not enough for an overlay ([bugs.md](bugs.md)).
 - **We meant to answer with remembered attributes.** Those could put an old size back in the kernel. A notice just before the reply makes the kernel ignore them, so nothing need be remembered but the inode.
 - **We thought that `ESTALE` from a look-up always makes the kernel start over.** If it was only checking a name that it holds, it drops the name and asks again. The first test caught that.
 - **A grant of the new name to its creator** was the other design. A delete from any other node would then have to recall it, perhaps from a dead mount.

@@ -61,3 +61,34 @@ A second reviewer, who wrote none of these, checked them in the same way.
 | `TestRandomCallsGetTheLocalFilesystemsAnswers` keeps files open on two mounts again. | Yes. | **Restored** in 86fbc2d, with a change to the mount. This supersedes the verdict above. |
 | Seeded schedules kill those still running after the last allowed failure. | Yes. | The test has failed by then. |
 | The torture sleeps with `wait.For`, and `TestRecallWaitsOutALoan` shares a helper. | Yes. | No duration or check changed. |
+
+## After the round of speed work
+
+A third reviewer, who wrote none of it, read what changed after `3bc6a68`. It found five bugs, all in the mount ([bugs.md](bugs.md)). The other rows are a reading only.
+
+| Part | Orders of events that were followed through | Found |
+|---|---|---|
+| Answers at the commit | Every reader of the state: gets, scans, cold counters, snapshots, inquiries. A window that ages beside them. A term's start and end. | Nothing. |
+| Zeros ahead of the journal, and of pieces | A crash during recovery. A journal that is used again. A full disk. | Nothing. |
+| Shelves | Creates, repairs and prepared parts beside a fetch. Fetches that cross each other and recalls. The last holder leaving. Elections. Names lent from a shelf. | Nothing. |
+| Preludes | Each kind of file under each belief of the kernel's. Links, stacked filesystems, calls that the kernel refuses. | Four bugs. |
+| Node ids, twins, visitors, sizes | Moves beside look-ups. Waits under the kernel's locks. A stress on two real mounts. | Zeros after a truncation elsewhere. |
+| Pooled bodies, earlier reclaim | Who keeps bytes after a free. Rounds that overlap. | Nothing. |
+| Replacing a lost server | Two lost at once, a mistaken leader, a return in the middle of a move. | Nothing. |
+
+The stress also got `ESTALE` from about one `link` in a thousand, and from a few creates, when other nodes changed the name twice during the call. It did so at `3bc6a68` too, and is now in [posix.md](../docs/posix.md).
+
+| Test and change | As strict? | Verdict |
+|---|---|---|
+| The load asks `fsync` why a write was short. | Yes. | The test was wrong: Linux hides that `ENOSPC`. Any other reason, or none, still fails. |
+| Full disks excuse only `ENOSPC`, and not from reads or deletes. | Stricter in the simulation, which excused any error. | The torture had no full disks. Its main job is excused more coarsely: any `ENOSPC` in such a round, and if it cannot plant its inputs that round goes without it. |
+| The torture deals its faults from a deck, and has twelve more kinds. Disks are on FUSE. | Yes in its checks. **Thinner** for each old kind. | Kills, pauses and pairs of servers' faults come less often in a minute, so a run must be longer to be worth as much. `--faults` with the old kinds gives them alone, on plain disks. |
+| The torture's scrubber may find a bad copy after rot. | Stricter. | The test was wrong: a report with findings did not decode, so the rule could never fire. |
+| Seeded schedules have more faults, always end with empty disks, and excuse the scrubber only for what was planted. | Stricter. | Both old endings remain, as often as before. A seed now means another schedule, so older seeds in this journal need their commits. |
+| `TestReadersOfAStillFile…` reads on until the size is admitted. | Stricter. | With the longer grace it would have stopped before the moment of danger. |
+| `TestAWriteIsWhollyVisibleOrAbsent` made all its calls with `pwritev2`. | **Narrower.** | It hid nothing, but no longer tried `writev`. **Restored.** |
+| `TestAStatWaitsOnlyFor…` became `TestAStatBesideATruncation…`. | Stricter. | The old one tested a wait that has gone. The new one checks the answer, on real mounts. |
+| `TestWritesOverTooManyExtents…` demands a refusal, where it allowed a prefix. | Stricter. | The promise grew, and a test in `client` kills the mount in the middle. |
+| Two tests of reclaiming wait a second before they measure the disks. | Yes. | They had become wrong: the release of primed chunks passed for freed space. The baseline is now lower, and the bounds are the same. |
+| `TestABusyServerTrimsSoon…` takes its second arena's chunk before it measures. | Yes. | Both outcomes are still demanded, so nothing else can pass for a trim. |
+| Random calls: `usesHeld`. | Stricter. | `86fbc2d` restored only the four files that are opened at the start. Two mounts now open files all over the tree again. They do not compare what is done *through* those files, which rightly may differ before a sync. |
