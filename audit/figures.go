@@ -80,7 +80,7 @@ func (t *trial) printStalls() {
 func (t *trial) lockFreed(fault *event) string {
 	var longest int64
 	for _, held := range t.byOp[opAppend] {
-		if held.Mount != fault.Mount || held.Locked > fault.Start || held.End < fault.Start || held.answered() {
+		if held.Offset == anywhere || held.Mount != fault.Mount || held.Locked > fault.Start || held.End < fault.Start || held.answered() {
 			continue
 		}
 		wait := int64(never)
