@@ -288,6 +288,7 @@ on any filesystem. The load saw only a short write, which a full disk did not ex
 Found in review, by six threads on two mounts that created, renamed, linked and read four names: 11 of about 9,000 reads ended in zeros. A trace showed that our answer to the
 kernel's read was short, as it should be. The kernel then lowers the size, but not if anything has touched the inode during the read, and its padding passes for data.
 The hole was old. It opened wider when files that were just renamed began to use the page cache, and preludes began to touch inodes. The kernel is now given the size first (`mount/sizes.go`).
+Doing that once still left 3 in 18,700, since the file could shrink again meanwhile. With a loop there were none in 49,000. A file that was emptied also now counts as padded when it grows again.
 
 ## Four ways in which a prelude misled
 

@@ -114,14 +114,12 @@ func mayBeGrowing(attr *api.Attr) bool {
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
-	f, paged := fs.files.get(in.Fh), in.ReadFlags&fuse.READ_LOCKOWNER == 0 // only a direct read names an owner
-	if paged {
-		fs.growth.paging(r.inode)
-	}
-	n, err := f.ReadAt(r.ctx, buffer[:in.Size], in.Offset)
-	if paged && err == nil && n < int(in.Size) && in.Offset+uint64(n) < fs.sizes.of(r.inode).most {
-		fs.lowerSize(f.Handle)
-		n, err = f.ReadAt(r.ctx, buffer[:in.Size], in.Offset) // it may have grown again
+	var n int
+	var err error
+	if f := fs.files.get(in.Fh); in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
+		n, err = f.ReadAt(r.ctx, buffer[:in.Size], in.Offset)
+	} else {
+		n, err = fs.readPages(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	}
 	if err != nil {
 		return nil, r.end(err) // given any result, go-fuse may report that result's status in place of ours

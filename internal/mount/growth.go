@@ -42,12 +42,14 @@ type paddedFile struct {
 	shown api.Attr
 	// paged says that the kernel may have read pages since they were last dropped.
 	paged bool
+	// shrunk says that it has read past the end, so that even a file of whole pages may have one of padding.
+	shrunk bool
 	// admitted is nil unless a size is being admitted, and closes once it has been.
 	admitted chan struct{}
 }
 
 func (f *paddedFile) outgrownBy(attr *api.Attr) bool {
-	return attr.Size > f.size && f.size%uint64(os.Getpagesize()) != 0 && (f.paged || f.admitted != nil)
+	return attr.Size > f.size && (f.size%uint64(os.Getpagesize()) != 0 || f.shrunk) && (f.paged || f.admitted != nil)
 }
 
 // hides reports whether the bytes have changed, and left the size and mtime by which the kernel would notice.

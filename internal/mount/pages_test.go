@@ -32,6 +32,7 @@ func TestCachedPages(t *testing.T) {
 		"an open sees growth beside readers": openSeesGrowthBesideReaders,
 		"a kept mtime hides no overwrite":    keptMtimeHidesNoOverwrite,
 		"a lock refreshes a map":             lockRefreshesMap,
+		"so does growth after a truncation":  growthAfterATruncationWaitsForStalledReaders,
 		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
 	})
 }
@@ -48,6 +49,21 @@ func growthWaitsForStalledReaders(t *testing.T, here, there string) {
 	})
 	if waited := time.Since(began); waited < cache.Slack {
 		t.Fatalf("a read that had the padded page in hand got only %v to finish", waited)
+	}
+}
+
+// An empty file has no last page, unless a read that went by its old size has made one.
+func growthAfterATruncationWaitsForStalledReaders(t *testing.T, here, there string) {
+	putStill(t, here, "f", []byte("old"))
+	reader := open(t, there, "f", os.O_RDONLY)
+	writer := open(t, here, "f", os.O_WRONLY|os.O_TRUNC|os.O_SYNC)
+	time.Sleep(100 * time.Millisecond) // an open file may lag by so much
+	_, err := unix.Sendfile(int(open(t, t.TempDir(), "copy", os.O_CREATE|os.O_WRONLY).Fd()), int(reader.Fd()), nil, 100)
+	must(t, err)
+	began := time.Now()
+	write(t, writer, []byte("new"))
+	if size := stat(t, there, "f").Size(); size != int64(len("new")) || time.Since(began) < cache.Slack {
+		t.Fatalf("the size became %d after only %v", size, time.Since(began))
 	}
 }
 

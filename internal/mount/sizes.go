@@ -151,12 +151,25 @@ func (fs *filesystem) offerNewer(ctx context.Context, attr *api.Attr) (taken boo
 	return false, nil
 }
 
+// readPages reads for the page cache. The file may change again while its size is being lowered.
+func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
+	fs.growth.paging(handle.Inode())
+	for tries := 0; ; tries++ {
+		n, err := handle.ReadAt(ctx, into, offset)
+		if err != nil || n == len(into) || offset+uint64(n) >= fs.sizes.of(handle.Inode()).most || tries == maxPeeks {
+			return n, err
+		}
+		fs.lowerSize(handle)
+	}
+}
+
 // lowerSize must come before a read of pages is answered short of the size that the kernel may hold.
 //
 // The kernel fills the rest with zeros. It takes the short answer for the file's new end, but not if
 // anything has touched the inode meanwhile, and the zeros then pass for data. So it is given the size first.
 // The visitor whose offer is taken then sleeps on the pages that we are reading, and it takes another to see that it was.
 func (fs *filesystem) lowerSize(handle *client.Handle) {
+	fs.growth.update(handle.Inode(), func(f *paddedFile) { f.shrunk = true })
 	taken := make(chan bool, maxPeeks)
 	for try := range maxPeeks {
 		attr := handle.LastAttr()
