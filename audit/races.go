@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
@@ -65,6 +66,36 @@ func (l *load) signRoll() {
 	l.finish(e, l.at(e.Subject, func(path string) error {
 		return writeFile(path, unix.O_CREAT|unix.O_APPEND, e.Value.content(300))
 	}))
+}
+
+// refill rewrites a file as a shell's > does, to a new length and with no zero byte.
+func (l *load) refill(subject string) {
+	l.change(opOther, subject, absent, func(path string) error {
+		return writeFile(path, unix.O_CREAT|unix.O_TRUNC, bytes.Repeat([]byte{'x'}, 1+rand.N(20000)))
+	})
+}
+
+// sample reads such a file for a moment. A read may span two versions, but neither has zeros.
+func (l *load) sample(subject string) {
+	l.change(opOther, subject, absent, func(path string) error {
+		fd, err := unix.Open(path, unix.O_RDONLY, 0)
+		if err != nil {
+			return refusedIf(unix.ENOENT, err)
+		}
+		defer unix.Close(fd)
+		b := make([]byte, 32<<10)
+		for range 10 {
+			n, err := unix.Pread(fd, b, 0)
+			if err != nil {
+				return err
+			}
+			if i := bytes.IndexByte(b[:n], 0); i >= 0 {
+				return fmt.Errorf("%w: a zero at %d of %d", errGarbled, i, n)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	})
 }
 
 func logSuffix() string { return fmt.Sprint("-", now()/int64(calmPeriod)) }

@@ -50,7 +50,7 @@ func record(mounts []*mount, start time.Time, duration time.Duration, rate int) 
 }
 
 func prepare(m *mount) (err error) {
-	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger", "race", "log", "roll", "input/aside", "relay", "scramble"} {
+	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger", "race", "log", "roll", "input/aside", "relay", "scramble", "refill"} {
 		err = errors.Join(err, makeDir(m.path(dir)))
 	}
 	err = errors.Join(err, plant(m.path(scrambled), 0))
@@ -89,6 +89,10 @@ func (l *load) run(rate int) {
 	l.repeat(onTheBeat(inputPeriod, 0), func() { l.clients.Go(l.stockInputs) })
 	l.repeat(about(5*time.Millisecond), l.consultInput)
 	l.repeat(onTheBeat(inputPeriod, inputPeriod/2), l.changeInput)
+	for subject, refills := range map[string]pace{"refill/busy": about(200 * time.Millisecond), "refill/calm": onTheBeat(calmPeriod, 0)} {
+		l.repeat(refills, func() { l.refill(subject) })
+		l.repeat(about(5*time.Millisecond), func() { l.sample(subject) })
+	}
 	l.repeat(about(200*time.Millisecond), l.scramble)
 	for _, still := range []time.Duration{0, 0, 3 * time.Second, 12 * time.Second, 12 * time.Second} {
 		l.repeat(about(time.Second), func() { l.runRelay(still) })
