@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/paddockfs/paddock/internal/store/host"
@@ -26,8 +27,14 @@ type generation struct {
 	values map[Key]version
 	// writes is in the order of their entries.
 	writes []write
-	bytes  int
+	// stems has the last write to the keys that begin alike, counting from 1.
+	stems map[Key]int
+	bytes int
 }
+
+// stemBytes is a partition, a table and a number. Nearly every scan keeps to one stem,
+// such as a file's extents, and need not be compared with the writes to any other.
+const stemBytes = 2 + 1 + 8
 
 // A version is a key's newest value, and the entry that wrote it. That is zero if the value was read from the disk.
 type version struct {
@@ -38,14 +45,16 @@ type version struct {
 type write struct {
 	key Key
 	version
+	// previous is the generation's write before it to the same stem, counting from 1.
+	previous int
 }
 
 // versionOverhead is roughly what remembering a key costs, besides the key and its value.
-const versionOverhead = 120
+const versionOverhead = 160
 
 func (w *window) remember(k Key, v version) {
 	if w.young.values == nil {
-		w.young.values = map[Key]version{}
+		w.young.values, w.young.stems = map[Key]version{}, map[Key]int{}
 	}
 	w.young.values[k] = v
 	w.young.bytes += len(k) + len(v.value) + versionOverhead
@@ -79,7 +88,9 @@ func (w *window) fill(k Key, value []byte, at host.Seq) {
 
 func (w *window) write(k Key, value []byte, seq host.Seq) {
 	w.remember(k, version{value, seq})
-	w.young.writes, w.latest = append(w.young.writes, write{k, version{value, seq}}), seq
+	g := &w.young
+	g.writes = append(g.writes, write{k, version{value, seq}, g.stems[stemOf(k)]})
+	g.stems[stemOf(k)], w.latest = len(g.writes), seq
 }
 
 func (w *window) isFull() bool { return w.young.bytes >= w.generationBytes }
@@ -94,7 +105,8 @@ func (w *window) age(keep host.Seq) {
 	}
 	clear(w.old.values)
 	clear(w.old.writes)
-	w.old, w.young = w.young, generation{values: w.old.values, writes: w.old.writes[:0]}
+	clear(w.old.stems)
+	w.old, w.young = w.young, generation{values: w.old.values, stems: w.old.stems, writes: w.old.writes[:0]}
 }
 
 // overwriter returns the last entry, no later than through, that may have written
@@ -110,15 +122,8 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 			return 0
 		}
 	}
-	for _, writes := range [][]write{w.young.writes, w.old.writes} {
-		for _, written := range slices.Backward(writes) {
-			if written.seq <= r.At {
-				break
-			}
-			if written.seq <= through && r.covers(written.key) {
-				return written.seq
-			}
-		}
+	for written := range w.since(r, through) {
+		return written.seq
 	}
 	if r.At < w.floor {
 		return w.floor
@@ -128,15 +133,41 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 
 // between returns, as changes in their order, the writes to what r reads that come after r.At and no later than through.
 func (w *window) between(r read, through host.Seq) (changes []change) {
-	for _, writes := range [][]write{w.young.writes, w.old.writes} {
-		for i := len(writes) - 1; i >= 0 && writes[i].seq > r.At; i-- {
-			if written := &writes[i]; written.seq <= through && r.covers(written.key) {
-				changes = append(changes, change{Key: written.key, Value: written.value})
-			}
-		}
+	for written := range w.since(r, through) {
+		changes = append(changes, change{Key: written.key, Value: written.value})
 	}
 	slices.Reverse(changes)
 	return changes
 }
+
+// since yields, latest first, the writes to what r reads that come after r.At and no later than through.
+func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
+	return func(yield func(*write) bool) {
+		stem, narrow := r.stem()
+		for _, g := range []*generation{&w.young, &w.old} {
+			n := len(g.writes)
+			if narrow {
+				n = g.stems[stem]
+			}
+			for n > 0 && g.writes[n-1].seq > r.At {
+				written := &g.writes[n-1]
+				if written.seq <= through && r.covers(written.key) && !yield(written) {
+					return
+				}
+				if n--; narrow {
+					n = written.previous
+				}
+			}
+		}
+	}
+}
+
+// stem returns the stem of the first key that r reads, and whether all the others have it too.
+func (r read) stem() (_ Key, shared bool) {
+	stem := stemOf(r.From)
+	return stem, r.To == "" || len(stem) == stemBytes && r.To <= Prefix(stem).To
+}
+
+func stemOf(k Key) Key { return k[:min(len(k), stemBytes)] }
 
 func (r read) covers(k Key) bool { return k == r.From || r.From < k && k < r.To }

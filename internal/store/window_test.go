@@ -1,0 +1,46 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/paddockfs/paddock/internal/store/host"
+)
+
+func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	key := func() Key {
+		k := []byte("\x00\x01tabcdef")
+		for range random.IntN(5) { // so that keys end before, at and after the end of a stem
+			k = append(k, "\x00\x01\xff"[random.IntN(3)])
+		}
+		return Key(k)
+	}
+	var w window
+	var all []write
+	for seq := host.Seq(1); seq <= 400; seq++ {
+		if seq%150 == 0 {
+			w.age(seq)
+		}
+		all = append(all, write{key: key(), version: version{seq: seq}})
+		w.write(all[seq-1].key, nil, seq)
+	}
+	for range 5000 {
+		r := read{From: key(), At: w.floor + host.Seq(random.IntN(200))}
+		r.To = []Key{"", key(), Prefix(r.From).To, Prefix(stemOf(r.From)).To}[random.IntN(4)]
+		through := r.At + host.Seq(random.IntN(200))
+		var got, want []host.Seq
+		for written := range w.since(r, through) {
+			got = append(got, written.seq)
+		}
+		for _, written := range slices.Backward(all) {
+			if r.At < written.seq && written.seq <= through && r.covers(written.key) {
+				want = append(want, written.seq)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("%q to %q, after %d and through %d: got %v, want %v", r.From, r.To, r.At, through, got, want)
+		}
+	}
+}
