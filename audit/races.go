@@ -17,7 +17,11 @@ import (
 const (
 	frameEvery = 3 * time.Second
 	frameSize  = 8 << 20
-	logStill   = 4 * time.Second
+
+	refillEvery = 250 * time.Millisecond
+	refillLead  = 10 * time.Millisecond // by which readers open a file before it is rewritten
+
+	logStill = 4 * time.Second
 )
 
 // publishFrame begins one long write exactly on the beat, which is when stop-mount strikes.
@@ -68,6 +72,11 @@ func (l *load) signRoll() {
 	}))
 }
 
+// calmRefill names the file whose turn it will be after a while. Each lies still between its turns.
+func calmRefill(after time.Duration) string {
+	return fmt.Sprint("refill/", (time.Duration(now())+after)%calmPeriod/refillEvery)
+}
+
 // refill rewrites a file as a shell's > does, to a new length and with no zero byte.
 func (l *load) refill(subject string) {
 	l.change(opOther, subject, absent, func(path string) error {
@@ -84,7 +93,7 @@ func (l *load) sample(subject string) {
 		}
 		defer unix.Close(fd)
 		b := make([]byte, 32<<10)
-		for range 10 {
+		for end := time.Now().Add(4 * refillLead); time.Now().Before(end); {
 			n, err := unix.Pread(fd, b, 0)
 			if err != nil {
 				return err
@@ -92,7 +101,7 @@ func (l *load) sample(subject string) {
 			if i := bytes.IndexByte(b[:n], 0); i >= 0 {
 				return fmt.Errorf("%w: a zero at %d of %d", errGarbled, i, n)
 			}
-			time.Sleep(time.Millisecond)
+			time.Sleep(200 * time.Microsecond)
 		}
 		return nil
 	})

@@ -89,10 +89,10 @@ func (l *load) run(rate int) {
 	l.repeat(onTheBeat(inputPeriod, 0), func() { l.clients.Go(l.stockInputs) })
 	l.repeat(about(5*time.Millisecond), l.consultInput)
 	l.repeat(onTheBeat(inputPeriod, inputPeriod/2), l.changeInput)
-	for subject, refills := range map[string]pace{"refill/busy": about(200 * time.Millisecond), "refill/calm": onTheBeat(calmPeriod, 0)} {
-		l.repeat(refills, func() { l.refill(subject) })
-		l.repeat(about(5*time.Millisecond), func() { l.sample(subject) })
-	}
+	l.repeat(about(200*time.Millisecond), func() { l.refill("refill/busy") })
+	l.repeat(about(5*time.Millisecond), func() { l.sample("refill/busy") })
+	l.repeat(onTheBeat(refillEvery, 0), func() { l.refill(calmRefill(0)) })
+	l.repeat(onTheBeat(refillEvery, refillLead), func() { l.sample(calmRefill(refillLead)) })
 	l.repeat(about(200*time.Millisecond), l.scramble)
 	for _, still := range []time.Duration{0, 0, 3 * time.Second, 12 * time.Second, 12 * time.Second} {
 		l.repeat(about(time.Second), func() { l.runRelay(still) })
