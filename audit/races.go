@@ -72,6 +72,16 @@ func (l *load) signRoll() {
 	}))
 }
 
+// flicker and openFlickering race a symbolic link that comes and goes against opens that would create its name.
+func (l *load) flicker() {
+	l.change(opOther, "race/flicker", absent, unlink)
+	l.change(opOther, "race/flicker", absent, func(path string) error {
+		return refusedIf(unix.EEXIST, unix.Symlink("target", path))
+	})
+}
+
+func (l *load) openFlickering() { l.change(opOther, "race/flicker", absent, touch) }
+
 // calmRefill names the file whose turn it will be after a while. Each lies still between its turns.
 func calmRefill(after time.Duration) string {
 	return fmt.Sprint("refill/", (time.Duration(now())+after)%calmPeriod/refillEvery)

@@ -93,6 +93,8 @@ func (l *load) run(rate int) {
 	l.repeat(about(5*time.Millisecond), func() { l.sample("refill/busy") })
 	l.repeat(onTheBeat(refillEvery, 0), func() { l.refill(calmRefill(0)) })
 	l.repeat(onTheBeat(refillEvery, refillLead), func() { l.sample(calmRefill(refillLead)) })
+	l.repeat(about(50*time.Millisecond), l.flicker)
+	l.repeat(about(10*time.Millisecond), l.openFlickering)
 	l.repeat(about(200*time.Millisecond), l.scramble)
 	for _, still := range []time.Duration{0, 0, 3 * time.Second, 12 * time.Second, 12 * time.Second} {
 		l.repeat(about(time.Second), func() { l.runRelay(still) })
