@@ -298,3 +298,8 @@ Found in review, by reading. Each then failed a test.
 - `O_CREAT` of a file that had grown under a cached reader skipped the wait for its size, and `SEEK_END` gave the old end.
 - After an unlink that the kernel refused by itself, that thread got `ESTALE` for the next directory that it looked up.
 - Reading the caller's path touched the page after it, which could belong to a file in the same mount. A mount that was killed just then would never have ended. We tested the touch, not the hang.
+
+## A create gave `ESTALE` while a symbolic link came and went
+
+Found by the independent check (seed 11), and then in 120 of 3,335 opens by a directed test. A create that finds a link gives `ESTALE`, so that the kernel
+walks the path again. The link was gone for that walk and back for the second create, and the kernel has only one retry. The retry is now shown the link that the create found (`mount/retries.go`).

@@ -65,8 +65,14 @@ func Wants(flags int) (want uint32) {
 	return want
 }
 
+// An OccupiedError is an ESTALE: the name must be looked up again, because of what has it.
+type OccupiedError struct{ By api.Attr }
+
+func (OccupiedError) Error() string { return "the name is not a file's" }
+func (OccupiedError) Unwrap() error { return syscall.ESTALE }
+
 // Create is open(2) with O_CREAT. Without O_EXCL it opens the file that has the name
-// already. If that is neither a file nor a directory, it fails with ESTALE: look the name up again.
+// already. If that is neither a file nor a directory, it fails with an OccupiedError.
 func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name string, permissions uint32, flags int) (*Handle, error) {
 	under, err := c.live(ctx)
 	if err = cmp.Or(err, c.mayChange(who)); err != nil {
@@ -83,7 +89,7 @@ func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name
 	case kind == syscall.S_IFDIR:
 		return nil, syscall.EISDIR
 	case kind != syscall.S_IFREG:
-		return nil, syscall.ESTALE
+		return nil, OccupiedError{reply.Attr}
 	case reply.Found:
 		return c.Open(ctx, who, reply.Attr.Inode, flags)
 	}

@@ -37,6 +37,7 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	fs.retries.renew(r.thread())
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
 		if err = fs.awaitSize(r.ctx, handle.LastAttr()); err == nil {
@@ -53,14 +54,19 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 
 func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())
 	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
 	if err == nil {
 		err = fs.created(handle, in.Flags, place{in.NodeId, name}, out)
 	}
 	if errors.Is(err, syscall.ESTALE) {
-		fs.trails.doubt(r.thread(), schema.Link{Dir: r.inode, Name: name})
+		fs.trails.doubt(r.thread(), link)
 	}
-	return r.endChange(err)
+	status := r.endChange(err)
+	if occupied, ok := errors.AsType[client.OccupiedError](err); ok && first {
+		fs.retries.expect(r.thread(), link, &occupied.By)
+	}
+	return status
 }
 
 // created gives up a file that was there already if its size must be waited for, which

@@ -27,6 +27,7 @@ type filesystem struct {
 
 	// What the kernel believes of names.
 	nodes   *nodes
+	retries retries
 	trails  trails
 	linked  linked
 	stacked atomic.Bool // see noteStacking
@@ -51,6 +52,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		threads:       proc.NewThreads(),
 		nodes:         newNodes(),
 		trails:        newTrails(),
+		retries:       newRetries(),
 		linked:        newLinked(),
 		pages:         newPages(),
 		sizes:         newSizes(),

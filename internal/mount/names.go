@@ -24,7 +24,11 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		}
 		answer, err = fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	}
-	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: schema.Link{Dir: r.inode, Name: name}})
+	link := schema.Link{Dir: r.inode, Name: name}
+	if occupant := fs.retries.follow(r.thread(), link, answer.IsDir()); occupant != nil && errors.Is(err, syscall.ENOENT) {
+		answer, err = client.Answer{Attr: *occupant}, nil
+	}
+	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: link})
 	switch {
 	case errors.Is(err, syscall.ENOENT):
 		fs.nodes.emptied(at)

@@ -183,3 +183,22 @@ func TestAStatBesideATruncationShowsNoReplacedSize(t *testing.T) {
 		}
 	}
 }
+
+func TestCreateSucceedsWhileASymbolicLinkComesAndGoesAtItsName(t *testing.T) {
+	c := clustertest.Start(t)
+	var done atomic.Bool
+	var linker sync.WaitGroup
+	defer linker.Wait()
+	defer done.Store(true)
+	linker.Go(func() {
+		for !done.Load() {
+			syscall.Unlink(c.Mount(2, "latest"))
+			syscall.Symlink("log", c.Mount(2, "latest"))
+		}
+	})
+	for range 1000 {
+		fd, err := syscall.Open(c.Mount(1, "latest"), syscall.O_WRONLY|syscall.O_CREAT|syscall.O_APPEND|syscall.O_CLOEXEC, 0o644)
+		must(t, err)
+		must(t, syscall.Close(fd))
+	}
+}

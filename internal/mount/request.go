@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"log/slog"
 	"syscall"
 	"time"
 
@@ -21,7 +20,7 @@ type request struct {
 	ctx    *signalWatch
 	inode  paddock.Inode
 	caller client.Caller
-	log    *slog.Logger
+	fs     *filesystem
 }
 
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {
@@ -30,7 +29,7 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 		ctx:    &signalWatch{caller: caller, interrupted: interrupted, began: time.Now()},
 		inode:  fs.nodes.inode(header.NodeId),
 		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.Groups, Within: caller.Within},
-		log:    fs.log,
+		fs:     fs,
 	}
 }
 
@@ -52,8 +51,11 @@ func (r *request) end(err error) fuse.Status {
 func (r *request) endChange(err error) fuse.Status {
 	r.ctx.stop()
 	errno := paddock.Errno(err)
-	if errno == syscall.EIO {
-		r.log.Warn("a call failed", "inode", r.inode, "error", err)
+	switch errno {
+	case syscall.EIO:
+		r.fs.log.Warn("a call failed", "inode", r.inode, "error", err)
+	case syscall.ESTALE:
+		r.fs.retries.spend(r.thread())
 	}
 	return fuse.Status(errno)
 }

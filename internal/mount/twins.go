@@ -32,5 +32,6 @@ func (fs *filesystem) refusesTwin(node uint64, by proc.Thread) bool {
 		return false
 	}
 	fs.trails.end(by)
+	fs.retries.spend(by)
 	return true
 }
