@@ -92,3 +92,22 @@ The stress also got `ESTALE` from about one `link` in a thousand, and from a few
 | Two tests of reclaiming wait a second before they measure the disks. | Yes. | They had become wrong: the release of primed chunks passed for freed space. The baseline is now lower, and the bounds are the same. |
 | `TestABusyServerTrimsSoon…` takes its second arena's chunk before it measures. | Yes. | Both outcomes are still demanded, so nothing else can pass for a trim. |
 | Random calls: `usesHeld`. | Stricter. | `86fbc2d` restored only the four files that are opened at the start. Two mounts now open files all over the tree again. They do not compare what is done *through* those files, which rightly may differ before a sync. |
+
+## The last changes
+
+A fourth reviewer, who wrote none of them, read these at `a64401e`. Each finding failed a directed test, and was not fixed at that commit.
+
+| Part | Orders of events that were followed through | Found |
+|---|---|---|
+| Short reads of pages (`6e9c186`, `b9dcf9a`) | Shrinking twice, visitors that sleep on the read, a size that is forgotten. | **Zeros for data.** `sizes` forgets a file once 16,384 others have been used, even if it is open. A truncation elsewhere, beside renames here, then gave zeros to 19 of 20 `sendfile`s and 2 of 20 `pread`s, and to none while the file was remembered. |
+| An open's retry (`a64401e`) | Retries that go elsewhere or never come. Other threads at the name. `O_EXCL`, `O_NOFOLLOW`, special files. | No wrong answer, but `ESTALE` remains: in 125 of 2,000 opens whose path leads through a link to the directory, and in 11 if the link points out of the mount. The plain case had none. |
+| Shelves on the way in (`6aba8b0`, `7c2ac34`) | Fetches side by side, recalls that overtake them, a watch that ends under them, notices that are skipped. | Nothing stale. **An endless look-up, after damage:** if a cached entry names a directory whose inode is lost, and the parent's inode is not cached, `Walk` and `enter` call each other for ever. |
+| Stems in the window (`b38d28d`) | Short keys, stems that end in `0xff`, ranges over several stems, generations that are used again. | Nothing, by reading. |
+
+| Test and change | As strict? | Verdict |
+|---|---|---|
+| The audit has relays, a scramble, still inputs, refills and more races. | Stricter. | The judge lost no rule. After seed 11 failed, the system was changed, and the audit only gained a race that aims at that failure. |
+| It does not judge the offset of an append that had no lock, or count one among the locks that a fault frees. | Yes. | Only the new kind of append is meant. It must still be whole, and there exactly once. The count is a figure and not a rule. |
+| Half of its paths are absolute, and their errors become `ENOTCONN` once the mount has gone. | Yes. | That is still an error, excused only on a mount that was hurt. Garbled data is never excused. |
+| Its one calm refill became many, each opened just before it is rewritten. | Yes in its check. | It meets the moment more often, but no longer reads one still file without a break. |
+| A quarter of the load's libraries rest for 10.2 s, and not 3.2 s. | Yes in its checks. **Thinner.** | They now reach the fetch on the way in, but fewer are visited in a minute. |
