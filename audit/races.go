@@ -18,8 +18,10 @@ const (
 	frameEvery = 3 * time.Second
 	frameSize  = 8 << 20
 
-	refillEvery = 250 * time.Millisecond
-	refillLead  = 10 * time.Millisecond // by which readers open a file before it is rewritten
+	refillLittle = 20000
+	refillMost   = 3 << 20
+	refillEvery  = 250 * time.Millisecond
+	refillLead   = 15 * time.Millisecond // by which readers open a file before it is rewritten
 
 	logStill = 4 * time.Second
 )
@@ -84,25 +86,45 @@ func (l *load) openFlickering() { l.change(opOther, "race/flicker", absent, touc
 
 // calmRefill names the file whose turn it will be after a while. Each lies still between its turns.
 func calmRefill(after time.Duration) string {
-	return fmt.Sprint("refill/", (time.Duration(now())+after)%calmPeriod/refillEvery)
+	return fmt.Sprint("refill/", int64((time.Duration(now())+after)%calmPeriod/refillEvery))
 }
 
 // refill rewrites a file as a shell's > does, to a new length and with no zero byte.
-func (l *load) refill(subject string) {
+func (l *load) refill(subject string, most int) {
 	l.change(opOther, subject, absent, func(path string) error {
-		return writeFile(path, unix.O_CREAT|unix.O_TRUNC, bytes.Repeat([]byte{'x'}, 1+rand.N(20000)))
+		return writeFile(path, unix.O_CREAT|unix.O_TRUNC, bytes.Repeat([]byte{'x'}, 1+rand.N(most)))
+	})
+}
+
+func openAndClose(path string) error {
+	fd, err := unix.Open(path, unix.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// watchSize stats and opens such a file for a moment, as other programs may while one reads it.
+func (l *load) watchSize(subject string) {
+	l.change(opOther, subject, absent, func(path string) (err error) {
+		for end := time.Now().Add(4 * refillLead); err == nil && time.Now().Before(end); {
+			if _, err = getSize(path); err == nil {
+				err = openAndClose(path)
+			}
+		}
+		return refusedIf(unix.ENOENT, err)
 	})
 }
 
 // sample reads such a file for a moment. A read may span two versions, but neither has zeros.
-func (l *load) sample(subject string) {
+func (l *load) sample(subject string, most int, rest time.Duration) {
 	l.change(opOther, subject, absent, func(path string) error {
 		fd, err := unix.Open(path, unix.O_RDONLY, 0)
 		if err != nil {
 			return refusedIf(unix.ENOENT, err)
 		}
 		defer unix.Close(fd)
-		b := make([]byte, 32<<10)
+		b := make([]byte, most)
 		for end := time.Now().Add(4 * refillLead); time.Now().Before(end); {
 			n, err := unix.Pread(fd, b, 0)
 			if err != nil {
@@ -111,7 +133,7 @@ func (l *load) sample(subject string) {
 			if i := bytes.IndexByte(b[:n], 0); i >= 0 {
 				return fmt.Errorf("%w: a zero at %d of %d", errGarbled, i, n)
 			}
-			time.Sleep(200 * time.Microsecond)
+			time.Sleep(rest)
 		}
 		return nil
 	})

@@ -89,10 +89,7 @@ func (l *load) run(rate int) {
 	l.repeat(onTheBeat(inputPeriod, 0), func() { l.clients.Go(l.stockInputs) })
 	l.repeat(about(5*time.Millisecond), l.consultInput)
 	l.repeat(onTheBeat(inputPeriod, inputPeriod/2), l.changeInput)
-	l.repeat(about(200*time.Millisecond), func() { l.refill("refill/busy") })
-	l.repeat(about(5*time.Millisecond), func() { l.sample("refill/busy") })
-	l.repeat(onTheBeat(refillEvery, 0), func() { l.refill(calmRefill(0)) })
-	l.repeat(onTheBeat(refillEvery, refillLead), func() { l.sample(calmRefill(refillLead)) })
+	l.shareRefills()
 	l.repeat(about(50*time.Millisecond), l.flicker)
 	l.repeat(about(10*time.Millisecond), l.openFlickering)
 	l.repeat(about(200*time.Millisecond), l.scramble)
@@ -150,6 +147,20 @@ func (l *load) share(k kind, subject string, changes pace) {
 			l.write(subject, k.set)
 		}
 	}))
+}
+
+func (l *load) shareRefills() {
+	l.repeat(about(200*time.Millisecond), func() { l.refill("refill/busy", refillLittle) })
+	l.repeat(about(5*time.Millisecond), func() { l.sample("refill/busy", refillLittle, 200*time.Microsecond) })
+	l.repeat(onTheBeat(refillEvery, 0), func() {
+		if rand.N(4) == 0 { // Most mounts only read it.
+			l.refill(calmRefill(0), pick([]int{refillLittle, refillMost}))
+		}
+	})
+	l.repeat(onTheBeat(refillEvery, refillLead), func() { l.watchSize(calmRefill(refillLead)) })
+	for range 3 {
+		l.repeat(onTheBeat(refillEvery, refillLead), func() { l.sample(calmRefill(refillLead), refillMost, 0) })
+	}
 }
 
 // publisher makes new files, in place or by renaming, and deletes half of them later.
