@@ -303,3 +303,8 @@ Found in review, by reading. Each then failed a test.
 
 Found by the independent check (seed 11), and then in 120 of 3,335 opens by a directed test. A create that finds a link gives `ESTALE`, so that the kernel
 walks the path again. The link was gone for that walk and back for the second create, and the kernel has only one retry. The retry is now shown the link that the create found (`mount/retries.go`).
+
+## The zeros after a truncation came back in a file that had long been open
+
+Found in review, and then in 19 of 20 reads by a directed test. The mount remembered the sizes that it had told the kernel for only the last 16,384 files, open or not.
+A file that is open is now never forgotten (`mount/sizes.go`).

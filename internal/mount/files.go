@@ -108,6 +108,7 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 	if fs.pages.keep(f) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
+	fs.sizes.opened(handle.Inode())
 	out.Fh = fs.files.add(f)
 }
 
@@ -206,6 +207,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return // a visitor's
 	}
 	fs.pages.closed(f)
+	fs.sizes.closed(f.Inode())
 	if f.padded {
 		fs.growth.closed(f.Inode())
 	}

@@ -78,28 +78,60 @@ func openSeesGrowthBesideReaders(t *testing.T, here, there string) {
 	expectContent(t, scratch, "copy", []byte("oldnew"))
 }
 
-// Renames keep the kernel from believing a short read, and sendfile(2) asks for no size first.
 func truncationElsewhereLeavesNoZeros(t *testing.T, here, there string) {
-	scratch := t.TempDir()
 	for round := range 20 {
-		name := fmt.Sprint(round)
-		putStill(t, there, name, []byte("kept, and cut off"))
-		reader, copied := open(t, here, name, os.O_RDONLY), open(t, scratch, name, os.O_CREATE|os.O_WRONLY)
-		must(t, os.Truncate(filepath.Join(there, name), int64(len("kept"))))
-		time.Sleep(100 * time.Millisecond) // an open file may lag by so much
-		var done atomic.Bool
-		var renamer sync.WaitGroup
-		renamer.Go(func() {
-			for from, to := reader.Name(), reader.Name()+"~"; !done.Load(); from, to = to, from {
-				syscall.Rename(from, to)
+		expectNoZerosAfterTruncation(t, openStill(t, here, there, fmt.Sprint(round)), there)
+	}
+}
+
+func TestATruncationLeavesNoZerosInAFileThatHasLongBeenOpen(t *testing.T) {
+	c := clustertest.Start(t)
+	var readers []*os.File
+	for round := range 10 {
+		readers = append(readers, openStill(t, c.Mount(1), c.Mount(2), fmt.Sprint(round)))
+	}
+	var makers sync.WaitGroup
+	for maker := range 32 { // more files in all than the mount remembers sizes of
+		makers.Go(func() {
+			dir := c.Mount(1, fmt.Sprint("maker", maker))
+			err := os.Mkdir(dir, 0o755)
+			for i := 0; i < 530 && err == nil; i++ {
+				err = os.WriteFile(filepath.Join(dir, fmt.Sprint(i)), nil, 0o644)
+			}
+			if err != nil {
+				t.Error(err)
 			}
 		})
-		_, err := unix.Sendfile(int(copied.Fd()), int(reader.Fd()), nil, 100)
-		done.Store(true)
-		renamer.Wait()
-		must(t, err)
-		expectContent(t, scratch, name, []byte("kept"))
 	}
+	makers.Wait()
+	for _, reader := range readers {
+		expectNoZerosAfterTruncation(t, reader, c.Mount(2))
+	}
+}
+
+func openStill(t *testing.T, here, there, name string) *os.File {
+	putStill(t, there, name, []byte("kept, and cut off"))
+	return open(t, here, name, os.O_RDONLY)
+}
+
+// Renames keep the kernel from believing a short read, and sendfile(2) asks for no size first.
+func expectNoZerosAfterTruncation(t *testing.T, reader *os.File, there string) {
+	scratch, name := t.TempDir(), filepath.Base(reader.Name())
+	copied := open(t, scratch, name, os.O_CREATE|os.O_WRONLY)
+	must(t, os.Truncate(filepath.Join(there, name), int64(len("kept"))))
+	time.Sleep(100 * time.Millisecond) // an open file may lag by so much
+	var done atomic.Bool
+	var renamer sync.WaitGroup
+	renamer.Go(func() {
+		for from, to := reader.Name(), reader.Name()+"~"; !done.Load(); from, to = to, from {
+			syscall.Rename(from, to)
+		}
+	})
+	_, err := unix.Sendfile(int(copied.Fd()), int(reader.Fd()), nil, 100)
+	done.Store(true)
+	renamer.Wait()
+	must(t, err)
+	expectContent(t, scratch, name, []byte("kept"))
 }
 
 func keptMtimeHidesNoOverwrite(t *testing.T, here, there string) {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,37 +25,62 @@ const (
 	maxPeeks = 8
 )
 
-// sizes knows, for the files that were lately in use, the least and the greatest size that the kernel may hold.
+// sizes knows, for the files that are open or were lately in use, the least and the greatest size that the kernel may hold.
 //
 // During a truncation or an allocation, Linux 7.3 gives stat(2) the lesser of our answer and the size that
 // it holds, which another node may have replaced long ago. Such a call may begin just after we have
 // answered. So an answer that the kernel might lower waits until the kernel is seen to be up to date.
 type sizes struct {
-	mu    sync.Mutex
-	files *simplelru.LRU[paddock.Inode, toldSize]
+	mu sync.Mutex
+	// busy has the files that are open or being resized. Their reads depend on it, so none may be forgotten.
+	busy map[paddock.Inode]toldSize
+	idle *simplelru.LRU[paddock.Inode, toldSize]
 }
 
 type toldSize struct {
 	least, most uint64
 	version     uint64 // the newest that was told
 	resizes     int    // that are under way, and may yet leave any size
+	handles     int
 }
 
 func newSizes() *sizes {
-	files, _ := simplelru.NewLRU[paddock.Inode, toldSize](sizesRemembered, nil) // fails only for a size below 1
-	return &sizes{files: files}
+	idle, _ := simplelru.NewLRU[paddock.Inode, toldSize](sizesRemembered, nil) // fails only for a size below 1
+	return &sizes{busy: map[paddock.Inode]toldSize{}, idle: idle}
 }
 
 // update takes a file that is not remembered to have that size.
 func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	told, known := s.files.Get(inode)
+	told, known := s.busy[inode]
+	if !known {
+		told, known = s.idle.Peek(inode)
+	}
 	if !known {
 		told.least = size
 	}
 	change(&told)
-	s.files.Add(inode, told)
+	if told.handles > 0 || told.resizes > 0 {
+		s.idle.Remove(inode)
+		s.busy[inode] = told
+	} else {
+		delete(s.busy, inode)
+		s.idle.Add(inode, told)
+	}
+}
+
+// opened keeps the file remembered until it is closed. If it has been forgotten already, the kernel may hold any size.
+func (s *sizes) opened(inode paddock.Inode) {
+	s.update(inode, math.MaxUint64, func(t *toldSize) {
+		if t.handles++; t.least == math.MaxUint64 {
+			t.least, t.most = 0, math.MaxUint64
+		}
+	})
+}
+
+func (s *sizes) closed(inode paddock.Inode) {
+	s.update(inode, 0, func(t *toldSize) { t.handles-- })
 }
 
 func (s *sizes) told(attr *api.Attr) {
