@@ -42,11 +42,12 @@ func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
 // here at each use, so replacing a file never has to wait for a kernel.
 func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
 	answer, hit, err := c.WalkCached(who, dir, name)
+	// The directory may have to be entered, and then its child. No more fetches would find an inode that is lost.
+	for entered := 0; !hit && entered < 2 && c.enter(dir, name); entered++ {
+		answer, hit, err = c.WalkCached(who, dir, name)
+	}
 	if hit {
 		return answer, err
-	}
-	if c.enter(dir, name) {
-		return c.Walk(ctx, who, dir, name)
 	}
 	request := &api.LookupRequest{Dir: dir, Name: name, TrustClocks: !c.config.NoCache}
 	attr, err := askAs(ctx, c, who, dir.Partition(), api.Lookup, request, &request.Caller)

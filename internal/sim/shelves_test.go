@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -228,6 +229,32 @@ func TestReplacedInputIsCachedAgainAtOnceUnlessThatKeepsHappening(t *testing.T) 
 			if n := c.lookupsIn(func() { browse(b, book(0), book(0), book(0)) }); n != want {
 				c.Errorf("%d look-ups reached a server, not %d", n, want)
 			}
+		}
+	})
+}
+
+func TestLookUpOfADirectoryWhoseInodeIsLostFails(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.Must(errors.Join(a.Mkdir("lib"), a.Mkdir("lib/sub")))
+		lib, sub := c.inodeOf(a, "lib"), c.inodeOf(a, "lib/sub")
+		c.publish(a, "lib/file")
+		time.Sleep(time.Minute)
+		browse(b, "lib/file")
+		var record []byte
+		c.Tamper(sub.Partition(), func(tx store.Tx) {
+			record = bytes.Clone(tx.Get(schema.InodeKey(sub)))
+			tx.Delete(schema.InodeKey(sub))
+		})
+		defer c.Tamper(sub.Partition(), func(tx store.Tx) { tx.Put(schema.InodeKey(sub), record) })
+		c.Must(a.Chmod("lib", 0o775))
+		var fetches atomic.Int64
+		defer c.Watch(func(a Answer) {
+			if a.Method == grant.FetchShelf.Name && fetches.Add(1) == 1000 {
+				panic("the look-up goes round for ever, and heeds no context")
+			}
+		})()
+		if _, err := b.kernel.Load().lookUp(lib, "sub"); err == nil {
+			c.Errorf("the lost directory was found")
 		}
 	})
 }
