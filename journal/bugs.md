@@ -308,3 +308,15 @@ walks the path again. The link was gone for that walk and back for the second cr
 
 Found in review, and then in 19 of 20 reads by a directed test. The mount remembered the sizes that it had told the kernel for only the last 16,384 files, open or not.
 A file that is open is now never forgotten (`mount/sizes.go`).
+
+## A look-up went round for ever at a directory whose inode was lost
+
+Found in review, on a filesystem that had been damaged on purpose. The client fetched the directory, found no inode in its cache, and began again. It now fetches twice at most, and then asks a server.
+
+## A create still gave `ESTALE` while a symbolic link came and went
+
+Showing the retry the link was not enough. A review got the error in 125 of 2,000 opens through a linked directory, which is no straight walk back to the name,
+and in 11 of 2,000 with a link out of the mount, after which we cannot tell a first try from a second. The independent check (seed 12) got it 4 times with four mounts making the link.
+There, we think, another thread had put a node at the name, so that the kernel looked twice and only the first look was shown the link.
+To go on showing it could give a later call a link that has gone. So a create that may be the last now follows the link itself, or waits for it to go (`createPastLink`).
+A link that was freed between its look-up and its reading also spent the retry. It is now read from the look-up's answer. [docs/posix.md](../docs/posix.md) says what remains.

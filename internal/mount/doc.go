@@ -22,7 +22,7 @@
 //	trails.go    each thread's last look-ups, for twins and preludes
 //	twins.go     a second node for a file, so that only one of two racing renames succeeds
 //	preludes.go  the look-up before a create, rename or unlink is answered without a server
-//	retries.go   the kernel's second try at a create is shown the symbolic link that stopped the first
+//	retries.go   the kernel's second try at a create is shown the symbolic link that stopped the first, or gets past it
 //	links.go     a spare name in a file's count, so that link(2) is not refused unasked
 //
 // # The kernel keeps pages and sizes that another mount has made stale

@@ -56,6 +56,9 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	r := fs.begin(cancel, &in.InHeader)
 	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())
 	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
+	if found := linkIn(err); found != nil && !first {
+		handle, err = fs.createPastLink(&r, in, name, found)
+	}
 	if err == nil {
 		err = fs.created(handle, in.Flags, place{in.NodeId, name}, out)
 	}

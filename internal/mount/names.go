@@ -28,7 +28,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if occupant := fs.retries.follow(r.thread(), link, answer.IsDir()); occupant != nil && errors.Is(err, syscall.ENOENT) {
 		answer, err = client.Answer{Attr: *occupant}, nil
 	}
-	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: link})
+	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: link, target: answer.Target})
 	switch {
 	case errors.Is(err, syscall.ENOENT):
 		fs.nodes.emptied(at)
@@ -134,5 +134,8 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	r := fs.begin(cancel, in)
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
+	if seen := fs.trails.of(r.thread()).latest; errors.Is(err, syscall.ESTALE) && seen.inode == r.inode {
+		attr.Target, err = seen.target, nil // it was freed while the thread was held up, and a target never changes
+	}
 	return []byte(attr.Target), r.end(err)
 }

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock/internal/clustertest"
 )
 
@@ -200,5 +202,76 @@ func TestCreateSucceedsWhileASymbolicLinkComesAndGoesAtItsName(t *testing.T) {
 		fd, err := syscall.Open(c.Mount(1, "latest"), syscall.O_WRONLY|syscall.O_CREAT|syscall.O_APPEND|syscall.O_CLOEXEC, 0o644)
 		must(t, err)
 		must(t, syscall.Close(fd))
+	}
+}
+
+func TestCreateSucceedsWhereverAFlickeringLinkLeadsAndWhoeverMakesIt(t *testing.T) {
+	c := clustertest.Start(t)
+	must(t, os.Symlink("indirect", c.Mount(1, "via")))
+	for _, race := range []struct {
+		dir, through, target string
+		linkers              []int
+	}{
+		{"indirect", "via", "log", []int{2}},
+		{"outside", "outside", os.DevNull, []int{2}},
+		{"crowded", "crowded", "log", []int{1, 2, 2}},
+	} {
+		t.Run(race.dir, func(t *testing.T) {
+			must(t, os.Mkdir(c.Mount(1, race.dir), 0o755))
+			var done atomic.Bool
+			var linkers sync.WaitGroup
+			defer linkers.Wait()
+			defer done.Store(true)
+			for _, mount := range race.linkers {
+				linkers.Go(func() {
+					for name := c.Mount(mount, race.dir, "latest"); !done.Load(); {
+						syscall.Unlink(name)
+						syscall.Symlink(race.target, name)
+					}
+				})
+			}
+			for range 1000 {
+				fd, err := syscall.Open(c.Mount(1, race.through, "latest"), syscall.O_WRONLY|syscall.O_CREAT|syscall.O_APPEND|syscall.O_CLOEXEC, 0o644)
+				must(t, err)
+				must(t, syscall.Close(fd))
+			}
+		})
+	}
+}
+
+// A link that leads out of the mount leaves it unsure whether the thread's next create is a first try.
+func TestCreateGoesThroughALinkAfterAnOpenThatLeftTheMount(t *testing.T) {
+	c := clustertest.Start(t)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for round := range 5 {
+		out, in, target := fmt.Sprint("out", round), fmt.Sprint("in", round), fmt.Sprint("target", round)
+		must(t, errors.Join(os.Symlink(os.DevNull, c.Mount(2, out)), os.Symlink(target, c.Mount(2, in))))
+		put(t, c.Mount(1), out, nil)
+		if _, err := syscall.Open(c.Mount(1, in), syscall.O_WRONLY|syscall.O_CREAT|syscall.O_NOFOLLOW, 0o644); err != syscall.ELOOP {
+			t.Fatalf("with O_NOFOLLOW: %v", err)
+		}
+		must(t, errors.Join(os.Symlink(os.DevNull, c.Mount(2, out+"~")), os.Symlink(target, c.Mount(2, in+"~"))))
+		put(t, c.Mount(1), out+"~", nil)
+		put(t, c.Mount(1), in+"~", []byte("through"))
+		expectContent(t, c.Mount(2), target, []byte("through"))
+		if link, err := os.Lstat(c.Mount(1, in+"~")); err != nil || link.Mode().Type() != os.ModeSymlink {
+			t.Fatalf("the link is now %v, %v", link, err)
+		}
+	}
+}
+
+// The descriptor stands for an open that is held up between finding a link and reading it.
+func TestALinkThatWasJustFoundCanBeReadOnceItIsFreed(t *testing.T) {
+	c := clustertest.Start(t)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	must(t, os.Symlink("log", c.Mount(2, "latest")))
+	link := int(open(t, c.Mount(1), "latest", unix.O_PATH|unix.O_NOFOLLOW).Fd())
+	must(t, os.Remove(c.Mount(2, "latest")))
+	clustertest.Eventually(t, "the link is freed", func() bool { return unix.Fstat(link, new(unix.Stat_t)) != nil })
+	target := make([]byte, 10)
+	if n, err := unix.Readlinkat(link, "", target); err != nil || string(target[:n]) != "log" {
+		t.Fatalf("got %q, %v", target, err)
 	}
 }

@@ -27,6 +27,8 @@ type trail struct {
 type sighting struct {
 	inode paddock.Inode
 	name  schema.Link
+	// target is a symbolic link's.
+	target string
 	// presumed marks the answer to a prelude.
 	presumed bool
 }
