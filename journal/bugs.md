@@ -320,3 +320,9 @@ and in 11 of 2,000 with a link out of the mount, after which we cannot tell a fi
 There, we think, another thread had put a node at the name, so that the kernel looked twice and only the first look was shown the link.
 To go on showing it could give a later call a link that has gone. So a create that may be the last now follows the link itself, or waits for it to go (`createPastLink`).
 A link that was freed between its look-up and its reading also spent the retry. It is now read from the look-up's answer. [docs/posix.md](../docs/posix.md) says what remains.
+
+## A drain left a copy of an arena that had been dropped
+
+Found by the scrubber in three of seven long tortures (seeds 9014, 9110 and 9111), each during a drain. No data was at risk. We found two ways by reading, and have a test for
+each, but do not know which those runs met. An arena that was dropped after its old copy was unlisted, but before that was dismissed, was dropped only on the listed servers. And a
+merge that was under way went on writing after its copy was dropped. Dropping an arena that has ever moved now asks for a sweep of every server, and a drop ends a merge.

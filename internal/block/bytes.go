@@ -127,11 +127,16 @@ func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
 
 // restore writes bytes that came from another copy, over whatever is there. The
 // ranges are in order. They are held when it returns, and durably so after the next sync.
-func (v *volume) restore(arena paddock.ArenaID, ranges []Range, data []byte) error {
+// It fails if the copy that was enlisted at version has been dropped since.
+func (v *volume) restore(arena paddock.ArenaID, version uint64, ranges []Range, data []byte) error {
 	all := Range{ranges[0].From, ranges[len(ranges)-1].To}
 	v.mu.Lock()
 	h := v.claim(arena, all)
-	spans, err := v.place(arena, h, ranges...)
+	var spans []span
+	err := fmt.Errorf("arena %d was dropped here: %w", arena, paddock.ErrGone)
+	if h.version >= version {
+		spans, err = v.place(arena, h, ranges...)
+	}
 	v.mu.Unlock()
 
 	if err == nil {

@@ -64,7 +64,7 @@ func (s *server) mend(ctx context.Context, request *MendRequest) (*MendReply, er
 	if err != nil {
 		return nil, err
 	}
-	if err := s.volume.restore(piece.Arena, []Range{rangeOf(piece)}, data); err != nil {
+	if err := s.volume.restore(piece.Arena, 0, []Range{rangeOf(piece)}, data); err != nil {
 		return nil, err
 	}
 	s.metrics.mendedPieces.Inc()

@@ -23,7 +23,7 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 	reply := &MergeReply{}
 	for _, addr := range request.Sources {
 		for {
-			copied, err := s.mergeFrom(ctx, s.peers.To(addr), request.Arena)
+			copied, err := s.mergeFrom(ctx, s.peers.To(addr), request.Arena, request.Version)
 			if err != nil {
 				return nil, fmt.Errorf("arena %d from %s: %w", request.Arena, addr, err)
 			}
@@ -54,7 +54,7 @@ func (s *server) endMissedTenure(ctx context.Context, request *MergeRequest) err
 }
 
 // mergeFrom returns 0 once the peer has nothing that is missing here.
-func (s *server) mergeFrom(ctx context.Context, peer *wire.Client, arena paddock.ArenaID) (wantedBytes uint64, err error) {
+func (s *server) mergeFrom(ctx context.Context, peer *wire.Client, arena paddock.ArenaID, version uint64) (wantedBytes uint64, err error) {
 	theirs, err := Survey.Call(ctx, peer, &SurveyRequest{Arena: arena})
 	if err != nil {
 		return 0, err
@@ -74,7 +74,7 @@ func (s *server) mergeFrom(ctx context.Context, peer *wire.Client, arena paddock
 	for len(missing) > 0 {
 		var portion []Range
 		portion, missing = splitAfter(missing, MaxReadBytes)
-		if err := s.copyFrom(ctx, peer, &ArenaRanges{arena, portion}); err != nil {
+		if err := s.copyFrom(ctx, peer, &ArenaRanges{arena, portion}, version); err != nil {
 			return 0, err
 		}
 		wantedBytes += totalLength(portion)
@@ -82,7 +82,7 @@ func (s *server) mergeFrom(ctx context.Context, peer *wire.Client, arena paddock
 	return wantedBytes, nil
 }
 
-func (s *server) copyFrom(ctx context.Context, peer *wire.Client, wanted *ArenaRanges) error {
+func (s *server) copyFrom(ctx context.Context, peer *wire.Client, wanted *ArenaRanges, version uint64) error {
 	if err := s.pace.WaitN(ctx, int(totalLength(wanted.Ranges))); err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *server) copyFrom(ctx context.Context, peer *wire.Client, wanted *ArenaR
 		return fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
 	s.metrics.mergedBytes.Add(float64(len(fetched.Data)))
-	return s.volume.restore(wanted.Arena, fetched.Ranges, fetched.Data)
+	return s.volume.restore(wanted.Arena, version, fetched.Ranges, fetched.Data)
 }
 
 func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, error) {

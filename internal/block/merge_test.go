@@ -140,3 +140,19 @@ func TestMendNeedsAGoodCopyAndALivePiece(t *testing.T) {
 		r.expect(err, paddock.ErrGone)
 	})
 }
+
+func TestADropEndsAMergeThatIsUnderWay(t *testing.T) {
+	inRack(t, func(r *rack) {
+		a, b := r.fresh("block1"), r.start("block2", memdisk.New(diskBytes), func(c *Config) { c.MergeBytesPerSecond = chunkBytes })
+		a.open(1, 1)
+		a.write(1, 1, packed(4, chunkBytes)...)
+		merged := inBackground(func() error { return b.mergeFrom(a, 1, 1) })
+		time.Sleep(time.Second / 2)
+		must(b, Drop, DropRequest{Arena: 1})
+
+		r.expect(<-merged, paddock.ErrGone)
+		if got := must(b, Survey, SurveyRequest{1}).Held; len(got) > 0 {
+			r.Errorf("holds %v", got)
+		}
+	})
+}

@@ -148,6 +148,9 @@ func (r *reclaimer) drop(ctx context.Context, l layout, id paddock.ArenaID) (gon
 			gone = wasDeleted(tx, id)
 		} else if gone = swept.Owner == 0 && bytes.Equal(tx.Get(schema.ArenaKey(id)), schema.Encode(swept)); gone {
 			arena.Delete(tx, id)
+			if swept.Version > 1 { // a copy that has moved may be on a server that the record no longer lists
+				tx.Add(schema.SweepKey(id), 1)
+			}
 		}
 		return nil
 	})

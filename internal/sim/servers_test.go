@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
@@ -199,6 +201,29 @@ func TestArenaThatIsDroppedInTheMiddleOfAMergeLeavesNoCopyBehind(t *testing.T) {
 		restart()
 		c.AwaitHealth()
 		c.CheckOffline()
+	})
+}
+
+func TestArenaThatIsDroppedBeforeItsOldCopyIsDismissedLeavesNoCopyBehind(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		leaving := c.copiesOf(a, "frame")[0]
+		c.Must(a.Unmount())
+		var merges atomic.Int32
+		problems := make(chan int, 1)
+		defer c.Watch(func(answer Answer) {
+			// The first merge fills the new copy. The second offers it the old one, which is no longer listed.
+			if answer.Method == "block.Merge" && merges.Add(1) == 2 {
+				b.Unlink("frame")
+				time.Sleep(15 * time.Second)
+				report, _ := check.ScrubOnce(c.ctx, c.router, check.Options{})
+				problems <- int(report.Problems)
+			}
+		})()
+		_, err := route.Call(c.ctx, c.router, paddock.Control, arena.SetState, &arena.SetStateRequest{Name: leaving.Name, State: schema.Draining})
+		if c.Must(err); <-problems > 0 {
+			c.Fatal("the scrubber found the old copy, and no sweep was due")
+		}
 	})
 }
 
