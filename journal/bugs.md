@@ -323,6 +323,6 @@ A link that was freed between its look-up and its reading also spent the retry. 
 
 ## A drain left a copy of an arena that had been dropped
 
-Found by the scrubber in three of seven long tortures (seeds 9014, 9110 and 9111), each during a drain. No data was at risk. We found two ways by reading, and have a test for
+Found by the scrubber in four of seven long tortures (seeds 9012, 9014, 9110 and 9111), each during a drain. No data was at risk. We found two ways by reading, and have a test for
 each, but do not know which those runs met. An arena that was dropped after its old copy was unlisted, but before that was dismissed, was dropped only on the listed servers. And a
 merge that was under way went on writing after its copy was dropped. Dropping an arena that has ever moved now asks for a sweep of every server, and a drop ends a merge.
