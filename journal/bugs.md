@@ -326,3 +326,12 @@ A link that was freed between its look-up and its reading also spent the retry. 
 Found by the scrubber in four of seven long tortures (seeds 9012, 9014, 9110 and 9111), each during a drain. No data was at risk. We found two ways by reading, and have a test for
 each, but do not know which those runs met. An arena that was dropped after its old copy was unlisted, but before that was dismissed, was dropped only on the listed servers. And a
 merge that was under way went on writing after its copy was dropped. Dropping an arena that has ever moved now asks for a sweep of every server, and a drop ends a merge.
+
+The simulation met the second way too (seed 5066672). A merge waited on a stalled source. The healer gave it up, filled the copy from elsewhere, moved it on and dropped it, and then the source woke.
+A merge whose request itself arrives after the drop, or a mend that spans one, could still leave bytes on a server that is not listed. We have seen neither.
+
+## An emptied block server kept up to three more megabytes of journal
+
+Found by the simulation, in 6 of about 35,000 schedules (seed 5045650 is one), each with a long compaction. The journal had run into a second chunk, and was not to be rewritten until its fourth.
+It is now also rewritten when the server holds nothing and has little to remember (`rewriteDue`).
+In making that change we saw that a rewrite would stop the server if a full disk had no page for the new head. It now waits for one.

@@ -12,6 +12,8 @@ import (
 const (
 	// The journal is rewritten when it has doubled, and grown by this much.
 	minRewriteChunks = 4
+	// An index of this many records takes well under half a chunk, so two rewrites at most leave it in one.
+	fewRecords = chunkBytes / 4 / recordBytes
 	// rewriteStepBytes of a rewrite share a sync with the writes of mounts.
 	rewriteStepBytes = 256 << 10
 	fullDiskPause    = 100 * time.Millisecond
@@ -95,7 +97,7 @@ func (v *volume) commit() error {
 	v.mu.Lock()
 	v.tail, v.syncing, v.progressAt = tail, nil, time.Now()
 	v.pool.giveWarm(b.freed)
-	if len(b.freed) > 0 || len(v.chain) >= v.rewriteAt {
+	if len(b.freed) > 0 || v.rewriteDue() {
 		v.upkeepWanted.Ring()
 	}
 	v.mu.Unlock()
@@ -140,6 +142,18 @@ func (v *volume) writePatiently(data []byte, offset int64) error {
 			return err
 		}
 	}
+}
+
+// rewriteDue also sees that a server which has been emptied does not keep the room of its past.
+func (v *volume) rewriteDue() bool {
+	return len(v.chain) >= v.rewriteAt || len(v.chain) > 1 && v.heldBytes == 0 && v.fitsIn(fewRecords)
+}
+
+// reserveHead puts the present head where the next will go, which may be a hole, and reports
+// whether there was room. A disk that fails in any other way is left for the rewrite to find.
+func (v *volume) reserveHead() bool {
+	next := head{Generation: v.head.Generation + 1}
+	return !errors.Is(writeSector(v.disk, next.offset(), &v.head), syscall.ENOSPC)
 }
 
 // rewriteJournal keeps the journal in proportion to the index. It logs all that is

@@ -151,6 +151,16 @@ func (x *index) apply(r record) {
 	x.heldBytes += h.heldBytes
 }
 
+// fitsIn reports whether so many records are sure to be enough to restate every arena.
+func (x *index) fitsIn(records int) bool {
+	for _, h := range x.holdings {
+		if records -= len(h.chunks) + len(h.dead) + len(h.held); records < 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // restate returns records that say all that is known of the arena.
 func (x *index) restate(arena paddock.ArenaID) (records []record) {
 	h := x.holdings[arena]

@@ -120,12 +120,15 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		if busy {
 			warmBy, raggedBy = began.Add(-warmTime), began.Add(-v.raggedPatience())
 		}
-		rewrite := len(v.chain) >= v.rewriteAt
+		rewrite := v.rewriteDue()
 		runs := v.pool.takeStale(warmBy, chunksPerTrim)
 		c, ragged := v.takeRagged(raggedBy)
 		waiting = len(v.pool.warm)+len(v.ragged.queue) > 0
 		v.mu.Unlock()
 
+		if rewrite && !v.reserveHead() {
+			rewrite, waiting = false, true
+		}
 		if !rewrite && !ragged && len(runs) == 0 {
 			return waiting, nil
 		}

@@ -106,6 +106,50 @@ func TestTheJournalIsRewrittenAndLosesNothing(t *testing.T) {
 	})
 }
 
+func TestAnEmptiedServerGivesBackItsJournal(t *testing.T) {
+	// With the second count, the first rewrite runs over the end of a chunk.
+	for _, crumbs := range []int{chunkBytes/recordBytes + 1000, 2*chunkBytes/recordBytes - 1000} {
+		inRack(t, func(r *rack) {
+			n := r.fresh("block1")
+			n.open(1, 1)
+			n.write(1, 1, Range{0, 100})
+			n.discard(2, packed(crumbs, 1)...)
+			var dead []Range
+			for i := range uint64(700) {
+				dead = append(dead, rangeAt(2*i, 1))
+			}
+			n.discard(3, dead...)
+			n.discard(1, wholeArena)
+			time.Sleep(time.Second)
+			if got := n.disk.Allocated(); got > emptyBytes+2*pageBytes { // for the heads
+				r.Errorf("after %d discards, the journal still takes %d bytes", crumbs, got)
+			}
+			if got := must(n.losePower(), Survey, SurveyRequest{3}).Dead; !slices.Equal(got, dead) {
+				r.Errorf("%d of %d dead ranges are remembered", len(got), len(dead))
+			}
+		})
+	}
+}
+
+func TestARewriteWaitsForRoomOnAFullDisk(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		n.open(1, 1)
+		n.write(1, 1, Range{0, 100})
+		n.discard(2, packed(chunkBytes/recordBytes+1000, 1)...)
+		n.disk.SetCapacity(0)
+		n.discard(1, wholeArena)
+		if time.Sleep(time.Second); len(n.stopped) > 0 {
+			r.Fatalf("the server stopped: %v", <-n.stopped)
+		}
+		n.disk.SetCapacity(diskBytes)
+		time.Sleep(time.Second)
+		if got := n.disk.Allocated(); got != emptyBytes+pageBytes {
+			r.Errorf("the journal still takes %d bytes", got)
+		}
+	})
+}
+
 func TestDiscardedNeighboursGiveBackTheirPages(t *testing.T) {
 	inRack(t, func(r *rack) {
 		n := r.fresh("block1")
