@@ -48,3 +48,6 @@ A lost block server's 3.2-3.4 GiB were rebuilt on the other three in 15, 17, 21,
 
 The rate was our mistake. Files fell seconds behind their schedule with no fault at all, so these runs say nothing of the slowest 1%, during a rebuild or otherwise. In the slowest run two windows
 fell over 10 s behind, and counted 4,911 and 1,474 files as failed. The script then added unfinished files to errors, so we can only infer that these were the former. Every other window counted none.
+
+At 1,000 files a second, which the machine carries easily (`6eb101a`, two runs), 3.1 GiB were rebuilt in 15 and 14 s. The slowest 1% took 25 ms before the first rebuild and 23 ms during it.
+Before the second it was 24 ms, and during it 2,710 ms: the load fell to 875 a second, though no thread stalled for over 226 ms. Neither had an error. We do not know why they differ.
