@@ -335,3 +335,13 @@ A merge whose request itself arrives after the drop, or a mend that spans one, c
 Found by the simulation, in 6 of about 35,000 schedules (seed 5045650 is one), each with a long compaction. The journal had run into a second chunk, and was not to be rewritten until its fourth.
 It is now also rewritten when the server holds nothing and has little to remember (`rewriteDue`).
 In making that change we saw that a rewrite would stop the server if a full disk had no page for the new head. It now waits for one.
+
+## A server outlived a failed sync
+
+Found by the torture after 24 minutes (seed 918), while a partition had no majority. The server ended only when the torture hung up. We have no stack, but a slice of a scrub holds a
+snapshot while it asks other servers, and a failed disk cannot be closed until its snapshots are. A test with such a slice failed in the same way. A slice now ends when the disk fails.
+
+## A mount that started with a wrong date gave up at once
+
+Found by the torture (seed 9111), which set a mount's clock back eight years and restarted it. The servers' certificates were not valid yet, and the mount took that for a refusal.
+A render node that has just started may well not know the date, so the mount now keeps trying for as long as `--wait`.

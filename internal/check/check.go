@@ -87,18 +87,19 @@ func (e *examiner) plan(ctx context.Context, request *planRequest) (reply *planR
 }
 
 func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {
-	if !e.store.Leads(s.Partition) {
-		return nil, paddock.ErrNotLeader
+	ctx, cancel, err := e.store.WhileSound(ctx, s.Partition)
+	if err != nil {
+		return nil, err
 	}
+	defer cancel()
 	if s.Limit < 1 || len(s.Doubted) != 0 && len(s.Doubted) != buckets/8 {
 		return nil, fmt.Errorf("malformed slice: %w", syscall.EINVAL)
 	}
 	if err := e.cores.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
 	}
 	defer e.cores.Release(1)
 	x := &examination{examiner: e, slice: s, reply: sliceReply{Next: s.To}}
-	var err error
 	switch s.Part {
 	case arenasPart:
 		err = x.arenas(ctx)
@@ -110,6 +111,9 @@ func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {
 		err = x.accounts(ctx)
 	default:
 		err = x.sift(ctx)
+	}
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err()) // servers may only have seemed silent
 	}
 	return &x.reply, err
 }

@@ -3,6 +3,7 @@ package credential
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math"
@@ -42,6 +43,9 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
 			if c.peer, err = n.own.Load().vouchFor(state.PeerCertificates[0]); err == nil {
 				err = n.checkStanding(c.peer, accepted)
+			}
+			if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired && accepted == paddock.RoleServer {
+				return err // no refusal, since a machine that has just started may not know the date yet
 			}
 			if err != nil {
 				return refusal(err.Error())

@@ -128,6 +128,14 @@ func TestCallersWithoutAGoodCredentialAreHungUpOn(t *testing.T) {
 	}
 }
 
+func TestAServerThatIsOutOfDateByOurClockIsWorthAnotherTry(t *testing.T) {
+	a := must(NewAuthority("farm"))
+	addr, _ := serve(t, join(t, a, aServer, -time.Minute))
+	if err := greet(t, join(t, a, aMount, time.Hour), addr); errors.Is(err, paddock.ErrDenied) || !errors.Is(err, paddock.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestRevocationEndsConnectionsAndSparesARenewal(t *testing.T) {
 	a := must(NewAuthority("farm"))
 	server, mount := join(t, a, aServer, time.Hour), join(t, a, aMount, time.Hour)

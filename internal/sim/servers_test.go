@@ -14,6 +14,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -337,6 +338,31 @@ func TestFailedSyncStopsTheServer(t *testing.T) {
 			}
 		}
 		c.expect(b, "before", "after")
+	})
+}
+
+func TestFailedSyncStopsAServerWhoseScrubIsWaitingForAnother(t *testing.T) {
+	shape := Usual()
+	shape.Partitions = 1
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "before")
+		var held atomic.Bool
+		defer c.Watch(func(answer Answer) {
+			if answer.Method == block.Verify.Name && !held.Swap(true) {
+				time.Sleep(30 * time.Second)
+			}
+		})()
+		var scrub sync.WaitGroup
+		defer scrub.Wait()
+		scrub.Go(func() { check.ScrubOnce(c.ctx, c.router, check.Options{}) })
+		c.Await("the scrub waits", time.Minute, held.Load)
+		stopped := c.Leader(paddock.Control).FailSyncs()
+		c.publish(a, "after")
+		select {
+		case <-stopped:
+		case <-time.After(10 * time.Second):
+			c.Fatal("the server carries on")
+		}
 	})
 }
 

@@ -45,6 +45,17 @@ func (s *Store) Snapshot(ctx context.Context, p paddock.Partition) (snapshot *Sn
 	return snapshot, nil
 }
 
+// WhileSound returns the context for work that waits for other servers while it holds snapshots of p.
+// It ends if the disk fails, which cannot be closed until they are. Only p's leader can.
+func (s *Store) WhileSound(ctx context.Context, p paddock.Partition) (context.Context, context.CancelFunc, error) {
+	l := s.leader(p)
+	if l == nil {
+		return nil, nil, paddock.ErrNotLeader
+	}
+	ctx, cancel := l.term.Disk.WhileHealthy(ctx)
+	return ctx, cancel, nil
+}
+
 // trySnapshot returns nothing if a change was prepared in the partition, since it may have been committed.
 func (l *leader) trySnapshot(ctx context.Context, place ticket) (*Snapshot, error) {
 	p := l.term.Partition

@@ -116,6 +116,13 @@ func (d *Disk) Fail(err error) { d.fail(err) }
 // Failed is closed once the disk has failed.
 func (d *Disk) Failed() <-chan struct{} { return d.healthy.Done() }
 
+// WhileHealthy returns a context that also ends if the disk fails.
+func (d *Disk) WhileHealthy(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(d.healthy, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
 // Err returns the disk's failure, or nil.
 func (d *Disk) Err() error { return context.Cause(d.healthy) }
 
