@@ -345,3 +345,9 @@ snapshot while it asks other servers, and a failed disk cannot be closed until i
 
 Found by the torture (seed 9111), which set a mount's clock back eight years and restarted it. The servers' certificates were not valid yet, and the mount took that for a refusal.
 A render node that has just started may well not know the date, so the mount now keeps trying for as long as `--wait`.
+
+## A repack never ended
+
+Found by the simulation (seed 6902209), whose schedule then ran out of time before its last reads. Two repacks were still moving pieces after 100 s, one of them left over from a call that had been
+retried. Each followed an open arena for as long as it grew, and so, we infer, followed a compactor's own output. A repack now stops where the arena ended when it came to it. The seed met
+this once in 96 repeats before, and never in 800 after. There is no test of it but that seed.

@@ -125,28 +125,41 @@ func (c *compactor) compact(ctx context.Context, name string, arenas []paddock.A
 	c.epoch, c.writer = held.Epoch(), data.NewWriter(held, c.store.Router(), c.pool, c.log)
 	defer c.writer.Close()
 	for _, id := range arenas {
-		l, err := c.readLayout(ctx, id)
-		for p := 0; err == nil && l.arenas[id] != nil && p < c.store.Partitions(); p++ {
-			err = c.moveShare(ctx, l, id, paddock.Partition(p))
-		}
-		if err != nil {
+		if err := c.empty(ctx, id); err != nil {
 			return fmt.Errorf("arena %d: %w", id, err)
 		}
 	}
 	return nil
 }
 
-// reach returns where the compactor stops in an arena. It must not follow what it is writing itself.
-func (c *compactor) reach(record *schema.Arena) uint64 {
+func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
+	l, err := c.readLayout(ctx, id)
+	if err != nil || l.arenas[id] == nil {
+		return err
+	}
+	reach := c.reach(ctx, l, id)
+	for p := 0; err == nil && p < c.store.Partitions(); p++ {
+		err = c.moveShare(ctx, l, id, reach, paddock.Partition(p))
+	}
+	return err
+}
+
+// reach returns where the compactor stops in an arena. It must not follow what is written meanwhile, which may be its own output.
+func (c *compactor) reach(ctx context.Context, l layout, id paddock.ArenaID) uint64 {
+	record := l.arenas[id]
 	if c.eager && record.Owner != 0 && record.Owner != c.epoch {
-		return block.ArenaBytes
+		for _, server := range record.Copies {
+			if survey, err := ask(ctx, c.reclaimer, l, server, block.Survey, &block.SurveyRequest{Arena: id}); err == nil && len(survey.Held) > 0 {
+				return survey.Held[len(survey.Held)-1].To
+			}
+		}
 	}
 	return record.Sealed
 }
 
 // moveShare moves p's pieces out of the arena.
-func (c *compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, p paddock.Partition) error {
-	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, c.reach(l.arenas[id]))}
+func (c *compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, reach uint64, p paddock.Partition) error {
+	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, reach)}
 	for {
 		var rows []store.Pair
 		err := c.store.View(ctx, p, func(tx store.Tx) error {
