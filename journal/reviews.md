@@ -111,3 +111,19 @@ A fourth reviewer, who wrote none of them, read these at `a64401e`. Each finding
 | Half of its paths are absolute, and their errors become `ENOTCONN` once the mount has gone. | Yes. | That is still an error, excused only on a mount that was hurt. Garbled data is never excused. |
 | Its one calm refill became many, each opened just before it is rewritten. | Yes in its check. | It meets the moment more often, but no longer reads one still file without a break. |
 | A quarter of the load's libraries rest for 10.2 s, and not 3.2 s. | Yes in its checks. **Thinner.** | They now reach the fetch on the way in, but fewer are visited in a minute. |
+
+## Three commits after those
+
+Another reviewer, who wrote none of them, read these at `e7faf05`.
+
+| Commit | Verdict |
+|---|---|
+| `e7faf05`: an impatient mount may try its last deletes twice. | **Looser, and the fault was the system's. It should be reverted.** It excuses any one `ErrUnavailable`, whether or not a leader changed or a mount died. |
+| `654eb9e`: a slice ends with its disk, and a wrong date is no refusal. | Nothing, by reading. A slice that is cut short returns no findings. A certificate that is out of date still fails the handshake, and only the kind of error differs. |
+| `b3ab725`: a repack stops where the arena ended. | No loss, by reading: the bound only chooses which pieces move. It trusts the first copy that holds anything, so one that lags makes a repack skip pieces silently. It has no directed test. |
+
+Seed 7307980 failed 10 of 25 repeats at `b3ab725`. A trace of the watches shows that no mount had died. One of `mount2`'s lapsed at 9.50 s, and put off its goodbye until
+its loans had ended, at 11.48 s. The mount was unmounted cleanly at 11.16 s. That cancelled the wait in `watch.run`, and `Cache.Close` no longer knew the watch, so the goodbye
+was never sent. The leader of 13.3 s inherited the mark, and waited a whole window. With a trial change that sends that goodbye on closing, the **old** test passed 100 of 100 repeats.
+
+A mount that really is dead, and a change of leader after it, could still outlast the old test's wait, as documented. An excuse for that should require both.
