@@ -351,3 +351,8 @@ A render node that has just started may well not know the date, so the mount now
 Found by the simulation (seed 6902209), whose schedule then ran out of time before its last reads. Two repacks were still moving pieces after 100 s, one of them left over from a call that had been
 retried. Each followed an open arena for as long as it grew, and so, we infer, followed a compactor's own output. A repack now stops where the arena ended when it came to it. The seed met
 this once in 96 repeats before, and never in 800 after. There is no test of it but that seed.
+
+## A clean unmount left a watch behind
+
+Found by the simulation (seed 7307980). A watch that has lapsed says goodbye once its loans have ended. An unmount in between cancelled that, so the next leader waited a whole window for it.
+We first took this for the known wait after a change of leader, and loosened the test. The [review](reviews.md) of that change found the real cause, and the test is back as it was. Closing now says those goodbyes too.

@@ -118,7 +118,7 @@ Another reviewer, who wrote none of them, read these at `e7faf05`.
 
 | Commit | Verdict |
 |---|---|
-| `e7faf05`: an impatient mount may try its last deletes twice. | **Looser, and the fault was the system's. It should be reverted.** It excuses any one `ErrUnavailable`, whether or not a leader changed or a mount died. |
+| `e7faf05`: an impatient mount may try its last deletes twice. | **Looser, and the fault was the system's. It was reverted.** It excuses any one `ErrUnavailable`, whether or not a leader changed or a mount died. |
 | `654eb9e`: a slice ends with its disk, and a wrong date is no refusal. | Nothing, by reading. A slice that is cut short returns no findings. A certificate that is out of date still fails the handshake, and only the kind of error differs. |
 | `b3ab725`: a repack stops where the arena ended. | No loss, by reading: the bound only chooses which pieces move. It trusts the first copy that holds anything, so one that lags makes a repack skip pieces silently. It has no directed test. |
 

@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +36,7 @@ type Cache struct {
 
 	mu       sync.Mutex
 	watches  map[paddock.Partition]*watch
+	unsaid   []*watch // had lapsed, and were waiting out their loans, when the cache was closed
 	keys     int
 	sighted  []uint32 // see sightings.go
 	recalled func(store.Key) (heeded bool)
@@ -72,7 +75,7 @@ func (c *Cache) Close(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	var goodbyes sync.WaitGroup
-	for _, w := range watches {
+	for _, w := range slices.AppendSeq(c.unsaid, maps.Values(watches)) {
 		goodbyes.Go(func() { w.sayGoodbye(ctx) })
 	}
 	goodbyes.Wait()

@@ -71,8 +71,14 @@ func (w *watch) run() {
 		}
 	}
 	w.cancel()
-	if lentUntil, mine := w.dropAll(); mine && wait.Until(w.cache.ctx, lentUntil) {
+	lentUntil, mine := w.dropAll()
+	if mine && wait.Until(w.cache.ctx, lentUntil) {
 		w.sayGoodbye(w.cache.ctx)
+	}
+	if mine && w.cache.ctx.Err() != nil {
+		w.cache.mu.Lock()
+		defer w.cache.mu.Unlock()
+		w.cache.unsaid = append(w.cache.unsaid, w)
 	}
 }
 

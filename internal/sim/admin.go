@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -110,15 +109,8 @@ func (c *Cluster) LiveBytes() (total uint64) {
 // RemoveEverything deletes every file, stops the mounts, and waits for empty disks.
 func (c *Cluster) RemoveEverything() {
 	c.Helper()
-	// An impatient mount would not wait for what the dead had cached, and a change of leader starts that wait again.
-	window := grant.Window(c.Shape.Lease)
-	time.Sleep(window)
-	err := c.Mounts[0].RemoveAll(".")
-	if c.Shape.Patience < window && errors.Is(err, paddock.ErrUnavailable) {
-		time.Sleep(window)
-		err = c.Mounts[0].RemoveAll(".")
-	}
-	c.Must(err)
+	time.Sleep(grant.Window(c.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
+	c.Must(c.Mounts[0].RemoveAll("."))
 	c.unmountAll()
 	c.AwaitEmptyDisks()
 }
