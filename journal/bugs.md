@@ -356,3 +356,8 @@ this once in 96 repeats before, and never in 800 after. There is no test of it b
 
 Found by the simulation (seed 7307980). A watch that has lapsed says goodbye once its loans have ended. An unmount in between cancelled that, so the next leader waited a whole window for it.
 We first took this for the known wait after a change of leader, and loosened the test. The [review](reviews.md) of that change found the real cause, and the test is back as it was. Closing now says those goodbyes too.
+
+## A rename of nothing gave `EISDIR`
+
+Found by the independent check on separate machines. The source's look-up was answered as a prelude, and the target, which the kernel held as the same file, turned out to be a directory. The `ESTALE`
+that should have restarted the call was swallowed, as it is for any name that the kernel holds. A source is now presumed only if the kernel holds nothing at the target, so a rename onto a known file asks a server twice, as it used to.

@@ -49,18 +49,14 @@ func (fs *filesystem) presume(r *request, at place) (_ paddock.Inode, ok bool) {
 		return 0, false
 	case inode == 0: // a create, or a rename to a free name
 		return 0, at.name == want.Makes
-	case at.name == want.Removes && want.Makes != "": // a rename's source, whose target must be a prelude too
-		_, ok = fs.nodes.fileAt(place{at.parent, want.Makes})
-		return inode, ok
-	}
-	// This leaves an unlink, and a rename onto a file. The kernel refuses that by itself if the source is
-	// a directory, and skips it if the source is the same file. So the source must have been presumed another file.
-	source := seen.latest
-	replaces := at.name == want.Makes && source.presumed && source.inode != inode && source.name == schema.Link{Dir: r.inode, Name: want.Removes}
-	if !replaces && at.name != want.Removes {
+	case at.name != want.Removes:
 		return 0, false
+	case want.Makes != "":
+		// A rename's source, if the target is free. The kernel judges one that it holds against the source's type.
+		target, ok := fs.nodes.fileAt(place{at.parent, want.Makes})
+		return inode, ok && target == 0
 	}
-	fs.linked.Add(inode, struct{}{}) // it will count a name off this file, whichever file loses one
+	fs.linked.Add(inode, struct{}{}) // an unlink will count a name off this file, whichever file loses one
 	return inode, true
 }
 

@@ -15,6 +15,7 @@ func TestChangesAreJudgedByWhatIsThereAndNotByWhatTheKernelBelieves(t *testing.T
 	runScenarios(t, map[string]scenario{
 		"create opens what is there":           createOpensWhatIsThere,
 		"a file has become a directory":        aFileHasBecomeADirectory,
+		"both names have changed":              oneOfTwoNamesIsGoneAndTheOtherIsADirectory,
 		"two names are no longer one file":     twoNamesAreNoLongerOneFile,
 		"a link leads through the last name":   aLinkLeadsThroughTheLastName,
 		"a rename leads through its target":    aRenameLeadsThroughItsTarget,
@@ -51,6 +52,12 @@ func aFileHasBecomeADirectory(t *testing.T, here, there string) {
 	expectErrno(t, "rename onto a directory", syscall.Rename(at("c"), at("empty")), nil)
 	expectErrno(t, "rename onto another such", syscall.Rename(at("e"), at("f")), nil)
 	expectErrno(t, "rename of nothing onto a directory", syscall.Rename(at("gone"), at("empty")), syscall.ENOENT)
+}
+
+func oneOfTwoNamesIsGoneAndTheOtherIsADirectory(t *testing.T, here, there string) {
+	shell(t, `cd "$1"; touch a; ln a b`, here)
+	shell(t, `cd "$1"; rm a b; mkdir b`, there)
+	expectErrno(t, "rename", syscall.Rename(filepath.Join(here, "a"), filepath.Join(here, "b")), syscall.ENOENT)
 }
 
 func twoNamesAreNoLongerOneFile(t *testing.T, here, there string) {
