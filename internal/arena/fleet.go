@@ -113,7 +113,11 @@ func (t *term) reload(ctx context.Context) error {
 			m.empty = false
 			t.healer.restart()
 		}
-		m.record = record
+		wasBehind := m.behind()
+		// A pass that was cut short may have stored this unawares, and its successor not seen it.
+		if m.record = record; m.behind() && !wasBehind {
+			t.healer.wanted.Ring()
+		}
 	}
 	return nil
 }
