@@ -361,3 +361,17 @@ We first took this for the known wait after a change of leader, and loosened the
 
 Found by the independent check on separate machines. The source's look-up was answered as a prelude, and the target, which the kernel held as the same file, turned out to be a directory. The `ESTALE`
 that should have restarted the call was swallowed, as it is for any name that the kernel holds. A source is now presumed only if the kernel holds nothing at the target, so a rename onto a known file asks a server twice, as it used to.
+
+## A new copy lacked its last pieces
+
+**Not fixed.** Found by the torture after 24 minutes (seed 9012, at `5ca011c`). The scrubber found 67 pieces of one arena missing on block1, in a round with no rot, and mended them from another copy.
+The logs show that block2 came back on an older disk while that arena was being written, and that block3 was then cut off for long enough to count as lost. It returned four seconds before the finding.
+
+The rest is from reading, and has not been reproduced. We think that block1 was filled from block2's old disk, which `sources` allows, and that the missing pieces were then only on block3.
+`dismiss` offers them to the listed copies when the lost server returns, and the scrubber seems to have come between its two merges. If so, the arena had one whole copy
+for some seconds, and a stale disk was trusted as a source. The next step is a directed test of that order of events.
+
+## The healer slept while two servers were behind
+
+Found by the simulation, in 1 of 60,000 schedules (seed 20104967). Two block servers were lost and came back half a second later, and were never caught up. We infer that a pass stored that they were behind,
+and was cut short before it read that back, so that its successor saw nothing to do. A later reload brought the news, and woke nobody. It now does. The seed failed in 225 of 500 repeats before, and in none of 500 after.

@@ -58,7 +58,7 @@ took 7.5 ms where its sync took 1.6, and a block write 2.9 ms where its sync too
 | | What it gained | What lost |
 |---|---|---|
 | [Commits](commits.md) | A fifth of their time | Proposing during a sync; a lazy third replica |
-| [The data path](data-path.md) | A third of the block servers' context switches | Other layouts |
+| [The data path](data-path.md) | A third of the block servers' context switches | No code: the layout on disk stayed as it was |
 | [Look-ups](look-ups.md) | A fifth of the wait on separate machines, and nothing on one | Polling; lending the names of files |
 | [Cold caches](shelves.md) | Three fifths of a cold job start's calls | |
 
