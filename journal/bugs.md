@@ -375,3 +375,4 @@ for some seconds, and a stale disk was trusted as a source. The next step is a d
 
 Found by the simulation, in 1 of 60,000 schedules (seed 20104967). Two block servers were lost and came back half a second later, and were never caught up. We infer that a pass stored that they were behind,
 and was cut short before it read that back, so that its successor saw nothing to do. A later reload brought the news, and woke nobody. It now does. The seed failed in 225 of 500 repeats before, and in none of 500 after.
+That reload can still be about 30 s away, and there is no test of it but that seed.
