@@ -376,3 +376,9 @@ for some seconds, and a stale disk was trusted as a source. The next step is a d
 Found by the simulation, in 1 of 60,000 schedules (seed 20104967). Two block servers were lost and came back half a second later, and were never caught up. We infer that a pass stored that they were behind,
 and was cut short before it read that back, so that its successor saw nothing to do. A later reload brought the news, and woke nobody. It now does. The seed failed in 225 of 500 repeats before, and in none of 500 after.
 That reload can still be about 30 s away, and there is no test of it but that seed.
+
+## A rebuild copied rot, and reads failed
+
+**Not fixed.** Found by the simulation (seed 518619728948016), in 27 of 150 repeats at `a5cdb35` and 25 of 150 at the commit before. A piece was rotten on block3, and block1, which had the sound copy, was killed
+and then removed. We infer that the new copy on block2 was merged from block3, rot and all. Reads failed with "damaged data" on both until block1 returned, and both were then mended.
+No wrong bytes were returned. A merge does not check pieces against the checksums of their files, and a read does not wait for a server that is no longer listed.
