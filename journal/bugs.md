@@ -350,7 +350,7 @@ A render node that has just started may well not know the date, so the mount now
 
 Found by the simulation (seed 6902209), whose schedule then ran out of time before its last reads. Two repacks were still moving pieces after 100 s, one of them left over from a call that had been
 retried. Each followed an open arena for as long as it grew, and so, we infer, followed a compactor's own output. A repack now stops where the arena ended when it came to it. The seed met
-this once in 96 repeats before, and never in 800 after. There is no test of it but that seed.
+this once in 96 repeats before, and never in 800 after. In a directed test, the old code followed a growing arena for as long as it grew.
 
 ## A clean unmount left a watch behind
 
@@ -364,21 +364,24 @@ that should have restarted the call was swallowed, as it is for any name that th
 
 ## A new copy lacked its last pieces
 
-**Not fixed.** Found by the torture after 24 minutes (seed 9012, at `5ca011c`). The scrubber found 67 pieces of one arena missing on block1, in a round with no rot, and mended them from another copy.
+Found by the torture after 24 minutes (seed 9012, at `5ca011c`). The scrubber found 67 pieces of one arena missing on block1, in a round with no rot, and mended them from another copy.
 The logs show that block2 came back on an older disk while that arena was being written, and that block3 was then cut off for long enough to count as lost. It returned four seconds before the finding.
 
-The rest is from reading, and has not been reproduced. We think that block1 was filled from block2's old disk, which `sources` allows, and that the missing pieces were then only on block3.
-`dismiss` offers them to the listed copies when the lost server returns, and the scrubber seems to have come between its two merges. If so, the arena had one whole copy
-for some seconds, and a stale disk was trusted as a source. The next step is a directed test of that order of events.
+A directed test of that order of events gave the same finding. block1 was filled from block2's old disk, and the missing pieces were then only on block3. Yet `paddock status` showed nothing
+as catching up, and a `remove` would have forgotten block3. When it returned, the scrubber came between its offers to the two listed copies.
+
+An arena now records the servers that a rebuild [had to do without](../docs/data.md#a-rebuild-is-proved), and is at risk until they have returned or its pieces are proved sound. The scrubber waits for the offers.
+We did not simply refuse a source that has restarted: after a power cut from which one server never returns, nothing would then be rebuilt.
 
 ## The healer slept while two servers were behind
 
 Found by the simulation, in 1 of 60,000 schedules (seed 20104967). Two block servers were lost and came back half a second later, and were never caught up. We infer that a pass stored that they were behind,
 and was cut short before it read that back, so that its successor saw nothing to do. A later reload brought the news, and woke nobody. It now does. The seed failed in 225 of 500 repeats before, and in none of 500 after.
-That reload can still be about 30 s away, and there is no test of it but that seed.
+That reload could still be 30 s away, as a directed test showed, which also confirmed the cause. A change to a server's record, and the reload after it, now outlast the pass.
 
 ## A rebuild copied rot, and reads failed
 
-**Not fixed.** Found by the simulation (seed 518619728948016), in 27 of 150 repeats at `a5cdb35` and 25 of 150 at the commit before. A piece was rotten on block3, and block1, which had the sound copy, was killed
-and then removed. We infer that the new copy on block2 was merged from block3, rot and all. Reads failed with "damaged data" on both until block1 returned, and both were then mended.
-No wrong bytes were returned. A merge does not check pieces against the checksums of their files, and a read does not wait for a server that is no longer listed.
+Found by the simulation (seed 518619728948016), in 27 of 150 repeats at `a5cdb35` and 25 of 150 at the commit before. A piece was rotten on block3, and block1, which had the sound copy, was killed
+and then removed. The new copy on block2 was merged from block3, rot and all. Reads failed with "damaged data" on both until block1 returned, and both were then mended.
+No wrong bytes were returned. We first blamed reads for not waiting for a server that is no longer listed. They do wait, unless it has been forgotten. The fault was that `remove`, without `--force`,
+forgot a server that had the only sound copy, and so told the operator that its disk could go. It now waits until the rebuilt copies are [proved](../docs/data.md#a-rebuild-is-proved). The seed then failed in none of 150 repeats.

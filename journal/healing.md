@@ -24,6 +24,9 @@ an arena, for the sake of an event that is rare. The healer scans the table inst
 **A stray copy is merged before it is dropped.** A rebuild may have had to trust a survivor whose disk was old. When the lost
 server returns, it may be the only one with some bytes, and nobody could tell.
 
+**A rebuild is proved afterwards, not held up.** To check the source first would leave one copy for longer, and to keep the lost server listed until then would stop the arena's tenure
+from ending. So the record names the server as missed, and the check follows in a later pass. The figures below are from before it, and do not include it.
+
 **A metadata server that stays down is drained by the control partition's leader,** by the same change to the roster that an operator would make, and only
 if that would be allowed. It is not removed: it may come back, and it is one of the witnesses. The mark is a flag of its own, so that the server's return undoes it and
 an operator's drain stays.

@@ -34,7 +34,7 @@ type member struct {
 	turns int
 	// filling is how many copies it is being given now.
 	filling int
-	// empty says that no arena lists it, and that none will while it stays as it is.
+	// empty says that no arena lists it or has missed it, and that none will while it stays as it is.
 	empty bool
 	// tidied says that its stray copies have been dismissed in this term. The last leader may have died in the middle of a move.
 	tidied bool
@@ -114,7 +114,7 @@ func (t *term) reload(ctx context.Context) error {
 			t.healer.restart()
 		}
 		wasBehind := m.behind()
-		// A pass that was cut short may have stored this unawares, and its successor not seen it.
+		// A change whose outcome was unknown may have been stored after all.
 		if m.record = record; m.behind() && !wasBehind {
 			t.healer.wanted.Ring()
 		}
@@ -122,16 +122,17 @@ func (t *term) reload(ctx context.Context) error {
 	return nil
 }
 
-// changeServer applies fn to a server's stored record, if there is one.
-func (t *term) changeServer(ctx context.Context, name string, fn func(*schema.BlockServer)) error {
-	err := t.update(ctx, func(tx store.Tx) error {
+// changeServer applies fn to a server's stored record, if there is one. It
+// outlasts the pass that calls it, whose successor must begin by knowing the outcome.
+func (t *term) changeServer(name string, fn func(*schema.BlockServer)) error {
+	err := t.update(t.ctx, func(tx store.Tx) error {
 		if record := getServer(tx, name); record != nil {
 			fn(record)
 			schema.Put(tx, schema.BlockServerKey(name), record)
 		}
 		return nil
 	})
-	return errors.Join(err, t.reload(ctx))
+	return errors.Join(err, t.reload(t.ctx))
 }
 
 func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*wire.Empty, error) {

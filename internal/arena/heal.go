@@ -31,7 +31,8 @@ const (
 // block server comes, goes or is drained, and repeats it until nothing is left to do.
 // So it needs no index from servers to arenas, and no stored queue. A pass:
 //
-//  1. moves copies off servers that are lost or not active (move.go);
+//  1. moves copies off servers that are lost or not active (move.go), and makes up
+//     for the servers that earlier moves had to do without (missed.go);
 //  2. has each server that restarted merge every arena that lists it from the other
 //     copies. Nobody asks whether its disk is its own, old or empty: the merge finds out;
 //  3. takes from such servers the copies that no record lists any more;
@@ -74,7 +75,7 @@ type pass struct {
 	ctx context.Context
 	// began has the members as they were before the scan.
 	began []member
-	// listed counts the arenas that listed each server in the scan.
+	// listed counts the arenas that listed or had missed each server in the scan.
 	listed   map[string]int
 	tasks    []task
 	scanTime time.Duration
@@ -154,7 +155,7 @@ func (p *pass) plan() error {
 		fleet[m.name] = m
 		// A lost server may come back without a restart, with copies that it should no longer have.
 		if m.lost() && (m.record.Boot != 0 || !m.record.Owed) {
-			if err := p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) { s.Boot, s.Owed = 0, true }); err != nil {
+			if err := p.changeServer(m.name, func(s *schema.BlockServer) { s.Boot, s.Owed = 0, true }); err != nil {
 				return err
 			}
 		}
@@ -163,8 +164,8 @@ func (p *pass) plan() error {
 	err := p.scan(p.ctx, schema.Arenas, func(pair store.Pair) error {
 		var record schema.Arena
 		err := schema.Decode(pair.Value, &record)
-		t, needed := task{arena: schema.Number[paddock.ArenaID](pair.Key, 0)}, record.Leaving != ""
-		for _, name := range record.Copies {
+		t, needed := task{arena: schema.Number[paddock.ArenaID](pair.Key, 0)}, record.Leaving != "" || len(record.Missed) > 0
+		for _, name := range append(record.Copies, record.Missed...) {
 			p.listed[name]++
 			if m, known := fleet[name]; known {
 				t.atRisk = t.atRisk || !m.whole()
@@ -211,7 +212,7 @@ func (p *pass) work() error {
 			break
 		}
 		workers.Go(func() error {
-			if err := errors.Join(p.relocate(t.arena), p.catchUp(t.arena)); err != nil {
+			if err := errors.Join(p.makeUp(t.arena), p.relocate(t.arena), p.catchUp(t.arena)); err != nil {
 				return fmt.Errorf("arena %d: %w", t.arena, err)
 			}
 			p.mu.Lock()
@@ -282,7 +283,7 @@ func (p *pass) conclude(m member) error {
 		err := p.dismissStrays(m)
 		p.change(m.name, func(m *member) { m.tidied = err == nil })
 		if err == nil && m.behind() {
-			err = p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) { s.Boot, s.Disk = m.said.Boot, m.said.Disk })
+			err = p.changeServer(m.name, func(s *schema.BlockServer) { s.Boot, s.Disk = m.said.Boot, m.said.Disk })
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)

@@ -45,6 +45,14 @@ type Holders interface {
 	Check(context.Context, paddock.Epoch) error
 }
 
+// Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
+type Pieces interface {
+	// Rescue mends the pieces on the servers at some addresses from the copy at another.
+	Rescue(ctx context.Context, id paddock.ArenaID, addrs []string, from string) error
+	// Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
+	Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error
+}
+
 // Config is what a Manager needs.
 type Config struct {
 	Store   *store.Store
@@ -52,8 +60,7 @@ type Config struct {
 	Server  *wire.Server
 	Holders Holders
 	Copies  int
-	// Rescue, if not nil, mends the arena's pieces on the servers at some addresses from the copy at another.
-	Rescue func(ctx context.Context, id paddock.ArenaID, addrs []string, from string) error
+	Pieces  Pieces // nil if there are no files
 	// Grace is how long a block server may be down before its copies are rebuilt elsewhere. Zero means the default.
 	Grace   time.Duration
 	Seed    uint64

@@ -51,7 +51,7 @@ func (p *pass) relocate(id paddock.ArenaID) error {
 
 // beginMove picks a server that passes the test to take over from leaving.
 func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving string, test func(member) bool) (*schema.Arena, error) {
-	if _, err := p.sources(record.Copies, leaving); err != nil {
+	if _, _, err := p.sources(record.Copies, leaving); err != nil {
 		return nil, err
 	}
 	var domains []string
@@ -93,13 +93,18 @@ func (p *pass) finishMove(id paddock.ArenaID, record *schema.Arena) (*schema.Are
 	})
 	if m := p.member(unlisted); err == nil && record != nil && !m.lost() && p.dismiss(m, id, record) != nil {
 		// Catching up includes dismissing strays.
-		err = errors.Join(errStale, p.changeServer(p.term.ctx, unlisted, func(s *schema.BlockServer) { s.Boot = 0 }))
+		err = errors.Join(errStale, p.changeServer(unlisted, func(s *schema.BlockServer) { s.Boot = 0 }))
 	}
 	return record, errors.Join(err, full)
 }
 
 func (p *pass) fill(joining member, id paddock.ArenaID, record *schema.Arena) error {
-	sources, err := p.sources(without(record.Copies, joining.name), record.Leaving)
+	sources, missed, err := p.sources(without(record.Copies, joining.name), record.Leaving)
+	if err == nil && len(missed) > 0 {
+		err = p.changeMissed(id, record.Version, func(names []string) []string {
+			return slices.Compact(slices.Sorted(slices.Values(append(names, missed...))))
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -109,27 +114,26 @@ func (p *pass) fill(joining member, id paddock.ArenaID, record *schema.Arena) er
 	return err
 }
 
-// sources returns the addresses from which a new copy will get all that was confirmed.
+// sources returns the addresses from which to fill a new copy, and the lost servers that it must do without.
 // The leaving copy is first, so that a move makes no arena depend on fewer originals.
 // A lost server is left out only if another still has the disk that it last caught up
-// with. If that disk has been put back in time, dismiss makes up for it when the lost one returns.
-func (p *pass) sources(copies []string, leaving string) (addrs []string, err error) {
-	var missed string
+// with. That disk may be rotten, or have been put back in time: see makeUp.
+func (p *pass) sources(copies []string, leaving string) (addrs, missed []string, err error) {
 	vouched := false
 	for _, name := range append([]string{leaving}, without(copies, leaving)...) {
 		switch m := p.member(name); {
 		case m.up:
 			addrs, vouched = append(addrs, m.record.Addr), vouched || m.sameDisk()
 		case !m.lost():
-			return nil, fmt.Errorf("%s is down", name)
+			return nil, nil, fmt.Errorf("%s is down", name)
 		case m.record.State != schema.Abandoned:
-			missed = name
+			missed = append(missed, name)
 		}
 	}
-	if missed != "" && !vouched {
-		return nil, fmt.Errorf("%s is lost, and no other server is known to have the arena", missed)
+	if len(missed) > 0 && !vouched {
+		return nil, nil, fmt.Errorf("%s is lost, and no other server is known to have the arena", missed[0])
 	}
-	return addrs, nil
+	return addrs, missed, nil
 }
 
 // relist changes the arena's copies, if they are still those of the given version. It returns nil if the arena is gone.
@@ -180,20 +184,8 @@ func (p *pass) sweepIfGone(id paddock.ArenaID) error {
 // dismiss drops a copy that the record does not list. It first offers it to the listed
 // ones, so that no step of healing can destroy the last copy of anything.
 func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) error {
-	var addrs []string
-	for _, name := range record.Copies {
-		addrs = append(addrs, p.member(name).record.Addr)
-		if m := p.member(name); !m.up {
-			return fmt.Errorf("%s is down", name)
-		} else if _, err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{stray.record.Addr}}); err != nil {
-			return err
-		}
-	}
-	// Its successor may have been made without it, and a merge copies rot as faithfully as data.
-	if stray.behind() && p.Rescue != nil {
-		if err := p.Rescue(p.ctx, id, addrs, stray.record.Addr); err != nil {
-			return err
-		}
+	if err := p.offer(stray, id, record); err != nil {
+		return err
 	}
 	// The boot must have been learnt before the record was read.
 	if records, err := p.readArenas(p.ctx, id); err != nil || records[0] != nil && records[0].Version != record.Version {
@@ -201,6 +193,24 @@ func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) e
 	}
 	_, err := ask(p.ctx, p.client(stray), block.Drop, &block.DropRequest{Arena: id, Boot: stray.said.Boot, Version: record.Version})
 	return err
+}
+
+// offer gives the listed copies whatever only the server has.
+func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena) error {
+	var addrs []string
+	for _, name := range without(record.Copies, from.name) {
+		addrs = append(addrs, p.member(name).record.Addr)
+		if m := p.member(name); !m.up {
+			return fmt.Errorf("%s is down", name)
+		} else if _, err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}}); err != nil {
+			return err
+		}
+	}
+	// Its successor may have been made without it, and a merge copies rot as faithfully as data.
+	if p.Pieces != nil && (from.behind() || slices.Contains(record.Missed, from.name)) {
+		return p.Pieces.Rescue(p.ctx, id, addrs, from.record.Addr)
+	}
+	return nil
 }
 
 // dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.

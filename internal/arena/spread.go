@@ -25,7 +25,7 @@ func (p *pass) spread() error {
 		return err
 	}
 	return errors.Join(inParallel(owed, func(_ int, m member) error {
-		return p.changeServer(p.ctx, m.name, func(s *schema.BlockServer) { s.Owed = false })
+		return p.changeServer(m.name, func(s *schema.BlockServer) { s.Owed = false })
 	})...)
 }
 

@@ -51,14 +51,21 @@ func (x *examination) caughtUpBoots(ctx context.Context, l layout, servers []str
 	return boots, offline, err
 }
 
-// settledVerdict leaves out a server that lacks the piece while it is catching up. And it calls
-// no copy the last while any server is away, since that may come back with one that was given up for lost.
+// settledVerdict leaves out a server that lacks the piece while it is catching up, or while one that the arena
+// has missed is. And it calls no copy the last while any server is away, since that may come back with one.
 func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdict, _ error) {
 	look := func() error {
 		v = x.verdicts(ctx, s.layout, []schema.Piece{*s.piece})[0]
 		return nil
 	}
-	healing, err := x.healingDuring(ctx, s.layout, s.copies(s.piece.Arena), look)
+	var missed []string
+	if record := s.arenas[s.piece.Arena]; record != nil {
+		missed = record.Missed
+	}
+	healing, err := x.healingDuring(ctx, s.layout, slices.Concat(s.copies(s.piece.Arena), missed), look)
+	if slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
+		healing = append(healing, v.lacking...)
+	}
 	if err == nil && len(v.sound) == 0 {
 		healing, err = x.healingDuring(ctx, s.layout, slices.Collect(maps.Keys(s.addrs)), look)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// A Rescuer saves what is sound in a copy that is about to be dropped. Only extents have
-// the checksums that tell a sound piece from a rotten one, so the healer cannot do this alone.
+// A Rescuer sees that nothing sound is lost with a copy that is about to be given up. Only extents
+// have the checksums that tell a sound piece from a rotten one, so the healer cannot do this alone.
 type Rescuer struct{ examiner }
 
 // NewRescuer returns a rescuer.
@@ -23,22 +23,28 @@ func NewRescuer(s *store.Store, pool *wire.Pool) *Rescuer {
 
 // Rescue has the block servers at addrs check every piece of the arena, and take those that are bad from the one at from.
 func (r *Rescuer) Rescue(ctx context.Context, id paddock.ArenaID, addrs []string, from string) error {
-	for p := range paddock.Partition(r.store.Partitions()) {
-		var owners []store.Key
-		if err := r.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) }); err != nil {
-			return err
-		}
-		err := each(ctx, slices.Collect(slices.Chunk(owners, piecesPerRescue)), func(ctx context.Context, owners []store.Key) error {
-			return r.rescuePieces(ctx, owners, addrs, from)
-		})
-		if err != nil {
-			return err
-		}
+	batches, err := r.ownersIn(ctx, id)
+	if err != nil {
+		return err
 	}
-	return nil
+	return each(ctx, batches, func(ctx context.Context, owners []store.Key) error {
+		return r.rescuePieces(ctx, owners, addrs, from)
+	})
 }
 
 const piecesPerRescue = 16
+
+// ownersIn returns the keys of the arena's pieces, in batches that each lie in one partition.
+func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][]store.Key, err error) {
+	for p := range paddock.Partition(r.store.Partitions()) {
+		var owners []store.Key
+		if err := r.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) }); err != nil {
+			return nil, err
+		}
+		batches = slices.AppendSeq(batches, slices.Chunk(owners, piecesPerRescue))
+	}
+	return batches, nil
+}
 
 func (r *Rescuer) rescuePieces(ctx context.Context, owners []store.Key, addrs []string, from string) error {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)

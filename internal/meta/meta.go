@@ -98,7 +98,7 @@ func Run(ctx context.Context, cfg Config) error {
 func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) {
 	holders := lease.NewHolders(s)
 	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, Grace: cfg.Grace,
-		Rescue: check.NewRescuer(s, pool).Rescue, Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
+		Pieces: check.NewRescuer(s, pool), Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
 	keeper := lease.NewKeeper(lease.Config{DB: s, Server: server, Length: cfg.Lease, FenceArenas: arenas.Fence, Log: cfg.Log, Metrics: cfg.Metrics})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/bubble"
 	"github.com/paddockfs/paddock/internal/history"
 	"github.com/paddockfs/paddock/internal/reclaim"
@@ -272,6 +273,25 @@ func TestRepackingMovesEveryPieceOnceThoughItsWriterCarriesOn(t *testing.T) {
 		expectFile(c, b, "large", large)
 		expectFile(c, b, "slow", large)
 		expectFile(c, a, "small", contents(2, 5000))
+	})
+}
+
+func TestRepackingDoesNotFollowAnArenaThatKeepsGrowing(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, _ *sim.Mount) {
+		const length, enough = 5000, 20
+		c.Must(a.WriteFile("first", contents(0, length)))
+		var written atomic.Int64
+		defer c.Watch(func(answer sim.Answer) {
+			if answer.Method == block.Fetch.Name && written.Load() < enough {
+				if err := a.WriteFile(fmt.Sprint("later", written.Add(1)), contents(1, length)); err != nil {
+					t.Error(err)
+				}
+			}
+		})()
+		router, _ := c.Admin()
+		if moved, err := reclaim.Repack(c.Context(), router); err != nil || moved != length {
+			t.Fatalf("it moved %d bytes; error %v", moved, err)
+		}
 	})
 }
 

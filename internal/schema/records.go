@@ -183,6 +183,8 @@ type Arena struct {
 	Version uint64
 	// Leaving, if set, is the one of Copies that will go once the last of them has been filled.
 	Leaving string
+	// Missed names the servers that were lost when a copy was filled, and may still have the only sound copy of a piece.
+	Missed []string
 }
 
 // A Tenure is an epoch's right to append to an arena, from Start, under the token in its key.

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o = msgp.AppendString(o, z.Copies[za0001])
@@ -33,6 +33,10 @@ func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Sealed)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendString(o, z.Leaving)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Missed)))
+	for za0002 := range z.Missed {
+		o = msgp.AppendString(o, z.Missed[za0002])
+	}
 	return
 }
 
@@ -110,6 +114,31 @@ func (z *Arena) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missed")
+			return
+		}
+		if zb0003 > z0b4f9ce8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Missed) >= int(zb0003) {
+			z.Missed = (z.Missed)[:zb0003]
+		} else {
+			z.Missed = make([]string, zb0003)
+		}
+		for za0002 := range z.Missed {
+			z.Missed[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -128,7 +157,10 @@ func (z *Arena) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += msgp.StringPrefixSize + len(z.Copies[za0001])
 	}
-	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Leaving)
+	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Leaving) + msgp.ArrayHeaderSize
+	for za0002 := range z.Missed {
+		s += msgp.StringPrefixSize + len(z.Missed[za0002])
+	}
 	return
 }
 

@@ -1,0 +1,77 @@
+package arena
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// A rebuild cannot wait for a lost server, and a merge cannot tell whether its source is
+// rotten or has been put back in time. So before a copy is filled without a server, the
+// arena's record names that server as missed. While it does, the arena counts as at risk,
+// and the server is not forgotten, so readers wait for it. The name is struck out when:
+//
+//   - the server has returned, and offered its copy to the listed ones; or
+//   - the listed copies are proved, by the checksums in files, not to need it; or
+//   - the operator has abandoned it.
+
+// makeUp strikes out the servers that the arena has missed, once its move is over.
+func (p *pass) makeUp(id paddock.ArenaID) error {
+	records, err := p.readArenas(p.ctx, id)
+	if err != nil || records[0] == nil || records[0].Leaving != "" {
+		return err
+	}
+	record := records[0]
+	for _, name := range record.Missed {
+		if err := p.makeUpFor(p.member(name), id, record); err != nil {
+			return err
+		}
+		if err := p.changeMissed(id, record.Version, func(names []string) []string { return without(names, name) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) makeUpFor(missed member, id paddock.ArenaID, record *schema.Arena) error {
+	switch {
+	case missed.up:
+		return p.offer(missed, id, record)
+	case missed.record.State == schema.Abandoned || p.Pieces == nil:
+		return nil
+	case !missed.lost():
+		return fmt.Errorf("%s is down", missed.name)
+	}
+	var addrs []string
+	for _, name := range slices.Backward(record.Copies) { // the newest is the likeliest to be in memory
+		if m := p.member(name); m.up {
+			addrs = append(addrs, m.record.Addr)
+		}
+	}
+	if err := p.Pieces.Prove(p.ctx, id, record, addrs); err != nil {
+		return fmt.Errorf("%s is lost, and may have the only sound copy: %w", missed.name, err)
+	}
+	return nil
+}
+
+// changeMissed does so only if the arena's copies are still those of the given version.
+func (p *pass) changeMissed(id paddock.ArenaID, version uint64, change func([]string) []string) error {
+	return p.update(p.ctx, func(tx store.Tx) error {
+		record := getArena(tx, id)
+		if record == nil {
+			return nil
+		}
+		if record.Version != version {
+			return errStale
+		}
+		// A sweep that is under way will not drop a record that has changed, and an offer may have brought orphans.
+		if record.Missed = change(record.Missed); record.Owner == 0 {
+			tx.Add(schema.SweepKey(id), 1)
+		}
+		schema.Put(tx, schema.ArenaKey(id), record)
+		return nil
+	})
+}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// statusOf returns what "paddock status" says of a block server, unless it has been forgotten.
+func (c *Cluster) statusOf(b *BlockServer) (_ arena.ServerStatus, known bool) {
+	c.Helper()
+	status, err := control(c, arena.GetStatus, &wire.Empty{})
+	c.Must(err)
+	for _, s := range status.Servers {
+		if s.Name == b.Name {
+			return s, true
+		}
+	}
+	return arena.ServerStatus{}, false
+}
+
+func (c *Cluster) awaitRebuild(m *Mount, name string, without *BlockServer) {
+	c.Helper()
+	c.Await("the copy is rebuilt", 2*time.Minute, func() bool { return !slices.Contains(c.copiesOf(m, name), without) })
+}
+
+func (c *Cluster) awaitForgotten(b *BlockServer, limit time.Duration) {
+	c.Helper()
+	c.Await(b.Name+" is forgotten", limit, func() bool { _, known := c.statusOf(b); return !known })
+}
+
+func (c *Cluster) expectStillNeeded(b *BlockServer) {
+	c.Helper()
+	if s, known := c.statusOf(b); !s.CatchingUp {
+		c.Errorf("%s has the only sound copy, yet known is %v, and its status %+v", b.Name, known, s)
+	}
+}
+
+// A spoiler is prepared before some bytes are written, and then takes them from the server.
+type spoiler func(*BlockServer) (spoil func(written []byte))
+
+func waysToSpoil() map[string]spoiler {
+	return map[string]spoiler{
+		"rot": func(b *BlockServer) func([]byte) {
+			return func(written []byte) { b.Disk().Rot(written[100:132]) }
+		},
+		"an older disk": func(b *BlockServer) func([]byte) {
+			restore := b.BackUp()
+			return func([]byte) {
+				restart := b.Kill()
+				restore()
+				restart()
+			}
+		},
+	}
+}
+
+// withOneSoundCopy runs the test after both copies of the file "only" were confirmed, one server was killed, and the other copy spoilt.
+func withOneSoundCopy(t *testing.T, prepare spoiler, test func(c *Cluster, m *Mount, away *BlockServer, restart func())) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "first")
+		copies := c.copiesOf(a, "first")
+		spoil := prepare(copies[0])
+		c.publish(a, "only")
+		restart := copies[1].Kill()
+		spoil(contentOf("only"))
+		test(c, b, copies[1], restart)
+	})
+}
+
+func TestRemovedServerIsNotForgottenWhileItHasTheOnlySoundCopy(t *testing.T) {
+	for name, prepare := range waysToSpoil() {
+		for when, delay := range map[string]time.Duration{"at once": 0, "after the rebuild": 5 * time.Minute} {
+			t.Run(name+", removed "+when, func(t *testing.T) {
+				withOneSoundCopy(t, prepare, func(c *Cluster, m *Mount, away *BlockServer, restart func()) {
+					time.Sleep(delay)
+					c.Must(c.setState(away.Name, schema.Removing))
+					c.awaitRebuild(m, "only", away)
+					c.Leader(paddock.Control).Kill()()
+					time.Sleep(5 * time.Minute)
+					c.expectStillNeeded(away)
+					time.AfterFunc(5*time.Second, restart)
+					c.expect(m, "only")
+					c.awaitForgotten(away, 10*time.Second)
+					c.CheckOffline()
+				})
+			})
+		}
+	}
+}
+
+func TestOnlySoundCopyIsGivenUpWhenTheOperatorInsists(t *testing.T) {
+	withOneSoundCopy(t, waysToSpoil()["rot"], func(c *Cluster, m *Mount, away *BlockServer, _ func()) {
+		c.awaitRebuild(m, "only", away)
+		c.Must(c.setState(away.Name, schema.Abandoned))
+		c.awaitForgotten(away, 10*time.Second)
+		c.expect(m, "first")
+	})
+}
+
+func TestRemovedServerIsNotForgottenWhileItHasTheOnlySoundCopyOfWhatIsYetToBePublished(t *testing.T) {
+	for name, prepare := range waysToSpoil() {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				c.publish(a, "first")
+				copies, before := c.copiesOf(a, "first"), c.LiveBytes()
+				spoil, away := prepare(copies[0]), copies[1]
+				content := slices.Concat(contentOf("late"), bytes.Repeat([]byte{1}, schema.MaxPieceBytes))
+				f, err := a.Open("late", os.O_WRONLY|os.O_CREATE)
+				c.Must(err)
+				c.Must(f.Write(content, 0))
+				c.Await("a piece is stored", time.Second, func() bool { return c.LiveBytes() >= before+2*schema.MaxPieceBytes })
+				time.Sleep(100 * time.Millisecond) // for its confirmation to arrive
+				restart := away.Kill()
+				spoil(content)
+				c.Must(c.setState(away.Name, schema.Removing))
+				c.awaitRebuild(a, "first", away)
+				time.Sleep(time.Second)
+				c.Must(f.Close())
+				c.expectStillNeeded(away)
+				time.AfterFunc(5*time.Second, restart)
+				c.expectBytes(b, "late", content)
+			})
+		})
+	}
+}
+
+func TestDeadServerIsRemovedWithoutWaitingForAnIdleWriter(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		names := c.publishEverywhere(a, "frame")
+		dead := c.copiesOf(a, names[0])[0]
+		dead.Kill()
+		c.Must(c.setState(dead.Name, schema.Removing))
+		c.awaitForgotten(dead, 2*time.Second)
+		c.expect(b, names...)
+	})
+}
+
+func TestServerThatNeverReturnsFromAPowerCutIsNotNeededForLong(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		copies[0].CutPower()
+		copies[1].CutPower()()
+		c.Await("it is not needed", 3*time.Minute, func() bool { s, _ := c.statusOf(copies[0]); return !s.CatchingUp })
+		copies[1].CutPower()
+		c.expect(b, "frame")
+	})
+}
+
+func TestCopyFilledFromAnOlderDiskIsNotTakenForWhole(t *testing.T) {
+	withOneSoundCopy(t, waysToSpoil()["an older disk"], func(c *Cluster, m *Mount, away *BlockServer, restart func()) {
+		c.awaitRebuild(m, "only", away)
+		time.Sleep(5 * time.Second)
+		c.expectStillNeeded(away)
+
+		// The scrubber comes when the first of the listed copies has been given the piece, and the second has not.
+		first, scrubbed := c.copiesOf(m, "only")[0], make(chan struct{})
+		var merged atomic.Bool
+		defer c.Watch(func(a Answer) {
+			if a.Method == block.Merge.Name && a.Server == first.Name {
+				merged.Store(true)
+				<-scrubbed
+			}
+		})()
+		restart()
+		c.Await("the first copy is whole", 10*time.Second, merged.Load)
+		report, err := check.ScrubOnce(c.ctx, c.router, check.Options{})
+		close(scrubbed)
+		if c.Must(err); report.Problems > 0 {
+			c.Errorf("the scrubber found %v", report.Findings)
+		}
+		c.AwaitHealth()
+		c.CheckOffline()
+	})
+}
+
+func TestServerThatReturnsWhileItsLossIsBeingStoredIsCaughtUpAtOnce(t *testing.T) {
+	shape := Usual()
+	shape.Meta, shape.Replicas, shape.Grace = 1, 1, 3*time.Second
+	scenario(t, shape, func(c *Cluster, _, _ *Mount) {
+		away := c.Blocks[0]
+		mend := c.Net.Isolate(away.Name)
+		time.Sleep(shape.Grace - time.Second)
+		resume := c.Metas[0].Stall()
+		time.Sleep(3 * time.Second)
+		mend()
+		time.Sleep(2 * time.Second)
+		lists := c.overhear(block.List.Name)
+		resume()
+		// Asking for the status would wake the healer.
+		c.Await("its copies are looked over", 2*time.Second, func() bool {
+			return slices.ContainsFunc(lists(), func(a Answer) bool { return a.Server == away.Name })
+		})
+	})
+}
