@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +77,9 @@ func (k *Keeper) Lead(ctx context.Context) {
 	}
 	k.term.Store(t)
 	defer k.term.CompareAndSwap(t, nil)
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(t.noteSilences)
 	t.run()
 }
 

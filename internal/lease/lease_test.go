@@ -149,6 +149,37 @@ func TestOutageOfTheStoreEndsNoLease(t *testing.T) {
 	})
 }
 
+func TestNextLeaderCarriesOnCountingASilence(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		l := f.mount("a")
+		defer f.net.Isolate("a")()
+		for range 4 {
+			f.expect(l, schema.Live)
+			f.elect()
+			time.Sleep(length/4 + time.Second/2)
+		}
+		f.expect(l, schema.Fenced)
+	})
+}
+
+func TestMountThatWasNearlyFencedBeforeAnOutageHasTimeToRenewAndIsThenForgiven(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		l := f.mount("a")
+		mend := f.net.Isolate("a")
+		time.Sleep(length - time.Second/2)
+		f.depose()
+		time.Sleep(10 * length)
+		f.elect()
+		time.Sleep(length / 5)
+		mend()
+		time.Sleep(length / 5)
+		defer f.net.Isolate("a")()
+		f.elect()
+		time.Sleep(length - time.Second)
+		f.expect(l, schema.Live)
+	})
+}
+
 func TestNextLeaderFinishesAFenceThoughItsHolderRenews(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		l := f.mount("a")

@@ -19,8 +19,8 @@ const ticksPerLease = 40
 //
 // It measures silence in ticks, not by the clock, and a tick counts only if the
 // store answered during it. Time in which the leader was paused, or had no
-// majority, is thus held against nobody, and every new leader starts from zero.
-// Otherwise one outage would end every lease on the farm.
+// majority, is thus held against nobody. Otherwise one outage would end every lease
+// on the farm. A new leader counts on from what its predecessors noted: see silences.go.
 type term struct {
 	Config
 	ctx     context.Context
@@ -39,6 +39,7 @@ type term struct {
 type tenant struct {
 	name, holder string
 	silentTicks  int
+	noted        uint8  // the SilentQuarters that are in its record, or on their way there
 	roll         uint64 // of the report that listed open
 	open         []paddock.Inode
 	ending       bool
@@ -92,7 +93,8 @@ func (t *term) catchUp(ctx context.Context) error {
 		if e <= t.newest || record.State == schema.Fenced {
 			continue
 		}
-		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, fenced: make(chan struct{})}
+		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, fenced: make(chan struct{}),
+			silentTicks: int(min(record.SilentQuarters, mostQuarters)) * ticksPerQuarter, noted: record.SilentQuarters}
 		if record.State == schema.Fencing {
 			t.end(e, record.Reason)
 		}

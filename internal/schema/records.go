@@ -168,6 +168,8 @@ type Epoch struct {
 	// Reason says why it ended, and Ended when.
 	Reason string
 	Ended  int64
+	// SilentQuarters of a lease have passed since it last renewed, as far as a leader has noted.
+	SilentQuarters uint8
 }
 
 // An Arena is an append-only stretch of file data.

@@ -370,8 +370,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
@@ -379,6 +379,7 @@ func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendString(o, z.Reason)
 	o = msgp.AppendInt64(o, z.Ended)
+	o = msgp.AppendUint8(o, z.SilentQuarters)
 	return
 }
 
@@ -455,6 +456,14 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SilentQuarters, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SilentQuarters")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -469,7 +478,7 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Epoch) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint8Size
 	return
 }
 

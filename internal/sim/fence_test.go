@@ -315,6 +315,27 @@ func TestOutageOfTheStoreEndsNoLease(t *testing.T) {
 	}
 }
 
+func TestDeadMountIsFencedInTimeThoughTheLeaderChanges(t *testing.T) {
+	for name, fault := range map[string]func(*Node) func(){"killed": (*Node).Kill, "paused": (*Node).Pause, "without power": (*Node).CutPower} {
+		for after := time.Second; after < Usual().Lease; after += 1200 * time.Millisecond {
+			t.Run(fmt.Sprint(name, " after ", after), func(t *testing.T) {
+				scenario(t, Usual(), func(c *Cluster, dead, live *Mount) {
+					epoch, liveEpoch := dead.Client().Epoch(), live.Client().Epoch()
+					dead.CutPower()
+					c.within(usableWithin, "the fence", func() {
+						time.Sleep(after)
+						fault(c.Leader(paddock.Control).Node)
+						c.awaitFence(epoch)
+					})
+					if c.isFenced(liveEpoch) {
+						c.Fatal("the live mount was fenced")
+					}
+				})
+			})
+		}
+	}
+}
+
 // followers returns the metadata servers that do not lead the control partition.
 func (c *Cluster) followers() []*MetaServer {
 	leader := c.Leader(paddock.Control)
