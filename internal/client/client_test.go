@@ -356,6 +356,27 @@ func (b bench) shred(name string, extents int) (*client.Handle, []byte) {
 	return h, content
 }
 
+// The caller's groups are asked for between finding the file and opening it, which holds the create up there.
+func TestACreateStartsAgainIfTheFileThatItFoundCanNoLongerBeOpened(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, other := b.Context(), b.Mounts[1].Client()
+		dir, err := other.Make(ctx, root, api.MakeRequest{Dir: paddock.Root, Name: "dir", Mode: syscall.S_IFDIR | 0o777})
+		b.Must(err)
+		old, err := other.Create(ctx, root, dir.Inode, "f", 0o664, os.O_WRONLY)
+		b.Must(err)
+		slow := client.Caller{UID: 1, GID: 1, Groups: func() []uint32 {
+			b.Must(other.Unlink(ctx, root, dir.Inode, "f"))
+			time.Sleep(10 * time.Second)
+			return nil
+		}}
+		h, err := b.client.Create(ctx, slow, dir.Inode, "f", 0o644, os.O_WRONLY)
+		b.Must(err)
+		if h.Inode() == old.Inode() {
+			t.Fatal("the create was not held up")
+		}
+	})
+}
+
 func TestAWriteOverMoreExtentsThanOneTransactionDropsIsSeenWholeOrNotAtAll(t *testing.T) {
 	run(t, func(b bench) {
 		h, old := b.shred("f", 20_000)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"syscall"
 
@@ -11,8 +12,12 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 )
 
-// OpenToExecute is the flag with which Linux opens a program that it is about to run.
-const OpenToExecute = 0x20
+const (
+	// OpenToExecute is the flag with which Linux opens a program that it is about to run.
+	OpenToExecute = 0x20
+	// OpenToKeep needs no permission, and is for a handle that only keeps its file from being freed. It is O_PATH.
+	OpenToKeep = 0x200000
+)
 
 // A Handle is an open file, as open(2) makes one. It is safe for concurrent use.
 //
@@ -27,7 +32,7 @@ type Handle struct {
 }
 
 // Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,
-// O_APPEND and OpenToExecute. The handle sees all that was published before the call.
+// O_APPEND, OpenToExecute and OpenToKeep. The handle sees all that was published before the call.
 func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flags int) (*Handle, error) {
 	under, err := c.live(ctx)
 	if Wants(flags)&access.Write != 0 {
@@ -56,6 +61,9 @@ func Wants(flags int) (want uint32) {
 	if flags&OpenToExecute != 0 {
 		return access.Execute
 	}
+	if flags&OpenToKeep != 0 {
+		return 0
+	}
 	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
 		want |= access.Read
 	}
@@ -74,28 +82,43 @@ func (OccupiedError) Unwrap() error { return syscall.ESTALE }
 // Create is open(2) with O_CREAT. Without O_EXCL it opens the file that has the name
 // already. If that is neither a file nor a directory, it fails with an OccupiedError.
 func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name string, permissions uint32, flags int) (*Handle, error) {
+	for vanished := paddock.Inode(0); ; {
+		made, found, err := c.makeOrFind(ctx, who, dir, name, permissions, flags)
+		if found == 0 {
+			return made, err
+		}
+		h, err := c.Open(ctx, who, found, flags)
+		if !errors.Is(err, syscall.ESTALE) || found == vanished {
+			return h, err
+		}
+		vanished = found // removed since it was found, so the name has changed
+	}
+}
+
+// makeOrFind returns a handle on a new file, or else the file that has the name.
+func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, name string, permissions uint32, flags int) (made *Handle, found paddock.Inode, err error) {
 	under, err := c.live(ctx)
 	if err = cmp.Or(err, c.mayChange(who)); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	c.habits.wrote(dir)
 	defer c.files.creating()()
 	reply, err := changeUnder(ctx, c, under, who, dir.Partition(), api.Make, &api.MakeRequest{
 		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	switch kind := reply.Attr.Mode & syscall.S_IFMT; {
 	case kind == syscall.S_IFDIR:
-		return nil, syscall.EISDIR
+		return nil, 0, syscall.EISDIR
 	case kind != syscall.S_IFREG:
-		return nil, OccupiedError{reply.Attr}
+		return nil, 0, OccupiedError{reply.Attr}
 	case reply.Found:
-		return c.Open(ctx, who, reply.Attr.Inode, flags)
+		return nil, reply.Attr.Inode, nil
 	}
 	f := c.files.hold(c, reply.Attr.Inode)
 	f.see(&reply.Attr)
-	return newHandle(f, under, who, flags), nil
+	return newHandle(f, under, who, flags), 0, nil
 }
 
 func newHandle(f *file, under *life, who Caller, flags int) *Handle {

@@ -22,7 +22,7 @@
 //	trails.go    each thread's last look-ups, for twins and preludes
 //	twins.go     a second node for a file, so that only one of two racing renames succeeds
 //	preludes.go  the look-up before a create, rename or unlink is answered without a server
-//	retries.go   the kernel's second try at a create is shown the symbolic link that stopped the first, or gets past it
+//	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     a spare name in a file's count, so that link(2) is not refused unasked
 //
 // # The kernel keeps pages and sizes that another mount has made stale
@@ -37,6 +37,6 @@
 //   - The attributes of a file that may have bytes pass through tell or stat before they go into a reply.
 //   - A reply that puts an inode at a name is made by fillEntry, so that nodes hears of it.
 //   - A node id becomes an inode only through nodes.inode.
-//   - A request that holds a kernel lock on a file or a directory never waits for a visitor.
+//   - A request that holds a kernel lock on a file or a directory never waits for a visitor without a deadline.
 //   - A request that changes anything ends with endChange, and never says EINTR.
 package mount

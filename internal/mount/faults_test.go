@@ -3,6 +3,7 @@ package mount_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"strings"
@@ -44,6 +45,33 @@ func TestAFenceFailsWritersForGoodAndTheMountCarriesOn(t *testing.T) {
 	}
 	expectContent(t, there, "f", []byte("before"))
 	expectContent(t, there, "g", []byte("new epoch"))
+}
+
+func TestAFenceCostsAReaderOnlyTheFilesThatHadNoNameBeforeItsMountWasBack(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	held := map[string]*os.File{}
+	for _, name := range []string{"lost", "named", "unlinked later"} {
+		put(t, c.Mount(2), name, []byte(name))
+		held[name] = open(t, c.Mount(1), name, os.O_RDONLY)
+	}
+	epoch, watched := c.Status().Live("mount1"), open(t, c.Mount(2), "lost", unix.O_PATH)
+	c.Pause("mount1")
+	must(t, os.Remove(c.Mount(2, "lost")))
+	c.Must("fence", "mount1")
+	clustertest.Eventually(t, "the file is freed", func() bool { _, err := watched.Stat(); return err != nil })
+	c.Resume("mount1")
+	clustertest.Eventually(t, "the mount has a new epoch", func() bool { return c.Status().Live("mount1") > epoch })
+	must(t, os.Remove(c.Mount(2, "unlinked later")))
+	awaitFreeing(t, c, 2)
+	for name, f := range held {
+		_, statErr := f.Stat()
+		got, err := io.ReadAll(f)
+		if name == "lost" && (!errors.Is(statErr, syscall.ESTALE) || !errors.Is(err, syscall.ESTALE)) ||
+			name != "lost" && (statErr != nil || string(got) != name) {
+			t.Errorf("%s: stat gave %v, and reading %q, %v", name, statErr, got, err)
+		}
+	}
 }
 
 func TestAReadThatFailsIsNotTheEndOfTheFile(t *testing.T) {

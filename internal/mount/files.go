@@ -60,7 +60,7 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		handle, err = fs.createPastLink(&r, in, name, found)
 	}
 	if err == nil {
-		err = fs.created(handle, in.Flags, place{in.NodeId, name}, out)
+		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, first, out)
 	}
 	if errors.Is(err, syscall.ESTALE) {
 		fs.trails.doubt(r.thread(), link)
@@ -73,12 +73,17 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 }
 
 // created gives up a file that was there already if its size must be waited for, which
-// only an open may do. ESTALE has the kernel look the name up, and make one.
-func (fs *filesystem) created(handle *client.Handle, flags uint32, at place, out *fuse.CreateOut) error {
-	attr := handle.LastAttr()
+// an open is better placed to do. ESTALE has the kernel look the name up and make one, if it has a try left.
+func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, first bool, out *fuse.CreateOut) error {
+	found := handle.LastAttr()
+	attr := found
 	if heldBack := fs.tell(&attr); heldBack && flags&syscall.O_EXCL == 0 {
-		handle.Release()
-		return syscall.ESTALE
+		if first || !fs.awaitCreatedSize(r, found) {
+			handle.Release()
+			return syscall.ESTALE
+		}
+		attr = handle.LastAttr()
+		fs.tell(&attr)
 	}
 	fs.fillEntry(&out.EntryOut, &attr, at)
 	fs.opened(handle, flags, &out.OpenOut)

@@ -18,7 +18,9 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	r, at := fs.begin(cancel, in), place{in.NodeId, name}
 	answer, cached, err := fs.client.WalkCached(r.caller, r.inode, name)
-	if !cached {
+	if fs.retries.underWay(r.thread()) {
+		answer, err = fs.walkAndKeep(&r, name)
+	} else if !cached {
 		if status, answered := fs.answerPrelude(&r, at, out); answered {
 			return status
 		}
@@ -97,7 +99,11 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	second := !fs.retries.renew(r.thread()) && r.thread() != 0
 	attr, err := fs.client.Link(r.ctx, r.caller, fs.nodes.inode(in.Oldnodeid), r.inode, name)
+	if second && errors.Is(err, syscall.ESTALE) {
+		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
+	}
 	if err == nil {
 		fs.tell(&attr)
 		fs.fillEntry(out, &attr, place{in.NodeId, name})

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
@@ -24,19 +26,23 @@ const (
 	linkPause    = time.Millisecond
 	// maxLinks bounds the links that one create meets.
 	maxLinks = 40
+	// keptFor is how long a second try may be held up between finding a file and using it.
+	keptFor = 10 * time.Second
+	// sizePatience ends a create's wait for a size, which may in turn be waiting for the create's directory.
+	sizePatience = 5 * time.Second
 )
 
-// retries makes the one retry of an open count.
+// retries makes the kernel's one retry of a call count.
 //
-// A create that finds a symbolic link at its name cannot say so. It gives ESTALE, and the kernel
-// walks the path again, once. If the link has gone by then and is back for the next create, the
-// program gets that error. So the retry is shown the link that the create found, even if it has gone.
+// ESTALE has the kernel start a call again, and a second ESTALE goes to the program. So a request
+// that may be part of a second try does without it: see walkAndKeep, createPastLink, awaitCreatedSize and Link.
 //
-// That is a right answer only within the same system call. It is therefore kept only if a retry is
-// sure to follow, and only while the thread walks straight back to the name. Where that is not
-// enough, the second create must do without the kernel: see createPastLink.
+// A create that finds a symbolic link at its name cannot say so. It gives ESTALE, and the retry
+// is shown the link that the create found, even if it has gone. That is a right answer only within the
+// same system call. It is therefore kept only if a retry is sure to follow, and only while the thread
+// walks straight back to the name.
 type retries struct {
-	// threads has those that were given ESTALE since they last opened a file.
+	// threads has those that were given ESTALE since they last opened or linked a file.
 	threads *lru.Cache[proc.Thread, retry]
 }
 
@@ -52,9 +58,15 @@ func newRetries() retries {
 }
 
 // spend is for a thread that is given ESTALE.
-func (rs retries) spend(by proc.Thread) { rs.threads.Add(by, retry{}) }
+func (rs retries) spend(by proc.Thread) { rs.threads.Add(by, retry{at: time.Now()}) }
 
-// renew is for a thread whose open is over. It reports whether that was certainly on its first try.
+// underWay reports whether the thread was given ESTALE just now.
+func (rs retries) underWay(by proc.Thread) bool {
+	r, spent := rs.threads.Peek(by)
+	return spent && time.Since(r.at) < cache.Slack
+}
+
+// renew is for a thread whose open or link is over. It reports whether that was certainly on its first try.
 func (rs retries) renew(by proc.Thread) (first bool) { return !rs.threads.Remove(by) && by != 0 }
 
 func (rs retries) expect(by proc.Thread, name schema.Link, occupant *api.Attr) {
@@ -71,6 +83,35 @@ func (rs retries) follow(by proc.Thread, name schema.Link, foundDir bool) *api.A
 		return nil
 	}
 	return r.occupant
+}
+
+// walkAndKeep is the look-up of a second try. It holds a file open for a while, so that the rest of the call cannot find it freed.
+func (fs *filesystem) walkAndKeep(r *request, name string) (client.Answer, error) {
+	for vanished := paddock.Inode(0); ; {
+		answer, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
+		if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG || answer.Inode == vanished {
+			return answer, err
+		}
+		handle, err := fs.client.Open(r.ctx, r.caller, answer.Inode, client.OpenToKeep)
+		if err == nil {
+			time.AfterFunc(keptFor, handle.Release)
+		}
+		if !errors.Is(err, syscall.ESTALE) {
+			return answer, err
+		}
+		vanished = answer.Inode
+	}
+}
+
+// awaitCreatedSize is for a create that has found a file whose size is held back, on what may be the kernel's last try.
+// It reports whether the size was admitted.
+//
+// That takes a visitor, which needs the root's lock, and a create holds its directory's. So it cannot
+// be done in the root, and elsewhere the wait must end in case the root's holder wants the directory.
+func (fs *filesystem) awaitCreatedSize(r *request, attr api.Attr) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, sizePatience)
+	defer cancel()
+	return r.inode != paddock.Root && fs.awaitSize(ctx, attr) == nil
 }
 
 // linkIn returns the symbolic link that stopped a create, if one did.
@@ -104,7 +145,9 @@ func (fs *filesystem) createPastLink(r *request, in *fuse.CreateIn, name string,
 		if follows || found.Inode != link.Inode {
 			met, since = met+1, time.Now()
 		}
-		link = found
+		if link = found; follows && met > maxLinks {
+			return nil, syscall.ELOOP
+		}
 	}
 	return nil, syscall.ESTALE
 }

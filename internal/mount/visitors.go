@@ -22,7 +22,7 @@ import (
 // sleeper keeps the device open. A visitor sleeps there too, but it has no share in the device.
 //
 // It finds its file in the root, under a name that is too long to be any file's. That takes the
-// root's lock, so no request that holds the lock of a directory or a file may wait for a visitor.
+// root's lock, so no request that holds the lock of a directory or a file may wait for a visitor without a deadline.
 type visitors struct {
 	visits sync.Map // by thread
 }
