@@ -385,3 +385,29 @@ Found by the simulation (seed 518619728948016), in 27 of 150 repeats at `a5cdb35
 and then removed. The new copy on block2 was merged from block3, rot and all. Reads failed with "damaged data" on both until block1 returned, and both were then mended.
 No wrong bytes were returned. We first blamed reads for not waiting for a server that is no longer listed. They do wait, unless it has been forgotten. The fault was that `remove`, without `--force`,
 forgot a server that had the only sound copy, and so told the operator that its disk could go. It now waits until the rebuilt copies are [proved](../docs/data.md#a-rebuild-is-proved). The seed then failed in none of 150 repeats.
+**Not fixed.** Found by the simulation (seed 518619728948016), in 27 of 150 repeats at `a5cdb35` and 25 of 150 at the commit before. A piece was rotten on block3, and block1, which had the sound copy, was killed
+and then removed. We infer that the new copy on block2 was merged from block3, rot and all. Reads failed with "damaged data" on both until block1 returned, and both were then mended.
+No wrong bytes were returned. A merge does not check pieces against the checksums of their files, and a read does not wait for a server that is no longer listed.
+
+## The kernel's second try could still end in `ESTALE`
+
+The independent check met it once more (seed 11 at `654eb9e`), in an `open` that took 125 ms. That fits a link to itself, which its load makes: the mount followed it 40 times, and then said `ESTALE` for `ELOOP`.
+This time we listed every source of the error, and asked of each what happens if it is the second. Each of these failed a directed test, in `mount/retries_test.go` or `client`:
+
+- A loop of links. It now gives `ELOOP`.
+- A file whose size was being held back. The create now waits for the size, except in the root.
+- A file that a create had found, and that was closed to opens before it was opened. The create now starts again.
+- The same for a file that a look-up had found. A second try's look-up now holds the file open.
+- A `link` whose source was replaced twice. It now gives `ENOENT`, as ext4 does.
+
+By our reading a twin can cost only the first try, since `ESTALE` ends the trail that it comes from. [docs/posix.md](../docs/posix.md#names-and-attributes) has what remains.
+
+## A file that was held open across a fence gave `ESTALE` afterwards
+
+Found by the independent check (seed 13 at `7a1f37e`). A mount was cut off for 15 s with a file open, in a tree where the others remove and replace every name many times a second. The first `ESTALE` came just after it had
+joined again, and the same error came from each later use of a held file. The record does not say which inode that was, so we infer that the file had been freed. That is what a fence is meant to allow, and the bytes are gone, so an error is the only true answer.
+The documents did not say so, and now do. A test shows that this file is lost, and that one with a name, or one that is unlinked after the mount is back, is not.
+
+## A change of leader started a dead mount's lease again
+
+Found by the independent check, which saw a fence take 18.8 s. On virtual time it took up to 20.3 s. A leader now [stores long silences](fencing.md#expiry-counts-ticks), and the next counts on from there.

@@ -34,6 +34,10 @@ A leader that compares deadlines with the clock will, on waking from a pause, fi
 has expired. Ours counts ticks, and a tick counts only if the store answered during it. A mount has no
 lease timer at all: nothing would be safer for it, and it would be one more thing for tests to switch off.
 
+At first each new leader counted from zero, so a dead mount could keep its locks for two leases. We weighed three cures. A shorter first lease under each new leader
+stores nothing, but shortens every live mount's margin after every outage. Storing each renewal puts the whole farm's heartbeat in the log. We store only silences, in whole
+quarters of a lease, so a healthy farm writes nothing. A mount that was renewing when the leader was lost still gets a whole lease, and any other at least a quarter.
+
 ## Seals
 
 A seal for each arena in each partition would be millions of keys in every partition. Tokens rise over
