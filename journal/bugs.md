@@ -411,3 +411,17 @@ The documents did not say so, and now do. A test shows that this file is lost, a
 ## A change of leader started a dead mount's lease again
 
 Found by the independent check, which saw a fence take 18.8 s. On virtual time it took up to 20.3 s. A leader now [stores long silences](fencing.md#expiry-counts-ticks), and the next counts on from there.
+
+## A reader met the end of a log in the middle of a write
+
+Found by the torture (seed 232922204), in a mount whose clock had been set 20 hours ahead. That made a busy log look old, so it was read through the page cache. We had thought
+that choice a matter of speed, and it had been hiding a bug. The kernel puts its own append at the end that it knows, and so may take the file to end within another node's write.
+We then held the size back at that guess. A directed test met it every time, with no clock and no fault. Three things changed:
+
+- A size is held back only at a place where a read really was padded, which is always an end that the file has had (`mount/growth.go`).
+- Before a page with a guessed end is read, the kernel is given the true one (`mount/ends.go`). A store notice of no bytes looked like a cheap way, but raises nothing.
+- A file's age goes by the servers' clocks, and a file that this mount is writing is read directly.
+
+With four readers and four appenders on two mounts, an end within a line came in the first round of every run before. The first change left it in about one round of ten, and the second in 3 of about 200.
+We could not remove the rest, since the kernel sets aside every size while an append of its own is under way. Outside such an append there were none in 180 rounds.
+[docs/posix.md](../docs/posix.md) states it. A local filesystem shows such ends too, which is why the judge's own test has to lock one.

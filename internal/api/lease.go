@@ -45,6 +45,8 @@ type JoinReply struct {
 	Partitions int
 	// SquashRoot says that root on this mount counts as nobody, which its cache must know.
 	SquashRoot bool
+	// Time is the server's, in nanoseconds since 1970.
+	Time int64
 }
 
 // A RenewRequest keeps an epoch alive, and reports what it holds open.
@@ -56,7 +58,10 @@ type RenewRequest struct {
 }
 
 // A RenewReply carries a number that dates the next report.
-type RenewReply struct{ Roll uint64 }
+type RenewReply struct {
+	Roll uint64
+	Time int64 // as in JoinReply
+}
 
 // A LeaveRequest gives an epoch back.
 type LeaveRequest struct{ Epoch paddock.Epoch }

@@ -376,8 +376,8 @@ func (z *FenceRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -386,6 +386,7 @@ func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Lease)
 	o = msgp.AppendInt(o, z.Partitions)
 	o = msgp.AppendBool(o, z.SquashRoot)
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -430,6 +431,14 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -444,7 +453,7 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinReply) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -565,9 +574,10 @@ func (z *LeaveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Roll)
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -588,6 +598,14 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -602,7 +620,7 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RenewReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

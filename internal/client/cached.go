@@ -102,7 +102,7 @@ func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 		return c.seenFor(answer, err)
 	}
 	attr, err := ask(ctx, c, inode.Partition(), api.GetAttr, request)
-	if err == nil && attr.IsDir() && isSettled(attr) && c.cache.Repeats(schema.ChangeTimeKey(inode), uint64(attr.Ctime)) {
+	if err == nil && attr.IsDir() && c.isSettled(attr) && c.cache.Repeats(schema.ChangeTimeKey(inode), uint64(attr.Ctime)) {
 		c.cache.Want(schema.InodeKey(inode), true)
 		c.cache.Want(schema.ChangeTimeKey(inode), false)
 		c.cache.Want(schema.SubdirectoriesKey(inode), false)

@@ -32,10 +32,10 @@ func (c *Client) consider(dir paddock.Inode, entry store.Key, attr *api.Attr) {
 	switch {
 	case attr != nil && attr.IsDir():
 		c.want(dir, entry, attr, true)
-		if time.Since(time.Unix(0, attr.Ctime)) > longStill {
+		if c.Age(attr.Ctime) > longStill {
 			c.habits.update(attr.Inode, func(h *habit) { h.ahead = h.found+h.missing == 0 && !h.written })
 		}
-	case attr == nil || isSettled(attr):
+	case attr == nil || c.isSettled(attr):
 		repeats := c.cache.Repeats(entry, fingerprint(attr))
 		h := c.habits.lookedUp(dir, attr != nil, repeats)
 		if request, ok := h.shelf(dir, entry, attr != nil); ok {
@@ -95,7 +95,13 @@ func fingerprint(attr *api.Attr) uint64 {
 	return uint64(attr.Inode) ^ uint64(attr.Ctime)
 }
 
-func isSettled(attr *api.Attr) bool { return time.Since(time.Unix(0, attr.Ctime)).Abs() > youngFor }
+func (c *Client) isSettled(attr *api.Attr) bool { return c.Age(attr.Ctime).Abs() > youngFor }
+
+// Age returns how long ago one of an inode's times was, whatever this machine's clock says.
+func (c *Client) Age(stamp int64) time.Duration {
+	current, _ := c.latest()
+	return current.lease.Now().Sub(time.Unix(0, stamp))
+}
 
 // IsPutInPlace reports whether a file has been renamed, or the like, since it was last written. It is then probably finished.
 func IsPutInPlace(attr *api.Attr) bool { return attr.Ctime > attr.Mtime }

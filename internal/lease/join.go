@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -37,7 +38,8 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 			return nil, err
 		}
 	}
-	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot}, nil
+	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot,
+		Time: time.Now().UnixNano()}, nil
 }
 
 func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {

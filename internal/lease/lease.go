@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -46,6 +47,7 @@ type Lease struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	stopped chan struct{}
+	clock   atomic.Pointer[reading]
 
 	turns    chan struct{} // holds a value for each slot in use
 	mu       sync.Mutex
@@ -75,6 +77,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	for slot := api.MaxSlots - 1; slot >= 0; slot-- {
 		l.free = append(l.free, uint16(slot))
 	}
+	l.clock.Store(&reading{reply.Time, time.Now()})
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
 	return l, nil
@@ -88,6 +91,18 @@ func (l *Lease) Partitions() int { return l.granted.Partitions }
 
 // SquashesRoot reports whether the servers take root on this mount for nobody.
 func (l *Lease) SquashesRoot() bool { return l.granted.SquashRoot }
+
+// A reading is what a server's clock showed, and when we heard of it.
+type reading struct {
+	nanoseconds int64
+	heardAt     time.Time
+}
+
+// Now returns the time by the servers' clocks, which stamp the files. It may lag, but this machine's date does not affect it.
+func (l *Lease) Now() time.Time {
+	last := l.clock.Load()
+	return time.Unix(0, last.nanoseconds).Add(time.Since(last.heardAt))
+}
 
 // Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
 func (l *Lease) Context() context.Context { return l.ctx }
@@ -122,6 +137,7 @@ func (l *Lease) keepAlive() {
 		if l.Notice(err) != nil {
 			continue
 		}
+		l.clock.Store(&reading{reply.Time, time.Now()})
 		if roll, rolledAt = reply.Roll, time.Now(); regular && roll != request.Roll {
 			soon = time.After(reportPause)
 		}

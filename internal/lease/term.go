@@ -168,7 +168,7 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	if tenant.roll <= request.Roll && request.Roll <= t.roll {
 		tenant.roll, tenant.open = request.Roll, request.Open
 	}
-	return &api.RenewReply{Roll: t.roll}, nil
+	return &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano()}, nil
 }
 
 // await waits for done, as long as both the caller and the term last.

@@ -65,7 +65,6 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
-		defer fs.growth.extending(r.inode, in.Size)()
 	}
 	var attr api.Attr
 	var err error
@@ -73,6 +72,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		attr, err = f.SetAttr(r.ctx, r.caller, request)
 	} else {
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
+	}
+	if err == nil && request.Set&api.SetSize != 0 {
+		fs.extended(r.inode, in.Size, false)
 	}
 	fs.tell(&attr)
 	fillAttr(&out.Attr, &attr)

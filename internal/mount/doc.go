@@ -30,6 +30,7 @@
 //	pages.go     whether an open may keep the file's pages
 //	growth.go    a greater size is held back until no page is padded short of it
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours
+//	ends.go      a read of pages waits until the kernel knows where the file ends
 //	visitors.go  our own threads open a file to drop its pages, or stat it to see its size
 //
 // # Rules for a new request

@@ -97,14 +97,15 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 // There are two exceptions. Only a cached O_SYNC write is followed by an FSYNC,
 // which marks its end exactly. And before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.OpenOut) {
-	f := &openFile{Handle: handle, version: handle.LastAttr().Version}
+	attr := handle.LastAttr()
+	f := &openFile{Handle: handle, version: attr.Version}
 	switch mode := flags & syscall.O_ACCMODE; {
 	case mode == syscall.O_RDONLY:
 		// A reader's close has nothing to do, unless it is to drop its process's locks.
 		if !handle.MayBeLocked() {
 			out.OpenFlags = fuse.FOPEN_NOFLUSH
 		}
-		if fs.mapsDirectFiles && (!fs.client.Caches() || mayBeGrowing(new(handle.LastAttr()))) {
+		if fs.mapsDirectFiles && (!fs.client.Caches() || !handle.Pristine() || fs.mayBeGrowing(&attr)) {
 			out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
 		}
 	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
@@ -113,18 +114,18 @@ func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.Open
 	if f.padded = !f.direct && flags&syscall.O_ACCMODE != syscall.O_WRONLY; f.padded {
 		fs.growth.opened(handle)
 	}
-	if fs.pages.keep(f) {
+	fs.sizes.opened(attr.Inode)
+	if fs.pages.keep(f) && (!endsWithinPage(attr.Size) || fs.mayPad(attr.Inode, attr.Size)) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
-	fs.sizes.opened(handle.Inode())
 	out.Fh = fs.files.add(f)
 }
 
 // mayBeGrowing picks the files whose readers bypass the page cache, which is slow to follow them (see growth).
 // The more often a file has changed, the longer it must lie still to be taken as finished.
-func mayBeGrowing(attr *api.Attr) bool {
+func (fs *filesystem) mayBeGrowing(attr *api.Attr) bool {
 	const longestSeconds = 60
-	return !client.IsPutInPlace(attr) && time.Since(time.Unix(0, attr.Mtime)) < time.Duration(min(attr.Version+1, longestSeconds))*time.Second
+	return !client.IsPutInPlace(attr) && fs.client.Age(attr.Mtime) < time.Duration(min(attr.Version+1, longestSeconds))*time.Second
 }
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
@@ -147,7 +148,6 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	f := fs.files.get(in.Fh)
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
 	if !part.Mapped {
-		defer fs.growth.extending(r.inode, in.Offset+uint64(len(data)))()
 		part.Append = in.Flags&syscall.O_APPEND != 0
 		part.Call = fs.callOf(proc.Thread(in.Pid), len(data), f.direct)
 	}
@@ -162,7 +162,8 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	}
 	err := f.WritePart(r.ctx, part)
 	if err == nil && !part.Mapped {
-		fs.sizes.written(r.inode, in.Offset+uint64(len(data)))
+		fs.extended(r.inode, in.Offset+uint64(len(data)), f.direct)
+		fs.sizes.written(r.inode, in.Offset+uint64(len(data)), r.thread())
 	}
 	if err == nil && sync {
 		err = f.Sync(r.ctx)
@@ -190,10 +191,11 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.sizes.resizing(r.inode)()
-	if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-		defer fs.growth.extending(r.inode, in.Offset+in.Length)()
+	err := fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length)
+	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+		fs.extended(r.inode, in.Offset+in.Length, false)
 	}
-	return r.endChange(fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length))
+	return r.endChange(err)
 }
 
 // Lseek is asked only for SEEK_DATA and SEEK_HOLE.

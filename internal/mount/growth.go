@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -16,41 +17,37 @@ import (
 //
 // A cached last page is padded with zeros. A read takes that page in hand and then looks at
 // the file's size, under no lock and perhaps without a word to us. If the size has risen in between,
-// the padding is returned. So while a file is open through the page cache, a greater size is
-// admitted in three steps: the pages are dropped, reads get cache.Slack to finish with
+// the padding is returned. So while a file is open through the page cache, a size beyond the padding
+// is admitted in three steps: the pages are dropped, reads get cache.Slack to finish with
 // those that they hold, and only then is the kernel told.
 //
 // An overwrite whose mtime was set back goes the same way, since the kernel would keep its old pages.
 //
-// Opens, stats and locks wait for that. Other requests may hold locks that the
-// dropping needs (see visitors), so they are answered at once, with the old size.
+// Opens, stats and locks wait for that. Other requests may hold locks that the dropping needs
+// (see visitors), so they are answered at once, with the size at which the padding starts.
+// That is a size that the file has had, and no less than any that the kernel may have read by.
 type growth struct {
-	mu    sync.Mutex
+	mu    sync.Mutex // taken before sizes.mu
 	files map[paddock.Inode]*paddedFile
 }
+
+const unpadded = math.MaxUint64
 
 // A paddedFile is guarded by growth.mu.
 type paddedFile struct {
 	// handle is any of the readers'. It knows the file's latest attributes even once it is released.
 	handle  *client.Handle
 	readers int
-	// size may be told to the kernel, since no cached page is padded short of it.
-	size uint64
-	// coming is the size that a call through this mount is about to give the file.
-	coming uint64
+	// Padding may start at cached in the kernel's pages, and at dropped in those that a read may still have in hand.
+	cached, dropped uint64
 	// shown has the newest attributes that the kernel has been told.
 	shown api.Attr
-	// paged says that the kernel may have read pages since they were last dropped.
-	paged bool
-	// shrunk says that it has read past the end, so that even a file of whole pages may have one of padding.
-	shrunk bool
 	// admitted is nil unless a size is being admitted, and closes once it has been.
 	admitted chan struct{}
 }
 
-func (f *paddedFile) outgrownBy(attr *api.Attr) bool {
-	return attr.Size > f.size && (f.size%uint64(os.Getpagesize()) != 0 || f.shrunk) && (f.paged || f.admitted != nil)
-}
+// limit is the greatest size that the kernel may hold.
+func (f *paddedFile) limit() uint64 { return min(f.cached, f.dropped) }
 
 // hides reports whether the bytes have changed, and left the size and mtime by which the kernel would notice.
 func (f *paddedFile) hides(attr *api.Attr) bool {
@@ -58,10 +55,16 @@ func (f *paddedFile) hides(attr *api.Attr) bool {
 }
 
 func (f *paddedFile) show(attr *api.Attr) {
-	if attr.Version >= f.shown.Version {
-		f.shown = *attr
+	if attr.Version < f.shown.Version {
+		return
 	}
+	if attr.Version > f.shown.Version && attr.Size < f.shown.Size && endsWithinPage(attr.Size) { // the kernel clears the rest of that page
+		f.cached = min(f.cached, attr.Size)
+	}
+	f.shown = *attr
 }
+
+func endsWithinPage(size uint64) bool { return size%uint64(os.Getpagesize()) != 0 }
 
 func (g *growth) opened(handle *client.Handle) {
 	g.mu.Lock()
@@ -69,9 +72,9 @@ func (g *growth) opened(handle *client.Handle) {
 	if g.files == nil {
 		g.files = map[paddock.Inode]*paddedFile{}
 	}
-	inode, attr := handle.Inode(), handle.LastAttr()
+	inode := handle.Inode()
 	if g.files[inode] == nil {
-		g.files[inode] = &paddedFile{handle: handle, size: attr.Size, shown: attr, paged: true}
+		g.files[inode] = &paddedFile{handle: handle, cached: unpadded, dropped: unpadded, shown: handle.LastAttr()}
 	}
 	g.files[inode].readers++
 }
@@ -84,41 +87,67 @@ func (g *growth) closed(inode paddock.Inode) {
 	})
 }
 
-// paging must be called before pages are read for the kernel.
-func (g *growth) paging(inode paddock.Inode) {
-	g.update(inode, func(f *paddedFile) { f.paged = true })
-}
-
-// extending notes a call through this mount, after which the kernel raises the size by itself. The inode's lock allows one at a time.
-func (g *growth) extending(inode paddock.Inode, size uint64) (answered func()) {
-	g.update(inode, func(f *paddedFile) { f.coming = size })
-	return func() { g.update(inode, func(f *paddedFile) { f.coming = 0 }) }
-}
-
 // update does nothing unless the file is open through the page cache.
 func (g *growth) update(inode paddock.Inode, change func(*paddedFile)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if f := g.files[inode]; f != nil {
-		f.size = min(max(f.size, f.coming), f.handle.LastAttr().Size)
 		change(f)
 	}
+}
+
+// mayPad reports whether the kernel may have a page that is padded from end on, and if so notes that it does.
+// It may not if it could hold a greater size already.
+func (fs *filesystem) mayPad(inode paddock.Inode, end uint64) bool {
+	fs.growth.mu.Lock()
+	defer fs.growth.mu.Unlock()
+	if end < fs.sizes.of(inode).most {
+		return false
+	}
+	if f := fs.growth.files[inode]; f != nil {
+		f.cached = min(f.cached, end)
+	}
+	return true
+}
+
+// admissible lowers the size to one that the kernel may be told at once.
+func (g *growth) admissible(inode paddock.Inode, size uint64) uint64 {
+	g.update(inode, func(f *paddedFile) { size = min(size, f.limit()) })
+	return size
+}
+
+// extended notes a call through this mount, after which the kernel takes in that size by itself.
+// A direct write drops the padded page. Any other call may leave it, with less padding.
+func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
+	left := uint64(unpadded)
+	if !direct && endsWithinPage(size) {
+		left = size
+	}
+	fs.growth.update(inode, func(f *paddedFile) {
+		fs.sizes.allowed(inode, size)
+		if f.cached < size {
+			f.cached = left
+		}
+		if f.dropped < size {
+			f.dropped = left
+		}
+	})
 }
 
 // holdBackSize lowers the size to one that the kernel may be told. If it had
 // to, it returns a channel that closes when a greater one has been admitted.
 func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
 	fs.growth.update(attr.Inode, func(f *paddedFile) {
-		if !f.outgrownBy(attr) && !f.hides(attr) {
-			f.size = max(f.size, attr.Size)
+		if attr.Size <= f.limit() && !f.hides(attr) {
 			f.show(attr)
-			return
+		} else {
+			if f.admitted == nil {
+				f.admitted, f.dropped, f.cached = make(chan struct{}), f.cached, unpadded
+				go fs.admit(f, f.handle.LastAttr())
+			}
+			attr.Size, admitted = min(attr.Size, f.limit()), f.admitted
 		}
-		if f.admitted == nil {
-			f.admitted, f.paged = make(chan struct{}), false
-			go fs.admit(f, f.handle.LastAttr())
-		}
-		attr.Size, admitted = min(attr.Size, f.size), f.admitted
+		fs.sizes.allowed(attr.Inode, attr.Size)
 	})
 	return admitted
 }
@@ -146,7 +175,7 @@ func (fs *filesystem) admit(f *paddedFile, latest api.Attr) {
 	fs.reopen(f.handle)
 	time.Sleep(cache.Slack)
 	fs.growth.mu.Lock()
-	f.size = max(f.size, latest.Size)
+	f.dropped = unpadded
 	f.show(&latest)
 	fs.growth.mu.Unlock()
 

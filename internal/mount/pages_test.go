@@ -17,6 +17,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/torture/clock"
 )
 
 // putStill writes a file that looks as if it had lain still for years, and so is read through the page cache.
@@ -192,9 +193,23 @@ func TestAMountWithNoCacheReadsPastThePageCache(t *testing.T) {
 	process, err := c.Node("mount1").Start("--no-cache")
 	must(t, err)
 	must(t, process.Ready(t.Context()))
-	expectContent(t, c.Mount(1), "f", []byte("content"))
+	expectReadPastThePageCache(t, c.Mount(1), "f", []byte("content"))
+}
+
+func TestAMountWithAWrongClockKnowsWhatIsStillBeingWritten(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1")
+	must(t, clock.Jump(c.Node("mount2").Pid(), 20*time.Hour))
+	put(t, c.Mount(1), "f", []byte("content"))
+	must(t, os.Chtimes(c.Mount(1, "f"), time.Time{}, time.Now().Add(time.Hour))) // it stays young however slow the test is
+	expectReadPastThePageCache(t, c.Mount(2), "f", []byte("content"))
+}
+
+func expectReadPastThePageCache(t *testing.T, dir, name string, content []byte) {
+	t.Helper()
+	expectContent(t, dir, name, content)
 	var pages unix.Cachestat_t
-	must(t, unix.Cachestat(uint(open(t, c.Mount(1), "f", os.O_RDONLY).Fd()), new(unix.CachestatRange), &pages, 0))
+	must(t, unix.Cachestat(uint(open(t, dir, name, os.O_RDONLY).Fd()), new(unix.CachestatRange), &pages, 0))
 	if pages.Cache > 0 {
 		t.Fatal("the kernel keeps the file's page")
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -42,6 +42,7 @@ type toldSize struct {
 	version     uint64 // the newest that was told
 	resizes     int    // that are under way, and may yet leave any size
 	handles     int
+	writer      proc.Thread // of the latest write
 }
 
 func newSizes() *sizes {
@@ -89,9 +90,14 @@ func (s *sizes) told(attr *api.Attr) {
 	})
 }
 
+// allowed notes that the kernel may come to hold the size.
+func (s *sizes) allowed(inode paddock.Inode, size uint64) {
+	s.update(inode, 0, func(t *toldSize) { t.most = max(t.most, size) })
+}
+
 // written notes a write, after which the kernel raises the size by itself.
-func (s *sizes) written(inode paddock.Inode, end uint64) {
-	s.update(inode, 0, func(t *toldSize) { t.least, t.most = max(t.least, end), max(t.most, end) })
+func (s *sizes) written(inode paddock.Inode, end uint64, by proc.Thread) {
+	s.update(inode, 0, func(t *toldSize) { t.least, t.most, t.writer = max(t.least, end), max(t.most, end), by })
 }
 
 // resizing notes a truncation or an allocation. Call the result once its size has been told.
@@ -114,6 +120,15 @@ func (s *sizes) lowered(attr *api.Attr) {
 	s.update(attr.Inode, 0, func(t *toldSize) {
 		if t.version <= attr.Version {
 			t.most = attr.Size
+		}
+	})
+}
+
+// raised notes that the kernel was seen to hold no less than the attributes' size.
+func (s *sizes) raised(attr *api.Attr) {
+	s.update(attr.Inode, 0, func(t *toldSize) {
+		if t.version <= attr.Version {
+			t.least = max(t.least, attr.Size)
 		}
 	})
 }
@@ -175,41 +190,4 @@ func (fs *filesystem) offerNewer(ctx context.Context, attr *api.Attr) (taken boo
 		}
 	}
 	return false, nil
-}
-
-// readPages reads for the page cache. The file may change again while its size is being lowered.
-func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
-	fs.growth.paging(handle.Inode())
-	for tries := 0; ; tries++ {
-		n, err := handle.ReadAt(ctx, into, offset)
-		if err != nil || n == len(into) || offset+uint64(n) >= fs.sizes.of(handle.Inode()).most || tries == maxPeeks {
-			return n, err
-		}
-		fs.lowerSize(handle)
-	}
-}
-
-// lowerSize must come before a read of pages is answered short of the size that the kernel may hold.
-//
-// The kernel fills the rest with zeros. It takes the short answer for the file's new end, but not if
-// anything has touched the inode meanwhile, and the zeros then pass for data. So it is given the size first.
-// The visitor whose offer is taken then sleeps on the pages that we are reading, and it takes another to see that it was.
-func (fs *filesystem) lowerSize(handle *client.Handle) {
-	fs.growth.update(handle.Inode(), func(f *paddedFile) { f.shrunk = true })
-	taken := make(chan bool, maxPeeks)
-	for try := range maxPeeks {
-		attr := handle.LastAttr()
-		go func() {
-			held, err := fs.peek(func() (api.Attr, error) { return handle.LastAttr(), nil })
-			taken <- err != nil || held.Size <= attr.Size
-		}()
-		select {
-		case done := <-taken:
-			if done {
-				fs.sizes.lowered(&attr)
-				return
-			}
-		case <-time.After(resizePause << try):
-		}
-	}
 }

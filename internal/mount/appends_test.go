@@ -1,0 +1,90 @@
+package mount_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func TestCachedReadersOfAppends(t *testing.T) {
+	runScenarios(t, map[string]scenario{
+		"an append that was overtaken": overtakenAppendEndsNoRead,
+		"a log with many writers":      readersOfABusyLogEndBetweenLines,
+	})
+}
+
+// The kernel puts its own append at the end that it knows, and so takes the file to end within the other one.
+func overtakenAppendEndsNoRead(t *testing.T, here, there string) {
+	reader := openStill(t, here, there, "log")
+	mine := open(t, here, "log", os.O_WRONLY|os.O_APPEND)
+	before, err := io.ReadAll(reader)
+	must(t, err)
+	theirs := open(t, there, "log", os.O_WRONLY|os.O_APPEND)
+	write(t, theirs, []byte("a long line from there\n"))
+	must(t, theirs.Close())
+	write(t, mine, []byte("here\n"))
+	if got, err := io.ReadAll(reader); string(got) != "a long line from there\nhere\n" {
+		t.Fatalf("after %q the reader got %q, %v", before, got, err)
+	}
+}
+
+func readersOfABusyLogEndBetweenLines(t *testing.T, here, there string) {
+	for round := 0; round < 10 && !t.Failed(); round++ {
+		name := fmt.Sprint("log", round)
+		putStill(t, here, name, line(10))
+		var readers, writers sync.WaitGroup
+		var finished atomic.Bool
+		dirs, appends := []string{here, there, here, there}, map[string]*calls{here: {}, there: {}}
+		for _, dir := range dirs {
+			reader := open(t, dir, name, os.O_RDONLY)
+			readers.Go(func() { followLines(t, reader, appends[dir], &finished) })
+		}
+		for _, dir := range dirs {
+			log := open(t, dir, name, os.O_WRONLY|os.O_APPEND)
+			writers.Go(func() { appendLines(t, log, appends[dir]) })
+		}
+		writers.Wait()
+		finished.Store(true)
+		readers.Wait()
+	}
+}
+
+func line(length int) []byte { return append(bytes.Repeat([]byte{'x'}, length), '\n') }
+
+type calls struct{ begun, ended atomic.Int64 }
+
+// appendLines writes some that take the kernel several parts.
+func appendLines(t *testing.T, log *os.File, appends *calls) {
+	for range 20 {
+		appends.begun.Add(1)
+		_, err := log.Write(line(rand.IntN(1 << (8 + rand.IntN(14)))))
+		appends.ended.Add(1)
+		if err = cmp.Or(err, log.Sync()); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// followLines allows an end within a line only while its own node appends, as a local filesystem does.
+func followLines(t *testing.T, reader *os.File, appends *calls, finished *atomic.Bool) {
+	buffer, at, last := make([]byte, 100_000), 0, byte('\n')
+	for !finished.Load() && !t.Failed() {
+		ended := appends.ended.Load()
+		n, err := reader.Read(buffer)
+		switch {
+		case err == io.EOF && last != '\n' && appends.begun.Load() == ended:
+			t.Errorf("%s ended at byte %d, within a line", reader.Name(), at)
+		case err == io.EOF:
+		case err != nil || bytes.IndexByte(buffer[:n], 0) >= 0:
+			t.Errorf("%s gave zeros or an error after byte %d: %v", reader.Name(), at, err)
+		default:
+			at, last = at+n, buffer[n-1]
+		}
+	}
+}
