@@ -425,3 +425,8 @@ We then held the size back at that guess. A directed test met it every time, wit
 With four readers and four appenders on two mounts, an end within a line came in the first round of every run before. The first change left it in about one round of ten, and the second in 3 of about 200.
 We could not remove the rest, since the kernel sets aside every size while an append of its own is under way. Outside such an append there were none in 180 rounds.
 [docs/posix.md](../docs/posix.md) states it. A local filesystem shows such ends too, which is why the judge's own test has to lock one.
+
+## `stat` showed an old size beside a truncation, on a busy machine
+
+Found by its own test, in 6 of 30 runs while the machine had four times as many runnable threads as cores. We had answered the truncation, but its caller had yet to get a CPU and finish,
+so the kernel set aside all eight of our offers, which came with no pause. After a truncation the offers now go on for up to 10 s, unless a write shows that it is over. Then none of 30 runs failed.

@@ -20,6 +20,8 @@ const (
 	sizesRemembered = 1 << 14
 	// resizePause is the time between two looks at a kernel that is in the middle of a truncation.
 	resizePause = 2 * time.Millisecond
+	// resizePatience is how long the caller of a truncation that we have answered may take to get its CPU and finish.
+	resizePatience = 10 * time.Second
 	// maxPeeks bounds the looks at any other time.
 	// Each write makes the kernel set aside what it is offered, and a stat must not wait for a writer to rest.
 	maxPeeks = 8
@@ -39,11 +41,15 @@ type sizes struct {
 
 type toldSize struct {
 	least, most uint64
-	version     uint64 // the newest that was told
-	resizes     int    // that are under way, and may yet leave any size
+	version     uint64    // the newest that was told
+	resizes     int       // that are under way, and may yet leave any size
+	resizedAt   time.Time // when the last was answered, unless a write has followed it
 	handles     int
 	writer      proc.Thread // of the latest write
 }
+
+// unsettled reports whether the kernel may be in the middle of a truncation.
+func (t toldSize) unsettled() bool { return t.resizes > 0 || time.Since(t.resizedAt) < resizePatience }
 
 func newSizes() *sizes {
 	idle, _ := simplelru.NewLRU[paddock.Inode, toldSize](sizesRemembered, nil) // fails only for a size below 1
@@ -97,13 +103,17 @@ func (s *sizes) allowed(inode paddock.Inode, size uint64) {
 
 // written notes a write, after which the kernel raises the size by itself.
 func (s *sizes) written(inode paddock.Inode, end uint64, by proc.Thread) {
-	s.update(inode, 0, func(t *toldSize) { t.least, t.most, t.writer = max(t.least, end), max(t.most, end), by })
+	s.update(inode, 0, func(t *toldSize) {
+		t.least, t.most, t.writer, t.resizedAt = max(t.least, end), max(t.most, end), by, time.Time{}
+	})
 }
 
 // resizing notes a truncation or an allocation. Call the result once its size has been told.
 func (s *sizes) resizing(inode paddock.Inode) (answered func()) {
 	s.update(inode, 0, func(t *toldSize) { t.resizes++ })
-	return func() { s.update(inode, 0, func(t *toldSize) { t.resizes = max(t.resizes-1, 0) }) }
+	return func() {
+		s.update(inode, 0, func(t *toldSize) { t.resizes, t.resizedAt = max(t.resizes-1, 0), time.Now() })
+	}
 }
 
 // held notes that the kernel was seen to hold the attributes.
@@ -158,7 +168,7 @@ func (fs *filesystem) catchUp(ctx context.Context, attr *api.Attr) error {
 		if done, err := fs.offerNewer(ctx, attr); done || err != nil {
 			return err
 		}
-		if fs.sizes.of(attr.Inode).resizes == 0 {
+		if !fs.sizes.of(attr.Inode).unsettled() {
 			peeks++
 		} else if !wait.For(ctx, resizePause) {
 			return paddock.ErrUnavailable
