@@ -25,6 +25,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | Mounts and connections | |
 |---|---|
 | [caching.md](caching.md) | A cache that is never stale, and what the kernel may keep |
+| [shelves.md](shelves.md) | Filling a cold cache, many names at a time |
 | [mount.md](mount.md) | What a file costs in the kernel |
 | [look-ups.md](look-ups.md) | Answering the look-up before a change, and why the names of files are not lent |
 | [write-atomicity.md](write-atomicity.md) | Finding the end of a `write` that the kernel has cut into parts |
