@@ -430,3 +430,12 @@ We could not remove the rest, since the kernel sets aside every size while an ap
 
 Found by its own test, in 6 of 30 runs while the machine had four times as many runnable threads as cores. We had answered the truncation, but its caller had yet to get a CPU and finish,
 so the kernel set aside all eight of our offers, which came with no pause. After a truncation the offers now go on for up to 10 s, unless a write shows that it is over. Then none of 30 runs failed.
+
+## The only sound copy of a piece was dropped
+
+Found in 1 of 3,000 schedules of a mix, not committed, with far more faults of block servers. A piece was rotten on one server, and its arena was rebuilt from that one while the other was lost.
+The other returned, offered its copy, and dropped it. But the writer had not yet published the piece, so there were no checksums to rescue it by, and the data was lost.
+Unpublished bytes are now compared, and a copy that differs is kept until they are published or their tenure is over. That schedule failed in 15 of 60 repeats before, and in none of 60 after.
+
+Reading then showed a second way, which a directed test confirmed. A server was given back an arena of which it still had a rotten stray, and a merge does not replace what it finds in place.
+The sound copy was then dropped unchecked, since its server had never been away. The listed copies are now checked before every drop, so a drain reads each of them once more.

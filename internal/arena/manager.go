@@ -48,7 +48,8 @@ type Holders interface {
 // Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
 type Pieces interface {
 	// Rescue mends the pieces on the servers at some addresses from the copy at another.
-	Rescue(ctx context.Context, id paddock.ArenaID, addrs []string, from string) error
+	// It fails if that copy may yet be needed for a piece that is not published.
+	Rescue(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string, from string) error
 	// Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
 	Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error
 }

@@ -206,11 +206,11 @@ func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena) erro
 			return err
 		}
 	}
-	// Its successor may have been made without it, and a merge copies rot as faithfully as data.
-	if p.Pieces != nil && (from.behind() || slices.Contains(record.Missed, from.name)) {
-		return p.Pieces.Rescue(p.ctx, id, addrs, from.record.Addr)
+	if p.Pieces == nil {
+		return nil
 	}
-	return nil
+	// A merge copies rot as faithfully as data, and replaces none that it finds in place.
+	return p.Pieces.Rescue(p.ctx, id, record, addrs, from.record.Addr)
 }
 
 // dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.

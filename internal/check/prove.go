@@ -33,9 +33,7 @@ func (r *Rescuer) Prove(ctx context.Context, id paddock.ArenaID, record *schema.
 		if err != nil {
 			return err
 		}
-		for _, piece := range pieces {
-			published = append(published, block.Range{From: piece.Offset, To: piece.End()})
-		}
+		published = appendRanges(published, pieces)
 	}
 	if len(reclaim.Without(written, reclaim.Joined(published))) > 0 {
 		return errUnpublished

@@ -1,12 +1,15 @@
 package check
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -22,14 +25,72 @@ func NewRescuer(s *store.Store, pool *wire.Pool) *Rescuer {
 }
 
 // Rescue has the block servers at addrs check every piece of the arena, and take those that are bad from the one at from.
-func (r *Rescuer) Rescue(ctx context.Context, id paddock.ArenaID, addrs []string, from string) error {
+// It fails if that one may yet be needed for a piece that is not published.
+func (r *Rescuer) Rescue(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string, from string) error {
 	batches, err := r.ownersIn(ctx, id)
 	if err != nil {
 		return err
 	}
-	return each(ctx, batches, func(ctx context.Context, owners []store.Key) error {
-		return r.rescuePieces(ctx, owners, addrs, from)
+	var mu sync.Mutex
+	var published []block.Range
+	err = each(ctx, batches, func(ctx context.Context, owners []store.Key) error {
+		pieces, err := r.rescuePieces(ctx, owners, addrs, from)
+		mu.Lock()
+		defer mu.Unlock()
+		published = appendRanges(published, pieces)
+		return err
 	})
+	if err != nil || record.Owner == 0 || len(addrs) == 0 {
+		return err
+	}
+	return r.compareUnpublished(ctx, id, reclaim.Joined(published), addrs, from)
+}
+
+func appendRanges(ranges []block.Range, pieces []schema.Piece) []block.Range {
+	for _, piece := range pieces {
+		ranges = append(ranges, block.Range{From: piece.Offset, To: piece.End()})
+	}
+	return ranges
+}
+
+// compareUnpublished fails if the copies differ where no file has checksums yet, since nobody can say which is right.
+func (r *Rescuer) compareUnpublished(ctx context.Context, id paddock.ArenaID, published []block.Range, addrs []string, from string) error {
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	survey, err := block.Survey.Call(ctx, r.pool.To(addrs[0]), &block.SurveyRequest{Arena: id})
+	if err != nil {
+		return err
+	}
+	for _, rest := range reclaim.Without(survey.Held, published) {
+		for ; rest.From < rest.To; rest.From += schema.MaxPieceBytes {
+			part := block.Range{From: rest.From, To: min(rest.To, rest.From+schema.MaxPieceBytes)}
+			if err := r.compare(ctx, id, part, addrs, from); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Range, addrs []string, from string) error {
+	fetched, err := block.Fetch.Call(ctx, r.pool.To(from), &block.ArenaRanges{Arena: id, Ranges: []block.Range{part}})
+	if err != nil {
+		return err
+	}
+	request, data := &block.VerifyRequest{}, bytes.NewBuffer(fetched.Data)
+	for _, held := range fetched.Ranges {
+		request.Pieces = append(request.Pieces, schema.Piece{Arena: id, Offset: held.From, Length: uint32(held.Length()), Sums: schema.Sums(data.Next(int(held.Length())))})
+	}
+	for _, addr := range addrs {
+		verdict, err := block.Verify.Call(ctx, r.pool.To(addr), request)
+		if err != nil {
+			return err
+		}
+		if len(verdict.Corrupt) > 0 {
+			return errUnpublished
+		}
+	}
+	return nil
 }
 
 const piecesPerRescue = 16
@@ -46,27 +107,28 @@ func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][
 	return batches, nil
 }
 
-func (r *Rescuer) rescuePieces(ctx context.Context, owners []store.Key, addrs []string, from string) error {
+// rescuePieces returns the pieces that it checked.
+func (r *Rescuer) rescuePieces(ctx context.Context, owners []store.Key, addrs []string, from string) ([]schema.Piece, error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
 	pieces, err := r.piecesUnder(ctx, owners)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, addr := range addrs {
 		verdict, err := block.Verify.Call(ctx, r.pool.To(addr), &block.VerifyRequest{Pieces: pieces})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, i := range verdict.Corrupt {
 			// A piece that has died meanwhile, or is no better there, needs nothing.
 			_, err := block.Mend.Call(ctx, r.pool.To(addr), &block.MendRequest{Piece: pieces[i], Sources: []string{from}})
 			if err != nil && !errors.Is(err, paddock.ErrGone) && !errors.Is(err, paddock.ErrCorrupt) {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return pieces, nil
 }
 
 func (r *Rescuer) piecesUnder(ctx context.Context, owners []store.Key) (pieces []schema.Piece, err error) {

@@ -108,31 +108,72 @@ func TestOnlySoundCopyIsGivenUpWhenTheOperatorInsists(t *testing.T) {
 	})
 }
 
+// withOneSoundCopyUnpublished spoils one copy of an open file's first piece, and has the arena rebuilt without the other.
+// The test must publish the file, and see that the server comes back.
+func withOneSoundCopyUnpublished(t *testing.T, prepare spoiler, test func(c *Cluster, away *BlockServer, restart func(), publish func() error)) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "first")
+		copies, before := c.copiesOf(a, "first"), c.LiveBytes()
+		spoil, away := prepare(copies[0]), copies[1]
+		content := slices.Concat(contentOf("late"), bytes.Repeat([]byte{1}, schema.MaxPieceBytes))
+		f, err := a.Open("late", os.O_WRONLY|os.O_CREATE)
+		c.Must(err)
+		c.Must(f.Write(content, 0))
+		c.Await("a piece is stored", time.Second, func() bool { return c.LiveBytes() >= before+2*schema.MaxPieceBytes })
+		time.Sleep(100 * time.Millisecond) // for its confirmation to arrive
+		restart := away.Kill()
+		spoil(content)
+		c.Must(c.setState(away.Name, schema.Removing))
+		c.awaitRebuild(a, "first", away)
+		time.Sleep(time.Second)
+		test(c, away, restart, f.Close)
+		c.expectBytes(b, "late", content)
+		c.awaitForgotten(away, 10*time.Second)
+	})
+}
+
 func TestRemovedServerIsNotForgottenWhileItHasTheOnlySoundCopyOfWhatIsYetToBePublished(t *testing.T) {
 	for name, prepare := range waysToSpoil() {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
-				c.publish(a, "first")
-				copies, before := c.copiesOf(a, "first"), c.LiveBytes()
-				spoil, away := prepare(copies[0]), copies[1]
-				content := slices.Concat(contentOf("late"), bytes.Repeat([]byte{1}, schema.MaxPieceBytes))
-				f, err := a.Open("late", os.O_WRONLY|os.O_CREATE)
-				c.Must(err)
-				c.Must(f.Write(content, 0))
-				c.Await("a piece is stored", time.Second, func() bool { return c.LiveBytes() >= before+2*schema.MaxPieceBytes })
-				time.Sleep(100 * time.Millisecond) // for its confirmation to arrive
-				restart := away.Kill()
-				spoil(content)
-				c.Must(c.setState(away.Name, schema.Removing))
-				c.awaitRebuild(a, "first", away)
-				time.Sleep(time.Second)
-				c.Must(f.Close())
+			withOneSoundCopyUnpublished(t, prepare, func(c *Cluster, away *BlockServer, restart func(), publish func() error) {
+				c.Must(publish())
 				c.expectStillNeeded(away)
 				time.AfterFunc(5*time.Second, restart)
-				c.expectBytes(b, "late", content)
 			})
 		})
 	}
+}
+
+func TestSoundCopyThatReturnsIsKeptUntilItsPieceIsPublished(t *testing.T) {
+	withOneSoundCopyUnpublished(t, waysToSpoil()["rot"], func(c *Cluster, _ *BlockServer, restart func(), publish func() error) {
+		restart()
+		time.Sleep(time.Second)
+		c.Must(publish())
+	})
+}
+
+func TestSoundCopyIsNotDroppedForARottenOneThatAnEarlierMoveLeftBehind(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		rotten, sound := copies[0], copies[1]
+		rotten.Disk().Rot(contentOf("frame")[100:132])
+		restarts := make(chan func(), 1)
+		var killed atomic.Bool
+		defer c.Watch(func(a Answer) {
+			if a.Method == block.Merge.Name && !killed.Swap(true) {
+				restarts <- rotten.Kill()
+			}
+		})()
+		c.Must(c.setState(rotten.Name, schema.Draining))
+		c.awaitRebuild(a, "frame", rotten)
+		c.Must(c.setState(rotten.Name, schema.Active))
+		c.Must(c.setState(sound.Name, schema.Draining))
+		(<-restarts)()
+		c.awaitRebuild(a, "frame", sound)
+		c.AwaitHealth()
+		c.expect(b, "frame")
+	})
 }
 
 func TestDeadServerIsRemovedWithoutWaitingForAnIdleWriter(t *testing.T) {
