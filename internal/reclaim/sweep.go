@@ -146,7 +146,7 @@ func (r *reclaimer) drop(ctx context.Context, l layout, id paddock.ArenaID) (gon
 	err = r.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
 		if swept == nil {
 			gone = wasDeleted(tx, id)
-		} else if gone = swept.Owner == 0 && bytes.Equal(tx.Get(schema.ArenaKey(id)), schema.Encode(swept)); gone {
+		} else if gone = swept.Owner == 0 && isUnchanged(tx, id, swept); gone {
 			arena.Delete(tx, id)
 			if swept.Version > 1 { // a copy that has moved may be on a server that the record no longer lists
 				tx.Add(schema.SweepKey(id), 1)
@@ -165,6 +165,12 @@ func (r *reclaimer) drop(ctx context.Context, l layout, id paddock.ArenaID) (gon
 		err = errors.Join(err, failure)
 	}
 	return true, err
+}
+
+// isUnchanged does not compare the stored bytes, which lack any field that was added since they were written.
+func isUnchanged(tx store.Tx, id paddock.ArenaID, record *schema.Arena) bool {
+	now := schema.Get[schema.Arena](tx, schema.ArenaKey(id))
+	return now != nil && bytes.Equal(schema.Encode(now), schema.Encode(record))
 }
 
 // wasDeleted tells an arena that was deleted from one whose record is merely lost.
