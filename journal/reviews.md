@@ -127,3 +127,15 @@ its loans had ended, at 11.48 s. The mount was unmounted cleanly at 11.16 s. Tha
 was never sent. The leader of 13.3 s inherited the mark, and waited a whole window. With a trial change that sends that goodbye on closing, the **old** test passed 100 of 100 repeats.
 
 A mount that really is dead, and a change of leader after it, could still outlast the old test's wait, as documented. An excuse for that should require both.
+
+## Proved rebuilds, and silences across elections
+
+Another reviewer, who wrote none of them, read these at `4103fe0`. No test or judge had been made weaker since `72a6174`.
+
+| Commit | Verdict |
+|---|---|
+| `c148fb0`: a lost server is kept until its successors are proved. | No loss, but two regressions, each now fixed with a test. **A partition with no leader stopped all healing:** a proof waited for it without end, ahead of the arena's rebuild. Proofs now come last, and give up. **An arena stored by an earlier version was never dropped,** because its bytes were compared with an encoding that has one more field. |
+| `12d598f`: a new leader counts on from a silence. | No live mount was fenced in 54 simulated outages that began when four fifths of its lease had gone. One that renews in the last tick of a term, or while the log is stalled, is still on record as silent, and may get only a quarter of a lease from the next leader. |
+| `f956d22`, `a5cdb35`: goodbyes on closing, and the healer's bell. | Nothing, by reading. |
+
+Left as they are, from reading: a proof that fails reads its arena again in every pass, at no limited rate. While all of an arena's listed copies are down, its proof names a file as corrupt.

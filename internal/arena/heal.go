@@ -31,13 +31,13 @@ const (
 // block server comes, goes or is drained, and repeats it until nothing is left to do.
 // So it needs no index from servers to arenas, and no stored queue. A pass:
 //
-//  1. moves copies off servers that are lost or not active (move.go), and makes up
-//     for the servers that earlier moves had to do without (missed.go);
+//  1. moves copies off servers that are lost or not active (move.go);
 //  2. has each server that restarted merge every arena that lists it from the other
 //     copies. Nobody asks whether its disk is its own, old or empty: the merge finds out;
-//  3. takes from such servers the copies that no record lists any more;
+//  3. takes from such servers the copies that no record lists any more, those that were missed first;
 //  4. records which servers have caught up, and forgets those that were removed;
-//  5. gives new servers their share of the data (spread.go).
+//  5. proves the copies that were filled without a server that is still away (missed.go);
+//  6. gives new servers their share of the data (spread.go).
 //
 // Its fields are guarded by the term's lock.
 type healer struct {
@@ -76,9 +76,10 @@ type pass struct {
 	// began has the members as they were before the scan.
 	began []member
 	// listed counts the arenas that listed or had missed each server in the scan.
-	listed   map[string]int
-	tasks    []task
-	scanTime time.Duration
+	listed map[string]int
+	// tasks are the arenas whose copies need work. Those that have missed a server are in offers if it is back, or else in proofs.
+	tasks, offers, proofs []task
+	scanTime              time.Duration
 	// unmerged has the servers that failed to catch up on some arena. It is guarded by the term's lock.
 	unmerged map[string]bool
 }
@@ -100,7 +101,7 @@ func (t *term) healLoop() {
 				t.Log.Warn("healing is held up", "err", err)
 			}
 			again, rest = time.After(max(rest, scanRest*p.scanTime)), min(2*rest, maxHealPause)
-		case len(p.tasks) > 0:
+		case p.planned() > 0:
 			again, rest = time.After(0), minHealPause // to count what is left
 		default:
 			rest = minHealPause
@@ -137,7 +138,7 @@ func (p *pass) run() error {
 	if err := p.plan(); err != nil {
 		return err
 	}
-	errs := []error{p.work()}
+	errs := []error{p.work(p.tasks, p.restore), p.makeUpAll(p.offers)}
 	errs = append(errs, inParallel(p.began, func(_ int, m member) error { return p.conclude(m) })...)
 	err := errors.Join(errs...)
 	if err == nil {
@@ -145,7 +146,7 @@ func (p *pass) run() error {
 		p.healer.merged = nil
 		p.mu.Unlock()
 	}
-	return errors.Join(err, p.spread())
+	return errors.Join(err, p.makeUpAll(p.proofs), p.spread())
 }
 
 // plan finds the arenas that need work.
@@ -164,19 +165,8 @@ func (p *pass) plan() error {
 	err := p.scan(p.ctx, schema.Arenas, func(pair store.Pair) error {
 		var record schema.Arena
 		err := schema.Decode(pair.Value, &record)
-		t, needed := task{arena: schema.Number[paddock.ArenaID](pair.Key, 0)}, record.Leaving != "" || len(record.Missed) > 0
-		for _, name := range append(record.Copies, record.Missed...) {
-			p.listed[name]++
-			if m, known := fleet[name]; known {
-				t.atRisk = t.atRisk || !m.whole()
-				needed = needed || m.departing() || m.up && m.behind()
-			}
-		}
-		if t.atRisk {
+		if p.planArena(schema.Number[paddock.ArenaID](pair.Key, 0), &record, fleet) {
 			atRisk++
-		}
-		if needed {
-			p.tasks = append(p.tasks, t)
 		}
 		return err
 	})
@@ -186,10 +176,33 @@ func (p *pass) plan() error {
 	return err
 }
 
+func (p *pass) planArena(id paddock.ArenaID, record *schema.Arena, fleet map[string]member) (atRisk bool) {
+	needed := record.Leaving != ""
+	for i, name := range append(record.Copies, record.Missed...) {
+		p.listed[name]++
+		if m, known := fleet[name]; known {
+			atRisk = atRisk || !m.whole()
+			needed = needed || i < len(record.Copies) && (m.departing() || m.up && m.behind())
+		}
+	}
+	missing := len(record.Missed) > 0 && record.Leaving == ""
+	if needed {
+		p.tasks = append(p.tasks, task{id, atRisk && !missing}) // its risk ends only once
+	}
+	if missing && slices.ContainsFunc(record.Missed, func(name string) bool { return fleet[name].up }) {
+		p.offers = append(p.offers, task{id, atRisk})
+	} else if missing {
+		p.proofs = append(p.proofs, task{id, atRisk})
+	}
+	return atRisk
+}
+
+func (p *pass) planned() int { return len(p.tasks) + len(p.offers) + len(p.proofs) }
+
 func (p *pass) publishPlan(atRisk int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.healer.atRisk, p.healer.healed, p.healer.pending = atRisk, 0, len(p.tasks)
+	p.healer.atRisk, p.healer.healed, p.healer.pending = atRisk, 0, p.planned()
 	for _, then := range p.began {
 		if m := p.members[then.name]; m != nil && m.passedOverSince(then) {
 			m.empty = p.listed[m.name] == 0
@@ -204,15 +217,15 @@ func (m member) passedOverSince(then member) bool {
 }
 
 // work goes on past a failure, and returns the first.
-func (p *pass) work() error {
+func (p *pass) work(tasks []task, do func(paddock.ArenaID) error) error {
 	var workers errgroup.Group
 	workers.SetLimit(workPerServer * max(1, len(p.began)))
-	for _, t := range p.tasks {
+	for _, t := range tasks {
 		if p.ctx.Err() != nil {
 			break
 		}
 		workers.Go(func() error {
-			if err := errors.Join(p.makeUp(t.arena), p.relocate(t.arena), p.catchUp(t.arena)); err != nil {
+			if err := do(t.arena); err != nil {
 				return fmt.Errorf("arena %d: %w", t.arena, err)
 			}
 			p.mu.Lock()
@@ -226,6 +239,8 @@ func (p *pass) work() error {
 	}
 	return errors.Join(workers.Wait(), p.ctx.Err())
 }
+
+func (p *pass) restore(id paddock.ArenaID) error { return errors.Join(p.relocate(id), p.catchUp(id)) }
 
 // catchUp has each of the arena's servers that is behind merge from all the others.
 func (p *pass) catchUp(id paddock.ArenaID) error {

@@ -1,8 +1,10 @@
 package arena
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -17,6 +19,22 @@ import (
 //   - the server has returned, and offered its copy to the listed ones; or
 //   - the listed copies are proved, by the checksums in files, not to need it; or
 //   - the operator has abandoned it.
+
+// makeUpAll comes after the work that restores copies, because it reads much and needs every partition.
+// It gives up once something does not answer, or each arena in turn would wait for that.
+func (p *pass) makeUpAll(tasks []task) error {
+	var silence atomic.Pointer[error]
+	return p.work(tasks, func(id paddock.ArenaID) error {
+		if err := silence.Load(); err != nil {
+			return *err
+		}
+		err := p.makeUp(id)
+		if errors.Is(err, paddock.ErrUnavailable) {
+			silence.Store(&err)
+		}
+		return err
+	})
+}
 
 // makeUp strikes out the servers that the arena has missed, once its move is over.
 func (p *pass) makeUp(id paddock.ArenaID) error {

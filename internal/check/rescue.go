@@ -97,6 +97,8 @@ const piecesPerRescue = 16
 
 // ownersIn returns the keys of the arena's pieces, in batches that each lie in one partition.
 func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][]store.Key, err error) {
+	ctx, cancel := context.WithTimeout(ctx, blockPatience) // a partition may have no leader
+	defer cancel()
 	for p := range paddock.Partition(r.store.Partitions()) {
 		var owners []store.Key
 		if err := r.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) }); err != nil {

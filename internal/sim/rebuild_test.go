@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/check"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -243,5 +246,66 @@ func TestServerThatReturnsWhileItsLossIsBeingStoredIsCaughtUpAtOnce(t *testing.T
 		c.Await("its copies are looked over", 2*time.Second, func() bool {
 			return slices.ContainsFunc(lists(), func(a Answer) bool { return a.Server == away.Name })
 		})
+	})
+}
+
+func TestRebuildDoesNotWaitForTheProofOfAnEarlierOne(t *testing.T) {
+	shape := Usual()
+	shape.Replicas, shape.Block = 1, 4
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		c.Must(a.Unmount())
+		time.Sleep(5 * time.Second) // for the arena to be taken back
+		other, _ := c.partitionsLedApart()
+		restart := c.Leader(other).Kill() // a proof needs every partition
+		for _, lost := range copies {
+			lost.Kill()
+			c.awaitRebuild(b, "frame", lost)
+		}
+		c.expectStillNeeded(copies[0])
+		restart()
+		c.Await("the copies are proved", 2*time.Minute, func() bool { s, _ := c.statusOf(copies[0]); return !s.CatchingUp })
+		c.expect(b, "frame")
+	})
+}
+
+func TestArenaThatAnEarlierVersionStoredIsDropped(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		key := schema.ArenaKey(c.arenaOf(a, "frame"))
+		c.Must(a.Unmount())
+		time.Sleep(5 * time.Second) // for the arena to be taken back
+		c.Tamper(paddock.Control, func(tx store.Tx) {
+			const fieldsBeforeMissed = 6
+			value := tx.Get(key)
+			_, fields, _ := msgp.ReadArrayHeaderBytes(value[1:])
+			later := fields
+			for range fieldsBeforeMissed {
+				later, _ = msgp.Skip(later)
+			}
+			tx.Put(key, slices.Concat(value[:1], msgp.AppendArrayHeader(nil, fieldsBeforeMissed), fields[:len(fields)-len(later)]))
+		})
+		c.expect(b, "frame")
+		c.Must(b.Unlink("frame"))
+		c.Await("its record is gone", time.Minute, func() (gone bool) {
+			c.Tamper(paddock.Control, func(tx store.Tx) { gone = tx.Get(key) == nil })
+			return gone
+		})
+	})
+}
+
+func TestOnlySoundCopyIsOfferedBeforeItsServersOtherCopiesAreLookedOver(t *testing.T) {
+	withOneSoundCopy(t, waysToSpoil()["rot"], func(c *Cluster, m *Mount, away *BlockServer, restart func()) {
+		c.awaitRebuild(m, "only", away)
+		read := make(chan struct{})
+		defer c.Watch(func(a Answer) {
+			if a.Method == block.List.Name && a.Server == away.Name {
+				<-read // on a full disk, this takes hours
+			}
+		})()
+		defer close(read)
+		restart()
+		c.expect(m, "only")
 	})
 }
