@@ -135,6 +135,7 @@ Another reviewer, who wrote none of them, read these at `4103fe0`. No test or ju
 | Commit | Verdict |
 |---|---|
 | `c148fb0`: a lost server is kept until its successors are proved. | No loss, but two regressions, each now fixed with a test. **A partition with no leader stopped all healing:** a proof waited for it without end, ahead of the arena's rebuild. Proofs now come last, and give up. **An arena stored by an earlier version was never dropped,** because its bytes were compared with an encoding that has one more field. |
+| `0bd766f`, read later: every drop is checked. | No loss, by reading, and its reworked test is as strict. While a partition has no leader, each move of a drain now holds one of the healer's workers for a minute, and rebuilds queue behind those. |
 | `12d598f`: a new leader counts on from a silence. | No live mount was fenced in 54 simulated outages that began when four fifths of its lease had gone. One that renews in the last tick of a term, or while the log is stalled, is still on record as silent, and may get only a quarter of a lease from the next leader. |
 | `f956d22`, `a5cdb35`: goodbyes on closing, and the healer's bell. | Nothing, by reading. |
 
