@@ -10,11 +10,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
 )
 
 func TestCachedReadersOfAppends(t *testing.T) {
 	runScenarios(t, map[string]scenario{
 		"an append that was overtaken": overtakenAppendEndsNoRead,
+		"a log that was emptied":       emptiedLogEndsNoReadAtItsOldLength,
 		"a log with many writers":      readersOfABusyLogEndBetweenLines,
 	})
 }
@@ -31,6 +34,21 @@ func overtakenAppendEndsNoRead(t *testing.T, here, there string) {
 	write(t, mine, []byte("here\n"))
 	if got, err := io.ReadAll(reader); string(got) != "a long line from there\nhere\n" {
 		t.Fatalf("after %q the reader got %q, %v", before, got, err)
+	}
+}
+
+func emptiedLogEndsNoReadAtItsOldLength(t *testing.T, here, there string) {
+	reader := openStill(t, here, there, "log")
+	before, err := io.ReadAll(reader)
+	must(t, err)
+	theirs := open(t, there, "log", os.O_WRONLY|os.O_TRUNC|os.O_SYNC)
+	stat(t, here, "log")
+	want := line(2 * len(before))
+	write(t, theirs, want)
+	got, n := make([]byte, 2*len(want)), 0
+	clustertest.Eventually(t, "the reader gets something", func() bool { n, _ = reader.ReadAt(got, 0); return n > 0 })
+	if !bytes.Equal(got[:n], want) {
+		t.Fatalf("the reader got %d bytes of a write of %d", n, len(want))
 	}
 }
 
@@ -71,7 +89,7 @@ func appendLines(t *testing.T, log *os.File, appends *calls) {
 	}
 }
 
-// followLines allows an end within a line only while its own node appends, as a local filesystem does.
+// followLines allows an end within a line only during an append by its own node, which is the exception in docs/posix.md.
 func followLines(t *testing.T, reader *os.File, appends *calls, finished *atomic.Bool) {
 	buffer, at, last := make([]byte, 100_000), 0, byte('\n')
 	for !finished.Load() && !t.Failed() {

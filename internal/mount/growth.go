@@ -58,10 +58,21 @@ func (f *paddedFile) show(attr *api.Attr) {
 	if attr.Version < f.shown.Version {
 		return
 	}
-	if attr.Version > f.shown.Version && attr.Size < f.shown.Size && endsWithinPage(attr.Size) { // the kernel clears the rest of that page
-		f.cached = min(f.cached, attr.Size)
+	if attr.Version > f.shown.Version && attr.Size < f.shown.Size {
+		f.shrunk(attr.Size)
 	}
 	f.shown = *attr
+}
+
+// shrunk brings any padding down to the new end, since the old one may fall within a later write.
+// The kernel also makes padding of its own, by clearing the rest of the last page.
+func (f *paddedFile) shrunk(size uint64) {
+	if f.cached != unpadded || endsWithinPage(size) {
+		f.cached = min(f.cached, size)
+	}
+	if f.dropped != unpadded {
+		f.dropped = min(f.dropped, size)
+	}
 }
 
 func endsWithinPage(size uint64) bool { return size%uint64(os.Getpagesize()) != 0 }
