@@ -140,3 +140,21 @@ Another reviewer, who wrote none of them, read these at `4103fe0`. No test or ju
 | `f956d22`, `a5cdb35`: goodbyes on closing, and the healer's bell. | Nothing, by reading. |
 
 Left as they are, from reading: a proof that fails reads its arena again in every pass, at no limited rate. While all of an arena's listed copies are down, its proof names a file as corrupt.
+
+## Padding, ends and second tries
+
+A reviewer who wrote none of them read `dbb085f`, `4103fe0`, `0303136` and `60a4559`. Cached readers and `stat`s then ran beside appends, `O_SYNC` writes, truncations
+and allocations, from either of two mounts, on this code and on `72a6174`. Memory maps and `sendfile` were not stressed. No existing test had been loosened.
+
+| Finding | On `72a6174` too? | Outcome |
+|---|---|---|
+| **Part of a write, and then an end of file.** A file that shrank to whole pages, or to nothing, kept its old padding on record. Its next growth was held back there, within another node's write. | No | Fixed, with a test that failed first. Beside constant truncations elsewhere, the slowest `stat` now takes about six admissions, where `72a6174` took three. |
+| **The same, from a write that overwrites and extends.** The old length is kept for half a second, with the new bytes. | Yes | Not fixed. [docs/posix.md](../docs/posix.md#reading) now states it. |
+| A read waits 4 s beside truncations and direct writes on its own node. Every visitor of `lowerSize` sleeps on the page that is being read. | Yes | Not fixed, and stated. Giving up sooner could let zeros through. |
+| A `stat` waits for an admission when its own node extends a file by `ftruncate` or `fallocate` beside cached readers: 30 of 12,087. | No: 0 of 20,626 | Not fixed. The new size is probably seen just before `extended` hears of it. |
+| Zeros for bytes that the reader's own node is cutting off: 3 times in about 41,000 changes. | Yes: 4 times | ext4 gave them too, 13 times in about 43,000. |
+
+Truncations on the other mount gave no zeros, and no size of a growing file went back. The second tries and the rename's prelude showed nothing, by reading.
+
+The test of a busy log excuses an end within a line during an append by the reader's own node. That is fair: it is the stated exception, it covers only a read that overlaps such a call,
+zeros are never excused, and `72a6174` fails in the first round. But it is wider than what ext4 does, where such an end lies only within the write that is under way.
