@@ -43,7 +43,7 @@ type operands struct {
 	place
 	to    place
 	value value
-	held  *int
+	held  *heldFile
 }
 
 type verb func(operands) (string, error)
@@ -183,13 +183,14 @@ func checksum(fd int) (string, error) {
 
 // hold keeps a regular file open, whatever then becomes of its name.
 func hold(o operands) (string, error) {
+	opened := now()
 	fd, err := unix.Openat(o.dir, o.path, unix.O_RDONLY, 0)
 	if err != nil {
 		return "", err
 	}
 	sum, err := checksum(fd)
 	if err == nil {
-		fd, *o.held = *o.held, fd
+		fd, *o.held = o.held.fd, heldFile{fd: fd, opened: opened}
 	}
 	if fd != 0 {
 		unix.Close(fd)
@@ -199,13 +200,13 @@ func hold(o operands) (string, error) {
 
 // reread wants the held file as it now is, which a stat must bring about.
 func reread(o operands) (string, error) {
-	if *o.held == 0 {
+	if o.held.fd == 0 {
 		return "", nil
 	}
-	stat, err := describe(place{*o.held, ""}, unix.AT_EMPTY_PATH)
+	stat, err := describe(place{o.held.fd, ""}, unix.AT_EMPTY_PATH)
 	if err != nil {
 		return "", err
 	}
-	sum, err := checksum(*o.held)
+	sum, err := checksum(o.held.fd)
 	return stat + "; " + sum, err
 }

@@ -15,21 +15,23 @@ import (
 // A change is recorded twice, before it is tried and when it returns, so that one whose recorder
 // was killed is still known. The judge keeps the later line.
 type event struct {
-	Op      op     `json:"op"`
-	Host    string `json:"host"`            // whose clock gave the times
-	Mount   string `json:"mount,omitempty"` // HOST:MOUNTPOINT; for a fault, the one that it hurts, or "*"
-	Subject string `json:"subject,omitempty"`
-	Value   value  `json:"value,omitempty"`
-	Offset  int64  `json:"offset,omitempty"` // in a ledger
-	Locked  int64  `json:"locked,omitempty"` // when the ledger's lock had been taken
-	Start   int64  `json:"start"`            // nanoseconds since 1970
-	End     int64  `json:"end,omitempty"`    // 0 until it has returned
-	Refused bool   `json:"refused,omitempty"`
-	Garbled bool   `json:"garbled,omitempty"`
-	Err     string `json:"err,omitempty"`
-	Call    string `json:"call,omitempty"` // a step of a relay,
-	Got     string `json:"got,omitempty"`  // its outcome,
-	Want    string `json:"want,omitempty"` // and its outcome on a local filesystem
+	Op       op     `json:"op"`
+	Host     string `json:"host"`            // whose clock gave the times
+	Mount    string `json:"mount,omitempty"` // HOST:MOUNTPOINT; for a fault, the one that it hurts, or "*"
+	Subject  string `json:"subject,omitempty"`
+	Value    value  `json:"value,omitempty"`
+	Offset   int64  `json:"offset,omitempty"`   // in a ledger
+	Locked   int64  `json:"locked,omitempty"`   // when the ledger's lock had been taken
+	Opened   int64  `json:"opened,omitempty"`   // for a re-read of a held file, when its open began,
+	Orphaned int64  `json:"orphaned,omitempty"` // and from when it may have had no name
+	Start    int64  `json:"start"`              // nanoseconds since 1970
+	End      int64  `json:"end,omitempty"`      // 0 until it has returned
+	Refused  bool   `json:"refused,omitempty"`
+	Garbled  bool   `json:"garbled,omitempty"`
+	Err      string `json:"err,omitempty"`
+	Call     string `json:"call,omitempty"` // a step of a relay,
+	Got      string `json:"got,omitempty"`  // its outcome,
+	Want     string `json:"want,omitempty"` // and its outcome on a local filesystem
 }
 
 type op string
@@ -48,13 +50,15 @@ const (
 	opReadBack op = "readback" // everything was read through this mount
 	opHang     op = "hang"     // calls were still waiting long after the load ended
 
-	opFault  op = "fault"  // from the injection until the cluster was whole again
-	opFence  op = "fence"  // a call of paddock fence
-	opOutage op = "outage" // all this while there was no metadata majority
+	opFault   op = "fault"   // from the injection until the cluster was whole again
+	opFence   op = "fence"   // a call of paddock fence
+	opSilence op = "silence" // all this while a mount was paused or cut off
+	opOutage  op = "outage"  // all this while there was no metadata majority
 )
 
 const (
 	never    = math.MaxInt64
+	lease    = int64(10 * time.Second)
 	anywhere = -1 // the offset of an append that was made without a lock
 )
 

@@ -87,14 +87,23 @@ func (i *injector) killFor(seconds time.Duration, nodes ...*node) {
 
 func (i *injector) pauseFor(seconds time.Duration, n *node) {
 	i.signal(syscall.SIGSTOP, n)
-	rest(seconds)
+	i.silent(n, func() { rest(seconds) })
 	i.signal(syscall.SIGCONT, n)
 }
 
 func (i *injector) cutFor(seconds time.Duration, n *node) {
 	i.cut(n)
-	rest(seconds)
+	i.silent(n, func() { rest(seconds) })
 	i.mend()
+}
+
+// silent records for how long a node could not be heard, if it is a mount.
+func (i *injector) silent(n *node, meanwhile func()) {
+	e := event{Op: opSilence, Mount: i.fault.Mount, Start: now()}
+	meanwhile()
+	if e.End = now(); n.Role == "mount" {
+		i.log.add(e)
+	}
 }
 
 func (i *injector) fence() {
@@ -146,9 +155,11 @@ func (i *injector) emptyDisk(n *node) {
 func (i *injector) oneOfEach() {
 	mount, leader := i.mount(), i.leader()
 	i.signal(syscall.SIGSTOP, mount)
-	i.cut(i.shuffled("block")[0])
-	i.killFor(14, leader)
-	i.mend()
+	i.silent(mount, func() {
+		i.cut(i.shuffled("block")[0])
+		i.killFor(14, leader)
+		i.mend()
+	})
 	i.signal(syscall.SIGCONT, mount)
 }
 

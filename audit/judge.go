@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -198,7 +199,7 @@ func (t *trial) checkErrors() {
 		case e.Err == "":
 		case t.inReadBack(e):
 			t.find("durable", "%v", e)
-		case len(t.byOp[opFault]) > 0 && !t.hurt(e):
+		case len(t.byOp[opFault]) > 0 && !t.hurt(e) && !t.letGo(e):
 			t.find("no error", "%v", e)
 		}
 	}
@@ -213,4 +214,24 @@ func (t *trial) hurt(e *event) bool {
 	return slices.ContainsFunc(t.byOp[opFault], func(fault *event) bool {
 		return (fault.Mount == e.Mount || fault.Mount == "*") && t.during(fault, e)
 	})
+}
+
+// letGo allows the one error that outlasts a fault: ESTALE from a file that a mount
+// had open for reading when it was fenced, and that had no name before it had recovered.
+func (t *trial) letGo(e *event) bool {
+	if e.Err != syscall.ESTALE.Error() || e.Orphaned == 0 {
+		return false
+	}
+	for _, fence := range slices.Concat(t.byOp[opFence], t.byOp[opSilence]) {
+		if fence.Mount != e.Mount || fence.Op == opSilence && fence.End-fence.Start < lease {
+			continue
+		}
+		slack := t.frameOf(fence).slack(e)
+		if e.Opened-slack < fence.End && fence.Start < e.End+slack && slices.ContainsFunc(t.byOp[opFault], func(fault *event) bool {
+			return t.during(fault, fence) && e.Orphaned-slack < fault.End
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -64,6 +65,41 @@ func TestTheJudgeConvictsTheGuiltyAndNobodyElse(t *testing.T) {
 		delete(findings, "complete")
 		if got := slices.Sorted(maps.Keys(findings)); len(got) > 1 || pick(got) != test.rule {
 			t.Errorf("%s: found %v, want %q", name, findings, test.rule)
+		}
+	}
+}
+
+func TestOnlyAnOrphanHeldAcrossItsOwnMountsFenceMayStayStale(t *testing.T) {
+	fault, later := call("a", opFault, absent, 1000, 20000), call("a", opFault, absent, 40000, 60000)
+	silence, fence := call("a", opSilence, absent, 1000, 16000), call("a", opFence, absent, 1000, 1100)
+	stale := func(opened, orphaned int64) *event {
+		e := call("a", opOther, absent, 30000, 30001)
+		e.Opened, e.Orphaned, e.Err = opened*1e6, orphaned*1e6, syscall.ESTALE.Error()
+		return e
+	}
+	for name, test := range map[string]struct {
+		allowed bool
+		events  []*event
+	}{
+		"held through a long silence": {true, []*event{stale(500, 600), silence}},
+		"held through a fence":        {true, []*event{stale(500, 600), fence}},
+		"unlinked before recovery":    {true, []*event{stale(500, 19000), silence}},
+		"unlinked after recovery":     {false, []*event{stale(500, 21000), silence}},
+		"never unlinked":              {false, []*event{stale(500, 0), silence}},
+		"opened after the silence":    {false, []*event{stale(16100, 16200), silence}},
+		"opened after the fence":      {false, []*event{stale(1200, 1300), fence}},
+		"no re-read":                  {false, []*event{stale(0, 0), silence}},
+		"another error":               {false, []*event{stale(500, 600).failed(), silence}},
+		"wrong bytes":                 {false, []*event{stale(500, 600).garbled(), silence}},
+		"a fault without a fence":     {false, []*event{stale(500, 600)}},
+		"silent for under a lease":    {false, []*event{stale(500, 600), call("a", opSilence, absent, 1000, 7000)}},
+		"another mount's fence":       {false, []*event{stale(500, 600), call("b", opFence, absent, 1000, 1100)}},
+		"a fence that is yet to come": {false, []*event{stale(500, 600), call("a", opFence, absent, 40000, 40100)}},
+	} {
+		findings := judge(append(test.events, fault, later), 50*time.Millisecond).findings
+		delete(findings, "complete")
+		if allowed := len(findings) == 0; allowed != test.allowed {
+			t.Errorf("%s: found %v", name, findings)
 		}
 	}
 }

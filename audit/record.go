@@ -50,7 +50,7 @@ func record(mounts []*mount, start time.Time, duration time.Duration, rate int) 
 }
 
 func prepare(m *mount) (err error) {
-	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger", "race", "log", "roll", "input/aside", "relay", "scramble", "refill"} {
+	for _, dir := range []string{"shared/busy", "shared/calm", "shared/aside", "claim", "ledger", "race", "log", "roll", "input/aside", "relay", "scramble", "refill", "kept"} {
 		err = errors.Join(err, makeDir(m.path(dir)))
 	}
 	err = errors.Join(err, plant(m.path(scrambled), 0))
@@ -93,6 +93,7 @@ func (l *load) run(rate int) {
 	l.repeat(about(50*time.Millisecond), l.flicker)
 	l.repeat(about(10*time.Millisecond), l.openFlickering)
 	l.repeat(about(200*time.Millisecond), l.scramble)
+	l.repeat(about(3*time.Second), func() { l.clients.Go(l.keepOpen) })
 	for _, still := range []time.Duration{0, 0, 3 * time.Second, 12 * time.Second, 12 * time.Second} {
 		l.repeat(about(time.Second), func() { l.runRelay(still) })
 	}

@@ -26,11 +26,11 @@ type relay struct {
 
 // A side is one view of a relay's tree.
 type side struct {
-	*mount        // nil for the twin
-	root   int64  // the mount's, when the relay began
-	top    string // the tree's absolute path
-	dirs   [3]int // descriptors of the two work directories, and of the top
-	held   [2]int // files that are kept open for reading; the twin has one for each mount
+	*mount             // nil for the twin
+	root   int64       // the mount's, when the relay began
+	top    string      // the tree's absolute path
+	dirs   [3]int      // descriptors of the two work directories, and of the top
+	held   [2]heldFile // files that are kept open for reading; the twin has one for each mount
 }
 
 const (
@@ -94,6 +94,9 @@ func (l *load) scramble() {
 		for i := 0; i < relaySteps && l.ctx.Err() == nil && !s.gone(s.root); i++ {
 			if c := someCall(false); c.names[0] != "" {
 				e := event{Op: opOther, Mount: l.name, Subject: scrambled, Call: c.String(), Start: now()}
+				if c.verb == "reread" { // Others may have taken its name at any time.
+					e.Opened, e.Orphaned = s.held[0].opened, s.held[0].opened
+				}
 				_, err := outcome(c.on(s))
 				l.finish(e, err)
 			}
@@ -160,7 +163,7 @@ func (s *side) enter(inputs int) error {
 }
 
 func (s *side) leave() {
-	for _, fd := range slices.Concat(s.dirs[:], s.held[:]) {
+	for _, fd := range append(s.dirs[:], s.held[0].fd, s.held[1].fd) {
 		if fd != 0 {
 			unix.Close(fd)
 		}
@@ -184,8 +187,22 @@ func (r *relay) step(c relayCall) bool {
 		panic(unexpected)
 	}
 	e.Got, e.Want = got, want
+	r.noteOrphans(e.Start)
+	if c.verb == "reread" {
+		e.Opened, e.Orphaned = s.held[c.who].opened, s.held[c.who].orphaned
+	}
 	s.finish(e, err)
 	return err == nil && got == want
+}
+
+// noteOrphans asks the twin which held files lost their last name to the step that began then.
+func (r *relay) noteOrphans(then int64) {
+	for who, s := range r.sides {
+		var stat unix.Stat_t
+		if fd := r.twin.held[who].fd; fd != 0 && unix.Fstat(fd, &stat) == nil && stat.Nlink == 0 {
+			s.held[who].orphaned = cmp.Or(s.held[who].orphaned, then)
+		}
+	}
 }
 
 func outcome(result string, err error) (string, error) {
