@@ -18,8 +18,8 @@ const (
 	maxOpenTenures = 4
 	// A tenure with this much on its way is busy, and a reason to open another.
 	busyBytes = 4 * schema.MaxPieceBytes
-	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up.
-	maxTenureAge = 2 * time.Minute
+	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up, and a rebuild of its arenas proved.
+	maxTenureAge = time.Minute
 	retryPause   = 100 * time.Millisecond
 )
 
