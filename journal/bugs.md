@@ -439,3 +439,8 @@ Unpublished bytes are now compared, and a copy that differs is kept until they a
 
 Reading then showed a second way, which a directed test confirmed. A server was given back an arena of which it still had a rotten stray, and a merge does not replace what it finds in place.
 The sound copy was then dropped unchecked, since its server had never been away. The listed copies are now checked before every drop, so a drain reads each of them once more.
+
+## A close did not wait for writes to a copy that had been dropped
+
+Found in 1 of 1,400 schedules of the same mix. A block server woke from a pause, and confirmed that a token was closed 20 ms before six writes under it had finished. We infer that a drop came between them:
+it forgot the count of writes under way, as a directed test showed. The count is now kept. That schedule failed in 6 of 80 repeats before, and in none of 150 after.

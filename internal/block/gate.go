@@ -116,8 +116,11 @@ func (g *gate) forget(arena paddock.ArenaID) {
 	if d.isOpen() {
 		g.openCount--
 	}
-	g.floor = max(g.floor, d.closedThrough, d.token)
-	delete(g.doors, arena)
+	d.closedThrough, d.token = max(d.closedThrough, d.token), 0
+	g.floor = max(g.floor, d.closedThrough)
+	if d.writes == 0 { // otherwise a close must still find them, and wait
+		delete(g.doors, arena)
+	}
 }
 
 // tenure returns the token that opens the arena, or 0, and the offset from which its holder may write.

@@ -130,3 +130,25 @@ func TestCloseWaitsForAWriteThatIsStalledOnTheDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestCloseWaitsForAWriteWhoseArenaHasBeenDropped(t *testing.T) {
+	g := &gate{doors: map[paddock.ArenaID]*door{}}
+	if err := g.open(&OpenRequest{Arena: 1, Token: 4, Holder: "mount1"}); err != nil {
+		t.Fatal(err)
+	}
+	write := &WriteRequest{Arena: 1, Token: 4}
+	d, err := g.admit(write, "mount1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.forget(1)
+	if _, err := g.admit(write, "mount1"); err == nil {
+		t.Error("a write was let in after the drop")
+	}
+	drained, _ := g.close(1, 4)
+	if drained == nil {
+		t.Fatal("the close was confirmed with a write under way")
+	}
+	g.leave(d)
+	<-drained
+}
