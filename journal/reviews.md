@@ -159,3 +159,9 @@ Truncations on the other mount gave no zeros, and no size of a growing file went
 
 The test of a busy log excuses an end within a line during an append by the reader's own node. That is fair: it is the stated exception, it covers only a read that overlaps such a call,
 zeros are never excused, and `72a6174` fails in the first round. But it is wider than what ext4 does, where such an end lies only within the write that is under way.
+
+A reviewer who did not write it checked `1798126`, which lets the audit excuse `ESTALE` from an unlinked file that a mount had open at its fence: the old rule was wrong,
+since the design has a fence release such files and the job spares only the other mounts from errors, and the change eases no limit, timing, seed or workload.
+Counter-examples with another mount, another error, the read-back, short silences or an unlink during a later fault were all convicted, but as committed the rule is too loose where faults overlap,
+because any fault that overlaps the fence, even another node's, extends the time in which the file may lose its name (`audit`'s own faults never overlap, so their verdicts stand).
+It also takes a file to be nameless in a scramble, and after a held file's unlink has failed, and excuses a record that gives no time for the open.
