@@ -72,6 +72,8 @@ func (e *event) answered() bool { return e.End != 0 && e.Err == "" }
 
 func (e *event) confirmed() bool { return e.changes() && e.answered() && !e.Refused }
 
+func (e *event) hurts(call *event) bool { return e.Mount == call.Mount || e.Mount == "*" }
+
 func (e *event) String() string {
 	clock := func(t int64) string { return time.Unix(0, t).UTC().Format("15:04:05.000000") }
 	end := "never"

@@ -47,7 +47,11 @@ func (l *load) keepOpen() {
 		if l.gone(root) {
 			return
 		}
-		l.finish(e, held.verify(content))
+		err := held.verify(content)
+		if err == unix.ESTALE && unix.Access(l.path(subject), unix.F_OK) == nil {
+			e.Orphaned = 0 // The unlink failed, and did nothing.
+		}
+		l.finish(e, err)
 	}
 }
 

@@ -212,14 +212,14 @@ func (t *trial) during(fault, e *event) bool {
 
 func (t *trial) hurt(e *event) bool {
 	return slices.ContainsFunc(t.byOp[opFault], func(fault *event) bool {
-		return (fault.Mount == e.Mount || fault.Mount == "*") && t.during(fault, e)
+		return fault.hurts(e) && t.during(fault, e)
 	})
 }
 
 // letGo allows the one error that outlasts a fault: ESTALE from a file that a mount
 // had open for reading when it was fenced, and that had no name before it had recovered.
 func (t *trial) letGo(e *event) bool {
-	if e.Err != syscall.ESTALE.Error() || e.Orphaned == 0 {
+	if e.Err != syscall.ESTALE.Error() || e.Opened == 0 || e.Orphaned == 0 {
 		return false
 	}
 	for _, fence := range slices.Concat(t.byOp[opFence], t.byOp[opSilence]) {
@@ -228,7 +228,7 @@ func (t *trial) letGo(e *event) bool {
 		}
 		slack := t.frameOf(fence).slack(e)
 		if e.Opened-slack < fence.End && fence.Start < e.End+slack && slices.ContainsFunc(t.byOp[opFault], func(fault *event) bool {
-			return t.during(fault, fence) && e.Orphaned-slack < fault.End
+			return fault.hurts(e) && t.during(fault, fence) && e.Orphaned-slack < fault.End
 		}) {
 			return true
 		}

@@ -85,6 +85,8 @@ func TestOnlyAnOrphanHeldAcrossItsOwnMountsFenceMayStayStale(t *testing.T) {
 		"held through a fence":        {true, []*event{stale(500, 600), fence}},
 		"unlinked before recovery":    {true, []*event{stale(500, 19000), silence}},
 		"unlinked after recovery":     {false, []*event{stale(500, 21000), silence}},
+		"unlinked in another's fault": {false, []*event{stale(500, 25000), fence, call("b", opFault, absent, 900, 29000)}},
+		"no open on record":           {false, []*event{stale(0, 600), silence}},
 		"never unlinked":              {false, []*event{stale(500, 0), silence}},
 		"opened after the silence":    {false, []*event{stale(16100, 16200), silence}},
 		"opened after the fence":      {false, []*event{stale(1200, 1300), fence}},
