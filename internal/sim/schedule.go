@@ -38,18 +38,31 @@ type schedule struct {
 	rotted                      atomic.Bool
 }
 
+// A Mix says which faults a seed draws from.
+type Mix int
+
+const (
+	// Anything draws from all of them alike.
+	Anything Mix = iota
+	// Rebuilds crowds together the faults of block servers, which the other mix seldom does.
+	Rebuilds
+)
+
 // Play runs the seed's schedule, and hands its record to judge, outside the bubble.
 // It fails the test itself if the cluster does not heal, or the checker finds damage.
-func Play(t *testing.T, seed uint64, level slog.Level, judge func(*history.Record)) {
+func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*history.Record)) {
 	record := new(history.Record)
 	defer func() { judge(record) }()
 	random := rand.New(rand.NewPCG(seed, 0))
 	shape := drawShape(random)
 	shape.Seed, shape.NoCache, shape.LogLevel = seed, seed%7 == 0, level
+	if mix == Rebuilds {
+		shape.Block, shape.Grace = max(shape.Block, 3), pick(random, time.Second, 3*time.Second)
+	}
 	t.Logf("%+v", shape)
 	Run(t, shape, func(c *Cluster) {
 		s := &schedule{Cluster: c}
-		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() { s.storm(random) })
+		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() { s.storm(random, mix) })
 		c.AwaitHealth()
 		// Every schedule ends with empty disks. Most have their files checked first, and the rest delete with the mounts that came through.
 		if random.IntN(4) != 0 {
@@ -116,15 +129,24 @@ func (s *schedule) pollEpochs(ctx context.Context) {
 	}
 }
 
-// storm draws on only a few kinds of fault, so that some schedules are all of one
+// draw picks only a few kinds of fault, so that some schedules are all of one
 // sort, and many have no fault that would excuse an error.
-func (s *schedule) storm(random *rand.Rand) {
-	var kinds []func(*strike)
+func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
+	if mix == Rebuilds {
+		hurt := func(x *strike) { x.hurt(x.anyBlock().Node) }
+		return []func(*strike){hurt, hurt, (*strike).removeBlockServer, pick(random, (*strike).rot, (*strike).loseBlockDisk),
+			pick(random, (*strike).scrub, (*strike).moveCopies), pick(random, faults()...)}, 5 + random.IntN(5)
+	}
 	for range 1 + random.IntN(5) {
 		kinds = append(kinds, pick(random, faults()...))
 	}
+	return kinds, 2 + random.IntN(6)
+}
+
+func (s *schedule) storm(random *rand.Rand, mix Mix) {
+	kinds, count := mix.draw(random)
 	var strikes sync.WaitGroup
-	for range 2 + random.IntN(6) {
+	for range count {
 		kind, at := pick(random, kinds...), time.Duration(random.Int64N(int64(stormLength)))
 		x := &strike{s, rand.New(rand.NewPCG(random.Uint64(), 0))}
 		strikes.Go(func() {
