@@ -444,3 +444,9 @@ The sound copy was then dropped unchecked, since its server had never been away.
 
 Found in 1 of 1,400 schedules of the same mix. A block server woke from a pause, and confirmed that a token was closed 20 ms before six writes under it had finished. We infer that a drop came between them:
 it forgot the count of writes under way, as a directed test showed. The count is now kept. That schedule failed in 6 of 80 repeats before, and in none of 150 after.
+
+## Handing the lead back made a dead reader's wait start again
+
+Found by the simulation (seed 40001393), where an impatient mount failed after every fault had ended. A new leader had all but waited out a dead mount's watch when it gave the lead back,
+for balance, to the server that had returned. That began the window again. We had known of this, and called it only slow. A hand-over for balance now waits, for up to 10 s,
+while any watch may be dead (`Grantor.IsWaiting`). The seed failed in 25 of 60 repeats before, and in none of 60 after.

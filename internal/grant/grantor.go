@@ -95,6 +95,22 @@ func (g *Grantor) ledger(p paddock.Partition) (*ledger, <-chan struct{}) {
 	return nil, g.opened
 }
 
+// IsWaiting reports whether p has a watch that may be dead, and for which a new leader would wait a whole window.
+func (g *Grantor) IsWaiting(p paddock.Partition) bool {
+	l, _ := g.ledger(p)
+	if l == nil {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.watches { // one that is over stays here until its mark has gone
+		if w.over || time.Since(w.heard) > PollHold*3/2 {
+			return true
+		}
+	}
+	return false
+}
+
 // Enter implements store.Gate. It returns once no mount can still use the keys.
 func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, _ uint64) (leave func(), err error) {
 	cacheable := spoiledBy(keys)

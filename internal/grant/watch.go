@@ -25,6 +25,7 @@ type watch struct {
 	id        WatchID
 	holder    string // the name in its credential
 	closes    time.Time
+	heard     time.Time // when this leader last had a poll
 	inherited bool
 	over      bool
 	held      map[store.Key]struct{}
@@ -169,7 +170,10 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := l.find(ctx, r.Watch)
-	if w == nil || r.Stage == Begin {
+	if w == nil {
+		return nil
+	}
+	if w.heard = time.Now(); r.Stage == Begin {
 		return nil
 	}
 	for _, lingerer := range r.Lingering {

@@ -65,7 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes,
-		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: watch, Log: cfg.Log, Metrics: cfg.Metrics,
+		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: watch, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -167,6 +168,27 @@ func TestLargeDirectoryIsFetchedInStepWithItsLookups(t *testing.T) {
 		_, err := b.Stat("lib/new")
 		c.Must(err)
 	})
+}
+
+func TestLeadIsNotHandedBackWhileADeadReaderIsWaitedOut(t *testing.T) {
+	shape := Usual()
+	shape.Partitions = 1
+	for after := time.Second; after < 9*time.Second; after += time.Second {
+		t.Run(fmt.Sprint("it dies after ", after), func(t *testing.T) {
+			scenario(t, shape, func(c *Cluster, a, b *Mount) {
+				c.stock(a, 10)
+				first := c.Leader(paddock.Control)
+				resume := first.Pause()
+				c.Await("another leads", 2*time.Second, func() bool { return c.Leader(paddock.Control) != first })
+				resume()
+				browse(b, book(0), book(0), book(1), book(1))
+				time.Sleep(after)
+				b.CutPower()
+				c.within(grant.Window(shape.Lease)+2*grant.PollHold, "the unlink", func() { c.Must(a.Unlink(book(1))) })
+				c.Await("the lead is handed back", 10*time.Second, func() bool { return c.Leader(paddock.Control) == first })
+			})
+		})
+	}
 }
 
 func TestWritersDoNotWaitForADeadReadersShelf(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -36,6 +37,10 @@ type Config struct {
 	// MemoryBytes bounds the caches and write buffers. Zero means a few
 	// megabytes, which suits tests; a real server wants DefaultMemoryBytes or more.
 	MemoryBytes int64
+
+	// Busy, if not nil, reports whether a partition's next leader would have to begin some wait again.
+	// Its lead is then not moved for the sake of balance, for a while. It must not block.
+	Busy func(paddock.Partition) bool
 
 	Gate    Gate                  // may be nil
 	Log     *slog.Logger          // may be nil

@@ -68,7 +68,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	s.host, err = host.Open(ctx, host.Config{
 		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
 		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},
-		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead,
+		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead, Busy: config.Busy,
 		Seed: config.Seed, Log: config.Log, Metrics: config.Metrics,
 	})
 	if err != nil {

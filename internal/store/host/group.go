@@ -40,6 +40,8 @@ type group struct {
 	election
 	leading bool
 	term    *Term // nil until a leader has caught up
+	// deferredAt is when the lead was first due to be handed over, if that has lately been put off.
+	deferredAt tick
 
 	stopped     bool
 	stopApplier context.CancelFunc

@@ -49,6 +49,8 @@ type Config struct {
 	Router *route.Router
 	// Lead runs in a goroutine of its own for each term that this server leads.
 	Lead func(*Term)
+	// Busy is as in store.Config.
+	Busy func(paddock.Partition) bool
 
 	Seed    uint64
 	Log     *slog.Logger

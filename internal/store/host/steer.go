@@ -7,8 +7,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// handOverPause spaces out the leads that a server gives away only for the sake of balance.
-const handOverPause = second / 2
+const (
+	// handOverPause spaces out the leads that a server gives away only for the sake of balance.
+	handOverPause = second / 2
+	// longestDeferral bounds how long one of those waits for its leader to finish what it is busy with.
+	longestDeferral = 10 * second
+)
 
 // steer takes the leader's next step from the members that it has towards those
 // that the roster asks for. A replica joins as a learner and votes once it has
@@ -88,7 +92,7 @@ func (g *group) considerHandingOver(fit func(uint64) bool) {
 		if peer == nil || !fit(replica) || !slices.Contains(g.members().Voters, replica) {
 			continue
 		}
-		if n.isUnwell() && peer.wellSince != 0 || rank == 0 && peer.isTrusted(n.now) && n.now-n.handedOverAt >= handOverPause {
+		if n.isUnwell() && peer.wellSince != 0 || rank == 0 && peer.isTrusted(n.now) && g.isGoodTimeToBalance() {
 			n.handedOverAt = n.now
 			g.handLeadTo(replica)
 			return
@@ -96,7 +100,18 @@ func (g *group) considerHandingOver(fit func(uint64) bool) {
 	}
 }
 
+func (g *group) isGoodTimeToBalance() bool {
+	n := g.node
+	if n.now-n.handedOverAt < handOverPause {
+		return false
+	}
+	if n.now-g.deferredAt > 2*longestDeferral || g.deferredAt == 0 {
+		g.deferredAt = n.now
+	}
+	return n.Busy == nil || !n.Busy(g.partition) || n.now-g.deferredAt >= longestDeferral
+}
+
 func (g *group) handLeadTo(replica uint64) {
 	g.raw.TransferLeader(replica)
-	g.stirred = true
+	g.stirred, g.deferredAt = true, 0
 }
