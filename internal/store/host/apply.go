@@ -136,7 +136,7 @@ func (g *group) applyAll(jobs []applyJob, gathered *writeSet) error {
 func (g *group) trimLog() {
 	for len(g.checkpoints) > keptCheckpoints {
 		oldest := g.checkpoints[0]
-		if oldest.Index > g.log.progress.Applied.Index || g.streams > 0 ||
+		if oldest.Index > g.log.progress.Applied.Index || len(g.streams) > 0 ||
 			len(g.checkpoints) < maxCheckpoints && g.isAwaited(oldest.Index) {
 			return
 		}

@@ -34,8 +34,8 @@ type group struct {
 	unappliedBytes  int
 	checkpoints     []position
 	sinceCheckpoint int
-	// streams counts the snapshots that are being sent.
-	streams int
+	// streams has the replicas that are being sent a snapshot.
+	streams map[uint64]bool
 
 	election
 	leading bool
@@ -53,7 +53,7 @@ type group struct {
 func newGroup(n *node, p paddock.Partition, storage *raftLog, stopApplier context.CancelFunc) *group {
 	g := &group{
 		node: n, slot: &n.slots[p], partition: p, id: storage.progress.Replica, log: storage,
-		stirred: true, lastQueued: storage.last(), applyJobs: newMailbox[applyJob](),
+		stirred: true, lastQueued: storage.last(), applyJobs: newMailbox[applyJob](), streams: map[uint64]bool{},
 		stopApplier: stopApplier, quiet: make(chan struct{}), applierDone: make(chan struct{}),
 	}
 	g.raw, _ = raft.NewRawNode(&raft.Config{ // it panics rather than fail

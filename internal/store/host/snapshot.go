@@ -26,13 +26,19 @@ var errUnwanted = errors.New("snapshot is not wanted")
 
 // sendSnapshot streams the partition to a replica that the log can no longer bring up to date.
 // It must not wait for the Term to begin, which may need that very replica for its majority.
+//
+// Raft asks again if the replica has left and rejoined, or the term has changed. A stream that is still
+// under way then stands for both. Two would each spoil the other's arrival, and be retried for ever.
 func (g *group) sendSnapshot(to uint64) {
-	n, term, peer := g.node, g.log.hard.term, g.node.peer(serverOf(to))
+	n, peer := g.node, g.node.peer(serverOf(to))
 	if peer == nil {
 		g.raw.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
-	g.streams++
+	if g.streams[to] {
+		return
+	}
+	g.streams[to] = true
 	first := chunk{Partition: g.partition, Stream: 1 + n.random.Uint64N(1<<63)}
 	n.workers.Go(func() {
 		outcome := raft.SnapshotFinish
@@ -42,7 +48,7 @@ func (g *group) sendSnapshot(to uint64) {
 			wait.For(n.ctx, snapshotRetryPause)
 		}
 		n.post(func() {
-			if g.streams--; g.leading && g.log.hard.term == term {
+			if delete(g.streams, to); g.leading {
 				g.raw.ReportSnapshot(to, outcome)
 				g.stirred = true
 			}
