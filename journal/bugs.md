@@ -450,3 +450,12 @@ it forgot the count of writes under way, as a directed test showed. The count is
 Found by the simulation (seed 40001393), where an impatient mount failed after every fault had ended. A new leader had all but waited out a dead mount's watch when it gave the lead back,
 for balance, to the server that had returned. That began the window again. We had known of this, and called it only slow. A hand-over for balance now waits, for up to 10 s,
 while any watch may be dead (`Grantor.IsWaiting`). The seed failed in 25 of 60 repeats before, and in none of 60 after.
+
+## Two snapshots spoiled each other for ever
+
+The torture (seed 30007, at `95b3012`) found a metadata server that was still catching up two minutes after another had flapped while it was drained and put back. We deleted that run's logs by mistake.
+The same two faults, 224 times on real processes and in 1,500 simulated schedules, found nothing. With snapshots slowed to one key a chunk, 5 of 200 schedules ended in the same way.
+A learner had been removed and added again while its snapshot was on its way, so Raft asked for a second. Each new stream discarded the last one's arrival, whose failure made Raft ask for another.
+
+A replica is now sent one stream at a time. Then 1,000 of 1,000 of those schedules passed, and a directed test that failed ten times in ten passes. Without the logs we cannot be sure that this is what the torture met.
+A simulated snapshot is nearly always one chunk, which is how this stayed hidden.

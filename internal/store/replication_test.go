@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/simnet"
 )
 
 func (c *cluster) terms() (sum uint64) {
@@ -220,6 +221,31 @@ func TestASnapshotWhoseSenderIsGoneLeavesNothingOnDisk(t *testing.T) {
 		c.stop(c.servers[0])
 		c.stop(c.servers[1])
 		c.eventually("it was dropped", func() bool { return !behind.isStaging() })
+	})
+}
+
+func TestALearnerThatLeavesAndRejoinsDuringItsSnapshotCatchesUp(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		fill(c, 0, 4<<20)
+		leader, learner := c.leader(0), c.newServer()
+		leaver := c.except(leader)[0]
+		c.start(learner)
+		c.must(c.changeServers(AddServer, learner))
+		c.awaitHealth()
+		c.net.Delay(leader.name, learner.name, 200*time.Millisecond)
+		c.must(c.changeServers(DrainServer, leaver))
+		c.eventually("a snapshot was on its way", learner.isStaging)
+
+		release := c.net.Stall(simnet.Everyone, learner.name) // so it keeps its replica
+		for _, turn := range [][2]*server{{leaver, learner}, {learner, leaver}} {
+			c.must(c.changeServers(AddServer, turn[0]))
+			c.must(c.changeServers(DrainServer, turn[1]))
+			time.Sleep(400 * time.Millisecond)
+		}
+		release()
+		c.eventually("it had a vote", func() bool { return slices.Contains(c.status(leader).Partitions[0].Replicas, learner.name) })
 	})
 }
 
