@@ -165,3 +165,16 @@ since the design has a fence release such files and the job spares only the othe
 Counter-examples with another mount, another error, the read-back, short silences or an unlink during a later fault were all convicted, but as committed the rule is too loose where faults overlap,
 because any fault that overlaps the fence, even another node's, extends the time in which the file may lose its name (`audit`'s own faults never overlap, so their verdicts stand).
 It also takes a file to be nameless in a scramble, and after a held file's unlink has failed, and excuses a record that gives no time for the open.
+
+## Snapshots, hand-overs and the gate
+
+A reviewer who wrote none of them read these six commits, and found no lost data, wrong answer, deadlock or state that never ends. This was by reading, with no load and no mounts.
+The directed tests of the first three were also run once each way: they pass, and fail with the fix taken out.
+
+| Change | Finding |
+|---|---|
+| `cbd4f41`: one snapshot at a time. | Every stream reports to a replica that still leads, so no follower is left waiting. A stale success only makes Raft probe, and never counts towards a commit. A new term now waits for the old term's stream, for up to 30 s a chunk if the receiver answers pings but its disk has stalled. |
+| `e2cc564`: a hand-over is put off. | The locks that `Busy` takes are never held across a wait, and an unwell or leaving leader does not ask it. `deferredAt` outlives a lost term, so a server that leads again 10 to 20 s after it was set hands over at once. A reader that died within 1.5 s of its last poll is not noticed either. Both only start the wait again, as before. |
+| `8d7ea1f`: a close waits after a drop. | Sound. A door that is kept for its writes stays in memory until the next drop of that arena, or a restart. |
+| `268584f`, `ae12039`: the age of a tenure, and the padding of a file that shrank. | Nothing. |
+| `a888bc7`: a mix of block servers' faults. | An ordinary seed makes the same draws in the same order. No limit, test or judge was eased. |
