@@ -36,8 +36,9 @@ func (fs *filesystem) lowerSize(handle *client.Handle) {
 		return // it has grown since the read
 	}
 	if fs.insist(handle, 0, func(held uint64) bool { return held <= attr.Size }) {
-		attr.Size = max(attr.Size, handle.LastAttr().Size) // it may have been written since
-		fs.sizes.lowered(&attr)
+		since := attr                                       // which visitors may still be reading
+		since.Size = max(attr.Size, handle.LastAttr().Size) // it may have been written meanwhile
+		fs.sizes.lowered(&since)
 	}
 }
 
