@@ -385,9 +385,6 @@ Found by the simulation (seed 518619728948016), in 27 of 150 repeats at `a5cdb35
 and then removed. The new copy on block2 was merged from block3, rot and all. Reads failed with "damaged data" on both until block1 returned, and both were then mended.
 No wrong bytes were returned. We first blamed reads for not waiting for a server that is no longer listed. They do wait, unless it has been forgotten. The fault was that `remove`, without `--force`,
 forgot a server that had the only sound copy, and so told the operator that its disk could go. It now waits until the rebuilt copies are [proved](../docs/data.md#a-rebuild-is-proved). The seed then failed in none of 150 repeats.
-**Not fixed.** Found by the simulation (seed 518619728948016), in 27 of 150 repeats at `a5cdb35` and 25 of 150 at the commit before. A piece was rotten on block3, and block1, which had the sound copy, was killed
-and then removed. We infer that the new copy on block2 was merged from block3, rot and all. Reads failed with "damaged data" on both until block1 returned, and both were then mended.
-No wrong bytes were returned. A merge does not check pieces against the checksums of their files, and a read does not wait for a server that is no longer listed.
 
 ## The kernel's second try could still end in `ESTALE`
 
@@ -459,3 +456,7 @@ A learner had been removed and added again while its snapshot was on its way, so
 
 A replica is now sent one stream at a time. Then 1,000 of 1,000 of those schedules passed, and a directed test that failed ten times in ten passes. Without the logs we cannot be sure that this is what the torture met.
 A simulated snapshot is nearly always one chunk, which is how this stayed hidden.
+
+## A late visitor read a size as it was being changed
+
+Found by the race detector, in the tests on real mounts. The fix for readers of appended logs had `lowerSize` change attributes that a visitor, asleep until then, might still compare. It now changes a copy.
