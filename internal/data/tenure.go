@@ -20,17 +20,19 @@ const (
 	busyBytes = 4 * schema.MaxPieceBytes
 	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up, and a rebuild of its arenas proved.
 	maxTenureAge = time.Minute
-	retryPause   = 100 * time.Millisecond
+	// maxTenureIdle makes one that has stopped writing do so sooner, which costs a busy one nothing.
+	maxTenureIdle = 30 * time.Second
+	retryPause    = 100 * time.Millisecond
 )
 
 // A tenure is the writer's use of one arena. The writer's lock guards it.
 type tenure struct {
 	api.TakeArenaReply
-	taken     time.Time
-	cursor    uint64 // where the next piece goes
-	sending   int    // bytes that are not yet confirmed
-	unsettled int    // pieces that may yet be published
-	retired   bool   // it takes no more pieces
+	taken, used time.Time
+	cursor      uint64 // where the next piece goes
+	sending     int    // bytes that are not yet confirmed
+	unsettled   int    // pieces that may yet be published
+	retired     bool   // it takes no more pieces
 }
 
 func (t *tenure) room() uint64 { return t.End - min(t.cursor, t.End) }
@@ -42,6 +44,7 @@ func (t *tenure) reserve(length int) (offset uint64) {
 	t.cursor = alignToPage(offset + uint64(length))
 	t.sending += length
 	t.unsettled++
+	t.used = time.Now()
 	return offset
 }
 
@@ -101,7 +104,7 @@ func (w *Writer) takeArenas() {
 		reply, err := w.takeArena()
 		w.mu.Lock()
 		if err == nil {
-			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: alignToPage(reply.Start)})
+			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), used: time.Now(), cursor: alignToPage(reply.Start)})
 		}
 		finished := w.next
 		w.next = newTaking()
@@ -127,7 +130,7 @@ func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
 
 // sealTenures gives back the oldest tenures once nothing more can come of them.
 func (w *Writer) sealTenures() {
-	aging := time.NewTicker(maxTenureAge / 4)
+	aging := time.NewTicker(maxTenureIdle / 6)
 	defer aging.Stop()
 	for {
 		select {
@@ -156,7 +159,7 @@ func (w *Writer) sealableThrough() (through paddock.Token) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, t := range w.tenures {
-		t.retired = t.retired || time.Since(t.taken) > maxTenureAge
+		t.retired = t.retired || time.Since(t.taken) > maxTenureAge || time.Since(t.used) > maxTenureIdle
 		if !t.sealable() {
 			break
 		}
