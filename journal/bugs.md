@@ -460,3 +460,13 @@ A simulated snapshot is nearly always one chunk, which is how this stayed hidden
 ## A late visitor read a size as it was being changed
 
 Found by the race detector, in the tests on real mounts. The fix for readers of appended logs had `lowerSize` change attributes that a visitor, asleep until then, might still compare. It now changes a copy.
+
+## Healing waited over a minute for an idle writer
+
+Found by the simulation (`-sim.rebuilds`, seed 60000298). Two copies differed in bytes that were never published, so neither could be dropped until their writer sealed, and it had stopped writing.
+Nothing was at risk. A tenure that lies idle for 30 s is now sealed. The seed failed in 11 of 40 repeats before, and in none of 100 after. It has no other test.
+
+## The scrubber blamed a copy that was about to be offered its pieces
+
+Found by the same mix (seed 60001059). The scrubber looks twice at a piece that is sound nowhere. A returning server gave it to one copy in between, and the second look forgot to wait for
+the other's turn. The piece was mended either way. The seed failed in 23 of 100 repeats before, and in none of 150 after. It has no other test.

@@ -63,11 +63,11 @@ func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdic
 		missed = record.Missed
 	}
 	healing, err := x.healingDuring(ctx, s.layout, slices.Concat(s.copies(s.piece.Arena), missed), look)
-	if slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
-		healing = append(healing, v.lacking...)
-	}
 	if err == nil && len(v.sound) == 0 {
 		healing, err = x.healingDuring(ctx, s.layout, slices.Collect(maps.Keys(s.addrs)), look)
+	}
+	if slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
+		healing = append(healing, v.lacking...)
 	}
 	for _, server := range healing {
 		if len(v.sound) == 0 {
