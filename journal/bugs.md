@@ -463,8 +463,9 @@ Found by the race detector, in the tests on real mounts. The fix for readers of 
 
 ## Healing waited over a minute for an idle writer
 
-Found by the simulation (`-sim.rebuilds`, seed 60000298). Two copies differed in bytes that were never published, so neither could be dropped until their writer sealed, and it had stopped writing.
-Nothing was at risk. A tenure that lies idle for 30 s is now sealed. The seed failed in 11 of 40 repeats before, and in none of 100 after. It has no other test.
+**Not fixed.** Found by the simulation (`-sim.rebuilds`, seed 60000298), in 11 of 40 repeats. Two copies differed in bytes that were never published, so neither could be dropped until their writer sealed, and it had stopped writing.
+Nothing was at risk, but that takes up to 75 s, and the simulation allows 60. Sealing every tenure that has lain idle for 30 s (`ae621cf`) cured the seed, in 100 repeats of 100. It also had the compactor copy
+an arena within a minute of a short restart, which `TestShortRestartCopiesNothing` forbids, so we took it out again. The healer should ask that one writer to seal, in the reply to a renewal.
 
 ## The scrubber blamed a copy that was about to be offered its pieces
 

@@ -18,7 +18,7 @@ var errUnpublished = errors.New("its writer may yet publish more, so it cannot b
 // Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
 // It reads one batch at a time, because it follows every rebuild and is in no hurry.
 func (r *Rescuer) Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error {
-	// An idle writer seals only after half a minute. There is no need to wait if all that it wrote is published.
+	// An idle writer seals only after a minute. There is no need to wait if all that it wrote is published.
 	written, err := r.writtenUnderTenure(ctx, id, record, addrs)
 	if err != nil {
 		return err

@@ -20,19 +20,17 @@ const (
 	busyBytes = 4 * schema.MaxPieceBytes
 	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up, and a rebuild of its arenas proved.
 	maxTenureAge = time.Minute
-	// maxTenureIdle makes one that has stopped writing do so sooner, which costs a busy one nothing.
-	maxTenureIdle = 30 * time.Second
-	retryPause    = 100 * time.Millisecond
+	retryPause   = 100 * time.Millisecond
 )
 
 // A tenure is the writer's use of one arena. The writer's lock guards it.
 type tenure struct {
 	api.TakeArenaReply
-	taken, used time.Time
-	cursor      uint64 // where the next piece goes
-	sending     int    // bytes that are not yet confirmed
-	unsettled   int    // pieces that may yet be published
-	retired     bool   // it takes no more pieces
+	taken     time.Time
+	cursor    uint64 // where the next piece goes
+	sending   int    // bytes that are not yet confirmed
+	unsettled int    // pieces that may yet be published
+	retired   bool   // it takes no more pieces
 }
 
 func (t *tenure) room() uint64 { return t.End - min(t.cursor, t.End) }
@@ -44,7 +42,6 @@ func (t *tenure) reserve(length int) (offset uint64) {
 	t.cursor = alignToPage(offset + uint64(length))
 	t.sending += length
 	t.unsettled++
-	t.used = time.Now()
 	return offset
 }
 
@@ -104,7 +101,7 @@ func (w *Writer) takeArenas() {
 		reply, err := w.takeArena()
 		w.mu.Lock()
 		if err == nil {
-			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), used: time.Now(), cursor: alignToPage(reply.Start)})
+			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: alignToPage(reply.Start)})
 		}
 		finished := w.next
 		w.next = newTaking()
@@ -130,7 +127,7 @@ func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
 
 // sealTenures gives back the oldest tenures once nothing more can come of them.
 func (w *Writer) sealTenures() {
-	aging := time.NewTicker(maxTenureIdle / 6)
+	aging := time.NewTicker(maxTenureAge / 4)
 	defer aging.Stop()
 	for {
 		select {
@@ -159,7 +156,7 @@ func (w *Writer) sealableThrough() (through paddock.Token) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, t := range w.tenures {
-		t.retired = t.retired || time.Since(t.taken) > maxTenureAge || time.Since(t.used) > maxTenureIdle
+		t.retired = t.retired || time.Since(t.taken) > maxTenureAge
 		if !t.sealable() {
 			break
 		}
