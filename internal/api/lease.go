@@ -61,6 +61,8 @@ type RenewRequest struct {
 type RenewReply struct {
 	Roll uint64
 	Time int64 // as in JoinReply
+	// SealThrough asks for the tenures up to this token to be sealed as soon as they can be.
+	SealThrough paddock.Token
 }
 
 // A LeaveRequest gives an epoch back.

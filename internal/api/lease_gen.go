@@ -572,12 +572,17 @@ func (z *LeaveRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Roll)
 	o = msgp.AppendInt64(o, z.Time)
+	o, err = z.SealThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SealThrough")
+		return
+	}
 	return
 }
 
@@ -606,6 +611,14 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SealThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -619,8 +632,8 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RenewReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size
+func (z *RenewReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.SealThrough.Msgsize()
 	return
 }
 

@@ -11,6 +11,7 @@ package arena
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -45,6 +46,9 @@ type Holders interface {
 	Check(context.Context, paddock.Epoch) error
 }
 
+// ErrUnsealed is how Pieces says that it has to wait for the arena's writer.
+var ErrUnsealed = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
+
 // Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
 type Pieces interface {
 	// Rescue mends the pieces on the servers at some addresses from the copy at another.
@@ -62,6 +66,8 @@ type Config struct {
 	Holders Holders
 	Copies  int
 	Pieces  Pieces // nil if there are no files
+	// AskToSeal tells an epoch, some time soon, that its tenures up to the token are wanted back. It goes with Pieces.
+	AskToSeal func(paddock.Epoch, paddock.Token)
 	// Grace is how long a block server may be down before its copies are rebuilt elsewhere. Zero means the default.
 	Grace   time.Duration
 	Seed    uint64

@@ -69,10 +69,18 @@ func (p *pass) makeUpFor(missed member, id paddock.ArenaID, record *schema.Arena
 			addrs = append(addrs, m.record.Addr)
 		}
 	}
-	if err := p.Pieces.Prove(p.ctx, id, record, addrs); err != nil {
+	if err := p.hastenSeal(record, p.Pieces.Prove(p.ctx, id, record, addrs)); err != nil {
 		return fmt.Errorf("%s is lost, and may have the only sound copy: %w", missed.name, err)
 	}
 	return nil
+}
+
+// hastenSeal passes on a failed check. If that waits for a seal, it asks for one: an idle writer would take a minute.
+func (p *pass) hastenSeal(record *schema.Arena, err error) error {
+	if errors.Is(err, ErrUnsealed) {
+		p.AskToSeal(record.Owner, record.Token)
+	}
+	return err
 }
 
 // changeMissed does so only if the arena's copies are still those of the given version.

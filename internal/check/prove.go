@@ -2,23 +2,21 @@ package check
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-var errUnpublished = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
-
 // Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
 // It reads one batch at a time, because it follows every rebuild and is in no hurry.
 func (r *Rescuer) Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error {
-	// An idle writer seals only after a minute. There is no need to wait if all that it wrote is published.
+	// There is no need to wait for a seal if all that the writer wrote is published.
 	written, err := r.writtenUnderTenure(ctx, id, record, addrs)
 	if err != nil {
 		return err
@@ -36,7 +34,7 @@ func (r *Rescuer) Prove(ctx context.Context, id paddock.ArenaID, record *schema.
 		published = appendRanges(published, pieces)
 	}
 	if len(reclaim.Without(written, reclaim.Joined(published))) > 0 {
-		return errUnpublished
+		return arena.ErrUnsealed
 	}
 	return nil
 }
@@ -60,7 +58,7 @@ func (r *Rescuer) writtenUnderTenure(ctx context.Context, id paddock.ArenaID, re
 			return survey.Held, err
 		}
 	}
-	return nil, errUnpublished
+	return nil, arena.ErrUnsealed
 }
 
 // provePieces returns the pieces under the keys, if each is sound somewhere, has died meanwhile, or is already given up for lost.

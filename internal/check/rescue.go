@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -87,7 +88,7 @@ func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Ra
 			return err
 		}
 		if len(verdict.Corrupt) > 0 {
-			return errUnpublished
+			return arena.ErrUnsealed
 		}
 	}
 	return nil

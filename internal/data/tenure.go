@@ -129,19 +129,22 @@ func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
 func (w *Writer) sealTenures() {
 	aging := time.NewTicker(maxTenureAge / 4)
 	defer aging.Stop()
+	var sealed, wanted paddock.Token
 	for {
 		select {
 		case <-w.maySeal:
+		case wanted = <-w.lease.SealRequests():
 		case <-aging.C:
 		case <-w.ctx.Done():
 			return
 		}
-		through := w.sealableThrough()
+		through := w.sealableThrough(sealed, wanted)
 		if through == 0 {
 			continue
 		}
 		_, err := route.Call(w.ctx, w.router, paddock.Control, api.Seal, &api.SealRequest{Epoch: w.lease.Epoch(), Through: through})
 		if err == nil {
+			sealed = through
 			w.mu.Lock()
 			w.tenures = slices.DeleteFunc(w.tenures, func(t *tenure) bool { return t.Token <= through })
 			w.mu.Unlock()
@@ -151,12 +154,13 @@ func (w *Writer) sealTenures() {
 	}
 }
 
-// sealableThrough retires old tenures, and returns the greatest token up to which all are sealable.
-func (w *Writer) sealableThrough() (through paddock.Token) {
+// sealableThrough retires the tenures that are old or wanted, and returns the greatest token up to which all are sealable.
+// The wanted one may be one that this writer never heard of. It then ends with the next.
+func (w *Writer) sealableThrough(sealed, wanted paddock.Token) (through paddock.Token) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, t := range w.tenures {
-		t.retired = t.retired || time.Since(t.taken) > maxTenureAge
+		t.retired = t.retired || time.Since(t.taken) > maxTenureAge || max(sealed, through) < wanted
 		if !t.sealable() {
 			break
 		}

@@ -83,6 +83,19 @@ func (k *Keeper) Lead(ctx context.Context) {
 	t.run()
 }
 
+// AskToSeal puts a request in the epoch's next renewals. A new leader forgets it, so ask for as long as it matters.
+func (k *Keeper) AskToSeal(e paddock.Epoch, through paddock.Token) {
+	t := k.term.Load()
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if tenant := t.tenants[e]; tenant != nil {
+		tenant.sealThrough = max(tenant.sealThrough, through)
+	}
+}
+
 // insist repeats step until it succeeds, and reports false if ctx ends first.
 func insist(ctx context.Context, step func() error) bool {
 	for step() != nil {

@@ -48,6 +48,7 @@ type Lease struct {
 	cancel  context.CancelCauseFunc
 	stopped chan struct{}
 	clock   atomic.Pointer[reading]
+	seals   chan paddock.Token
 
 	turns    chan struct{} // holds a value for each slot in use
 	mu       sync.Mutex
@@ -73,7 +74,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 		return nil, err
 	}
 	l := &Lease{request: request, router: router, granted: *reply,
-		stopped: make(chan struct{}), turns: make(chan struct{}, api.MaxSlots)}
+		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1), turns: make(chan struct{}, api.MaxSlots)}
 	for slot := api.MaxSlots - 1; slot >= 0; slot-- {
 		l.free = append(l.free, uint16(slot))
 	}
@@ -107,6 +108,9 @@ func (l *Lease) Now() time.Time {
 // Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
 func (l *Lease) Context() context.Context { return l.ctx }
 
+// SealRequests gives the token up to which the servers want this epoch's tenures sealed. Each renewal repeats it.
+func (l *Lease) SealRequests() <-chan paddock.Token { return l.seals }
+
 // keepAlive renews the lease. A reply with a new roll means that deleted space is
 // waiting for this mount's report, so one more renewal follows it soon.
 func (l *Lease) keepAlive() {
@@ -138,6 +142,9 @@ func (l *Lease) keepAlive() {
 			continue
 		}
 		l.clock.Store(&reading{reply.Time, time.Now()})
+		if reply.SealThrough != 0 && len(l.seals) == 0 {
+			l.seals <- reply.SealThrough
+		}
 		if roll, rolledAt = reply.Roll, time.Now(); regular && roll != request.Roll {
 			soon = time.After(reportPause)
 		}

@@ -42,6 +42,7 @@ type tenant struct {
 	noted        uint8  // the SilentQuarters that are in its record, or on their way there
 	roll         uint64 // of the report that listed open
 	open         []paddock.Inode
+	sealThrough  paddock.Token
 	ending       bool
 	fenced       chan struct{} // closed once the fence is recorded
 }
@@ -168,7 +169,7 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	if tenant.roll <= request.Roll && request.Roll <= t.roll {
 		tenant.roll, tenant.open = request.Roll, request.Open
 	}
-	return &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano()}, nil
+	return &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough}, nil
 }
 
 // await waits for done, as long as both the caller and the term last.

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/check"
@@ -190,6 +193,25 @@ func TestDeadServerIsRemovedWithoutWaitingForAnIdleWriter(t *testing.T) {
 	})
 }
 
+// The copy that is left has restarted, so it cannot say that the writer has nothing more to publish.
+func TestIdleWriterIsAskedToSealWhenHealingWaitsForIt(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		copies[0].Kill()
+		copies[1].Kill()()
+		c.Must(c.setState(copies[0].Name, schema.Removing))
+		c.awaitForgotten(copies[0], 15*time.Second)
+
+		seals := c.overhear(api.Seal.Name)
+		c.publish(a, "later")
+		if time.Sleep(10 * time.Second); len(seals()) > 0 {
+			c.Errorf("the writer went on sealing: %v", seals())
+		}
+		c.expect(b, "frame", "later")
+	})
+}
+
 func TestServerThatNeverReturnsFromAPowerCutIsNotNeededForLong(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.publish(a, "frame")
@@ -200,6 +222,37 @@ func TestServerThatNeverReturnsFromAPowerCutIsNotNeededForLong(t *testing.T) {
 		copies[1].CutPower()
 		c.expect(b, "frame")
 	})
+}
+
+func TestScrubberBlamesNoCopyWhenAMissedServerReturnsBetweenItsLooks(t *testing.T) {
+	for look := range int32(10) {
+		t.Run(fmt.Sprint("after answer ", look+1), func(t *testing.T) {
+			withOneSoundCopy(t, waysToSpoil()["an older disk"], func(c *Cluster, m *Mount, away *BlockServer, restart func()) {
+				c.awaitRebuild(m, "only", away)
+				time.Sleep(5 * time.Second)
+				first, merged, scrubbed := c.copiesOf(m, "only")[0], make(chan struct{}), make(chan struct{})
+				restart, noteMerge := sync.OnceFunc(restart), sync.OnceFunc(func() { close(merged) })
+				var looks atomic.Int32
+				defer c.Watch(func(a Answer) {
+					if a.Method == block.Merge.Name && a.Server == first.Name {
+						noteMerge()
+						<-scrubbed
+					} else if a.Method == block.Verify.Name && looks.Add(1) == look+1 {
+						restart()
+						<-merged
+					}
+				})()
+				report, err := check.ScrubOnce(c.ctx, c.router, check.Options{})
+				looks.Add(look + 1)
+				close(scrubbed)
+				if c.Must(err); report.Problems > 0 {
+					c.Errorf("the scrubber found %v", report.Findings)
+				}
+				restart()
+				c.AwaitHealth()
+			})
+		})
+	}
 }
 
 func TestCopyFilledFromAnOlderDiskIsNotTakenForWhole(t *testing.T) {
