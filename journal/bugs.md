@@ -463,11 +463,23 @@ Found by the race detector, in the tests on real mounts. The fix for readers of 
 
 ## Healing waited over a minute for an idle writer
 
-**Not fixed.** Found by the simulation (`-sim.rebuilds`, seed 60000298), in 11 of 40 repeats. Two copies differed in bytes that were never published, so neither could be dropped until their writer sealed, and it had stopped writing.
+Found by the simulation (`-sim.rebuilds`, seed 60000298), in 11 of 40 repeats. Two copies differed in bytes that were never published, so neither could be dropped until their writer sealed, and it had stopped writing.
 Nothing was at risk, but that takes up to 75 s, and the simulation allows 60. Sealing every tenure that has lain idle for 30 s (`ae621cf`) cured the seed, in 100 repeats of 100. It also had the compactor copy
-an arena within a minute of a short restart, which `TestShortRestartCopiesNothing` forbids, so we took it out again. The healer should ask that one writer to seal, in the reply to a renewal.
+an arena within a minute of a short restart, which `TestShortRestartCopiesNothing` forbids, so we took it out again. The healer now asks that one writer to seal, in the replies to its renewals.
+The request names a token, so a writer that goes on working gives up only the tenures that were asked for, and not a new one at each pass of the healer.
 
 ## The scrubber blamed a copy that was about to be offered its pieces
 
 Found by the same mix (seed 60001059). The scrubber looks twice at a piece that is sound nowhere. A returning server gave it to one copy in between, and the second look forgot to wait for
-the other's turn. The piece was mended either way. The seed failed in 23 of 100 repeats before, and in none of 150 after. It has no other test.
+the other's turn. The piece was mended either way. The seed failed in 23 of 100 repeats before, and in none of 150 after. A directed test now lets the server return after each of the scrubber's questions in turn. The old code fails at four of the ten.
+
+## The torture froze its own network for a minute
+
+`TestALeaderIsCaughtInTheMiddleOfACommit` failed once, at `aa5e11b`, seed 42680147. Every call on both mounts waited 60.5 s with no fault in force, and then succeeded. Nobody lost a lease.
+We suspected a deadlock after the change of leader, and then the machine's disk. The seed passed six times in six. But one of five longer runs beside them failed in another way: fsck heard from no block server, and took 63 s.
+In the servers' stacks, every connection that ran through the torture's relays was new, and so was every term. So the torture's own process had stood still.
+
+An idle torture with a busy collector then froze twice in 24 minutes of running, for 60 s each time. A debugger showed the Go runtime waiting to stop the world, one processor short, with its monitor thread asleep.
+A thread that enters a blocking call checks for a stop, and then marks itself as in the call. A stop that begins between the two overlooks it, and only the monitor can take its processor.
+The monitor sleeps until the next timer, or for 60 s if there is none. The torture's drives block in reads of `/dev/fuse`, and it has no near timer while it waits for a tool. It now keeps one pending.
+No limit, fault or seed changed. Servers and mounts are open to the same race, but they have a timer every 200 ms unless `GOMAXPROCS` is set, and others besides.

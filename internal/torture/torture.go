@@ -23,6 +23,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/history"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const roundLength = 60 * time.Second
@@ -127,6 +128,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	t.stop = stop
+	go keepTimerPending(ctx)
 
 	for _, n := range t.Cluster.Nodes {
 		t.nodes = append(t.nodes, &node{Node: n, t: t})
@@ -148,6 +150,16 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		err = t.play(running)
 	}
 	return t.conclude(errors.Join(err, ctx.Err()))
+}
+
+// keepTimerPending keeps this process, and so every relay and drive, from freezing for a minute.
+//
+// As of Go 1.26, a thread that enters a blocking call just as the collector stops the world can be
+// overlooked. All then waits for the runtime's monitor, which sleeps until the next timer, or else for
+// 60 s. Servers and mounts always have one pending. The torture has none while it waits for a tool.
+func keepTimerPending(ctx context.Context) {
+	for wait.For(ctx, 20*time.Millisecond) {
+	}
 }
 
 func (t *torture) play(ctx context.Context) error {
