@@ -128,7 +128,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	t.stop = stop
-	go keepTimerPending(ctx)
+	go keepTimersPending(ctx)
 
 	for _, n := range t.Cluster.Nodes {
 		t.nodes = append(t.nodes, &node{Node: n, t: t})
@@ -152,13 +152,15 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	return t.conclude(errors.Join(err, ctx.Err()))
 }
 
-// keepTimerPending keeps this process, and so every relay and drive, from freezing for a minute.
+// keepTimersPending keeps this process, and so every relay and drive, from freezing for a minute.
 //
 // As of Go 1.26, a thread that enters a blocking call just as the collector stops the world can be
 // overlooked. All then waits for the runtime's monitor, which sleeps until the next timer, or else for
-// 60 s. Servers and mounts always have one pending. The torture has none while it waits for a tool.
-func keepTimerPending(ctx context.Context) {
+// 60 s. The torture has none of its own while it waits for a tool. These are set far ahead, because the
+// world may stop just when this goroutine is awake.
+func keepTimersPending(ctx context.Context) {
 	for wait.For(ctx, 20*time.Millisecond) {
+		time.AfterFunc(2*time.Second, func() {})
 	}
 }
 
