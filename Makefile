@@ -43,7 +43,9 @@ sim:
 	for seed in 1 0; do \
 		bin/sim.test -test.run Seeded -test.v -sim.seed $$seed -sim.count $$(($(SCHEDULES) / 2)) -sim.out out/sim || exit 1; \
 	done
-	bin/sim.test -test.run Seeded -test.v -sim.rebuilds -sim.count 250 -sim.out out/sim
+	for mix in rebuilds replicas fences; do \
+		bin/sim.test -test.run Seeded -test.v -sim.mix $$mix -sim.count 250 -sim.out out/sim || exit 1; \
+	done
 
 # A run that finds something leaves its cluster's logs and its record in out/torture.
 TORTURE_TIME ?= 1m

@@ -455,7 +455,7 @@ The same two faults, 224 times on real processes and in 1,500 simulated schedule
 A learner had been removed and added again while its snapshot was on its way, so Raft asked for a second. Each new stream discarded the last one's arrival, whose failure made Raft ask for another.
 
 A replica is now sent one stream at a time. Then 1,000 of 1,000 of those schedules passed, and a directed test that failed ten times in ten passes. Without the logs we cannot be sure that this is what the torture met.
-A simulated snapshot is nearly always one chunk, which is how this stayed hidden.
+A simulated snapshot was nearly always one chunk, which is how this stayed hidden. `-sim.mix replicas` now cuts them small.
 
 ## A late visitor read a size as it was being changed
 
@@ -463,7 +463,7 @@ Found by the race detector, in the tests on real mounts. The fix for readers of 
 
 ## Healing waited over a minute for an idle writer
 
-Found by the simulation (`-sim.rebuilds`, seed 60000298), in 11 of 40 repeats. Two copies differed in bytes that were never published, so neither could be dropped until their writer sealed, and it had stopped writing.
+Found by the simulation (`-sim.mix rebuilds`, seed 60000298), in 11 of 40 repeats. Two copies differed in bytes that were never published, so neither could be dropped until their writer sealed, and it had stopped writing.
 Nothing was at risk, but that takes up to 75 s, and the simulation allows 60. Sealing every tenure that has lain idle for 30 s (`ae621cf`) cured the seed, in 100 repeats of 100. It also had the compactor copy
 an arena within a minute of a short restart, which `TestShortRestartCopiesNothing` forbids, so we took it out again. The healer now asks that one writer to seal, in the replies to its renewals.
 The request names a token, so a writer that goes on working gives up only the tenures that were asked for, and not a new one at each pass of the healer.
@@ -481,5 +481,8 @@ In the servers' stacks, every connection that ran through the torture's relays w
 
 An idle torture with a busy collector then froze twice in 24 minutes of running, for 60 s each time. A debugger showed the Go runtime waiting to stop the world, one processor short, with its monitor thread asleep.
 A thread that enters a blocking call checks for a stop, and then marks itself as in the call. A stop that begins between the two overlooks it, and only the monitor can take its processor.
-The monitor sleeps until the next timer, or for 60 s if there is none. The torture's drives block in reads of `/dev/fuse`, and it has no near timer while it waits for a tool. It now keeps one pending.
-No limit, fault or seed changed. Servers and mounts are open to the same race, but they have a timer every 200 ms unless `GOMAXPROCS` is set, and others besides.
+The monitor sleeps until the next timer, or for 60 s if there is none. The torture's drives block in reads of `/dev/fuse`, and it has no near timer while it waits for a tool.
+
+To try a cure, we widened the race with a sleep in a copy of the runtime. The old code then froze within seconds. So did our first cure, a goroutine that slept for 20 ms at a time: the world can stop while it is awake.
+The torture now keeps a ladder of timers ahead of it. In three runs of two minutes, the longest stall of the main job was then 164 ms. No limit, fault or seed changed.
+Servers and mounts are open to the same race, but only until the next of their several timers.

@@ -42,6 +42,7 @@ type Config struct {
 	FS          vfs.FS
 	Dir         string
 	MemoryBytes int64 // see store.Config
+	ChunkBytes  int   // likewise
 	Seed        uint64
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer // may be nil
@@ -64,7 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 	watch := reclaim.NewWatch(grantor)
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
-		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes,
+		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: watch, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {

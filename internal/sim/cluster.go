@@ -57,8 +57,10 @@ type Shape struct {
 	Dawdle time.Duration
 	// MetaDiskBytes is what a metadata server is told of its disk. On a small one it keeps short logs.
 	MetaDiskBytes uint64
-	NoCache       bool
-	LogLevel      slog.Level
+	// ChunkBytes, if not zero, cuts snapshots small, so that they take many calls as real ones do.
+	ChunkBytes int
+	NoCache    bool
+	LogLevel   slog.Level
 }
 
 // Usual returns the shape that `paddock up` makes, but with fewer mounts.

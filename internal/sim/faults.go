@@ -171,8 +171,12 @@ func (x *strike) awaitAnswerThat(limit time.Duration, matches func(Answer) bool)
 }
 
 // ambush strikes between a call and its reply, or soon after.
-func (x *strike) ambush() {
-	a, ok := x.awaitAnswer(pick(x.random, ambushed()...))
+func (x *strike) ambush() { x.ambushAfter(pick(x.random, ambushed()...)) }
+
+func (x *strike) interruptSnapshot() { x.ambushAfter("host.SendChunk") }
+
+func (x *strike) ambushAfter(method string) {
+	a, ok := x.awaitAnswer(method)
 	if !ok {
 		return
 	}

@@ -39,8 +39,8 @@ func (m *MetaServer) prepare(l *life) func() error {
 	config := meta.Config{
 		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease, Grace: c.Shape.Grace,
 		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
-		BlockServers: Names(c.Blocks),
-		Network:      l.network, FS: errorfs.Wrap(sizedFS{m.disk, c.Shape.MetaDiskBytes, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
+		BlockServers: Names(c.Blocks), ChunkBytes: c.Shape.ChunkBytes,
+		Network: l.network, FS: errorfs.Wrap(sizedFS{m.disk, c.Shape.MetaDiskBytes, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
 		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name), Opened: m.store.Store,
 	}
 	for _, name := range Names(c.Metas[:c.Shape.Meta]) {

@@ -39,13 +39,18 @@ type schedule struct {
 }
 
 // A Mix says which faults a seed draws from.
-type Mix int
+// All but the first crowd together faults that would otherwise seldom meet.
+type Mix string
 
 const (
 	// Anything draws from all of them alike.
-	Anything Mix = iota
-	// Rebuilds crowds together the faults of block servers, which the other mix seldom does.
-	Rebuilds
+	Anything Mix = "anything"
+	// Rebuilds hurts block servers while their copies move.
+	Rebuilds Mix = "rebuilds"
+	// Replicas hurts metadata servers while their replicas move, in slow snapshots.
+	Replicas Mix = "replicas"
+	// Fences hurts mounts, and the servers that are fencing them.
+	Fences Mix = "fences"
 )
 
 // Play runs the seed's schedule, and hands its record to judge, outside the bubble.
@@ -56,8 +61,15 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	random := rand.New(rand.NewPCG(seed, 0))
 	shape := drawShape(random)
 	shape.Seed, shape.NoCache, shape.LogLevel = seed, seed%7 == 0, level
-	if mix == Rebuilds {
+	switch mix {
+	case Anything, Fences:
+	case Rebuilds:
 		shape.Block, shape.Grace = max(shape.Block, 3), pick(random, time.Second, 3*time.Second)
+	case Replicas:
+		shape.Meta, shape.Grace = max(shape.Meta, pick(random, 3, 4)), pick(random, time.Second, 3*time.Second)
+		shape.MetaDiskBytes, shape.ChunkBytes = 256<<10, pick(random, 64, 256, 1024)
+	default:
+		t.Fatalf("there is no mix named %q", mix)
 	}
 	t.Logf("%+v", shape)
 	Run(t, shape, func(c *Cluster) {
@@ -132,7 +144,15 @@ func (s *schedule) pollEpochs(ctx context.Context) {
 // draw picks only a few kinds of fault, so that some schedules are all of one
 // sort, and many have no fault that would excuse an error.
 func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
-	if mix == Rebuilds {
+	switch mix {
+	case Replicas:
+		hurt := func(x *strike) { x.hurt(x.anyMeta().Node) }
+		return []func(*strike){hurt, (*strike).interruptSnapshot, (*strike).moveReplicas, pick(random, (*strike).loseMetaDisk, (*strike).amnesia),
+			pick(random, (*strike).removeMetaServer, (*strike).flap), pick(random, faults()...)}, 5 + random.IntN(5)
+	case Fences:
+		hurt := func(x *strike) { x.hurt(x.anyMount().Node) }
+		return []func(*strike){hurt, hurt, (*strike).interruptFence, (*strike).cutMountFromServers, (*strike).ambush, pick(random, faults()...)}, 5 + random.IntN(5)
+	case Rebuilds:
 		hurt := func(x *strike) { x.hurt(x.anyBlock().Node) }
 		return []func(*strike){hurt, hurt, (*strike).removeBlockServer, pick(random, (*strike).rot, (*strike).loseBlockDisk),
 			pick(random, (*strike).scrub, (*strike).moveCopies), pick(random, faults()...)}, 5 + random.IntN(5)

@@ -27,7 +27,7 @@ var (
 	jobs      = flag.Int("sim.jobs", runtime.GOMAXPROCS(0), "how many to run at once")
 	giveUp    = flag.Int64("sim.failures", 10, "stop after this many have failed")
 	evidence  = flag.String("sim.out", filepath.Join(os.TempDir(), "paddock-sim"), "where a failure leaves its log, history and pictures")
-	rebuilds  = flag.Bool("sim.rebuilds", false, "crowd each schedule with the faults of block servers")
+	mix       = flag.String("sim.mix", string(Anything), "which faults to draw: anything, rebuilds, replicas or fences")
 	debug     = flag.Bool("sim.debug", false, "log at the debug level")
 	alone     = flag.Bool("sim.alone", false, "run only sim.seed, in this process")
 )
@@ -73,7 +73,7 @@ var firstComplaint = regexp.MustCompile(`(?m)^(panic: .*|fatal error: .*|WARNING
 func spawn(ctx context.Context, test string, seed, try uint64) (cpu time.Duration, err error) {
 	dir := filepath.Join(*evidence, fmt.Sprintf("seed-%d-%d", seed, try))
 	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+test+"$", "-test.v", "-test.timeout="+realTimeLimit.String(),
-		"-sim.alone", fmt.Sprint("-sim.seed=", seed), "-sim.out="+dir, fmt.Sprint("-sim.debug=", *debug), fmt.Sprint("-sim.rebuilds=", *rebuilds))
+		"-sim.alone", fmt.Sprint("-sim.seed=", seed), "-sim.out="+dir, fmt.Sprint("-sim.debug=", *debug), "-sim.mix="+*mix)
 	// One thread is cheapest, and several find other orders.
 	child.Env = append(os.Environ(), "GOGC=200", fmt.Sprint("GOMAXPROCS=", []int{3, 1, 1, 1, 1, 1, 1, 1}[seed%8]))
 	log, err := child.CombinedOutput()
@@ -95,11 +95,7 @@ func playAndJudge(t *testing.T) {
 	if *debug {
 		level = slog.LevelDebug
 	}
-	mix := Anything
-	if *rebuilds {
-		mix = Rebuilds
-	}
-	Play(t, *firstSeed, mix, level, func(record *history.Record) {
+	Play(t, *firstSeed, Mix(*mix), level, func(record *history.Record) {
 		verdict := record.Judge(time.Minute)
 		if err := verdict.Err(); err != nil {
 			t.Error(err)

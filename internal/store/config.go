@@ -37,6 +37,8 @@ type Config struct {
 	// MemoryBytes bounds the caches and write buffers. Zero means a few
 	// megabytes, which suits tests; a real server wants DefaultMemoryBytes or more.
 	MemoryBytes int64
+	// ChunkBytes is how much of a snapshot goes in one call. Zero means what suits the memory.
+	ChunkBytes int
 
 	// Busy, if not nil, reports whether a partition's next leader would have to begin some wait again.
 	// Its lead is then not moved for the sake of balance, for a while. It must not block.

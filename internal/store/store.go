@@ -53,6 +53,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	}
 	config.Replicas = min(cmp.Or(config.Replicas, 3), len(config.Founders))
 	config.MemoryBytes = max(config.MemoryBytes, minMemoryBytes)
+	config.ChunkBytes = cmp.Or(config.ChunkBytes, int(min(config.MemoryBytes/256, 1<<20)))
 	config.Grace = cmp.Or(config.Grace, DefaultGrace)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	var servers []host.Server
@@ -69,7 +70,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
 		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},
 		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead, Busy: config.Busy,
-		Seed: config.Seed, Log: config.Log, Metrics: config.Metrics,
+		ChunkBytes: config.ChunkBytes, Seed: config.Seed, Log: config.Log, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return nil, err

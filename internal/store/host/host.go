@@ -51,6 +51,8 @@ type Config struct {
 	Lead func(*Term)
 	// Busy is as in store.Config.
 	Busy func(paddock.Partition) bool
+	// ChunkBytes is how much of a snapshot goes in one call.
+	ChunkBytes int
 
 	Seed    uint64
 	Log     *slog.Logger

@@ -77,9 +77,8 @@ func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error
 		return err
 	}
 	c.Progress.Replica, c.Progress.Transplanted = to, true
-	chunkBytes := int(min(n.Disk.MemoryBytes/256, 1<<20))
 	for iter.First(); !c.Last; c.Number++ {
-		for c.Writes = c.Writes[:0]; iter.Valid() && len(c.Writes) < chunkBytes; iter.Next() {
+		for c.Writes = c.Writes[:0]; iter.Valid() && len(c.Writes) < n.ChunkBytes; iter.Next() {
 			c.Writes = Writes(c.Writes).Append(string(iter.Key()), iter.Value())
 		}
 		if c.Last = !iter.Valid(); iter.Error() != nil {
