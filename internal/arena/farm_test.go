@@ -287,8 +287,13 @@ func (m *mount) fill(arenas int) (tenures []*api.TakeArenaReply) {
 
 func (m *mount) mustRead(piece schema.Piece, want []byte) {
 	m.Helper()
+	m.mustReadWith(data.NewReader(m.router, m.pool), piece, want)
+}
+
+func (m *mount) mustReadWith(reader *data.Reader, piece schema.Piece, want []byte) {
+	m.Helper()
 	got := make([]byte, piece.Length)
-	m.expect(data.NewReader(m.router, m.pool).Read(m.T.Context(), schema.Extent{Length: piece.Length, Piece: piece}, 0, got), nil)
+	m.expect(reader.Read(m.T.Context(), schema.Extent{Length: piece.Length, Piece: piece}, 0, got), nil)
 	if !bytes.Equal(got, want) {
 		m.Fatal("read the wrong bytes")
 	}

@@ -172,6 +172,38 @@ func TestAReadThatFailsItsChecksumMendsTheCopy(t *testing.T) {
 	})
 }
 
+func TestOnlyOneReadWaitsForASilentServerAndItIsTrustedAgainOnItsReturn(t *testing.T) {
+	inFarm(t, 2, 2, func(f *farm) {
+		m := f.mount("mount1")
+		tenure, contents := m.take(), noise(3000)
+		piece := m.write(tenure, contents)
+		reader := data.NewReader(m.router, m.pool)
+		slowReads := func() (count int) {
+			for range 30 {
+				began := time.Now()
+				if m.mustReadWith(reader, piece, contents); time.Since(began) > 100*time.Millisecond {
+					count++
+				}
+				time.Sleep(time.Second)
+			}
+			return count
+		}
+		// Reads begin with one copy or the other. If that one stayed a suspect, none would wait the second time.
+		for range 2 {
+			waits := 0
+			for _, addr := range tenure.Addrs {
+				mend := f.net.Partition([]string{"mount1"}, []string{addr})
+				waits += slowReads()
+				mend()
+				waits += slowReads()
+			}
+			if waits != 1 {
+				f.Fatalf("%d reads waited", waits)
+			}
+		}
+	})
+}
+
 func TestNoConfirmedPieceIsLostWhileServersComeAndGo(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

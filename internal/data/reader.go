@@ -109,7 +109,7 @@ func (r *Reader) fetch(ctx context.Context, part schema.Piece) (*block.ReadReply
 		if (errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)) && placement.Unsettled {
 			return nil, errors.Join(err, paddock.ErrUnavailable)
 		}
-		if err == nil || errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt) {
+		if isAnswer(err) {
 			return bytes, err
 		}
 		wait.For(ctx, retryPause)
@@ -126,7 +126,7 @@ func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.P
 				r.report(ctx, part)
 			}
 			return bytes, nil
-		case !errors.Is(err, paddock.ErrGone) && !errors.Is(err, paddock.ErrCorrupt):
+		case !isAnswer(err):
 			err = fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
 			r.suspect(ctx, addr)
 		}
@@ -159,6 +159,7 @@ func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, 
 }
 
 // order spreads reads over the copies, a few megabytes at a time, and puts suspects last.
+// A suspect stays one until it answers a probe. Otherwise a dead server would cost a read its patience every few seconds.
 func (r *Reader) order(addrs []string, part schema.Piece) []string {
 	if len(addrs) < 2 {
 		return addrs
@@ -166,14 +167,40 @@ func (r *Reader) order(addrs []string, part schema.Piece) []string {
 	first := (uint64(part.Arena) + part.Offset>>22) % uint64(len(addrs))
 	addrs = slices.Concat(addrs[first:], addrs[:first])
 	r.mu.Lock()
-	suspects := r.suspects.list()
-	r.mu.Unlock()
-	for _, suspect := range suspects {
-		if i := slices.Index(addrs, suspect); i >= 0 {
-			addrs = append(slices.Delete(addrs, i, i+1), suspect)
+	defer r.mu.Unlock()
+	trusted, suspected := addrs[:0], []string(nil)
+	for _, addr := range addrs {
+		failed, isSuspect := r.suspects[addr]
+		if !isSuspect {
+			trusted = append(trusted, addr)
+			continue
+		}
+		if suspected = append(suspected, addr); time.Since(failed) > suspicionLasts {
+			r.suspects.add(addr)
+			go r.probe(addr, part)
 		}
 	}
-	return addrs
+	return append(trusted, suspected...)
+}
+
+// probe finds out whether a suspect is back, with a read that nobody waits for.
+func (r *Reader) probe(addr string, part schema.Piece) {
+	part.Length = min(part.Length, schema.SumBytes)
+	part.Sums = part.Sums[:min(len(part.Sums), 1)]
+	bytes, err := r.fetchFrom(context.Background(), addr, part, readPatience)
+	if err == nil {
+		bytes.Free()
+	}
+	if isAnswer(err) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.suspects, addr)
+	}
+}
+
+// isAnswer tells what a server said of a piece from its failing to say anything.
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
 }
 
 func (r *Reader) suspect(ctx context.Context, addr string) {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// suspicionLasts is how long a block server is avoided after it failed a call.
+// suspicionLasts is how long a block server is left alone after it failed a call.
 const suspicionLasts = 5 * time.Second
 
 // suspects remembers when block servers last failed, by address.
