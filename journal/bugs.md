@@ -467,11 +467,13 @@ Found by the simulation (`-sim.mix rebuilds`, seed 60000298), in 11 of 40 repeat
 Nothing was at risk, but that takes up to 75 s, and the simulation allows 60. Sealing every tenure that has lain idle for 30 s (`ae621cf`) cured the seed, in 100 repeats of 100. It also had the compactor copy
 an arena within a minute of a short restart, which `TestShortRestartCopiesNothing` forbids, so we took it out again. The healer now asks that one writer to seal, in the replies to its renewals.
 The request names a token, so a writer that goes on working gives up only the tenures that were asked for, and not a new one at each pass of the healer.
+Review found a wait that never ended: an idle writer whose last request for an arena had failed halfway knew no such token, and sealed nothing. It now seals through the token all the same, and discards any tenure below it that arrives late.
 
 ## The scrubber blamed a copy that was about to be offered its pieces
 
 Found by the same mix (seed 60001059). The scrubber looks twice at a piece that is sound nowhere. A returning server gave it to one copy in between, and the second look forgot to wait for
 the other's turn. The piece was mended either way. The seed failed in 23 of 100 repeats before, and in none of 150 after. A directed test now lets the server return after each of the scrubber's questions in turn. The old code fails at four of the ten.
+Review found that the fix went too far. With no sound copy in sight it called both healthy servers silent, so the rest of that slice went unread, and rot there unnoticed, for as long as the missed server stayed away. That is mended, with a test.
 
 ## The torture froze its own network for a minute
 

@@ -34,6 +34,21 @@ an operator's drain stays.
 **Tables are patrolled by their own server, and not by the scrubber.** The scrubber reads through leaders, and Pebble answers it from its cache. Comparing replicas' checksums
 would also catch a bug in applying the log, but needs every replica to stop at one entry. We left that.
 
+## A block server that stays silent
+
+Every stall that we had measured was of a fault that lasted 4 s. With a block server paused for 30 s, the slowest 1% of the main job took 313 ms in half of all seconds, to the end.
+A reader avoided a server for 5 s after it failed, and then tried it again with a real read, which waited its 300 ms. A dead machine would have cost that for as long as mounts remembered its arenas.
+
+A suspect now stays last in line until it answers a probe, which is a read of at most 64 KiB that nobody waits for. A longer suspicion would only have made the waits rarer, and a returning server idle for longer.
+We did not have the leader tell mounts who is down, since a server may be out of reach of one mount alone.
+
+| 200 clients at 1,500 files a second, one of four block servers paused since 8 s before, in turn on one machine | Slowest 1%, ms | Median, ms |
+|---|---|---|
+| Before (`d83cbca`) | 319 / 319 / 319 | 11.7 / 11.5 / 12.7 |
+| With probes (`1f39fc6`) | 32 / 23 / 42 | 12.9 / 12.2 / 13.4 |
+
+The same experiment showed two things that we left. Writers do not leave a server that is slow but answers within 700 ms. And one that returns gets few writes until their tenures end, within 75 s, so the others fill faster meanwhile.
+
 ## What a failure costs
 
 `RATE=4000 compare/failures` at `24a1b7a`, six times, on one machine with 32 cores and 16 mounts. That rate is more than the machine carries, so the main job ran flat out.

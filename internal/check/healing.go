@@ -66,7 +66,7 @@ func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdic
 	if err == nil && len(v.sound) == 0 {
 		healing, err = x.healingDuring(ctx, s.layout, slices.Collect(maps.Keys(s.addrs)), look)
 	}
-	if slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
+	if len(v.sound) > 0 && slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
 		healing = append(healing, v.lacking...)
 	}
 	for _, server := range healing {

@@ -100,7 +100,7 @@ func (w *Writer) takeArenas() {
 		}
 		reply, err := w.takeArena()
 		w.mu.Lock()
-		if err == nil {
+		if err == nil && reply.Token > w.forsworn {
 			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: alignToPage(reply.Start)})
 		}
 		finished := w.next
@@ -138,8 +138,8 @@ func (w *Writer) sealTenures() {
 		case <-w.ctx.Done():
 			return
 		}
-		through := w.sealableThrough(sealed, wanted)
-		if through == 0 {
+		through := w.sealableThrough(wanted)
+		if through <= sealed {
 			continue
 		}
 		_, err := route.Call(w.ctx, w.router, paddock.Control, api.Seal, &api.SealRequest{Epoch: w.lease.Epoch(), Through: through})
@@ -155,16 +155,19 @@ func (w *Writer) sealTenures() {
 }
 
 // sealableThrough retires the tenures that are old or wanted, and returns the greatest token up to which all are sealable.
-// The wanted one may be one that this writer never heard of. It then ends with the next.
-func (w *Writer) sealableThrough(sealed, wanted paddock.Token) (through paddock.Token) {
+// The wanted one may be one that this writer never heard of, because its taking failed halfway.
+func (w *Writer) sealableThrough(wanted paddock.Token) (through paddock.Token) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.forsworn = max(w.forsworn, wanted)
 	for _, t := range w.tenures {
-		t.retired = t.retired || time.Since(t.taken) > maxTenureAge || max(sealed, through) < wanted
-		if !t.sealable() {
+		if t.retired = t.retired || time.Since(t.taken) > maxTenureAge || t.Token <= wanted; t.sealable() {
+			through = t.Token
+		} else if t.Token <= wanted {
+			return through
+		} else {
 			break
 		}
-		through = t.Token
 	}
-	return through
+	return max(through, wanted)
 }

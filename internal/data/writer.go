@@ -50,8 +50,9 @@ type Writer struct {
 	maySeal  wait.Bell
 
 	mu       sync.Mutex
-	tenures  []*tenure // not yet sealed, in the order of their tokens
-	next     *taking   // the coming request for an arena
+	tenures  []*tenure     // not yet sealed, in the order of their tokens
+	next     *taking       // the coming request for an arena
+	forsworn paddock.Token // a tenure up to this one that arrives late is not used, since it may be sealed
 	suspects suspects
 	usual    time.Duration // a moving mean of how long a piece takes
 }

@@ -362,3 +362,35 @@ func TestOnlySoundCopyIsOfferedBeforeItsServersOtherCopiesAreLookedOver(t *testi
 		c.expect(m, "only")
 	})
 }
+
+// The writer's last request for an arena stored a tenure and then failed, so it knows of no token that high.
+func TestTenureThatItsWriterNeverHeardOfIsSealedOnRequest(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		opens := c.overhear(block.Open.Name)
+		makeRoom := Together(c.Blocks, func(n *Node) func() { return n.program.(*BlockServer).Fill() })
+		if a.WriteFile("frame", contentOf("frame")) == nil {
+			c.Fatal("a write to full disks succeeded")
+		}
+		makeRoom()
+		time.Sleep(5 * time.Second)
+		dead := c.Node(opens()[len(opens())-1].Server).program.(*BlockServer)
+		dead.Kill()
+		c.Must(c.setState(dead.Name, schema.Removing))
+		c.awaitForgotten(dead, 15*time.Second)
+		c.publish(a, "later")
+		c.expect(b, "later")
+	})
+}
+
+func TestScrubberFindsRotWhileAnotherFileWaitsForAMissedServer(t *testing.T) {
+	withOneSoundCopy(t, waysToSpoil()["an older disk"], func(c *Cluster, m *Mount, away *BlockServer, _ func()) {
+		c.awaitRebuild(m, "only", away)
+		c.Must(m.WriteFile("big", bytes.Repeat([]byte{1}, 64*schema.MaxPieceBytes))) // so that the next is in a later batch
+		c.publish(m, "other")
+		c.copiesOf(m, "other")[0].Disk().Rot(contentOf("other")[100:132])
+		report, err := check.ScrubOnce(c.ctx, c.router, check.Options{})
+		if c.Must(err); report.Problems == 0 {
+			c.Errorf("the scrubber missed the rot: %+v", report)
+		}
+	})
+}
