@@ -178,3 +178,23 @@ The directed tests of the first three were also run once each way: they pass, an
 | `8d7ea1f`: a close waits after a drop. | Sound. A door that is kept for its writes stays in memory until the next drop of that arena, or a restart. |
 | `268584f`, `ae12039`: the age of a tenure, and the padding of a file that shrank. | Nothing. |
 | `a888bc7`: a mix of block servers' faults. | An ordinary seed makes the same draws in the same order. No limit, test or judge was eased. |
+
+## Requests to seal, the second look, and the torture's timers
+
+A reviewer who wrote none of them read these changes at `434fe38`, and tried to break each. None lost data or gave a wrong answer.
+
+| Change | Finding |
+|---|---|
+| `0f897e9`: a writer is asked to seal. | Safe. Directed tests show that it first publishes what it holds, that the request outlives a leader, reaches a writer for upkeep, and covers a grant that was lost, and that a busy writer does not keep changing arenas. Old and new replies decode both ways. **But the wait does not always end.** If a writer's last request stored a tenure and then failed, as on full disks, it knows no token that high. While it stays idle, a dead server with a copy of that empty arena is never forgotten. That was so before, too. Fixed in `dae264d`. |
+| `ce0d314`: the scrubber's second look. | A loss is reported once the missed server is abandoned, or comes back empty. **But rot elsewhere can be hidden.** While a piece is on no listed copy and its missed server is away, the healthy servers are taken for silent, and the rest of that slice goes unread in every pass. Before this commit only the absent one was. Fixed in `dae264d`. |
+| `dae264d`: those two fixes. | The failing tests now pass. A grant that arrives after its tenure was sealed is not used, and the write goes to another. |
+| `53a24b0`: `lowerSize` changes a copy. | Sound. `raiseSize` changes nothing after its visitors start. The tests of appends and truncations on real mounts passed twice under the race detector. |
+| `d83cbca`, `8dd1981`: the torture's timers. | As strict as before: they add one goroutine, and touch no limit, fault, seed, load or judge. The diagnosis agrees with the source of Go 1.26.8. |
+
+A small program that stops the world beside two threads that block on pipes froze twice for 60.0 s in 261,144 stops, on the unchanged runtime. With a 20 ms sleeper, none of 4.7 million stops took over 21 ms.
+With the race widened and the ladder of timers, none of 344,166 took over 31 ms.
+
+A freeze also ends when the overlooked call returns, so a long one needs a call that waits for its own process, or for ever. By reading, the servers' calls to the disk are not such, and the audit, the benchmark
+and the torture's load call on other processes and keep many timers while they are timed. A mount's reads of `/dev/fuse` are such calls. The tick of `fitProcessorsToLoad` is no guard, since that goroutine stops the world itself:
+with the race widened, a program with only such a tick froze for a minute or more in two runs of five. A mount is saved by its lease's and its heap's timers, of a second each.
+Real servers and mounts on the widened runtime wrote and deleted 36,077 files in two minutes, and none took 0.3 s.

@@ -394,3 +394,22 @@ func TestScrubberFindsRotWhileAnotherFileWaitsForAMissedServer(t *testing.T) {
 		}
 	})
 }
+
+func TestScrubberReportsALossOnceTheMissedServerCannotHelp(t *testing.T) {
+	for name, giveUp := range map[string]func(c *Cluster, away *BlockServer, restart func()){
+		"abandoned":   func(c *Cluster, away *BlockServer, _ func()) { c.Must(c.setState(away.Name, schema.Abandoned)) },
+		"back, empty": func(_ *Cluster, away *BlockServer, restart func()) { away.Wipe(); restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withOneSoundCopy(t, waysToSpoil()["an older disk"], func(c *Cluster, m *Mount, away *BlockServer, restart func()) {
+				c.awaitRebuild(m, "only", away)
+				giveUp(c, away, restart)
+				time.Sleep(20 * time.Second)
+				report, err := check.ScrubOnce(c.ctx, c.router, check.Options{})
+				if c.Must(err); len(report.Findings) != 1 || report.Findings[0].Kind != check.LostData {
+					c.Errorf("the scrubber found %v", report.Findings)
+				}
+			})
+		})
+	}
+}
