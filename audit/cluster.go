@@ -17,8 +17,8 @@ import (
 
 // A node is one entry of cluster.json, and the process that runs it.
 type node struct {
-	Name, Role, Data, Mountpoint string
-	Argv                         []string
+	Name, Role, Addr, Data, Mountpoint string
+	Argv                               []string
 
 	group   uint32 // its own group id, by which the packet filter knows its sockets
 	process *os.Process
@@ -154,6 +154,12 @@ type status struct {
 	Partitions []struct{ Leader string }
 	Mounts     []struct{ Name, State string }
 	CatchingUp []string `json:"catching_up"`
+	Servers    []server
+}
+
+type server struct {
+	Name string
+	Full bool
 }
 
 func (c *cluster) status() (s status) {

@@ -50,11 +50,18 @@ func usualFaults() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == rollback })
 }
 
+func faultCalled(name string) func(*injector) {
+	if fault := faults[name]; fault != nil {
+		return fault
+	}
+	return upkeep[name]
+}
+
 func rest(seconds time.Duration) { time.Sleep(seconds * time.Second) }
 
 func (i *injector) inject(name string) {
 	i.fault = event{Op: opFault, Subject: name, Start: now()}
-	faults[name](i)
+	faultCalled(name)(i)
 	i.awaitWhole()
 	i.fault.End = now()
 	i.log.add(i.fault)

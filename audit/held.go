@@ -48,8 +48,9 @@ func (l *load) keepOpen() {
 			return
 		}
 		err := held.verify(content)
-		if err == unix.ESTALE && unix.Access(l.path(subject), unix.F_OK) == nil {
-			e.Orphaned = 0 // The unlink failed, and did nothing.
+		e.End = now() // A fault that begins during the look-up below must not excuse the read.
+		if err == unix.ESTALE && unix.Access(l.path(subject), unix.F_OK) != unix.ENOENT {
+			e.Orphaned = 0 // The unlink may have failed, and done nothing.
 		}
 		l.finish(e, err)
 	}

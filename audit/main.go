@@ -6,7 +6,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -33,8 +35,11 @@ func dispatch(args []string) error {
 		dir := flags.String("dir", "", "a new directory for the cluster and the records")
 		paddock := flags.String("paddock", "bin/paddock", "the program to audit")
 		seed := flags.Uint64("seed", 1, "chooses the faults' order and victims")
-		names := flags.String("faults", strings.Join(usualFaults(), ","), "the faults to inject, once each")
+		names := flags.String("faults", strings.Join(usualFaults(), ","), "the faults to inject, once each, or \"upkeep\" for all of that set")
 		flags.Parse(args[1:])
+		if *names == "upkeep" {
+			return run(*paddock, *dir, *seed, slices.Sorted(maps.Keys(upkeep)))
+		}
 		return run(*paddock, *dir, *seed, strings.Split(*names, ","))
 	case "record":
 		open := recorderFlags(flags)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -112,8 +113,9 @@ func (m *mount) write(subject string, set func(path string, v value) error) bool
 	return m.change(opWrite, subject, v, func(path string) error { return set(path, v) })
 }
 
+// finish records how a call ended: just now, unless the event says when.
 func (m *mount) finish(e event, err error) {
-	e.End = now()
+	e.End = cmp.Or(e.End, now())
 	e.Refused, e.Garbled = errors.Is(err, errRefused), errors.Is(err, errGarbled)
 	if err != nil && !e.Refused {
 		e.Err = err.Error()

@@ -24,7 +24,7 @@ func run(paddock, dir string, seed uint64, names []string) error {
 		return isolate()
 	}
 	for _, name := range names {
-		if faults[name] == nil {
+		if faultCalled(name) == nil {
 			return fmt.Errorf("there is no fault called %q", name)
 		}
 	}
