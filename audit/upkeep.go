@@ -158,17 +158,21 @@ func (i *injector) rot(n *node) {
 	}
 }
 
-// mendRot scrubs, and then restarts the server so that it meets any rot in its journal.
-// That may refill it and hide what the scrubber missed, so a second pass comes first.
+// mendRot scrubs, and then restarts the server so that it meets any rot in its journal. Neither may leave a bad copy.
 func (i *injector) mendRot(n *node) {
 	i.awaitWhole()
 	fmt.Println("The scrubber repaired", i.scrub(), "extents.")
-	if missed := i.scrub(); missed > 0 {
-		i.check(fmt.Errorf("a whole pass of the scrubber left %d extents for the next", missed))
-	}
+	i.wantSound("a whole pass of the scrubber")
 	if i.err == nil {
 		i.killFor(0, n)
 		i.awaitWhole()
+		i.wantSound(n.Name + " had restarted and caught up")
+	}
+}
+
+func (c *cluster) wantSound(after string) {
+	if bad := c.scrub(); bad > 0 {
+		c.check(fmt.Errorf("%d extents had a bad copy after %s", bad, after))
 	}
 }
 
