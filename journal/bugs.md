@@ -488,3 +488,18 @@ The monitor sleeps until the next timer, or for 60 s if there is none. The tortu
 To try a cure, we widened the race with a sleep in a copy of the runtime. The old code then froze within seconds. So did our first cure, a goroutine that slept for 20 ms at a time: the world can stop while it is awake.
 The torture now keeps a ladder of timers ahead of it. In three runs of two minutes, the longest stall of the main job was then 164 ms. No limit, fault or seed changed.
 Servers and mounts are open to the same race, but only until the next of their several timers.
+
+## A damaged journal brought back a copy that had been dropped
+
+Found by the audit (`--faults upkeep`, seed 26010). A block server was drained and put back, and later its journal rotted. Replay stopped at the damage, as it must, and we had thought the result no worse than an older disk.
+But an older disk has its old bytes. This one listed the copies that it had dropped, in chunks that had since been reused, so catching up found nothing missing and `status` said that all was well.
+1,940 pieces had one sound copy. When another server died, reads of them failed. The checksums kept wrong bytes from every reader, and a pass of the scrubber would have mended them.
+
+| Cure | |
+|---|---|
+| Detect the damage, and forget everything | It would destroy the only copy of much, where there is one. And a zeroed end looks just like a torn one. |
+| Detect it, and have the leader verify every piece | It needs a mark of how far the journal went, in every sync that frees a chunk, and a flag that outlives restarts. |
+| **Never reuse a dropped copy's chunks while the journal tells of it** | Chosen. Nothing has to be detected, and the format stays. Chunks that are freed by deletes need no such care, since nobody asks for dead bytes. |
+
+A drop now causes a rewrite of the journal, which replaces both heads. The cost falls on servers that give up copies: up to a tenth of the time goes to rewriting, and the room comes back that much later.
+We have not measured that with a large index. The audit's short reproduction had 54 bad extents before, and none after.

@@ -3,7 +3,6 @@ package block
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -215,8 +214,10 @@ func (v *volume) drop(arena paddock.ArenaID, version uint64) error {
 		v.mu.Unlock()
 		return fmt.Errorf("arena %d has been placed here again: %w", arena, paddock.ErrBadToken)
 	}
-	v.log(record{kind: recordDrop, arena: arena})
-	v.open.freed = append(v.open.freed, slices.DeleteFunc(h.chunks, func(k chunk) bool { return k == 0 })...)
+	if v.log(record{kind: recordDrop, arena: arena}); h.heldBytes == 0 {
+		v.open.freed = append(v.open.freed, h.placed()...)
+	}
+	v.upkeepWanted.Ring()
 	v.mu.Unlock()
 	return v.syncLog()
 }

@@ -16,7 +16,9 @@ const (
 	fewRecords = chunkBytes / 4 / recordBytes
 	// rewriteStepBytes of a rewrite share a sync with the writes of mounts.
 	rewriteStepBytes = 256 << 10
-	fullDiskPause    = 100 * time.Millisecond
+	// A server that is giving up copies rests this many times as long as its last rewrite took.
+	rewriteRest   = 9
+	fullDiskPause = 100 * time.Millisecond
 )
 
 // A batch is the changes that one sync makes durable.
@@ -146,7 +148,8 @@ func (v *volume) writePatiently(data []byte, offset int64) error {
 
 // rewriteDue also sees that a server which has been emptied does not keep the room of its past.
 func (v *volume) rewriteDue() bool {
-	return len(v.chain) >= v.rewriteAt || len(v.chain) > 1 && v.heldBytes == 0 && v.fitsIn(fewRecords)
+	return len(v.chain) >= v.rewriteAt || len(v.chain) > 1 && v.heldBytes == 0 && v.fitsIn(fewRecords) ||
+		len(v.withheld) > 0 && !time.Now().Before(v.restsUntil)
 }
 
 // reserveHead puts the present head where the next will go, which may be a hole, and reports
@@ -161,8 +164,46 @@ func (v *volume) reserveHead() bool {
 // up to where it began. So it stops nothing, and a crash at any point loses nothing.
 func (v *volume) rewriteJournal() error {
 	v.mu.Lock()
-	newHead := head{v.head.Generation + 1, v.tail}
+	began, dropped := time.Now(), len(v.withheld)
 	v.mu.Unlock()
+	if err := v.syncLog(); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	start := v.tail
+	v.mu.Unlock()
+	if err := v.restateAll(); err != nil {
+		return err
+	}
+	if err := v.moveHead(start); err != nil {
+		return err
+	}
+	// Were the new head damaged, the old would lead back to the dropped copies. So it is replaced too.
+	if dropped > 0 && !v.reserveHead() {
+		dropped = 0
+	} else if dropped > 0 {
+		if err := v.moveHead(start); err != nil {
+			return err
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	passed := slices.Index(v.chain, start.Chunk)
+	v.pool.giveWarm(slices.Concat(v.chain[:passed], v.withheld[:dropped]))
+	v.chain, v.withheld = v.chain[passed:], v.withheld[dropped:]
+	v.rewriteAt, v.restsUntil = 2*len(v.chain)+minRewriteChunks, time.Now().Add(rewriteRest*time.Since(began))
+	return nil
+}
+
+func (v *volume) moveHead(start position) error {
+	v.head = head{v.head.Generation + 1, start}
+	if err := writeSector(v.disk, v.head.offset(), &v.head); err != nil {
+		return err
+	}
+	return v.sync()
+}
+
+func (v *volume) restateAll() error {
 	for _, arena := range v.arenas() {
 		v.mu.Lock()
 		for _, r := range v.restate(arena) {
@@ -176,20 +217,5 @@ func (v *volume) rewriteJournal() error {
 			}
 		}
 	}
-	if err := v.sync(); err != nil {
-		return err
-	}
-	if err := writeSector(v.disk, newHead.offset(), &newHead); err != nil {
-		return err
-	}
-	if err := v.sync(); err != nil {
-		return err
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	passed := slices.Index(v.chain, newHead.Start.Chunk)
-	v.pool.giveWarm(v.chain[:passed])
-	v.head, v.chain = newHead, v.chain[passed:]
-	v.rewriteAt = 2*len(v.chain) + minRewriteChunks
-	return nil
+	return v.sync()
 }

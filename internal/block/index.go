@@ -2,6 +2,7 @@ package block
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/paddockfs/paddock"
 )
@@ -55,6 +56,11 @@ func (h *holding) chunkOf(c cell) chunk {
 		return 0
 	}
 	return h.chunks[c]
+}
+
+// placed returns the chunks of those cells that have one.
+func (h *holding) placed() []chunk {
+	return slices.DeleteFunc(slices.Clone(h.chunks), func(k chunk) bool { return k == 0 })
 }
 
 // A span is where on the disk some bytes of an arena are.
@@ -113,6 +119,8 @@ func (h *holding) allocated(grain uint64) (total uint64) {
 type index struct {
 	holdings  map[paddock.ArenaID]*holding
 	heldBytes uint64
+	// withheld has the chunks of copies that were dropped with bytes in them, since the journal's head.
+	withheld []chunk
 }
 
 // holding returns the arena's copy, which is empty if it is new.
@@ -145,7 +153,9 @@ func (x *index) apply(r record) {
 		h.dead.add(bytes)
 		h.heldBytes -= h.held.remove(bytes)
 	case recordDrop:
-		delete(x.holdings, r.arena)
+		if delete(x.holdings, r.arena); h.heldBytes > 0 {
+			x.withheld = append(x.withheld, h.placed()...)
+		}
 		return
 	}
 	x.heldBytes += h.heldBytes

@@ -1,7 +1,9 @@
 package block
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/block/memdisk"
 )
@@ -45,5 +47,60 @@ func TestADamagedJournalIsAnOlderDisk(t *testing.T) {
 		b.lacks(1, pieces[1:]...)
 		r.expect(b.mergeFrom(a, 1, 1), nil)
 		b.losePower().holds(1, pieces...)
+	})
+}
+
+// withCopyDropped gives the test a server that has dropped its copy of the pieces, and another that has them.
+func withCopyDropped(t *testing.T, test func(r *rack, a, b *node, pieces []Range)) {
+	inRack(t, func(r *rack) {
+		pieces := packed(3, chunkBytes)
+		a, b := r.twins(pieces...)
+		b.open(2, 1)
+		b.write(2, 1, Range{0, 100})
+		must(b, Drop, DropRequest{Arena: 1, Boot: b.describe().Boot, Version: 1})
+		test(r, a, b, pieces)
+	})
+}
+
+func TestDamageToTheJournalBringsBackNoCopyWhoseChunksWereReused(t *testing.T) {
+	damages := map[string]func(*memdisk.Disk){
+		"the drop": func(d *memdisk.Disk) { d.Rot(record{kind: recordDrop, arena: 1}.appendTo(nil)) },
+	}
+	for _, h := range []head{{Generation: 0}, {Generation: 1}} {
+		damages[fmt.Sprint("the drop and head ", h.Generation)] = func(d *memdisk.Disk) {
+			damages["the drop"](d)
+			d.WriteAt([]byte("rot"), h.offset()+100)
+		}
+	}
+	pauses := map[string]func(*node) *node{
+		"at once":         func(n *node) *node { return n },
+		"later":           func(n *node) *node { time.Sleep(time.Minute); return n },
+		"after a restart": (*node).losePower,
+	}
+	for what, damage := range damages {
+		for when, pause := range pauses {
+			t.Run(what+", "+when, func(t *testing.T) {
+				withCopyDropped(t, func(r *rack, a, b *node, pieces []Range) {
+					b = pause(b)
+					b.open(3, 2)
+					b.write(3, 2, packed(40, chunkBytes/4)...)
+					disk := b.disk.Kill()
+					damage(disk)
+					b = b.restartOn(disk)
+					r.expect(b.mergeFrom(a, 1, 1), nil)
+					b.holds(1, pieces...)
+					b.holds(2, Range{0, 100})
+				})
+			})
+		}
+	}
+}
+
+func TestTheRoomOfADroppedCopyComesBackThoughTheServerRestarts(t *testing.T) {
+	withCopyDropped(t, func(r *rack, _, b *node, _ []Range) {
+		b = b.losePower()
+		if time.Sleep(time.Second); b.disk.Allocated() > emptyBytes+3*pageBytes {
+			r.Errorf("%d bytes are still allocated", b.disk.Allocated())
+		}
 	})
 }

@@ -123,7 +123,7 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		rewrite := v.rewriteDue()
 		runs := v.pool.takeStale(warmBy, chunksPerTrim)
 		c, ragged := v.takeRagged(raggedBy)
-		waiting = len(v.pool.warm)+len(v.ragged.queue) > 0
+		waiting = len(v.pool.warm)+len(v.ragged.queue)+len(v.withheld) > 0
 		v.mu.Unlock()
 
 		if rewrite && !v.reserveHead() {

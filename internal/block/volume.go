@@ -27,7 +27,10 @@ const stallTime = time.Second
 // a mount's write, which was not confirmed and so will never be published. Bytes
 // from another copy may be published already, so they are synced before their record.
 //
-// A chunk is used again only once the record that frees it is durable.
+// A chunk is used again only once the record that frees it is durable. Damage can still
+// cut that record off, and the chunk then seems to hold what it did before. That is harmless
+// if those bytes are dead, but those of a dropped copy live on, and would pass for a copy of them.
+// So such chunks are withheld until the journal is rewritten, and no longer tells of that copy.
 type volume struct {
 	disk    Disk
 	diskID  uint64
@@ -47,10 +50,11 @@ type volume struct {
 	released chan struct{} // non-nil while a claim waits; closed when any is released
 
 	open, syncing *batch // syncing is nil between syncs
-	head          head
+	head          head   // only upkeep uses it, and needs no lock
 	tail          position
-	chain         []chunk // the journal's, from head to tail
-	rewriteAt     int     // the length of chain that calls for a rewrite
+	chain         []chunk   // the journal's, from head to tail
+	rewriteAt     int       // the length of chain that calls for a rewrite
+	restsUntil    time.Time // before which withheld chunks do not call for one
 
 	diskFree     uint64
 	writingBytes uint64    // admitted, and not yet synced
@@ -112,6 +116,13 @@ func (v *volume) findFreeChunks() error {
 	for _, h := range v.holdings {
 		used = append(used, h.chunks...)
 	}
+	slices.Sort(used)
+	slices.Sort(v.withheld)
+	v.withheld = slices.DeleteFunc(slices.Compact(v.withheld), func(k chunk) bool {
+		_, reused := slices.BinarySearch(used, k) // by a release that withheld nothing
+		return reused
+	})
+	used = append(used, v.withheld...)
 	slices.Sort(used)
 	next := chunk(1)
 	for _, k := range used {
