@@ -198,3 +198,14 @@ A freeze also ends when the overlooked call returns, so a long one needs a call 
 and the torture's load call on other processes and keep many timers while they are timed. A mount's reads of `/dev/fuse` are such calls. The tick of `fitProcessorsToLoad` is no guard, since that goroutine stops the world itself:
 with the race widened, a program with only such a tick froze for a minute or more in two runs of five. A mount is saved by its lease's and its heap's timers, of a second each.
 Real servers and mounts on the widened runtime wrote and deleted 36,077 files in two minutes, and none took 0.3 s.
+
+## Withheld chunks, and probes of suspects
+
+`afb55d2` cures what it set out to. Random writes, discards, drops, restores and losses of power, with rot anywhere in the journal or in one head, left no wrong byte held in 180 runs.
+The commit before fails ten seeds of ten. No chunk was leaked or freed twice, and disks written by the commit before lost nothing. Directed tests found three faults, all open at that commit:
+
+- **A drop needs room before it gives any.** If a neighbour has filled the host's filesystem, the rewrite never starts, or it starts and every sync waits behind it. The commit before gave the room back.
+- **The older head can outlive the withholding.** After a loss of power between the two heads, the chunks are free at once. Rot in both the newer head and the journal then brings the copy back: 6 random runs of 60.
+- **A forgotten hold comes back.** `forgetUnplaced` changes only memory. If the cell is placed again and the server restarts before it is refilled, the journal's old record passes for those bytes.
+
+`1f39fc6`, the reader's probes, was only read. We found nothing wrong.

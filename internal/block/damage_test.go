@@ -1,0 +1,111 @@
+package block
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block/memdisk"
+)
+
+func TestNoDamageToTheJournalPassesOtherBytesForLiveOnes(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { wander(t, seed, (*wanderer).rotJournal, seed%2 == 1) })
+	}
+}
+
+// A wanderer does random things to a volume, and knows which pieces are live, there or elsewhere.
+type wanderer struct {
+	*testing.T
+	random *rand.Rand
+	live   []placed
+	ends   [4]uint64 // of what was written, by arena
+}
+
+// wander cuts the power again and again, and each time damages a copy of the disk, or the disk itself if the damage lasts.
+func wander(t *testing.T, seed uint64, damage func(*wanderer, *memdisk.Disk), lasts bool) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &wanderer{T: t, random: rand.New(rand.NewPCG(seed, 0))}
+		disk := memdisk.New(diskBytes)
+		for range 12 {
+			disk = w.workUntilPowerFails(disk)
+			for range 4 {
+				damaged := disk.Clone()
+				damage(w, damaged)
+				w.openAndCheck(damaged).close()
+			}
+			if lasts {
+				damage(w, disk)
+			}
+		}
+	})
+}
+
+func (w *wanderer) workUntilPowerFails(disk *memdisk.Disk) *memdisk.Disk {
+	disk.SetSyncTime(30 * time.Millisecond)
+	v, stopped := w.openAndCheck(disk), make(chan struct{})
+	defer v.close()
+	uptime, spared := time.Duration(w.random.Int64N(int64(time.Second))), rand.New(rand.NewPCG(w.random.Uint64(), 0))
+	go func() {
+		defer close(stopped)
+		for w.step(v) == nil {
+		}
+	}()
+	time.Sleep(uptime)
+	disk = disk.LosePower(spared)
+	<-stopped
+	return disk
+}
+
+func (w *wanderer) step(v *volume) error {
+	arena := paddock.ArenaID(w.random.IntN(len(w.ends)))
+	action := w.random.IntN(10)
+	if action < 4 || len(w.live) == 0 {
+		r := rangeAt(w.ends[arena]+w.random.Uint64N(chunkBytes/2), 1+w.random.IntN(6000))
+		w.ends[arena] = r.To
+		err := v.append(arena, r, contents(arena, r))
+		if err == nil {
+			w.live = append(w.live, placed{arena, r})
+		}
+		return err
+	}
+	i := w.random.IntN(len(w.live))
+	switch p := w.live[i]; {
+	case action < 6:
+		w.live = slices.Delete(w.live, i, i+1)
+		v.bury(p.arena, []Range{p.bytes})
+		return v.syncLog()
+	case action < 9:
+		return v.restore(p.arena, 0, []Range{p.bytes}, contents(p.arena, p.bytes))
+	}
+	return v.drop(arena, 0)
+}
+
+func (w *wanderer) rotJournal(disk *memdisk.Disk) {
+	id, _ := identify(disk, "test", "block1")
+	h, _ := readHead(disk, id)
+	end, _, _ := replay(disk, h.Start, func(record) {})
+	if length := int64(end.Offset) - int64(h.Start.Offset); length > 0 {
+		disk.WriteAt([]byte("rot"), h.Start.Chunk.offset()+int64(h.Start.Offset)+w.random.Int64N(length))
+	}
+}
+
+func (w *wanderer) openAndCheck(disk *memdisk.Disk) *volume {
+	v, err := openVolume(disk, "test", "block1", 0, newMetrics(nil))
+	if err != nil {
+		w.Fatal(err)
+	}
+	w.Cleanup(v.close)
+	for _, p := range w.live {
+		got := make([]byte, p.bytes.Length())
+		if v.read(p.arena, p.bytes.From, got) == nil && !bytes.Equal(got, contents(p.arena, p.bytes)) {
+			w.Fatalf("%v is held, with other bytes", p)
+		}
+	}
+	return v
+}
