@@ -208,4 +208,6 @@ The commit before fails ten seeds of ten. No chunk was leaked or freed twice, an
 - **The older head can outlive the withholding.** After a loss of power between the two heads, the chunks are free at once. Rot in both the newer head and the journal then brings the copy back: 6 random runs of 60.
 - **A forgotten hold comes back.** `forgetUnplaced` changes only memory. If the cell is placed again and the server restarts before it is refilled, the journal's old record passes for those bytes.
 
+All three are fixed in the next commit to `internal/block`, and the reviewer's tests of them pass. With no room for the rewrite, the chunks are now given up early, and damage before the rewrite can then do its old harm.
+
 `1f39fc6`, the reader's probes, was only read. We found nothing wrong.

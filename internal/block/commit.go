@@ -149,14 +149,15 @@ func (v *volume) writePatiently(data []byte, offset int64) error {
 // rewriteDue also sees that a server which has been emptied does not keep the room of its past.
 func (v *volume) rewriteDue() bool {
 	return len(v.chain) >= v.rewriteAt || len(v.chain) > 1 && v.heldBytes == 0 && v.fitsIn(fewRecords) ||
-		len(v.withheld) > 0 && !time.Now().Before(v.restsUntil)
+		v.drops > 0 && v.hasRoomToRewrite() && !time.Now().Before(v.restsUntil)
 }
 
-// reserveHead puts the present head where the next will go, which may be a hole, and reports
-// whether there was room. A disk that fails in any other way is left for the rewrite to find.
-func (v *volume) reserveHead() bool {
+func (v *volume) hasRoomToRewrite() bool { return v.room() >= uint64(len(v.chain)+2)*chunkBytes }
+
+// copyHead puts the present head where the next will go. That may be a hole, so this also finds out whether there is room for it.
+func (v *volume) copyHead() error {
 	next := head{Generation: v.head.Generation + 1}
-	return !errors.Is(writeSector(v.disk, next.offset(), &v.head), syscall.ENOSPC)
+	return writeSector(v.disk, next.offset(), &v.head)
 }
 
 // rewriteJournal keeps the journal in proportion to the index. It logs all that is
@@ -164,7 +165,7 @@ func (v *volume) reserveHead() bool {
 // up to where it began. So it stops nothing, and a crash at any point loses nothing.
 func (v *volume) rewriteJournal() error {
 	v.mu.Lock()
-	began, dropped := time.Now(), len(v.withheld)
+	began, drops, withheld := time.Now(), v.drops, len(v.withheld)
 	v.mu.Unlock()
 	if err := v.syncLog(); err != nil {
 		return err
@@ -178,20 +179,39 @@ func (v *volume) rewriteJournal() error {
 	if err := v.moveHead(start); err != nil {
 		return err
 	}
-	// Were the new head damaged, the old would lead back to the dropped copies. So it is replaced too.
-	if dropped > 0 && !v.reserveHead() {
-		dropped = 0
-	} else if dropped > 0 {
-		if err := v.moveHead(start); err != nil {
+	if drops > 0 { // were the new head damaged, the old would lead back to the dropped copies
+		if err := v.copyHead(); errors.Is(err, syscall.ENOSPC) {
+			drops, withheld = 0, 0
+		} else if err = errors.Join(err, v.sync()); err != nil {
 			return err
 		}
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	passed := slices.Index(v.chain, start.Chunk)
-	v.pool.giveWarm(slices.Concat(v.chain[:passed], v.withheld[:dropped]))
-	v.chain, v.withheld = v.chain[passed:], v.withheld[dropped:]
+	v.pool.giveWarm(slices.Concat(v.chain[:passed], v.withheld[:withheld]))
+	v.chain, v.drops, v.withheld = v.chain[passed:], v.drops-drops, v.withheld[withheld:]
 	v.rewriteAt, v.restsUntil = 2*len(v.chain)+minRewriteChunks, time.Now().Add(rewriteRest*time.Since(began))
+	return nil
+}
+
+// yieldWithheld gives up the withheld chunks early if a neighbour has taken the room that their rewrite needs.
+func (v *volume) yieldWithheld() error {
+	v.mu.Lock()
+	withheld := len(v.withheld)
+	v.mu.Unlock()
+	if withheld == 0 {
+		return nil
+	}
+	if err := errors.Join(v.syncLog(), v.measureFree()); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.hasRoomToRewrite() {
+		v.pool.giveWarm(v.withheld[:withheld])
+		v.withheld = v.withheld[withheld:]
+	}
 	return nil
 }
 

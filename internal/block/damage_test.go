@@ -109,3 +109,35 @@ func (w *wanderer) openAndCheck(disk *memdisk.Disk) *volume {
 	}
 	return v
 }
+
+func TestLossOfPowerBetweenTheHeadsLeavesNoWayBackToADroppedCopy(t *testing.T) {
+	for uptime := 5 * time.Millisecond; uptime < 400*time.Millisecond; uptime += 10 * time.Millisecond {
+		inRack(t, func(r *rack) {
+			pieces := packed(3, 5000)
+			a, b := r.twins(pieces...)
+			time.Sleep(time.Minute)
+			b.disk.SetSyncTime(20 * time.Millisecond)
+			must(b, Drop, DropRequest{Arena: 1, Boot: b.describe().Boot, Version: 1})
+			time.Sleep(uptime)
+			b = b.losePower()
+			time.Sleep(time.Minute)
+
+			disk := b.disk.Kill()
+			disk.Rot(record{kind: recordDrop, arena: 1}.appendTo(nil))
+			disk.WriteAt([]byte("rot"), (&head{Generation: 1}).offset()+100)
+			b = b.restartOn(disk)
+			r.expect(b.mergeFrom(a, 1, 1), nil)
+			b.holds(1, pieces...)
+		})
+	}
+}
+
+// A replay meets such a record if its cell was placed before the head, and damage has cut off the rewrite.
+func TestAHoldWithNoPlaceIsNotBelievedWhenItsCellIsPlacedLater(t *testing.T) {
+	x, bytes := index{holdings: map[paddock.ArenaID]*holding{}}, Range{100, 200}
+	x.apply(rangeRecord(recordHold, 1, bytes))
+	x.apply(record{recordPlace, 1, 0, 2})
+	if x.holding(1).held.overlaps(bytes) || x.heldBytes > 0 {
+		t.Errorf("%v are held", x.holding(1).held)
+	}
+}

@@ -74,16 +74,17 @@ func (h *holding) locate(spans []span, r Range) []span {
 	return spans
 }
 
-// forgetUnplaced returns how many held bytes had no chunk. There are some only if
-// damage has cut the journal short of a rewrite that its head relies on.
-func (h *holding) forgetUnplaced() (lost uint64) {
-	for c := range (Range{0, h.held.end()}).cells() {
+// hold passes over cells that have no chunk. A replay meets those when they were placed before
+// the journal's head. The rewrite then says it all again, unless damage has cut that off.
+func (h *holding) hold(r Range) {
+	for c, part := range r.cells() {
 		if h.chunkOf(c) == 0 {
-			lost += h.held.remove(c.bytes())
+			continue
+		}
+		for _, alive := range h.dead.gaps(part) {
+			h.heldBytes += h.held.add(alive)
 		}
 	}
-	h.heldBytes -= lost
-	return lost
 }
 
 // missing returns the parts of r that are neither held nor dead.
@@ -119,7 +120,8 @@ func (h *holding) allocated(grain uint64) (total uint64) {
 type index struct {
 	holdings  map[paddock.ArenaID]*holding
 	heldBytes uint64
-	// withheld has the chunks of copies that were dropped with bytes in them, since the journal's head.
+	// drops counts the copies that were dropped with bytes in them since the journal's head, and withheld has their chunks.
+	drops    int
 	withheld []chunk
 }
 
@@ -146,15 +148,13 @@ func (x *index) apply(r record) {
 		}
 		h.chunks[r.a] = chunk(r.b)
 	case recordHold:
-		for _, alive := range h.dead.gaps(bytes) {
-			h.heldBytes += h.held.add(alive)
-		}
+		h.hold(bytes)
 	case recordBury:
 		h.dead.add(bytes)
 		h.heldBytes -= h.held.remove(bytes)
 	case recordDrop:
 		if delete(x.holdings, r.arena); h.heldBytes > 0 {
-			x.withheld = append(x.withheld, h.placed()...)
+			x.drops, x.withheld = x.drops+1, append(x.withheld, h.placed()...)
 		}
 		return
 	}

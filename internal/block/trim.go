@@ -1,6 +1,8 @@
 package block
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -112,7 +114,7 @@ func (v *volume) upkeepLoop() {
 
 // upkeep does all that is due, and reports whether more will be.
 func (v *volume) upkeep() (waiting bool, err error) {
-	for err == nil && v.life.Err() == nil {
+	for err = v.yieldWithheld(); err == nil && v.life.Err() == nil; {
 		began := time.Now()
 		warmBy, raggedBy := began, began
 		v.mu.Lock()
@@ -123,10 +125,10 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		rewrite := v.rewriteDue()
 		runs := v.pool.takeStale(warmBy, chunksPerTrim)
 		c, ragged := v.takeRagged(raggedBy)
-		waiting = len(v.pool.warm)+len(v.ragged.queue)+len(v.withheld) > 0
+		waiting = len(v.pool.warm)+len(v.ragged.queue)+v.drops > 0
 		v.mu.Unlock()
 
-		if rewrite && !v.reserveHead() {
+		if rewrite && errors.Is(v.copyHead(), syscall.ENOSPC) { // any other failure is left for the rewrite to find
 			rewrite, waiting = false, true
 		}
 		if !rewrite && !ragged && len(runs) == 0 {

@@ -2,11 +2,13 @@ package block
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -54,7 +56,7 @@ type volume struct {
 	tail          position
 	chain         []chunk   // the journal's, from head to tail
 	rewriteAt     int       // the length of chain that calls for a rewrite
-	restsUntil    time.Time // before which withheld chunks do not call for one
+	restsUntil    time.Time // before which drops do not call for one
 
 	diskFree     uint64
 	writingBytes uint64    // admitted, and not yet synced
@@ -100,12 +102,19 @@ func (v *volume) load(filesystem, name string) (err error) {
 	if v.tail, v.chain, err = replay(v.disk, v.head.Start, v.apply); err != nil {
 		return err
 	}
+	if v.head.Generation > 0 { // the last run may have ended between the two heads
+		if err = v.copyHead(); err == nil {
+			err = v.disk.Sync()
+		}
+		if err != nil && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+	}
 	if err = v.findFreeChunks(); err != nil {
 		return err
 	}
 	v.log(record{kind: recordStart, arena: paddock.ArenaID(randomID())})
 	for arena, h := range v.holdings {
-		v.heldBytes -= h.forgetUnplaced()
 		v.tidy(arena, h, wholeArena) // the last run may have left trimming undone
 	}
 	return v.measureFree()
@@ -163,13 +172,19 @@ const minDiskBytes = 16 * chunkBytes
 // freeBytes returns how much more data may be written. Enough is kept back for the
 // journal to grow and be rewritten, so that a full disk can still record discards.
 func (v *volume) freeBytes() uint64 {
+	free := v.room()
+	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes)
+	free = min(free, v.limit-min(v.limit, v.heldBytes))
+	return free - min(free, v.writingBytes)
+}
+
+// room returns how much more the disk can take, of data and journal together.
+func (v *volume) room() uint64 {
 	free := v.pool.count() * chunkBytes
 	if v.disk.Sparse() {
 		free = min(free, v.diskFree+uint64(len(v.pool.warm))*chunkBytes)
 	}
-	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes)
-	free = min(free, v.limit-min(v.limit, v.heldBytes))
-	return free - min(free, v.writingBytes)
+	return free
 }
 
 func (v *volume) measureFree() error {

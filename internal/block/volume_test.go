@@ -303,3 +303,26 @@ func FuzzADiskThatIsNotBlankIsNeverRelabelled(f *testing.F) {
 		}
 	})
 }
+
+func TestADropGivesRoomBackWhenANeighbourHasTakenTheReserve(t *testing.T) {
+	// With the greater count, a rewrite would run over the end of the journal's chunk.
+	for _, deadRanges := range []uint64{0, 35_000} {
+		inRack(t, func(r *rack) {
+			n := r.fresh("block1")
+			n.open(1, 1)
+			n.write(1, 1, packed(20, chunkBytes)...)
+			var dead []Range
+			for i := range deadRanges {
+				dead = append(dead, rangeAt(2*i, 1))
+			}
+			n.discard(2, dead...)
+			time.Sleep(time.Minute)
+			n.disk.SetCapacity(n.disk.Allocated())
+			must(n, Drop, DropRequest{Arena: 1, Boot: n.describe().Boot, Version: 1})
+			if time.Sleep(time.Second); n.disk.Allocated() > 4*chunkBytes {
+				r.Fatalf("%d bytes are still allocated", n.disk.Allocated())
+			}
+			n.discard(3, wholeArena)
+		})
+	}
+}
