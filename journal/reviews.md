@@ -211,3 +211,12 @@ The commit before fails ten seeds of ten. No chunk was leaked or freed twice, an
 All three are fixed in the next commit to `internal/block`, and the reviewer's tests of them pass. With no room for the rewrite, the chunks are now given up early, and damage before the rewrite can then do its old harm.
 
 `1f39fc6`, the reader's probes, was only read. We found nothing wrong.
+
+### Without any damage
+
+`3341bab` lost nothing. Five writers appended, restored, discarded and dropped among forced rewrites, on a roomy disk, one that a neighbour kept filling, and a small device. In 450 runs, with 5,400 losses of power
+and about 15,000 rewrites, no confirmed piece was lost, no chunk was freed twice or leaked, and every volume came to rest. `crowd_test.go` keeps the check of the pieces, and fails if the head moves early or a drop frees its chunks twice.
+
+**A rewrite can still stop a server whose raw device is full, and stop it again after a restart.** A discard inside held bytes is one record, but is restated as two, so a rewrite can need twice the journal's length.
+`hasRoomToRewrite` asks for that length and two chunks, and a rewrite that the journal's growth calls for asks nothing. On a full device of 16 MiB, 170,000 scattered discards and a drop now end in `ENOSPC`,
+which they did not before `afb55d2`. With 200,000 no drop is needed, and that fault is older. Both are open at that commit.
