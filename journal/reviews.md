@@ -219,4 +219,4 @@ and about 15,000 rewrites, no confirmed piece was lost, no chunk was freed twice
 
 **A rewrite can still stop a server whose raw device is full, and stop it again after a restart.** A discard inside held bytes is one record, but is restated as two, so a rewrite can need twice the journal's length.
 `hasRoomToRewrite` asks for that length and two chunks, and a rewrite that the journal's growth calls for asks nothing. On a full device of 16 MiB, 170,000 scattered discards and a drop now end in `ENOSPC`,
-which they did not before `afb55d2`. With 200,000 no drop is needed, and that fault is older. Both are open at that commit.
+which they did not before `afb55d2`. With 200,000 no drop is needed, and that fault is older. A rewrite now begins only if the index, as it would be restated, fits.

@@ -148,11 +148,16 @@ func (v *volume) writePatiently(data []byte, offset int64) error {
 
 // rewriteDue also sees that a server which has been emptied does not keep the room of its past.
 func (v *volume) rewriteDue() bool {
-	return len(v.chain) >= v.rewriteAt || len(v.chain) > 1 && v.heldBytes == 0 && v.fitsIn(fewRecords) ||
-		v.drops > 0 && v.hasRoomToRewrite() && !time.Now().Before(v.restsUntil)
+	if len(v.chain) >= v.rewriteAt || len(v.chain) > 1 && v.heldBytes == 0 && v.records() <= fewRecords {
+		return v.pool.count() >= v.rewriteChunks() // a full filesystem can be waited out, but not a full device
+	}
+	return v.drops > 0 && !time.Now().Before(v.restsUntil) && v.hasRoomToRewrite()
 }
 
-func (v *volume) hasRoomToRewrite() bool { return v.room() >= uint64(len(v.chain)+2)*chunkBytes }
+// rewriteChunks may be more than the journal has now, since a discard can cut a range in two.
+func (v *volume) rewriteChunks() uint64 { return uint64(v.records())*recordBytes/chunkBytes + 2 }
+
+func (v *volume) hasRoomToRewrite() bool { return v.room() >= v.rewriteChunks()*chunkBytes }
 
 // copyHead puts the present head where the next will go. That may be a hole, so this also finds out whether there is room for it.
 func (v *volume) copyHead() error {

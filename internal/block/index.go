@@ -161,14 +161,12 @@ func (x *index) apply(r record) {
 	x.heldBytes += h.heldBytes
 }
 
-// fitsIn reports whether so many records are sure to be enough to restate every arena.
-func (x *index) fitsIn(records int) bool {
+// records returns how many are sure to be enough to restate every arena.
+func (x *index) records() (count int) {
 	for _, h := range x.holdings {
-		if records -= len(h.chunks) + len(h.dead) + len(h.held); records < 0 {
-			return false
-		}
+		count += len(h.chunks) + len(h.dead) + len(h.held)
 	}
-	return true
+	return count
 }
 
 // restate returns records that say all that is known of the arena.

@@ -326,3 +326,24 @@ func TestADropGivesRoomBackWhenANeighbourHasTakenTheReserve(t *testing.T) {
 		})
 	}
 }
+
+// Each of these discards is one record, and takes two to restate.
+func TestNoRewriteBeginsThatAFullDeviceHasNoRoomFor(t *testing.T) {
+	for _, discards := range []uint64{170_000, 200_000} {
+		synctest.Test(t, func(t *testing.T) {
+			v, whole := openTestVolume(t, device{memdisk.New(minDiskBytes)}), Range{0, chunkBytes}
+			for arena := paddock.ArenaID(1); v.append(arena, whole, contents(arena, whole)) == nil; arena++ {
+			}
+			for i := range discards {
+				if v.bury(1, []Range{rangeAt(2*i, 1)}); i%5000 == 0 {
+					v.sync()
+				}
+			}
+			v.drop(2, 0)
+			time.Sleep(time.Minute)
+			if err := v.sync(); err != nil {
+				t.Errorf("after %d discards: %v", discards, err)
+			}
+		})
+	}
+}
