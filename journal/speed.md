@@ -69,6 +69,9 @@ Together, in turn on one machine: 3,002 / 3,247 / 3,639 files a second before (`
 13% in the block servers, with some 110 context switches. No part has a peak. In a mount (profiled a little earlier), 39% is system calls, 15% the runtime finding work or sleeping, 8% the cache and 7% the allocator. An unsafe cache in the kernel would save 8% of the whole.
 Job start and `ls -l` miss for the same reason: each name that is not lent to the kernel costs a request and two wake-ups.
 
+Later fixes to healing and to the block servers' journal cost nothing that we could see: 3,402 / 4,111 / 4,570 / 4,559 / 4,398 files a second at `aa5e11b`, and 3,925 / 4,167 / 4,460 / 4,500 / 4,656 at `3341bab`, in turn.
+One of them took nine tenths off the slowest 1% [while a block server is silent](healing.md#a-block-server-that-stays-silent).
+
 ## Frames
 
 Block servers spent five cores on 700 MB/s. The cause was memory: on these virtual machines a page that has never been touched is slow, and a plain
