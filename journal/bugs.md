@@ -503,3 +503,15 @@ But an older disk has its old bytes. This one listed the copies that it had drop
 
 A drop now causes a rewrite of the journal, which replaces both heads. The cost falls on servers that give up copies: up to a tenth of the time goes to rewriting, and the room comes back that much later.
 We have not measured that with a large index. The audit's short reproduction had 54 bad extents before, and none after.
+
+That left a gap. A rewrite needs room, and on a disk that a neighbour has filled the only room is the withheld chunks. They were given up early, and the old harm was possible until the rewrite.
+
+| Cure | |
+|---|---|
+| Never give them up | Draining a full disk, which is when an operator wants the room, would free none of it. |
+| Keep room for a rewrite allocated at all times | Every server pays, and the journal's own growth can use it up just when it is needed. |
+| List the dropped arenas in the head, and forget them after damage | The list must be kept right when such an arena comes back, and a slip there loses confirmed data. |
+| **Write a milestone beside the label, and refuse a journal that ends short of it** | Chosen. It takes no room and changes nothing on a sound disk. It costs a refill, but only after three faults at once. |
+
+Random work beside a neighbour, with rot in the journal, left wrong bytes held before the cure, and none in ten seeds after.
+Our first directed test passed without the cure: it cut the power, which undid the holes that had been punched.

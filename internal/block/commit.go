@@ -212,12 +212,36 @@ func (v *volume) yieldWithheld() error {
 		return err
 	}
 	v.mu.Lock()
-	defer v.mu.Unlock()
-	if !v.hasRoomToRewrite() {
-		v.pool.giveWarm(v.withheld[:withheld])
-		v.withheld = v.withheld[withheld:]
+	roomy := v.hasRoomToRewrite()
+	v.mu.Unlock()
+	if roomy {
+		return nil
 	}
+	if err := v.setMilestone(); errors.Is(err, syscall.ENOSPC) { // a filesystem that copies on write
+		return nil
+	} else if err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.pool.giveWarm(v.withheld[:withheld])
+	v.withheld = v.withheld[withheld:]
 	return nil
+}
+
+// setMilestone sees that no replay can end, unnoticed, short of what has been logged so far.
+func (v *volume) setMilestone() error {
+	m := milestone{v.head.Generation, randomID()}
+	v.mu.Lock()
+	v.log(markRecord(m.Mark))
+	v.mu.Unlock()
+	if err := v.syncLog(); err != nil {
+		return err
+	}
+	if err := writeSector(v.disk, milestoneOffset, &m); err != nil {
+		return err
+	}
+	return v.sync()
 }
 
 func (v *volume) moveHead(start position) error {

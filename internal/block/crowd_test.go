@@ -77,7 +77,7 @@ func hurryRewrite(v *volume, padding int) {
 	defer v.mu.Unlock()
 	if padding == 0 && len(v.chain) == 1 && len(v.open.records) < pageBytes {
 		for range fewRecords {
-			v.log(record{kind: recordStart})
+			v.log(record{kind: recordMark})
 		}
 	}
 	v.rewriteAt = 0

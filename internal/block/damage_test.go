@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -110,6 +111,17 @@ func (w *wanderer) openAndCheck(disk *memdisk.Disk) *volume {
 	return v
 }
 
+func (w *wanderer) checkUnlessRefused(disk *memdisk.Disk) {
+	v, err := openVolume(disk.Clone(), "test", "block1", 0, newMetrics(nil))
+	if errors.Is(err, errJournalMisleads) {
+		return
+	}
+	if err == nil {
+		v.close()
+	}
+	w.openAndCheck(disk).close()
+}
+
 func TestLossOfPowerBetweenTheHeadsLeavesNoWayBackToADroppedCopy(t *testing.T) {
 	for uptime := 5 * time.Millisecond; uptime < 400*time.Millisecond; uptime += 10 * time.Millisecond {
 		inRack(t, func(r *rack) {
@@ -128,6 +140,63 @@ func TestLossOfPowerBetweenTheHeadsLeavesNoWayBackToADroppedCopy(t *testing.T) {
 			b = b.restartOn(disk)
 			r.expect(b.mergeFrom(a, 1, 1), nil)
 			b.holds(1, pieces...)
+		})
+	}
+}
+
+func TestDamageBringsBackNoCopyWhoseRoomWentToANeighbour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, disk := &wanderer{T: t}, memdisk.New(diskBytes)
+		v := w.openAndCheck(disk)
+		for _, r := range packed(8, chunkBytes) {
+			w.live = append(w.live, placed{1, r})
+			if err := errors.Join(v.append(1, r, contents(1, r)), v.append(2, r, contents(2, r))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(time.Minute)
+		before := disk.Allocated()
+		disk.SetCapacity(0)
+		v.drop(1, 0)
+		if time.Sleep(time.Minute); disk.Allocated() > before-8*chunkBytes {
+			t.Fatalf("only %d bytes were given back", before-disk.Allocated())
+		}
+
+		disk = disk.Kill()
+		damaged := disk.Clone()
+		damaged.Rot(record{kind: recordDrop, arena: 1}.appendTo(nil))
+		w.checkUnlessRefused(damaged)
+
+		// Once there has been room for the rewrite, damage is again no worse than an older disk.
+		w.openAndCheck(disk)
+		disk.SetCapacity(diskBytes)
+		time.Sleep(time.Minute)
+		disk = disk.LosePower(nil)
+		w.random = rand.New(rand.NewPCG(1, 0))
+		for range 20 {
+			damaged := disk.Clone()
+			w.rotJournal(damaged)
+			w.openAndCheck(damaged).close()
+		}
+	})
+}
+
+// The neighbour takes all the room now and then. A damaged disk may then be refused, but never a sound one.
+func TestNoDamageBesideANeighbourPassesOtherBytesForLiveOnes(t *testing.T) {
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			w, disk := &wanderer{T: t, random: rand.New(rand.NewPCG(seed, 1))}, memdisk.New(diskBytes)
+			for range 12 {
+				disk.SetCapacity(diskBytes)
+				squeezed := disk
+				time.AfterFunc(time.Duration(w.random.Int64N(int64(time.Second/2))), func() { squeezed.SetCapacity(0) })
+				disk = w.workUntilPowerFails(disk)
+				for range 4 {
+					damaged := disk.Clone()
+					w.rotJournal(damaged)
+					w.checkUnlessRefused(damaged)
+				}
+			}
 		})
 	}
 }

@@ -136,7 +136,7 @@ func (x *index) holding(arena paddock.ArenaID) *holding {
 }
 
 func (x *index) apply(r record) {
-	if r.kind == recordStart {
+	if r.kind == recordMark {
 		return
 	}
 	h, bytes := x.holding(r.arena), Range{uint64(r.a), uint64(r.b)}

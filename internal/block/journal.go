@@ -20,9 +20,9 @@ type record struct {
 type recordKind uint8
 
 const (
-	// recordStart has a random number for its arena. It begins each run of the server,
-	// so that frames which an earlier run left beyond a torn one can never fit the chain.
-	recordStart recordKind = iota
+	// recordMark has a random number for its arena, and changes nothing. One begins each run of the
+	// server, so that frames which an earlier run left beyond a torn one can never fit the chain.
+	recordMark  recordKind = iota
 	recordPlace            // the arena's cell a is in chunk b, or in none if b is 0
 	recordHold             // bytes a to b are written
 	recordBury             // bytes a to b are dead
@@ -30,6 +30,10 @@ const (
 )
 
 const recordBytes = 1 + 8 + 4 + 4
+
+func markRecord(number uint64) record {
+	return record{kind: recordMark, arena: paddock.ArenaID(number)}
+}
 
 func rangeRecord(kind recordKind, arena paddock.ArenaID, r Range) record {
 	return record{kind, arena, uint32(r.From), uint32(r.To)}
@@ -52,7 +56,7 @@ func (r record) valid(disk Disk) bool {
 	case recordHold, recordBury:
 		return Range{uint64(r.a), uint64(r.b)}.check() == nil
 	}
-	return r.kind == recordStart || r.kind == recordDrop
+	return r.kind == recordMark || r.kind == recordDrop
 }
 
 // The journal is a chain of frames, which runs through chunks like any others:

@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock"
 )
 
-// Chunk 0 has the label, which is written once, and two heads, which are written
-// in turn. Each fits one sector, so it is on the disk wholly or not at all.
+// Chunk 0 has the label, which is written once, a milestone, and two heads, which are
+// written in turn. Each fits one sector, so it is on the disk wholly or not at all.
 const (
 	sectorBytes = 512
 	labelMagic  = "paddock block disk\n"
@@ -37,6 +37,16 @@ type head struct {
 }
 
 func (h *head) offset() int64 { return pageBytes * int64(1+h.Generation%2) }
+
+// A milestone names a durable recordMark that a replay must meet, if it begins at a head of this generation
+// or an older one. The journal short of that record tells of live bytes in chunks that have been given up.
+type milestone struct {
+	Generation uint64
+	Mark       uint64
+}
+
+// milestoneOffset is in the label's page, so writing there takes no room.
+const milestoneOffset = sectorBytes
 
 // identify returns the disk's identity. It labels a blank disk, and leaves any other as it is.
 func identify(disk Disk, filesystem, name string) (uint64, error) {
@@ -83,6 +93,19 @@ func readHead(disk Disk, diskID uint64) (head, error) {
 		}
 	}
 	return newest, nil
+}
+
+// readMilestone returns the number of the recordMark that a replay from h must meet, or 0.
+func readMilestone(disk Disk, h head) (uint64, error) {
+	var m milestone
+	sector := make([]byte, sectorBytes)
+	if _, err := disk.ReadAt(sector, milestoneOffset); err != nil {
+		return 0, err
+	}
+	if !decodeSector(sector, &m) || m.Generation < h.Generation {
+		return 0, nil
+	}
+	return m.Mark, nil
 }
 
 const sectorSumAt = sectorBytes - 8

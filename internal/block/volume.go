@@ -18,6 +18,8 @@ import (
 // stallTime is how long the disk may owe a write before the server is called stalled.
 const stallTime = time.Second
 
+var errJournalMisleads = errors.New("its journal is damaged, and what is left tells of copies that are gone; empty it, and the server will be refilled from the other copies")
+
 // A volume keeps copies of arenas on one disk. It knows nothing of tokens or peers.
 //
 // Arenas are cut into cells and the disk into chunks, and the index says which
@@ -33,6 +35,7 @@ const stallTime = time.Second
 // cut that record off, and the chunk then seems to hold what it did before. That is harmless
 // if those bytes are dead, but those of a dropped copy live on, and would pass for a copy of them.
 // So such chunks are withheld until the journal is rewritten, and no longer tells of that copy.
+// If there is no room for that, a milestone is written first, and a disk with such damage is refused.
 type volume struct {
 	disk    Disk
 	diskID  uint64
@@ -96,10 +99,7 @@ func (v *volume) load(filesystem, name string) (err error) {
 	if err = v.disk.Sync(); err != nil {
 		return err
 	}
-	if v.head, err = readHead(v.disk, v.diskID); err != nil {
-		return err
-	}
-	if v.tail, v.chain, err = replay(v.disk, v.head.Start, v.apply); err != nil {
+	if err = v.readJournal(); err != nil {
 		return err
 	}
 	if v.head.Generation > 0 { // the last run may have ended between the two heads
@@ -113,11 +113,30 @@ func (v *volume) load(filesystem, name string) (err error) {
 	if err = v.findFreeChunks(); err != nil {
 		return err
 	}
-	v.log(record{kind: recordStart, arena: paddock.ArenaID(randomID())})
+	v.log(markRecord(randomID()))
 	for arena, h := range v.holdings {
 		v.tidy(arena, h, wholeArena) // the last run may have left trimming undone
 	}
 	return v.measureFree()
+}
+
+func (v *volume) readJournal() (err error) {
+	if v.head, err = readHead(v.disk, v.diskID); err != nil {
+		return err
+	}
+	mark, err := readMilestone(v.disk, v.head)
+	if err != nil {
+		return err
+	}
+	met := mark == 0
+	v.tail, v.chain, err = replay(v.disk, v.head.Start, func(r record) {
+		met = met || r == markRecord(mark)
+		v.apply(r)
+	})
+	if err == nil && !met {
+		return errJournalMisleads
+	}
+	return err
 }
 
 func (v *volume) findFreeChunks() error {
