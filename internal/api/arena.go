@@ -28,7 +28,7 @@ var (
 // A TakeArenaRequest asks for room to write.
 type TakeArenaRequest struct {
 	Epoch paddock.Epoch
-	// Avoid has the addresses of block servers that lately failed this writer.
+	// Avoid has the addresses of block servers that lately failed this writer, or kept it waiting.
 	Avoid []string
 }
 

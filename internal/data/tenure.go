@@ -117,6 +117,9 @@ func (w *Writer) takeArenas() {
 func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
 	w.mu.Lock()
 	request := &api.TakeArenaRequest{Epoch: w.lease.Epoch(), Avoid: w.suspects.list()}
+	if len(request.Avoid) == 0 { // a late server is better than a silent one, and the leader could not tell them apart
+		request.Avoid = w.laggards.shunned()
+	}
 	w.mu.Unlock()
 	reply, err := route.Call(w.ctx, w.router, paddock.Control, api.TakeArena, request)
 	if w.ctx.Err() != nil {

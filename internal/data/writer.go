@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
@@ -37,7 +38,8 @@ const (
 // A piece is confirmed only when every copy of one arena has synced it. If a
 // copy fails or dawdles, nothing is repaired in place: the writer retires that
 // tenure and sends the piece to another. What it leaves behind is never
-// published, and is swept up once the tenure is sealed.
+// published, and is swept up once the tenure is sealed. It also leaves a server
+// that keeps answering later than the others, though no piece has failed.
 type Writer struct {
 	lease    *lease.Lease
 	router   *route.Router
@@ -54,13 +56,14 @@ type Writer struct {
 	next     *taking       // the coming request for an arena
 	forsworn paddock.Token // a tenure up to this one that arrives late is not used, since it may be sealed
 	suspects suspects
+	laggards laggards
 	usual    time.Duration // a moving mean of how long a piece takes
 }
 
 // NewWriter returns a writer that works until the lease's epoch ends. It takes no arena until it needs one.
 func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.Logger) *Writer {
 	w := &Writer{lease: l, router: router, pool: pool, log: log,
-		wantRoom: wait.NewBell(), maySeal: wait.NewBell(), next: newTaking(), suspects: suspects{}}
+		wantRoom: wait.NewBell(), maySeal: wait.NewBell(), next: newTaking(), suspects: suspects{}, laggards: laggards{}}
 	w.ctx, w.cancel = context.WithCancelCause(l.Context())
 	w.running.Go(w.takeArenas)
 	w.running.Go(w.sealTenures)
@@ -82,11 +85,10 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 		if err != nil {
 			return api.Write{}, err
 		}
-		start := time.Now()
 		request := &block.WriteRequest{Arena: t.Arena, Token: t.Token, Offset: offset, Data: bytes, Sums: sums}
-		culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures, 4))
+		took, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures, 4))
 		if err == nil {
-			w.confirm(t, len(bytes), time.Since(start))
+			w.confirm(t, len(bytes), took)
 			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: offset, Length: uint32(len(bytes)), Sums: sums}}, nil
 		}
 		if ctx.Err() != nil {
@@ -109,7 +111,10 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 }
 
 // writeCopies sends the request to every address at once, and names the first that fails.
-func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration) (culprit string, err error) {
+// It waits for the copies in turn, so it can time only the last against the others, and picks that by chance.
+func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration) (took timing, culprit string, err error) {
+	start, first := time.Now(), rand.IntN(len(addrs))
+	addrs = slices.Concat(addrs[first:], addrs[:first])
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	calls := make([]wire.Pending[wire.Empty], len(addrs))
@@ -121,8 +126,13 @@ func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block
 			culprit, err = addrs[i], failure
 			cancel()
 		}
+		elapsed := time.Since(start)
+		if took.others = took.all; i == 0 {
+			took.others = elapsed // an only copy is never late
+		}
+		took.addr, took.all = addrs[i], elapsed
 	}
-	return culprit, err
+	return took, culprit, err
 }
 
 // Settle says that the writes will not be published, or already have been.
@@ -172,11 +182,24 @@ func (w *Writer) reserve(ctx context.Context, length int) (t *tenure, offset uin
 	}
 }
 
-func (w *Writer) confirm(t *tenure, length int, took time.Duration) {
+func (w *Writer) confirm(t *tenure, length int, took timing) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t.sending -= length
-	w.usual += (took - w.usual) / 16
+	w.usual += (took.all - w.usual) / 16
+	if w.laggards.note(took) {
+		w.log.Info("a block server keeps answering late, so writes go elsewhere", "server", took.addr, "took", took.all, "others", took.others)
+		w.leave(took.addr)
+	}
+}
+
+// leave retires every tenure with a copy on the server.
+func (w *Writer) leave(addr string) {
+	for _, t := range w.tenures {
+		if slices.Contains(t.Addrs, addr) {
+			w.retire(t)
+		}
+	}
 }
 
 // abandon gives up a piece, its tenure, and every tenure with a copy on the culprit.
@@ -188,10 +211,8 @@ func (w *Writer) abandon(failed *tenure, length int, culprit string) {
 	if culprit != "" {
 		w.suspects.add(culprit)
 	}
-	for _, t := range w.tenures {
-		if !failed.retired && t != failed && slices.Contains(t.Addrs, culprit) {
-			w.retire(t)
-		}
+	if !failed.retired {
+		w.leave(culprit)
 	}
 	w.retire(failed)
 }
