@@ -72,6 +72,18 @@ func TestClusterJSONHasWhatScriptsRelyOn(t *testing.T) {
 	}
 }
 
+// The moment in which a new server is catching up is easy to miss, so this makes several clusters.
+func TestANewClusterIsWellAsSoonAsItIsUp(t *testing.T) {
+	t.Parallel()
+	for range 8 {
+		c := clustertest.Start(t, "--mounts", "0", "--block", "2")
+		if status := c.Status(); len(status.CatchingUp) > 0 {
+			t.Fatalf("%v are catching up", status.CatchingUp)
+		}
+		c.Must("down")
+	}
+}
+
 func TestSIGTERMStopsEachKindOfNodeCleanly(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1", "--lease", "1h")

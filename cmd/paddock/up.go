@@ -85,7 +85,7 @@ func (u *up) start(ctx context.Context) (*cluster.Config, error) {
 	}
 	if u.mounts > 0 {
 		if err := cluster.CheckFUSE(); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w; --mounts 0 starts only the servers", err)
 		}
 	}
 	unlock, err := cluster.LockDir(config.Dir())
@@ -102,7 +102,7 @@ func (u *up) start(ctx context.Context) (*cluster.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := u.launch(ctx, missing); err != nil {
+	if err := u.launch(ctx, missing, isNew); err != nil {
 		return nil, errors.Join(err, cluster.StopAll(missing))
 	}
 	return config, nil
@@ -181,20 +181,21 @@ func (u *up) plan(config *cluster.Config) (missing []cluster.Node, err error) {
 }
 
 // launch starts the servers, waits until they can serve, and starts the mounts.
-func (u *up) launch(ctx context.Context, nodes []cluster.Node) error {
+func (u *up) launch(ctx context.Context, nodes []cluster.Node, isNew bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, upTimeout, fmt.Errorf("not ready after %v", upTimeout))
 	defer cancel()
 	servers := cluster.WithRole(nodes, cluster.RoleMeta, cluster.RoleBlock)
 	if err := cluster.StartAll(ctx, servers); err != nil {
 		return err
 	}
-	if err := u.awaitService(ctx, servers); err != nil {
+	if err := u.awaitService(ctx, servers, isNew); err != nil {
 		return err
 	}
 	return cluster.StartAll(ctx, cluster.WithRole(nodes, cluster.RoleMount))
 }
 
-func (u *up) awaitService(ctx context.Context, started []cluster.Node) error {
+// awaitService also waits for a new filesystem's servers to catch up, which takes a moment. In an old one it can take hours.
+func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew bool) error {
 	console, err := u.target.open()
 	if err != nil {
 		return err
@@ -206,7 +207,7 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node) error {
 		}
 		status := console.survey(ctx)
 		awaited := func(s serverStatus) bool {
-			return !s.Up && slices.ContainsFunc(started, func(n cluster.Node) bool { return n.Name == s.Name })
+			return (!s.Up || isNew && s.CatchingUp) && slices.ContainsFunc(started, func(n cluster.Node) bool { return n.Name == s.Name })
 		}
 		if len(status.leaderless()) == 0 && !slices.ContainsFunc(status.Servers, awaited) {
 			return nil
