@@ -156,7 +156,11 @@ down hears of it from the others. Renewing the name afterwards makes a credentia
 			if err != nil {
 				return err
 			}
-			return console.announce(command.Context(), revocation)
+			done := fmt.Sprintf("Revoked %s.", args[0])
+			if keepNew {
+				done = fmt.Sprintf("Revoked every credential of %s but the newest.", args[0])
+			}
+			return console.announce(command.Context(), revocation, done)
 		},
 	}
 	target.addFlags(command)
@@ -183,8 +187,8 @@ func (c *console) signRevocation(name string, keepNewest bool) (none credential.
 	return authority.Revoke(name, before)
 }
 
-// announce tells every server that can be reached. It is enough that a metadata server hears.
-func (c *console) announce(ctx context.Context, revocation credential.Revocation) error {
+// announce tells every server that can be reached. It is enough that a metadata server hears, and then it says done.
+func (c *console) announce(ctx context.Context, revocation credential.Revocation, done string) error {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	servers := c.config.Servers()
@@ -208,7 +212,7 @@ func (c *console) announce(ctx context.Context, revocation credential.Revocation
 	if !heard {
 		return fmt.Errorf("no metadata server took the revocation (%w); try again", errs[0])
 	}
-	fmt.Fprintf(os.Stderr, "Revoked %s.\n", revocation.Name)
+	fmt.Fprintln(os.Stderr, done)
 	if len(missed) > 0 {
 		fmt.Fprintf(os.Stderr, "%s did not answer, and will hear of it from the others.\n", strings.Join(missed, ", "))
 	}

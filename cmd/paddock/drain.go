@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock"
@@ -43,8 +45,8 @@ func newBlockRemoveCommand() *cobra.Command {
 		Use:   "remove --dir DIR NAME",
 		Short: "Drain a block server, or rebuild a dead one's copies now, and forget it",
 		Long: `Remove drains the block server and then forgets it. If it is down, its copies are rebuilt from the
-others at once. Afterwards stop the server and take it out of cluster.json, or status will miss it.
-One that is started again joins as a new one.`,
+others at once. Afterwards stop the server and take it out of cluster.json, or status will
+report it as down. One that is started again joins as a new one.`,
 		Example: "  paddock block remove --dir /etc/paddock block3",
 	})
 	order.addVariant(command, schema.Abandoned, "force", "if the server is down, give up for good the data that only it holds")
@@ -106,7 +108,7 @@ func (c *console) awaitDrain(ctx context.Context, order *arena.SetStateRequest) 
 	for said := ""; ; time.Sleep(drainProgressPause) {
 		status, err := callControl(ctx, c, arena.GetStatus, &wire.Empty{})
 		if err != nil {
-			return "", err
+			return "", cmp.Or(context.Cause(ctx), err)
 		}
 		i := slices.IndexFunc(status.Servers, func(s arena.ServerStatus) bool { return s.Name == order.Name })
 		switch {
@@ -117,7 +119,7 @@ func (c *console) awaitDrain(ctx context.Context, order *arena.SetStateRequest) 
 		case status.Servers[i].Drained && order.State == schema.Draining:
 			return "drained", nil
 		}
-		progress := fmt.Sprintf("%s has %s; %d arenas to go", order.Name, humanize.IBytes(status.Servers[i].UsedBytes), status.PendingArenas)
+		progress := fmt.Sprintf("%s has %s; %s to go", order.Name, humanize.IBytes(status.Servers[i].UsedBytes), english.Plural(status.PendingArenas, "arena", ""))
 		if status.HeldUp != "" {
 			progress += "; held up: " + status.HeldUp
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/check"
@@ -90,7 +91,7 @@ func showProgress() func(check.Progress) {
 }
 
 func describeReport(w io.Writer, report *check.Report, began time.Time, advice string) {
-	fmt.Fprintf(w, "Checked %s files in %v.\n", humanize.Comma(report.Files), time.Since(began).Round(10*time.Millisecond))
+	fmt.Fprintf(w, "Checked %s %s in %v.\n", humanize.Comma(report.Files), english.PluralWord(int(report.Files), "file", ""), time.Since(began).Round(10*time.Millisecond))
 	for kind := range check.KnownLoss {
 		if n := report.Kinds[kind]; n > 0 {
 			fmt.Fprintf(w, "%10s  %s\n", humanize.Comma(n), kind)

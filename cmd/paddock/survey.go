@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/cluster"
@@ -252,10 +254,10 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		}
 	}
 	if s.AtRiskArenas > 0 {
-		report("%d arenas are short of a copy. They heal by themselves; stop no other block server meanwhile.", s.AtRiskArenas)
+		report("%s short of a copy. That heals by itself; stop no other block server meanwhile.", english.Plural(s.AtRiskArenas, "arena is", "arenas are"))
 	}
 	if s.PendingArenas > 0 && s.heldUp != "" {
-		report("Healing has %d arenas to go, and is held up: %s.", s.PendingArenas, s.heldUp)
+		report("Healing has %s to go, and is held up: %s.", english.Plural(s.PendingArenas, "arena", ""), s.heldUp)
 	} else if s.PendingArenas > 0 {
 		report("Healing has seen to %d of %d arenas.", s.HealedArenas, s.HealedArenas+s.PendingArenas)
 	}
