@@ -60,7 +60,7 @@ A second reviewer, who wrote none of these, checked them in the same way.
 | `FuzzAMountCannotStopTheServers`: the bystander empties its file if it is too long to append to. | Yes. | The test was wrong: any mount may set that size, and `EFBIG` is then right. No other case is excused, the append must still succeed, and the seed is kept. The fuzzer's other failure was fixed in the system. |
 | `TestRandomCallsGetTheLocalFilesystemsAnswers` keeps files open on two mounts again. | Yes. | **Restored** in 86fbc2d, with a change to the mount. This supersedes the verdict above. |
 | Seeded schedules kill those still running after the last allowed failure. | Yes. | The test has failed by then. |
-| The torture sleeps with `wait.For`, and `TestRecallWaitsOutALoan` shares a helper. | Yes. | No duration or check changed. |
+| The torture sleeps with `wait.For`, and `TestRecallWaitsOutALoan` shares a function. | Yes. | No duration or check changed. |
 
 ## After the round of speed work
 

@@ -69,6 +69,17 @@ Together, in turn on one machine: 3,002 / 3,247 / 3,639 files a second before (`
 13% in the block servers, with some 110 context switches. No part has a peak. In a mount (profiled a little earlier), 39% is system calls, 15% the runtime finding work or sleeping, 8% the cache and 7% the allocator. An unsafe cache in the kernel would save 8% of the whole.
 Job start and `ls -l` miss for the same reason: each name that is not lent to the kernel costs a request and two wake-ups.
 
+## Did the fixes cost anything?
+
+At `cbd4f41` the main job made [1.7 times MooseFS's rate](../docs/benchmarks.md#beside-the-peers), where it had made 2.0. So we ran it in turn with `72a6174` on one machine. The older made
+4,106 / 3,161 / 4,334 / 4,795 / 5,011 files a second, and the newer 3,801 / 3,722 / 4,580 / 4,960 / 5,127. The rate followed how long the machine waited for its host. The older had also run beside MooseFS:
+
+| | Paddock, `72a6174` | MooseFS |
+|---|---|---|
+| Main job, files/s | 2,881 / 3,375 / 3,990 | 1,710 / 1,630 / 2,354 |
+| One directory, files/s | 6,110 / 7,107 / 8,227 | 2,477 / 2,439 / 2,849 |
+| Job start, tasks/s | 772 / 711 / 920 | 285 / 240 / 290 |
+
 Later fixes to healing and to the block servers' journal cost nothing that we could see: 3,402 / 4,111 / 4,570 / 4,559 / 4,398 files a second at `aa5e11b`, and 3,925 / 4,167 / 4,460 / 4,500 / 4,656 at `3341bab`, in turn.
 One of them took nine tenths off the slowest 1% [while a block server is silent](healing.md#a-block-server-that-stays-silent).
 
