@@ -40,7 +40,7 @@ type group struct {
 	election
 	leading bool
 	term    *Term // nil until a leader has caught up
-	// deferredAt is when the lead was first due to be handed over, if that has lately been put off.
+	// deferredAt is when this term's lead was first due to be handed over, if that has lately been put off.
 	deferredAt tick
 
 	stopped     bool
@@ -238,6 +238,7 @@ func (g *group) beginTerm() {
 }
 
 func (g *group) endTerm() {
+	g.deferredAt = 0
 	if g.term != nil {
 		g.slot.term.Store(nil)
 		g.term.end()
