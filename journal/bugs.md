@@ -489,6 +489,16 @@ To try a cure, we widened the race with a sleep in a copy of the runtime. The ol
 The torture now keeps a ladder of timers ahead of it. In three runs of two minutes, the longest stall of the main job was then 164 ms. No limit, fault or seed changed.
 Servers and mounts are open to the same race, but only until the next of their several timers.
 
+## Three that reviews had left
+
+[Reviews](reviews.md) had found these by reading, and we had left them as harmless. Each now has a test that failed before its fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With one partition down and a drain of 100 arenas under way, a lost copy was not rebuilt in two minutes. | Each move waited a minute for that partition before it gave up dropping the old copy, and the rebuild queued behind them. | After one such wait, the pass's other checks fail at once. The old copies stay until they can be checked. |
+| While a lost server had the only sound copy of one piece, 1,128 sound pieces were read again in a minute. | Every pass began the arena's proof afresh. | A proof begins with the piece on which it last failed. |
+| A server that lost its lead and won it back could hand it over at once, while it was waiting out a dead reader. | The time at which it began to put off the hand-over outlived the term. | The end of a term clears it. |
+
 ## A damaged journal brought back a copy that had been dropped
 
 Found by the audit (`--faults upkeep`, seed 26010). A block server was drained and put back, and later its journal rotted. Replay stopped at the damage, as it must, and we had thought the result no worse than an older disk.

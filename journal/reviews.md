@@ -139,7 +139,7 @@ Another reviewer, who wrote none of them, read these at `4103fe0`. No test or ju
 | `12d598f`: a new leader counts on from a silence. | No live mount was fenced in 54 simulated outages that began when four fifths of its lease had gone. One that renews in the last tick of a term, or while the log is stalled, is still on record as silent, and may get only a quarter of a lease from the next leader. |
 | `f956d22`, `a5cdb35`: goodbyes on closing, and the healer's bell. | Nothing, by reading. |
 
-Left as they are, from reading: a proof that fails reads its arena again in every pass, at no limited rate. While all of an arena's listed copies are down, its proof names a file as corrupt.
+Left as they are, from reading: a proof that fails reads its arena again in every pass, at no limited rate ([since fixed](bugs.md#three-that-reviews-had-left)). While all of an arena's listed copies are down, its proof names a file as corrupt.
 And a removal waits for an idle writer to seal once no listed copy saw its tenure. `TestABlockServerIsDrainedPutBackAndRemovedWhenDead` meets that by chance: it took 3, 156 and 156 s, and a fourth run was cut off at 120 s.
 
 ## Padding, ends and second tries

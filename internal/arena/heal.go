@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,6 +83,8 @@ type pass struct {
 	scanTime              time.Duration
 	// unmerged has the servers that failed to catch up on some arena. It is guarded by the term's lock.
 	unmerged map[string]bool
+	// silentPartition is the error of a check that waited for a partition in vain.
+	silentPartition atomic.Pointer[error]
 }
 
 type task struct {

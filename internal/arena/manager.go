@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -46,8 +47,11 @@ type Holders interface {
 	Check(context.Context, paddock.Epoch) error
 }
 
-// ErrUnsealed is how Pieces says that it has to wait for the arena's writer.
-var ErrUnsealed = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
+// These are how Pieces says what a check has to wait for.
+var (
+	ErrUnsealed        = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
+	ErrSilentPartition = fmt.Errorf("a check needs every partition: %w", paddock.ErrUnavailable)
+)
 
 // Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
 type Pieces interface {

@@ -69,16 +69,24 @@ func (p *pass) makeUpFor(missed member, id paddock.ArenaID, record *schema.Arena
 			addrs = append(addrs, m.record.Addr)
 		}
 	}
-	if err := p.hastenSeal(record, p.Pieces.Prove(p.ctx, id, record, addrs)); err != nil {
+	if err := p.check(record, func() error { return p.Pieces.Prove(p.ctx, id, record, addrs) }); err != nil {
 		return fmt.Errorf("%s is lost, and may have the only sound copy: %w", missed.name, err)
 	}
 	return nil
 }
 
-// hastenSeal passes on a failed check. If that waits for a seal, it asks for one: an idle writer would take a minute.
-func (p *pass) hastenSeal(record *schema.Arena, err error) error {
-	if errors.Is(err, ErrUnsealed) {
+// check runs one of the checks of Pieces. If that needs a seal, it asks for one: an idle writer would take a minute.
+// Once a partition has been silent, the pass's other checks fail at once, or rebuilds would queue behind their waits.
+func (p *pass) check(record *schema.Arena, run func() error) error {
+	if err := p.silentPartition.Load(); err != nil {
+		return *err
+	}
+	err := run()
+	switch {
+	case errors.Is(err, ErrUnsealed):
 		p.AskToSeal(record.Owner, record.Token)
+	case errors.Is(err, ErrSilentPartition):
+		p.silentPartition.Store(&err)
 	}
 	return err
 }

@@ -210,7 +210,7 @@ func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena) erro
 		return nil
 	}
 	// A merge copies rot as faithfully as data, and replaces none that it finds in place.
-	return p.hastenSeal(record, p.Pieces.Rescue(p.ctx, id, record, addrs, from.record.Addr))
+	return p.check(record, func() error { return p.Pieces.Rescue(p.ctx, id, record, addrs, from.record.Addr) })
 }
 
 // dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.

@@ -16,6 +16,13 @@ import (
 // Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
 // It reads one batch at a time, because it follows every rebuild and is in no hurry.
 func (r *Rescuer) Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error {
+	// A proof that fails is tried again every few seconds until an operator acts, so it begins where it failed.
+	if k, failed := r.unsound.Get(id); failed {
+		if _, err := r.provePieces(ctx, []store.Key{k}, addrs); err != nil {
+			return err
+		}
+		r.unsound.Remove(id)
+	}
 	// There is no need to wait for a seal if all that the writer wrote is published.
 	written, err := r.writtenUnderTenure(ctx, id, record, addrs)
 	if err != nil {
@@ -74,11 +81,13 @@ func (r *Rescuer) provePieces(ctx context.Context, owners []store.Key, addrs []s
 		return nil, err
 	}
 	for _, piece := range unsound {
-		s, err := r.sight(ctx, schema.OwnerKey(owners[0].Partition(), piece.Arena, piece.Offset))
+		k := schema.OwnerKey(owners[0].Partition(), piece.Arena, piece.Offset)
+		s, err := r.sight(ctx, k)
 		if err != nil {
 			return nil, err
 		}
 		if s != nil && !s.owner.Lost {
+			r.unsound.Add(piece.Arena, k)
 			return nil, fmt.Errorf("%q: %w", s.path, paddock.ErrCorrupt)
 		}
 	}

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/arena"
@@ -18,11 +21,16 @@ import (
 
 // A Rescuer sees that nothing sound is lost with a copy that is about to be given up. Only extents
 // have the checksums that tell a sound piece from a rotten one, so the healer cannot do this alone.
-type Rescuer struct{ examiner }
+type Rescuer struct {
+	examiner
+	// unsound has the Owner's key of the piece on which each arena's last proof failed.
+	unsound *lru.Cache[paddock.ArenaID, store.Key]
+}
 
 // NewRescuer returns a rescuer.
 func NewRescuer(s *store.Store, pool *wire.Pool) *Rescuer {
-	return &Rescuer{examiner{store: s, pool: pool}}
+	unsound, _ := lru.New[paddock.ArenaID, store.Key](1 << 16) // fails only for a size below 1
+	return &Rescuer{examiner{store: s, pool: pool}, unsound}
 }
 
 // Rescue has the block servers at addrs check every piece of the arena, and take those that are bad from the one at from.
@@ -102,7 +110,10 @@ func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][
 	defer cancel()
 	for p := range paddock.Partition(r.store.Partitions()) {
 		var owners []store.Key
-		if err := r.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) }); err != nil {
+		err := r.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) })
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("partition %d: %w", p, arena.ErrSilentPartition)
+		} else if err != nil {
 			return nil, err
 		}
 		batches = slices.AppendSeq(batches, slices.Chunk(owners, piecesPerRescue))

@@ -17,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -320,6 +321,76 @@ func TestRebuildDoesNotWaitForTheProofOfAnEarlierOne(t *testing.T) {
 		restart()
 		c.Await("the copies are proved", 2*time.Minute, func() bool { s, _ := c.statusOf(copies[0]); return !s.CatchingUp })
 		c.expect(b, "frame")
+	})
+}
+
+func TestRebuildDoesNotQueueBehindADrainThatNeedsEveryPartition(t *testing.T) {
+	shape := Usual()
+	shape.Replicas, shape.Block, shape.Grace = 1, 4, 10*time.Second
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		drained, lost := c.Blocks[0], c.Blocks[2]
+		other, _ := c.partitionsLedApart()
+		filler, err := lease.Take(c.ctx, c.router, lease.Request{Name: "filler", Purpose: schema.ForUpkeep})
+		c.Must(err)
+		defer filler.Abandon()
+		_, pool := c.Admin()
+		copiesLeft := func() int {
+			list, err := block.List.Call(c.ctx, pool.To(drained.Name), &block.ListRequest{})
+			c.Must(err)
+			return len(list.Copies)
+		}
+		for range 100 {
+			tenure, err := control(c, api.TakeArena, &api.TakeArenaRequest{Epoch: filler.Epoch(), Avoid: Names(c.Blocks[2:])})
+			c.Must(err)
+			data := contentOf("filler")
+			for _, addr := range tenure.Addrs {
+				_, err := block.Write.Call(c.ctx, pool.To(addr), &block.WriteRequest{Arena: tenure.Arena, Token: tenure.Token, Data: data, Sums: schema.Sums(data)})
+				c.Must(err)
+			}
+		}
+		c.publish(a, "frame")
+		if copies := c.copiesOf(a, "frame"); slices.Contains(copies, drained) || !slices.Contains(copies, lost) {
+			c.Fatalf("the newest arena is on %v, and not on the idle servers", Names(copies))
+		}
+		restart := c.Leader(other).Kill()
+		c.Must(c.setState(drained.Name, schema.Draining))
+		lost.Kill()
+		c.awaitRebuild(b, "frame", lost)
+		if left := copiesLeft(); left != 100 {
+			c.Errorf("the drained server has %d of its 100 copies, though none can have been checked", left)
+		}
+		restart()
+		c.Await("they are checked and dropped", 2*time.Minute, func() bool { return copiesLeft() == 0 })
+		c.expect(b, "frame")
+	})
+}
+
+func TestProofThatFailedReadsOnlyWhatItFailedOn(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		for i := range 100 {
+			c.publish(a, fmt.Sprint("sound", i))
+		}
+		c.publish(a, "only")
+		copies := c.copiesOf(a, "only")
+		restart := copies[1].Kill()
+		copies[0].Disk().Rot(contentOf("only")[100:132])
+		c.awaitRebuild(b, "only", copies[1])
+		time.Sleep(30 * time.Second) // for the seal, and the first proof
+		var proofs, others atomic.Int64
+		stop := c.Watch(func(a Answer) {
+			if request, ok := a.Request.(*block.VerifyRequest); ok {
+				proofs.Add(1)
+				others.Add(int64(len(request.Pieces) - 1))
+			}
+		})
+		time.Sleep(time.Minute)
+		if stop(); proofs.Load() == 0 || others.Load() > 0 {
+			c.Errorf("%d calls read %d sound pieces again", proofs.Load(), others.Load())
+		}
+		c.expectStillNeeded(copies[1])
+		c.Must(a.Unlink("only"))
+		c.Await("the rest is proved", 30*time.Second, func() bool { s, _ := c.statusOf(copies[1]); return !s.CatchingUp })
+		restart()
 	})
 }
 
