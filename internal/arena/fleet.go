@@ -92,9 +92,8 @@ func (t *term) reload(ctx context.Context) error {
 		return ctx.Err()
 	}
 	records := map[string]schema.BlockServer{}
-	err := t.scan(ctx, schema.BlockServers, func(pair store.Pair) error {
-		records[schema.BlockServerName(pair.Key)] = *schema.BlockServerIn(pair.Value)
-		return nil
+	err := t.scan(ctx, schema.BlockServers, func(k store.Key, value []byte) {
+		records[schema.BlockServerName(k)] = *schema.BlockServerIn(value)
 	})
 	if err != nil {
 		return err

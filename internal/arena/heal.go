@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -165,15 +166,16 @@ func (p *pass) plan() error {
 		}
 	}
 	scanBegan, atRisk := time.Now(), 0
-	err := p.scan(p.ctx, schema.Arenas, func(pair store.Pair) error {
+	var damaged error
+	err := p.scan(p.ctx, schema.Arenas, func(k store.Key, value []byte) {
 		var record schema.Arena
-		err := schema.Decode(pair.Value, &record)
-		if p.planArena(schema.Number[paddock.ArenaID](pair.Key, 0), &record, fleet) {
+		if err := schema.Decode(value, &record); err != nil {
+			damaged = err
+		} else if p.planArena(schema.Number[paddock.ArenaID](k, 0), &record, fleet) {
 			atRisk++
 		}
-		return err
 	})
-	if p.scanTime = time.Since(scanBegan); err == nil {
+	if p.scanTime, err = time.Since(scanBegan), cmp.Or(damaged, err); err == nil {
 		p.publishPlan(atRisk)
 	}
 	return err

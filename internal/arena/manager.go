@@ -38,7 +38,6 @@ const (
 	// answerTimeout is how long a block server may take over a call that moves no data.
 	answerTimeout = time.Second
 	retryPause    = 100 * time.Millisecond
-	scanPage      = 1024
 	cacheEntries  = 1 << 16
 )
 
@@ -180,23 +179,8 @@ func (m *Manager) update(ctx context.Context, fn func(store.Tx) error) error {
 	return m.Store.Update(ctx, paddock.Control, fn)
 }
 
-// scan visits a table of the control partition, a page to a transaction.
-func (m *Manager) scan(ctx context.Context, table schema.Table, visit func(store.Pair) error) error {
-	for rest := table.In(paddock.Control); ; {
-		var page []store.Pair
-		if err := m.view(ctx, func(tx store.Tx) error { page = tx.Scan(rest, scanPage); return nil }); err != nil {
-			return err
-		}
-		for _, pair := range page {
-			if err := visit(pair); err != nil {
-				return err
-			}
-		}
-		if len(page) < scanPage {
-			return nil
-		}
-		rest = rest.After(page[scanPage-1].Key)
-	}
+func (m *Manager) scan(ctx context.Context, table schema.Table, visit func(store.Key, []byte)) error {
+	return store.ViewAll(ctx, m.Store, table.In(paddock.Control), visit)
 }
 
 func getArena(tx store.Tx, id paddock.ArenaID) *schema.Arena {

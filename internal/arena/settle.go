@@ -229,20 +229,18 @@ func (t *term) reviewLoop() {
 
 func (t *term) reviewTenures() error {
 	var last paddock.Epoch
-	return t.scan(t.ctx, schema.Tenures, func(pair store.Pair) error {
-		if e := schema.Number[paddock.Epoch](pair.Key, 0); e != last {
+	return t.scan(t.ctx, schema.Tenures, func(k store.Key, _ []byte) {
+		if e := schema.Number[paddock.Epoch](k, 0); e != last {
 			last = e
 			t.settle(e)
 		}
-		return nil
 	})
 }
 
 func (t *term) reviewSpares() error {
 	var ids []paddock.ArenaID
-	err := t.scan(t.ctx, schema.Spares, func(pair store.Pair) error {
-		ids = append(ids, schema.Number[paddock.ArenaID](pair.Key, 0))
-		return nil
+	err := t.scan(t.ctx, schema.Spares, func(k store.Key, _ []byte) {
+		ids = append(ids, schema.Number[paddock.ArenaID](k, 0))
 	})
 	if err != nil {
 		return err

@@ -123,7 +123,7 @@ func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges 
 	taken := map[bool]int{} // by whether they are known to be lost, or those would hide the rest for ever
 	for p := range paddock.Partition(x.store.Partitions()) {
 		rest := suspected
-		err := x.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, value []byte) {
+		err := store.ViewAll(ctx, x.store, schema.OwnersIn(p, id), func(k store.Key, value []byte) {
 			piece, ok := reclaim.RangeOf(k, value)
 			for ok && len(rest) > 0 && rest[0].To <= piece.From {
 				rest = rest[1:]

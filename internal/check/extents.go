@@ -168,7 +168,7 @@ func (q *inquiry) extentsOf(k store.Key, owner *schema.Owner) (extents []schema.
 	h := holding{&schema.Piece{Arena: arenaOf(k), Offset: schema.Number[uint64](k, 1)}, *owner}
 	within := schema.ExtentsFrom(owner.Inode, owner.Start)
 	within.To = schema.ExtentKey(owner.Inode, owner.Start+uint64(owner.Length)+1)
-	scanAll(q.tx, within, func(k store.Key, value []byte) {
+	store.ScanAll(q.tx, within, func(k store.Key, value []byte) {
 		if e := (schema.Extent{}); decodeExtent(k, value, &e) && h.has(&e) {
 			extents = append(extents, e)
 		}

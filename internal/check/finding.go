@@ -149,19 +149,3 @@ func decoded[T any](value []byte) *T {
 	}
 	return record
 }
-
-const rowsPerScan = 1024
-
-// scanAll visits every row of r.
-func scanAll(tx store.Tx, r store.Range, visit func(store.Key, []byte)) {
-	for {
-		rows := tx.Scan(r, rowsPerScan)
-		for _, row := range rows {
-			visit(row.Key, row.Value)
-		}
-		if len(rows) < rowsPerScan {
-			return
-		}
-		r = r.After(rows[len(rows)-1].Key)
-	}
-}

@@ -86,7 +86,7 @@ func decodeExtent(k store.Key, value []byte, e *schema.Extent) bool {
 func (q *inquiry) loadNode(id paddock.Inode) *node {
 	n := &node{id: id}
 	for _, table := range nodeTables {
-		scanAll(q.tx, table.Of(id), func(k store.Key, value []byte) {
+		store.ScanAll(q.tx, table.Of(id), func(k store.Key, value []byte) {
 			if wellFormed(k) {
 				n.absorb(k, value)
 			}

@@ -110,7 +110,7 @@ func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][
 	defer cancel()
 	for p := range paddock.Partition(r.store.Partitions()) {
 		var owners []store.Key
-		err := r.scanPages(ctx, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) })
+		err := store.ViewAll(ctx, r.store, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) })
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("partition %d: %w", p, arena.ErrSilentPartition)
 		} else if err != nil {

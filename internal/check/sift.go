@@ -224,32 +224,12 @@ func (s *sieve) tryRows(in store.Range, r rule, apply func(*inquiry, store.Key, 
 
 // fencedEpochs reads a page to a transaction, because mounts may be joining all the while.
 func (e *examiner) fencedEpochs(ctx context.Context) (fenced []paddock.Epoch, err error) {
-	err = e.scanPages(ctx, schema.Epochs.In(paddock.Control), func(k store.Key, value []byte) {
+	err = store.ViewAll(ctx, e.store, schema.Epochs.In(paddock.Control), func(k store.Key, value []byte) {
 		if record := decoded[schema.Epoch](value); record != nil && record.State == schema.Fenced {
 			fenced = append(fenced, schema.Number[paddock.Epoch](k, 0))
 		}
 	})
 	return fenced, err
-}
-
-func (e *examiner) scanPages(ctx context.Context, r store.Range, visit func(store.Key, []byte)) error {
-	for {
-		var rows []store.Pair
-		err := e.store.View(ctx, r.From.Partition(), func(tx store.Tx) error {
-			rows = tx.Scan(r, rowsPerScan)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		for _, row := range rows {
-			visit(row.Key, row.Value)
-		}
-		if len(rows) < rowsPerScan {
-			return nil
-		}
-		r = r.After(rows[len(rows)-1].Key)
-	}
 }
 
 // climb follows a directory's parents until they give out or reach one that is known

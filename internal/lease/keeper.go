@@ -108,18 +108,8 @@ func insist(ctx context.Context, step func() error) bool {
 
 // eachEpoch visits the stored epochs from the given one on.
 func eachEpoch(tx store.Tx, from paddock.Epoch, visit func(paddock.Epoch, *schema.Epoch)) {
-	const page = 1024
-	rest := store.Range{From: schema.EpochKey(from), To: schema.Epochs.In(paddock.Control).To}
-	for {
-		rows := tx.Scan(rest, page)
-		for _, row := range rows {
-			visit(schema.Number[paddock.Epoch](row.Key, 0), schema.EpochIn(row.Value))
-		}
-		if len(rows) < page {
-			return
-		}
-		rest = rest.After(rows[page-1].Key)
-	}
+	epochs := store.Range{From: schema.EpochKey(from), To: schema.Epochs.In(paddock.Control).To}
+	store.ScanAll(tx, epochs, func(k store.Key, value []byte) { visit(schema.Number[paddock.Epoch](k, 0), schema.EpochIn(value)) })
 }
 
 func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error) {
