@@ -150,7 +150,7 @@ func (p *pass) relist(id paddock.ArenaID, version uint64, change func(store.Tx, 
 			return err
 		}
 		if record.Version++; record.Owner == 0 {
-			retire(tx, id, record)
+			Retire(tx, id, record)
 		}
 		schema.Put(tx, schema.ArenaKey(id), record)
 		return nil

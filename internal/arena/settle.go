@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// An arena is handed on from a page boundary, and only with this much room.
-	pageBytes     = 4096
+	// An arena is handed on only with this much room.
 	minSpareBytes = 8 * schema.MaxPieceBytes
 
 	minSettlePause = 5 * time.Millisecond
@@ -174,7 +173,7 @@ func (t *term) endLoan(l loan) error {
 	if err != nil {
 		return err
 	}
-	next := (closed.Length + pageBytes - 1) / pageBytes * pageBytes
+	next := schema.AlignToPage(closed.Length)
 	claimed, err := t.claimedBeyond(l.Arena, next)
 	if err != nil {
 		return err
@@ -196,7 +195,7 @@ func (t *term) endLoan(l loan) error {
 			tx.Put(schema.SpareKey(l.Arena), store.CounterValue(1))
 			tx.Add(schema.SweepKey(l.Arena), 1)
 		} else {
-			retire(tx, l.Arena, record)
+			Retire(tx, l.Arena, record)
 		}
 		schema.Put(tx, schema.ArenaKey(l.Arena), record)
 		return nil
@@ -207,8 +206,8 @@ func (t *term) endLoan(l loan) error {
 	return err
 }
 
-// retire sees that an arena with no owner never has another. The caller stores the record.
-func retire(tx store.Tx, id paddock.ArenaID, record *schema.Arena) {
+// Retire sees that an arena with no owner never has another. The caller stores the record.
+func Retire(tx store.Tx, id paddock.ArenaID, record *schema.Arena) {
 	record.Sealed = block.ArenaBytes
 	tx.Delete(schema.SpareKey(id))
 	tx.Add(schema.SweepKey(id), 1)

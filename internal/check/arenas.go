@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/route"
@@ -33,14 +34,14 @@ func (x *examination) arenas(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ids := slices.AppendSeq(slices.Collect(maps.Keys(l.arenas)), maps.Keys(owned))
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(l.Arenas)), maps.Keys(owned))
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		if len(x.reply.Findings) >= maxSuspects {
 			x.reply.Next = uint64(id)
 			break
 		}
-		a := &arenaSurvey{id: id, layout: l, sweeping: sweeping[id], owned: owned[id], dead: dead[id].Ranges}
+		a := &arenaSurvey{id: id, Layout: l, sweeping: sweeping[id], owned: owned[id], dead: dead[id].Ranges}
 		if err := x.arena(ctx, a); err != nil {
 			return err
 		}
@@ -50,14 +51,14 @@ func (x *examination) arenas(ctx context.Context) error {
 }
 
 // nextArenas reads the slice's records, and so decides where it ends.
-func (x *examination) nextArenas(ctx context.Context) (l layout, sweeping map[paddock.ArenaID]bool, err error) {
+func (x *examination) nextArenas(ctx context.Context) (l arena.Layout, sweeping map[paddock.ArenaID]bool, err error) {
 	err = x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
-		l, sweeping, x.reply.Next = readLayout(tx), map[paddock.ArenaID]bool{}, x.To
+		l, sweeping, x.reply.Next = arena.ReadLayout(tx), map[paddock.ArenaID]bool{}, x.To
 		for i, row := range tx.Scan(schema.Arenas.Between(paddock.Control, x.From, x.To), x.Limit+1) {
 			if id := arenaOf(row.Key); i == x.Limit && uint64(id) > x.From {
 				x.reply.Next = uint64(id)
-			} else if record := decoded[schema.Arena](row.Value); record != nil {
-				l.arenas[id], sweeping[id] = record, tx.Get(schema.SweepKey(id)) != nil
+			} else if record := schema.Decoded[schema.Arena](row.Value); record != nil {
+				l.Arenas[id], sweeping[id] = record, tx.Get(schema.SweepKey(id)) != nil
 			}
 		}
 		return nil
@@ -68,7 +69,7 @@ func (x *examination) nextArenas(ctx context.Context) (l layout, sweeping map[pa
 // An arenaSurvey is all that is known of one arena.
 type arenaSurvey struct {
 	id paddock.ArenaID
-	layout
+	arena.Layout
 	sweeping bool
 	owned    reclaim.ArenaPieces
 	dead     []block.Range
@@ -78,11 +79,11 @@ type arenaSurvey struct {
 
 func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
 	a.held = map[string][]block.Range{}
-	for _, server := range a.copies(a.id) {
+	for _, server := range a.FullCopies(a.id) {
 		if x.isSilent(server) {
 			continue
 		}
-		if reply, err := ask(ctx, x.pool, a.layout, server, block.Survey, &block.SurveyRequest{Arena: a.id}); err != nil {
+		if reply, err := ask(ctx, x.pool, a.Layout, server, block.Survey, &block.SurveyRequest{Arena: a.id}); err != nil {
 			x.silent(server)
 		} else {
 			a.held[server] = reply.Held
@@ -91,7 +92,7 @@ func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
 	if err := x.judgeRecord(ctx, a); err != nil {
 		return err
 	}
-	if a.id == lostArena {
+	if a.id == schema.LostArena {
 		// Each partition numbers its lost pieces by itself, so they may overlap.
 		return x.eachOwner(ctx, a.id, a.owned.Ranges, x.judgeCopies)
 	}
@@ -129,7 +130,7 @@ func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges 
 				rest = rest[1:]
 			}
 			if ok && len(rest) > 0 && rest[0].From < piece.To {
-				lost := decoded[schema.Owner](value).Lost
+				lost := schema.Decoded[schema.Owner](value).Lost
 				if taken[lost]++; taken[lost] <= maxFindingsOfAKind {
 					keys = append(keys, k)
 				}
@@ -152,7 +153,7 @@ func (x *examination) judgeOverlap(ctx context.Context, k store.Key) error {
 }
 
 func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
-	record, subject := a.arenas[a.id], Subject{arenaRule, string(schema.ArenaKey(a.id))}
+	record, subject := a.Arenas[a.id], Subject{arenaRule, string(schema.ArenaKey(a.id))}
 	var holders []string
 	var beyondSeal bool
 	for _, server := range slices.Sorted(maps.Keys(a.held)) {
@@ -168,7 +169,7 @@ func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
 	err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
 		q := x.inquire(tx)
 		// The copies say nothing of an arena that has changed hands since they were asked.
-		if now := decoded[schema.Arena](tx.Get(schema.ArenaKey(a.id))); now == nil && record == nil || now != nil && record != nil && now.Token == record.Token && now.Owner == record.Owner {
+		if now := schema.Decoded[schema.Arena](tx.Get(schema.ArenaKey(a.id))); now == nil && record == nil || now != nil && record != nil && now.Token == record.Token && now.Owner == record.Owner {
 			q.subject = subject
 			q.arena(schema.ArenaKey(a.id), holders)
 		}
@@ -184,12 +185,11 @@ func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
 // arena is the rule that an arena in use has a record, and that unless it is lent it is
 // sealed beyond its last byte. The caller has seen that the holders have bytes, and some beyond the seal if it has no owner.
 func (q *inquiry) arena(k store.Key, holders []string) {
-	id, record := arenaOf(k), decoded[schema.Arena](q.tx.Get(k))
+	id, record := arenaOf(k), schema.Decoded[schema.Arena](q.tx.Get(k))
 	retire := func() {
-		record.Owner, record.Sealed = 0, block.ArenaBytes
+		record.Owner = 0
+		arena.Retire(q.tx, id, record)
 		schema.Put(q.tx, k, record)
-		q.tx.Delete(schema.SpareKey(id))
-		q.tx.Add(schema.SweepKey(id), 1)
 	}
 	switch {
 	case record == nil:
@@ -199,7 +199,7 @@ func (q *inquiry) arena(k store.Key, holders []string) {
 	case record.Owner == 0:
 		q.find(UnfinishedFence, retire, "arena %d has no owner, but has bytes beyond its seal", id)
 	case q.tx.Get(schema.TenureKey(record.Owner, record.Token)) == nil:
-		if epoch := decoded[schema.Epoch](q.tx.Get(schema.EpochKey(record.Owner))); epoch == nil || epoch.State == schema.Fenced {
+		if epoch := schema.Decoded[schema.Epoch](q.tx.Get(schema.EpochKey(record.Owner))); epoch == nil || epoch.State == schema.Fenced {
 			q.find(UnfinishedFence, retire, "arena %d will never be taken back from epoch %d", id, record.Owner)
 		}
 	}
@@ -207,7 +207,7 @@ func (q *inquiry) arena(k store.Key, holders []string) {
 
 // judgeSpace is the rule that whatever a copy holds is owned, or on its way to being freed.
 func (x *examination) judgeSpace(ctx context.Context, a *arenaSurvey) error {
-	record := a.arenas[a.id]
+	record := a.Arenas[a.id]
 	if record == nil || a.owned.Unreadable {
 		return nil
 	}
@@ -217,7 +217,7 @@ func (x *examination) judgeSpace(ctx context.Context, a *arenaSurvey) error {
 		unowned = max(unowned, lengthOf(spare))
 		sealed := reclaim.Without(spare, []block.Range{{From: record.Sealed, To: block.ArenaBytes}})
 		if suspect := reclaim.Without(sealed, a.dead); len(suspect) > 0 && !a.sweeping {
-			bytes, err := x.stillUnswept(ctx, a.layout, server, a.id, suspect)
+			bytes, err := x.stillUnswept(ctx, a.Layout, server, a.id, suspect)
 			if err != nil {
 				return err
 			}
@@ -238,7 +238,7 @@ func (x *examination) strays(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for server := range servers.addrs {
+	for server := range servers.Addrs {
 		for request, more := (block.ListRequest{}), true; more && err == nil; {
 			page, silence := ask(ctx, x.pool, servers, server, block.List, &request)
 			if silence != nil {
@@ -261,10 +261,10 @@ func (x *examination) judgeListed(ctx context.Context, server string, copies []b
 	}
 	defer snapshot.Close()
 	tx := snapshot.Tx(paddock.Control)
-	servers := readLayout(tx)
+	servers := arena.ReadLayout(tx)
 	for _, listed := range copies {
 		value, sweeping := tx.Get(schema.ArenaKey(listed.Arena)), tx.Get(schema.SweepKey(listed.Arena)) != nil
-		switch record := decoded[schema.Arena](value); {
+		switch record := schema.Decoded[schema.Arena](value); {
 		case tx.Err() != nil:
 			return tx.Err()
 		case value == nil && listed.LiveBytes > 0 && !sweeping:
@@ -279,7 +279,7 @@ func (x *examination) judgeListed(ctx context.Context, server string, copies []b
 }
 
 // judgeStray asks the server again, because an arena may be emptied and dropped between the list and the look at its record.
-func (x *examination) judgeStray(ctx context.Context, l layout, server string, id paddock.ArenaID) error {
+func (x *examination) judgeStray(ctx context.Context, l arena.Layout, server string, id paddock.ArenaID) error {
 	owned, err := reclaim.Pieces(ctx, x.store, schema.Owners, id, id+1)
 	if err != nil || len(owned) > 0 {
 		return err

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
-	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -25,49 +25,17 @@ const (
 	blockPatience = time.Minute
 )
 
-// A layout says where some arenas were at one moment.
-type layout struct {
-	// arenas lacks those that have no record, or none that decodes.
-	arenas map[paddock.ArenaID]*schema.Arena
-	addrs  map[string]string
-}
-
-func readLayout(tx store.Tx, ids ...paddock.ArenaID) layout {
-	l := layout{map[paddock.ArenaID]*schema.Arena{}, reclaim.BlockServers(tx)}
-	for _, id := range ids {
-		if record := decoded[schema.Arena](tx.Get(schema.ArenaKey(id))); record != nil {
-			l.arenas[id] = record
-		}
-	}
-	return l
-}
-
-func (e *examiner) layoutOf(ctx context.Context, ids ...paddock.ArenaID) (l layout, err error) {
+func (e *examiner) layoutOf(ctx context.Context, ids ...paddock.ArenaID) (l arena.Layout, err error) {
 	err = e.store.View(ctx, paddock.Control, func(tx store.Tx) error {
-		l = readLayout(tx, ids...)
+		l = arena.ReadLayout(tx, ids...)
 		return nil
 	})
 	return l, err
 }
 
-// copies names the servers that should have every piece of the arena, which one that
-// is still being filled need not. With no record, any server may have a copy.
-func (l layout) copies(id paddock.ArenaID) []string {
-	switch record := l.arenas[id]; {
-	case id == lostArena:
-		return nil
-	case record == nil:
-		return slices.Sorted(maps.Keys(l.addrs))
-	case record.Leaving != "" && len(record.Copies) > 1:
-		return record.Copies[:len(record.Copies)-1]
-	default:
-		return record.Copies
-	}
-}
-
 // ask calls a block server once.
-func ask[Request, Reply any](ctx context.Context, pool *wire.Pool, l layout, server string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
-	addr, known := l.addrs[server]
+func ask[Request, Reply any](ctx context.Context, pool *wire.Pool, l arena.Layout, server string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
+	addr, known := l.Addrs[server]
 	if !known {
 		return nil, fmt.Errorf("block server %s has no address: %w", server, paddock.ErrUnavailable)
 	}
@@ -136,7 +104,7 @@ func (x *examination) verify(ctx context.Context, pieces []schema.Piece) error {
 	}
 	var suspects []store.Key
 	for i, v := range x.verdicts(ctx, l, pieces) {
-		if len(v.unsound) > 0 || pieces[i].Arena == lostArena {
+		if len(v.unsound) > 0 || pieces[i].Arena == schema.LostArena {
 			suspects = append(suspects, schema.OwnerKey(x.Partition, pieces[i].Arena, pieces[i].Offset))
 		}
 	}
@@ -150,10 +118,10 @@ type verdict struct {
 	lacking []string
 }
 
-func (x *examination) verdicts(ctx context.Context, l layout, pieces []schema.Piece) []verdict {
+func (x *examination) verdicts(ctx context.Context, l arena.Layout, pieces []schema.Piece) []verdict {
 	shares := map[string][]int{}
 	for i, piece := range pieces {
-		for _, server := range l.copies(piece.Arena) {
+		for _, server := range l.FullCopies(piece.Arena) {
 			shares[server] = append(shares[server], i)
 		}
 	}
@@ -182,7 +150,7 @@ func (x *examination) verdicts(ctx context.Context, l layout, pieces []schema.Pi
 }
 
 // verifyOn returns the positions, in share, of the pieces that the server lacks (true) or has wrong (false).
-func (x *examination) verifyOn(ctx context.Context, l layout, server string, pieces []schema.Piece, share []int) (bad map[int]bool, answered bool) {
+func (x *examination) verifyOn(ctx context.Context, l arena.Layout, server string, pieces []schema.Piece, share []int) (bad map[int]bool, answered bool) {
 	if x.isSilent(server) {
 		return nil, false
 	}
@@ -208,7 +176,7 @@ func (x *examination) verifyOn(ctx context.Context, l layout, server string, pie
 // A sighting is a piece in use, as one transaction saw it.
 type sighting struct {
 	holding
-	layout
+	arena.Layout
 	path string
 }
 
@@ -217,7 +185,7 @@ func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err err
 		s = nil
 		q := e.inquire(tx)
 		if h, ok := q.holdingUnder(k); ok {
-			s = &sighting{h, readLayout(tx, h.piece.Arena), q.path(h.owner.Inode)}
+			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode)}
 		}
 		return nil
 	})
@@ -246,17 +214,17 @@ func (x *examination) judgeCopies(ctx context.Context, k store.Key) error {
 		return err
 	}
 	s, err := x.sight(ctx, k)
-	if s == nil || err != nil || !slices.Equal(before.copies(id), s.copies(id)) {
+	if s == nil || err != nil || !slices.Equal(before.FullCopies(id), s.FullCopies(id)) {
 		return err
 	}
-	switch lost := len(v.unsound) == len(s.copies(id)); {
+	switch lost := len(v.unsound) == len(s.FullCopies(id)); {
 	case lost && s.owner.Lost:
 		x.report(s.finding(KnownLoss, "are on no block server"))
 	case lost:
 		f := s.finding(LostData, "are sound on no block server")
 		f.Loss = true
 		x.report(f)
-	case len(v.sound) > 0 && len(v.unsound) > 0 && s.arenas[id] != nil:
+	case len(v.sound) > 0 && len(v.unsound) > 0 && s.Arenas[id] != nil:
 		slices.Sort(v.unsound)
 		f := s.finding(BadCopy, "are missing or corrupt on %v", v.unsound)
 		f.Sound, f.Unsound = v.sound, v.unsound

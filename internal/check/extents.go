@@ -91,12 +91,9 @@ func (q *inquiry) wrongAllocation(n *node, allocated uint64) {
 	f.Inode, f.Loss = n.id, lost
 }
 
-// lostArena is the arena of bytes that are gone. It never exists, so reading them fails.
-const lostArena paddock.ArenaID = 0
-
 func (q *inquiry) lostPiece(p paddock.Partition, length uint32) schema.Piece {
 	offset := namespace.ReserveSerials(q.tx, p, 1) * schema.MaxPieceBytes
-	return schema.Piece{Arena: lostArena, Offset: offset, Length: length, Sums: make([]uint32, schema.SumCount(int(length)))}
+	return schema.Piece{Arena: schema.LostArena, Offset: offset, Length: length, Sums: make([]uint32, schema.SumCount(int(length)))}
 }
 
 func ownerKey(id paddock.Inode, piece *schema.Piece) store.Key {
@@ -144,7 +141,7 @@ func (q *inquiry) holdings(n *node) {
 // holding is the rule that the reverse map gives each of a file's pieces to that file.
 func (q *inquiry) holding(h holding) {
 	k := ownerKey(h.owner.Inode, h.piece)
-	found := decoded[schema.Owner](q.tx.Get(k))
+	found := schema.Decoded[schema.Owner](q.tx.Get(k))
 	if found != nil {
 		if h.owner.Lost = found.Lost; *found == h.owner {
 			return
@@ -195,7 +192,7 @@ func (q *inquiry) owner(k store.Key, value []byte) {
 	if value == nil {
 		return
 	}
-	owner, offset := decoded[schema.Owner](value), schema.Number[uint64](k, 1)
+	owner, offset := schema.Decoded[schema.Owner](value), schema.Number[uint64](k, 1)
 	var extents []schema.Extent
 	if owner != nil {
 		extents = q.extentsOf(k, owner)
@@ -257,7 +254,7 @@ func (q *inquiry) piece(finding *Finding) {
 }
 
 func (q *inquiry) holdingUnder(k store.Key) (_ holding, ok bool) {
-	if owner := decoded[schema.Owner](q.tx.Get(k)); owner != nil {
+	if owner := schema.Decoded[schema.Owner](q.tx.Get(k)); owner != nil {
 		if extents := q.extentsOf(k, owner); len(extents) > 0 {
 			return holding{&extents[0].Piece, *owner}, true
 		}

@@ -140,12 +140,3 @@ func (q *inquiry) findings() (findings []Finding) {
 	}
 	return findings
 }
-
-// decoded returns the record in value, or nil if there is none or it is damaged. Unlike schema.Get it dooms nothing.
-func decoded[T any](value []byte) *T {
-	record := new(T)
-	if value == nil || schema.Decode(value, any(record).(schema.Record)) != nil {
-		return nil
-	}
-	return record
-}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -18,7 +19,7 @@ import (
 // A block server that has been away lacks pieces, and holds dead ones, until the healer has been
 // over it. That is stored work under way and no fault, so the scrubber waits for a later pass.
 // fsck makes no such allowance, because it has to leave everything right.
-func (x *examination) healingDuring(ctx context.Context, l layout, servers []string, look func() error) (healing []string, err error) {
+func (x *examination) healingDuring(ctx context.Context, l arena.Layout, servers []string, look func() error) (healing []string, err error) {
 	before, offline, err := x.caughtUpBoots(ctx, l, servers)
 	if err != nil {
 		return nil, err
@@ -31,11 +32,11 @@ func (x *examination) healingDuring(ctx context.Context, l layout, servers []str
 }
 
 // caughtUpBoots returns the present run of each server that is on record as having caught up in it.
-func (x *examination) caughtUpBoots(ctx context.Context, l layout, servers []string) (boots map[string]uint64, offline bool, err error) {
+func (x *examination) caughtUpBoots(ctx context.Context, l arena.Layout, servers []string) (boots map[string]uint64, offline bool, err error) {
 	err = x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
 		boots, offline = map[string]uint64{}, schema.Checker.Read(tx, paddock.Control) != 0
 		for _, server := range servers {
-			if record := decoded[schema.BlockServer](tx.Get(schema.BlockServerKey(server))); record != nil && !offline {
+			if record := schema.Decoded[schema.BlockServer](tx.Get(schema.BlockServerKey(server))); record != nil && !offline {
 				boots[server] = record.Boot
 			}
 		}
@@ -55,16 +56,16 @@ func (x *examination) caughtUpBoots(ctx context.Context, l layout, servers []str
 // has missed is. And it calls no copy the last while any server is away, since that may come back with one.
 func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdict, _ error) {
 	look := func() error {
-		v = x.verdicts(ctx, s.layout, []schema.Piece{*s.piece})[0]
+		v = x.verdicts(ctx, s.Layout, []schema.Piece{*s.piece})[0]
 		return nil
 	}
 	var missed []string
-	if record := s.arenas[s.piece.Arena]; record != nil {
+	if record := s.Arenas[s.piece.Arena]; record != nil {
 		missed = record.Missed
 	}
-	healing, err := x.healingDuring(ctx, s.layout, slices.Concat(s.copies(s.piece.Arena), missed), look)
+	healing, err := x.healingDuring(ctx, s.Layout, slices.Concat(s.FullCopies(s.piece.Arena), missed), look)
 	if err == nil && len(v.sound) == 0 {
-		healing, err = x.healingDuring(ctx, s.layout, slices.Collect(maps.Keys(s.addrs)), look)
+		healing, err = x.healingDuring(ctx, s.Layout, slices.Collect(maps.Keys(s.Addrs)), look)
 	}
 	if len(v.sound) > 0 && slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
 		healing = append(healing, v.lacking...)
@@ -83,7 +84,7 @@ func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdic
 
 // stillUnswept takes a second look at ranges of an arena that seemed to belong to nothing, and
 // returns how much of them the server holds with no work under way that would free it.
-func (x *examination) stillUnswept(ctx context.Context, l layout, server string, id paddock.ArenaID, ranges []block.Range) (bytes uint64, _ error) {
+func (x *examination) stillUnswept(ctx context.Context, l arena.Layout, server string, id paddock.ArenaID, ranges []block.Range) (bytes uint64, _ error) {
 	healing, err := x.healingDuring(ctx, l, []string{server}, func() error {
 		// A piece that died while one of its copies was away has left a request to sweep, and so has catching up.
 		var sweeping bool

@@ -96,10 +96,10 @@ func (e *examiner) mendCopies(ctx context.Context, f *Finding) (*mendReply, erro
 	}
 	request, reply := &block.MendRequest{Piece: f.Piece}, &mendReply{}
 	for _, server := range f.Sound {
-		request.Sources = append(request.Sources, l.addrs[server])
+		request.Sources = append(request.Sources, l.Addrs[server])
 	}
 	for _, server := range f.Unsound {
-		if l.arenas[f.Piece.Arena] == nil || !slices.Contains(l.copies(f.Piece.Arena), server) {
+		if l.Arenas[f.Piece.Arena] == nil || !slices.Contains(l.FullCopies(f.Piece.Arena), server) {
 			continue
 		}
 		mended, err := ask(ctx, e.pool, l, server, block.Mend, request)

@@ -15,7 +15,6 @@ import (
 
 const (
 	lostAndFound = "lost+found"
-	maxNameBytes = 255
 	// maxDepth ends the walk up a path. The ancestry rule has no such limit.
 	maxDepth = 4096
 )
@@ -143,7 +142,7 @@ func (q *inquiry) ancestry(id paddock.Inode) {
 func (q *inquiry) adopt(id paddock.Inode, record *schema.Inode) {
 	link := schema.Link{Dir: q.orphanage(), Name: fmt.Sprintf("#%d", id)}
 	if len(record.Links) > 0 {
-		if name := link.Name + "-" + record.Links[0].Name; len(name) < maxNameBytes-8 && !strings.ContainsAny(name, "/\x00") {
+		if name := link.Name + "-" + record.Links[0].Name; len(name) < namespace.MaxNameBytes-8 && !strings.ContainsAny(name, "/\x00") {
 			link.Name = name
 		}
 	}
@@ -180,7 +179,7 @@ func (q *inquiry) orphanage() paddock.Inode {
 		id = paddock.MakeInode(paddock.Control, namespace.ReserveSerials(q.tx, paddock.Control, 1))
 	}
 	now := time.Now().UnixNano()
-	q.attach(id, &schema.Inode{Mode: syscall.S_IFDIR | 0o700, Size: directoryBytes, Atime: now, Mtime: now, Ctime: now}, link)
+	q.attach(id, &schema.Inode{Mode: syscall.S_IFDIR | 0o700, Size: namespace.DirectoryBytes, Atime: now, Mtime: now, Ctime: now}, link)
 	q.tx.Add(schema.InodeCount.Key(paddock.Control), 1)
 	return id
 }

@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/namespace"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
-
-const directoryBytes = 4096
 
 // A node is what the tables that are keyed by inode say of one inode. A scan fills
 // the same node again and again, by merging those tables; a transaction loads it.
@@ -100,7 +99,7 @@ func (q *inquiry) inode(id paddock.Inode) *schema.Inode {
 	if !q.exists(id) {
 		return nil
 	}
-	return decoded[schema.Inode](q.tx.Get(schema.InodeKey(id)))
+	return schema.Decoded[schema.Inode](q.tx.Get(schema.InodeKey(id)))
 }
 
 // exists reports whether the number could be an inode's. A damaged one may name no partition.
@@ -167,7 +166,7 @@ func (q *inquiry) missingInode(n *node) {
 	q.find(MissingInode, func() {
 		now := time.Now().UnixNano()
 		n.record = schema.Inode{Atime: now, Mtime: now, Ctime: now, Version: uint64(now), Xattrs: n.xattrs}
-		n.record.Mode, n.record.Size = syscall.S_IFDIR|0o700, directoryBytes
+		n.record.Mode, n.record.Size = syscall.S_IFDIR|0o700, namespace.DirectoryBytes
 		if n.impliedType() == syscall.S_IFREG {
 			n.record.Mode, n.record.Size, n.record.Allocated = syscall.S_IFREG|0o600, n.extents[len(n.extents)-1].End(), n.allocated()
 		}

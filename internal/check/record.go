@@ -18,7 +18,7 @@ type form struct {
 	decodes func([]byte) bool
 }
 
-func decodes[T any](value []byte) bool { return decoded[T](value) != nil }
+func decodes[T any](value []byte) bool { return schema.Decoded[T](value) != nil }
 
 func isCounter(value []byte) bool { return len(value) == len(store.CounterValue(0)) }
 
@@ -110,10 +110,10 @@ func (q *inquiry) replace(k store.Key) {
 // fence is the rule that a fenced epoch is refused in a partition. The key is that of its Standing there.
 func (q *inquiry) fence(k store.Key) {
 	epoch := schema.Number[paddock.Epoch](k, 0)
-	if standing := decoded[schema.Standing](q.tx.Get(k)); standing != nil && standing.Fenced {
+	if standing := schema.Decoded[schema.Standing](q.tx.Get(k)); standing != nil && standing.Fenced {
 		return
 	}
-	if record := decoded[schema.Epoch](q.tx.Get(schema.EpochKey(epoch))); record != nil && record.State == schema.Fenced {
+	if record := schema.Decoded[schema.Epoch](q.tx.Get(schema.EpochKey(epoch))); record != nil && record.State == schema.Fenced {
 		q.find(UnfinishedFence, func() { schema.Put(q.tx, k, &schema.Standing{Fenced: true}) },
 			"epoch %d is fenced, but partition %d does not refuse it", epoch, k.Partition())
 	}

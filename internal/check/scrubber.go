@@ -70,7 +70,7 @@ func newScrubber(config Config) *scrubber {
 func (s *scrubber) change(ctx context.Context, alter func(store.Tx, *schema.Scrub)) (state *schema.Scrub, err error) {
 	err = s.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
 		stored := tx.Get(schema.ScrubKey())
-		if state = decoded[schema.Scrub](stored); state == nil {
+		if state = schema.Decoded[schema.Scrub](stored); state == nil {
 			state = &schema.Scrub{}
 		}
 		before := schema.Encode(state)

@@ -225,7 +225,7 @@ func (s *sieve) tryRows(in store.Range, r rule, apply func(*inquiry, store.Key, 
 // fencedEpochs reads a page to a transaction, because mounts may be joining all the while.
 func (e *examiner) fencedEpochs(ctx context.Context) (fenced []paddock.Epoch, err error) {
 	err = store.ViewAll(ctx, e.store, schema.Epochs.In(paddock.Control), func(k store.Key, value []byte) {
-		if record := decoded[schema.Epoch](value); record != nil && record.State == schema.Fenced {
+		if record := schema.Decoded[schema.Epoch](value); record != nil && record.State == schema.Fenced {
 			fenced = append(fenced, schema.Number[paddock.Epoch](k, 0))
 		}
 	})

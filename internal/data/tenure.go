@@ -39,13 +39,11 @@ func (t *tenure) sealable() bool { return t.retired && t.unsettled == 0 }
 
 func (t *tenure) reserve(length int) (offset uint64) {
 	offset = t.cursor
-	t.cursor = alignToPage(offset + uint64(length))
+	t.cursor = schema.AlignToPage(offset + uint64(length))
 	t.sending += length
 	t.unsettled++
 	return offset
 }
-
-func alignToPage(offset uint64) uint64 { return (offset + pageBytes - 1) &^ (pageBytes - 1) }
 
 // choose returns the oldest tenure that is not busy, or else the least busy, or nil.
 func (w *Writer) choose(length int) (best *tenure) {
@@ -101,7 +99,7 @@ func (w *Writer) takeArenas() {
 		reply, err := w.takeArena()
 		w.mu.Lock()
 		if err == nil && reply.Token > w.forsworn {
-			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: alignToPage(reply.Start)})
+			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: schema.AlignToPage(reply.Start)})
 		}
 		finished := w.next
 		w.next = newTaking()

@@ -24,8 +24,6 @@ import (
 )
 
 const (
-	// pageBytes aligns pieces, so that each can be discarded without its neighbours.
-	pageBytes = 4 << 10
 	// A copy that takes this long, or several times what is usual, is taken for failed.
 	minPatience    = 700 * time.Millisecond
 	patienceFactor = 5

@@ -47,7 +47,7 @@ func (c *Call) newRecord(dir node, r *api.MakeRequest) (_ *schema.Inode, err err
 		record.Rdev = r.Rdev
 	case syscall.S_IFDIR:
 		record.Mode &^= syscall.S_ISUID | syscall.S_ISGID
-		record.Size = directoryBytes
+		record.Size = DirectoryBytes
 	case syscall.S_IFLNK:
 		if err := checkTarget(r.Target); err != nil {
 			return nil, err

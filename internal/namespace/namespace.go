@@ -35,13 +35,14 @@ import (
 )
 
 const (
-	maxNameBytes   = 255
+	// MaxNameBytes is NAME_MAX.
+	MaxNameBytes   = 255
 	maxTargetBytes = 4095
 	maxFileBytes   = math.MaxInt64
 	// maxLinks bounds the Inode record, which lists them all.
 	maxLinks = 1024
-	// directoryBytes is the size that every directory reports.
-	directoryBytes = 4096
+	// DirectoryBytes is the size that every directory reports.
+	DirectoryBytes = 4096
 )
 
 // ErrUnfinished means that a rule has done as much as one transaction should.
@@ -65,7 +66,7 @@ func Format(tx store.Tx, owner api.Caller, now int64) {
 	if tx.Get(schema.InodeKey(paddock.Root)) != nil {
 		return
 	}
-	root := schema.Inode{Mode: syscall.S_IFDIR | 0o755, UID: owner.UID, GID: owner.GID, Size: directoryBytes, Atime: now, Mtime: now, Ctime: now}
+	root := schema.Inode{Mode: syscall.S_IFDIR | 0o755, UID: owner.UID, GID: owner.GID, Size: DirectoryBytes, Atime: now, Mtime: now, Ctime: now}
 	schema.Put(tx, schema.InodeKey(paddock.Root), &root)
 	tx.Add(schema.InodeCount.Key(paddock.Control), 1)
 }
@@ -156,7 +157,7 @@ func (n node) stat(tx store.Tx) *api.Attr {
 
 func checkName(name string) error {
 	switch {
-	case len(name) > maxNameBytes:
+	case len(name) > MaxNameBytes:
 		return syscall.ENAMETOOLONG
 	case name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00"):
 		return syscall.EINVAL

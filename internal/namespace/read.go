@@ -102,7 +102,7 @@ func (c *Call) List(r *api.ListRequest) (*api.ListReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(r.After) > maxNameBytes {
+	if len(r.After) > MaxNameBytes {
 		return nil, syscall.EINVAL
 	}
 	rows := schema.Scan[schema.Entry](c.Tx, schema.Entries.Of(dir.id).After(schema.EntryKey(dir.id, r.After)), entriesPerReply)

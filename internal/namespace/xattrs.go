@@ -89,7 +89,7 @@ func (c *Call) RemoveXattr(r *api.SetXattrRequest) (*api.Attr, error) {
 
 // findXattr returns the inode, and the attribute if it has it.
 func (c *Call) findXattr(id paddock.Inode, name string, want uint32) (node, *schema.Xattr, error) {
-	if name == "" || len(name) > maxNameBytes || strings.ContainsRune(name, 0) {
+	if name == "" || len(name) > MaxNameBytes || strings.ContainsRune(name, 0) {
 		return node{}, nil, syscall.ERANGE
 	}
 	n, err := load(c.Tx, id)

@@ -28,9 +28,8 @@ const (
 	directoriesPerShot = 1 + 4 + 4*3 + 4*3*3
 
 	// Anyone may delete what was made, since it is only ballast.
-	directoryMode  = syscall.S_IFDIR | 0o777
-	fileMode       = syscall.S_IFREG | 0o644
-	directoryBytes = 4096
+	directoryMode = syscall.S_IFDIR | 0o777
+	fileMode      = syscall.S_IFREG | 0o644
 )
 
 func (s shot) name() string { return fmt.Sprintf("shot%03d0", s.Number%shotsPerSequence) }
@@ -115,7 +114,7 @@ func (g *gardener) node(parent paddock.Inode, name string, record schema.Inode) 
 }
 
 func (g *gardener) directory(parent paddock.Inode, name string, below [][]string) {
-	id := g.node(parent, name, schema.Inode{Mode: directoryMode, Size: directoryBytes})
+	id := g.node(parent, name, schema.Inode{Mode: directoryMode, Size: namespace.DirectoryBytes})
 	if len(below) == 0 {
 		for frame := 0; frame < framesPerLayer && g.files < g.Shot.Files; frame++ {
 			g.file(id, name+"."+strconv.Itoa(firstFrame+frame)+".exr")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/lease"
@@ -134,7 +135,7 @@ func (c *compactor) compact(ctx context.Context, name string, arenas []paddock.A
 
 func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
 	l, err := c.readLayout(ctx, id)
-	if err != nil || l.arenas[id] == nil {
+	if err != nil || l.Arenas[id] == nil {
 		return err
 	}
 	reach := c.reach(ctx, l, id)
@@ -145,8 +146,8 @@ func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
 }
 
 // reach returns where the compactor stops in an arena. It must not follow what is written meanwhile, which may be its own output.
-func (c *compactor) reach(ctx context.Context, l layout, id paddock.ArenaID) uint64 {
-	record := l.arenas[id]
+func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaID) uint64 {
+	record := l.Arenas[id]
 	if c.eager && record.Owner != 0 && record.Owner != c.epoch {
 		for _, server := range record.Copies {
 			if survey, err := ask(ctx, c.reclaimer, l, server, block.Survey, &block.SurveyRequest{Arena: id}); err == nil && len(survey.Held) > 0 {
@@ -158,7 +159,7 @@ func (c *compactor) reach(ctx context.Context, l layout, id paddock.ArenaID) uin
 }
 
 // moveShare moves p's pieces out of the arena.
-func (c *compactor) moveShare(ctx context.Context, l layout, id paddock.ArenaID, reach uint64, p paddock.Partition) error {
+func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.ArenaID, reach uint64, p paddock.Partition) error {
 	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, reach)}
 	for {
 		var rows []store.Pair
@@ -197,10 +198,10 @@ func oneLoad(rows []store.Pair) (pieces []block.Range, used int) {
 }
 
 // moveFromAnyCopy leaves the pieces where they are if no copy has them sound. They are then the scrubber's business.
-func (c *compactor) moveFromAnyCopy(ctx context.Context, l layout, p paddock.Partition, load block.ArenaRanges) error {
+func (c *compactor) moveFromAnyCopy(ctx context.Context, l arena.Layout, p paddock.Partition, load block.ArenaRanges) error {
 	ctx, cancel := context.WithTimeout(ctx, movePatience)
 	defer cancel()
-	for _, server := range l.arenas[load.Arena].Copies {
+	for _, server := range l.Arenas[load.Arena].Copies {
 		fetched, err := ask(ctx, c.reclaimer, l, server, block.Fetch, &load)
 		if err != nil || len(fetched.Data) == 0 {
 			continue

@@ -11,9 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
-	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -21,42 +20,17 @@ const (
 	// A block server that fails to answer within blockPatience is not asked again for absentFor.
 	blockPatience = 5 * time.Second
 	absentFor     = 3 * time.Second
-	maxServers    = 1 << 16
 )
 
-// A layout says where some arenas were at one moment.
-type layout struct {
-	// arenas lacks those that have no record, or none that decodes.
-	arenas map[paddock.ArenaID]*schema.Arena
-	addrs  map[string]string
-}
-
-// BlockServers returns the address of every block server, by name.
-func BlockServers(tx store.Tx) map[string]string {
-	addrs := map[string]string{}
-	for _, row := range tx.Scan(schema.BlockServers.In(paddock.Control), maxServers) {
-		if server := (schema.BlockServer{}); schema.Decode(row.Value, &server) == nil {
-			addrs[schema.BlockServerName(row.Key)] = server.Addr
-		}
-	}
-	return addrs
-}
-
-func (r *reclaimer) readLayout(ctx context.Context, ids ...paddock.ArenaID) (layout, error) {
-	l := layout{arenas: make(map[paddock.ArenaID]*schema.Arena, len(ids))}
+func (r *reclaimer) readLayout(ctx context.Context, ids ...paddock.ArenaID) (arena.Layout, error) {
 	// A snapshot, because arenas change hands so often that a transaction over hundreds of them might never hold.
 	snapshot, err := r.store.Snapshot(ctx, paddock.Control)
 	if err != nil {
-		return l, err
+		return arena.Layout{}, err
 	}
 	defer snapshot.Close()
 	view := snapshot.Tx(paddock.Control)
-	for _, id := range ids {
-		if record := new(schema.Arena); schema.Decode(view.Get(schema.ArenaKey(id)), record) == nil {
-			l.arenas[id] = record
-		}
-	}
-	l.addrs = BlockServers(view)
+	l := arena.ReadLayout(view, ids...)
 	return l, view.Err()
 }
 
@@ -71,12 +45,12 @@ type outcome struct {
 }
 
 // discard sends each block server its share of the ranges, all at once.
-func (r *reclaimer) discard(ctx context.Context, l layout, arenas []block.ArenaRanges, freed prometheus.Counter) map[paddock.ArenaID]outcome {
+func (r *reclaimer) discard(ctx context.Context, l arena.Layout, arenas []block.ArenaRanges, freed prometheus.Counter) map[paddock.ArenaID]outcome {
 	shares := map[string][]block.ArenaRanges{}
-	for _, arena := range arenas {
-		if record := l.arenas[arena.Arena]; record != nil {
+	for _, ranges := range arenas {
+		if record := l.Arenas[ranges.Arena]; record != nil {
 			for _, server := range record.Copies {
-				shares[server] = append(shares[server], arena)
+				shares[server] = append(shares[server], ranges)
 			}
 		}
 	}
@@ -98,7 +72,7 @@ func (r *reclaimer) discard(ctx context.Context, l layout, arenas []block.ArenaR
 		}
 	}
 	for id, outcome := range outcomes {
-		r.candidates.consider(id, l.arenas[id], outcome.left)
+		r.candidates.consider(id, l.Arenas[id], outcome.left)
 	}
 	return outcomes
 }
@@ -122,10 +96,10 @@ func askEach[Reply any](servers iter.Seq[string], call func(server string) (*Rep
 }
 
 func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRanges, reply *block.DiscardReply) {
-	for _, arena := range share {
-		o := outcomes[arena.Arena]
+	for _, ranges := range share {
+		o := outcomes[ranges.Arena]
 		o.confirmed, o.freed = o.confirmed+1, max(o.freed, reply.FreedBytes)
-		outcomes[arena.Arena] = o
+		outcomes[ranges.Arena] = o
 	}
 	for _, left := range reply.Copies {
 		if o, ok := outcomes[left.Arena]; ok && left.LiveBytes >= o.left.LiveBytes {
@@ -136,8 +110,8 @@ func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRan
 }
 
 // ask calls a block server once, unless it has lately been silent.
-func ask[Request, Reply any](ctx context.Context, r *reclaimer, l layout, server string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
-	addr, known := l.addrs[server]
+func ask[Request, Reply any](ctx context.Context, r *reclaimer, l arena.Layout, server string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
+	addr, known := l.Addrs[server]
 	if !known || !r.absent.mayAsk(server) {
 		return nil, fmt.Errorf("%s: %w", server, paddock.ErrUnavailable)
 	}

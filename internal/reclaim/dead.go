@@ -93,7 +93,7 @@ func (r *reclaimer) discardDead(ctx context.Context, request *block.DiscardReque
 		return nil, err
 	}
 	unfinished := slices.DeleteFunc(ids, func(id paddock.ArenaID) bool {
-		was, is := before.arenas[id], after.arenas[id]
+		was, is := before.Arenas[id], after.Arenas[id]
 		if was == nil || is == nil {
 			return true
 		}

@@ -102,7 +102,7 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	if owned[id].Unreadable {
 		return nil, fmt.Errorf("arena %d: its reverse map needs fsck: %w", id, paddock.ErrCorrupt)
 	}
-	if l.arenas[id] != nil {
+	if l.Arenas[id] != nil {
 		reply.FreedBytes, err = r.discardOrphans(ctx, l, id, owned[id].Ranges)
 	}
 	if err == nil && len(owned[id].Ranges) == 0 {
@@ -111,8 +111,8 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	return reply, err
 }
 
-func (r *reclaimer) discardOrphans(ctx context.Context, l layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {
-	record := l.arenas[id]
+func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {
+	record := l.Arenas[id]
 	settled := []block.Range{{To: record.Sealed}}
 	if record.Owner != 0 {
 		// Beyond the seal, one copy may have missed what another was told to discard.
@@ -138,8 +138,8 @@ func (r *reclaimer) discardOrphans(ctx context.Context, l layout, id paddock.Are
 // drop removes an arena that no piece is in, unless somebody may still write in it.
 // The record goes first, so that nobody can be lent the arena. The request to
 // sweep outlives it, and brings a new leader back here to drop the copies.
-func (r *reclaimer) drop(ctx context.Context, l layout, id paddock.ArenaID) (gone bool, err error) {
-	swept, holders := l.arenas[id], slices.Collect(maps.Keys(l.addrs))
+func (r *reclaimer) drop(ctx context.Context, l arena.Layout, id paddock.ArenaID) (gone bool, err error) {
+	swept, holders := l.Arenas[id], slices.Collect(maps.Keys(l.Addrs))
 	if swept != nil {
 		holders = swept.Copies
 	}

@@ -114,7 +114,7 @@ func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys 
 	view := snapshot.Tx(p)
 	for _, k := range keys {
 		// A row that does not decode is left for the checker.
-		if row := (schema.Unlinked{}); schema.Decode(view.Get(k), &row) == nil {
+		if row := schema.Decoded[schema.Unlinked](view.Get(k)); row != nil {
 			listed = append(listed, unlinked{schema.Number[paddock.Inode](k, 0), row.Time})
 		}
 	}

@@ -38,6 +38,15 @@ func Decode(value []byte, r Record) error {
 	return nil
 }
 
+// Decoded returns the record in value, or nil if there is none or it is damaged. Unlike Get it dooms no transaction.
+func Decoded[T any](value []byte) *T {
+	record := new(T)
+	if value == nil || Decode(value, any(record).(Record)) != nil {
+		return nil
+	}
+	return record
+}
+
 // Put stores r under k.
 func Put(tx store.Tx, k store.Key, r Record) { tx.Put(k, Encode(r)) }
 

@@ -24,9 +24,8 @@ func decodeOr[T any](value []byte, ifDamaged T) *T {
 	if value == nil {
 		return nil
 	}
-	record := new(T)
-	if Decode(value, any(record).(Record)) != nil {
-		*record = ifDamaged
+	if record := Decoded[T](value); record != nil {
+		return record
 	}
-	return record
+	return new(ifDamaged)
 }

@@ -3,6 +3,8 @@ package schema
 import (
 	"hash/crc32"
 	"slices"
+
+	"github.com/paddockfs/paddock"
 )
 
 const (
@@ -10,7 +12,15 @@ const (
 	MaxPieceBytes = 1 << 20
 	// SumBytes is how much of a piece one checksum covers, and so the least that a read fetches.
 	SumBytes = 64 << 10
+	// pageBytes is what a block server can give back to its disk.
+	pageBytes = 4 << 10
 )
+
+// LostArena is the arena of bytes that are gone. It never exists, so reading them fails.
+const LostArena paddock.ArenaID = 0
+
+// AlignToPage returns where the piece that follows offset begins, so that each can be discarded without its neighbours.
+func AlignToPage(offset uint64) uint64 { return (offset + pageBytes - 1) &^ (pageBytes - 1) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
