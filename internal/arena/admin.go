@@ -51,10 +51,6 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	return status, nil
 }
 
-func (m member) catchingUp() bool {
-	return !m.whole() && !m.empty || m.filling > 0 || m.available() && m.record.Owed
-}
-
 func (m member) status() ServerStatus {
 	s := ServerStatus{
 		Name: m.name, Addr: m.record.Addr, Domain: m.record.Domain, State: m.record.State.String(), Up: m.up,

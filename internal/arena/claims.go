@@ -14,7 +14,7 @@ import (
 // claimedBeyond reports whether a piece that was published, and is not yet discarded, reaches past end.
 //
 // A publication is not checked with the block servers, so a hostile mount can publish what it never
-// wrote. If the next tenant wrote there, it could not publish, or would lose its bytes when that piece died.
+// wrote. If the next epoch wrote there, it could not publish, or would lose its bytes when that piece died.
 func (t *term) claimedBeyond(id paddock.ArenaID, end uint64) (bool, error) {
 	from := end - min(end, schema.MaxPieceBytes)
 	claimed := make([]bool, t.Store.Partitions())

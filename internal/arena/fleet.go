@@ -20,39 +20,6 @@ import (
 // and is not told, because what matters is whether its own calls get through.
 const probePause = 500 * time.Millisecond
 
-// A member is what the leader knows of a block server. It is guarded by the term's lock, and copied to be used outside it.
-type member struct {
-	name   string
-	record schema.BlockServer
-	// said is its last description, raised by the tenures that have been placed on it since.
-	said    block.Description
-	saidAt  time.Time // when that was asked for
-	upAt    time.Time // when it last answered well, or the term began
-	up      bool
-	overdue bool // it has been down for longer than the grace
-	// turns counts the times that it has gone down or come up.
-	turns int
-	// filling is how many copies it is being given now.
-	filling int
-	// empty says that no arena lists it or has missed it, and that none will while it stays as it is.
-	empty bool
-	// tidied says that its stray copies have been dismissed in this term. The last leader may have died in the middle of a move.
-	tidied bool
-
-	probeWanted wait.Bell
-}
-
-// lost reports whether healing goes on without the server.
-func (m member) lost() bool { return !m.up && (m.overdue || m.record.State >= schema.Removing) }
-
-// behind reports whether the server has restarted, or been lost, since it last caught up.
-func (m member) behind() bool { return m.said.Boot != m.record.Boot }
-
-// sameDisk reports whether its disk is the one that last caught up, or at worst an older copy of that.
-func (m member) sameDisk() bool { return m.said.Disk == m.record.Disk }
-
-func (m member) capacity() uint64 { return m.said.UsedBytes + m.said.FreeBytes }
-
 func (t *term) member(name string) member {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -58,6 +58,12 @@ func (m *Manager) readArenas(ctx context.Context, ids ...paddock.ArenaID) ([]*sc
 	return records, nil
 }
 
+// readArena returns nil if the arena has no record.
+func (m *Manager) readArena(ctx context.Context, id paddock.ArenaID) (record *schema.Arena, err error) {
+	err = m.view(ctx, func(tx store.Tx) error { record = getArena(tx, id); return nil })
+	return record, err
+}
+
 // placementOf reads where the arena is now, and remembers it as a hint.
 func (m *Manager) placementOf(ctx context.Context, id paddock.ArenaID) (*api.Placement, error) {
 	placement := &api.Placement{Arena: id}

@@ -5,7 +5,9 @@
 // (settle.go). Meanwhile its copies are kept whole, and moved off servers that are
 // lost or draining (heal.go). The leader of the control partition does all this from
 // stored records, so its successor carries on from any step. What it keeps in memory
-// (fleet.go) only steers choices, and nothing is safe because of it.
+// of the block servers (member.go, fleet.go) only steers choices, and nothing is safe because of it.
+//
+// Any server can say where an arena is, and whether a piece lies in a tenure (locate.go, layout.go).
 package arena
 
 import (

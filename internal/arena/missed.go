@@ -38,11 +38,10 @@ func (p *pass) makeUpAll(tasks []task) error {
 
 // makeUp strikes out the servers that the arena has missed, once its move is over.
 func (p *pass) makeUp(id paddock.ArenaID) error {
-	records, err := p.readArenas(p.ctx, id)
-	if err != nil || records[0] == nil || records[0].Leaving != "" {
+	record, err := p.readArena(p.ctx, id)
+	if err != nil || record == nil || record.Leaving != "" {
 		return err
 	}
-	record := records[0]
 	for _, name := range record.Missed {
 		if err := p.makeUpFor(p.member(name), id, record); err != nil {
 			return err

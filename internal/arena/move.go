@@ -1,7 +1,6 @@
 package arena
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,17 +24,14 @@ var errNoRoom = errors.New("no block server in another failure domain has room f
 //  1. The new server is listed, last, and the old is marked as leaving. From here on
 //     discards reach the new copy too, so none falls between it and its source.
 //  2. The new server merges from the others, which ends any tenure.
-//  3. The old server is taken off the list. Only then is it told to drop its copy.
+//  3. The old server is taken off the list. Only then is it told to drop its copy (dismiss.go).
 //
 // The methods below each make one step, and return the record as it then is.
 
 // relocate moves the arena's copies off every departing server.
 func (p *pass) relocate(id paddock.ArenaID) error {
-	records, err := p.readArenas(p.ctx, id)
-	if err != nil {
-		return err
-	}
-	for record := records[0]; record != nil && err == nil; {
+	record, err := p.readArena(p.ctx, id)
+	for record != nil && err == nil {
 		if record.Leaving != "" {
 			record, err = p.finishMove(id, record)
 			continue
@@ -110,8 +106,7 @@ func (p *pass) fill(joining member, id paddock.ArenaID, record *schema.Arena) er
 	}
 	p.change(joining.name, func(m *member) { m.filling++ })
 	defer p.change(joining.name, func(m *member) { m.filling-- })
-	_, err = p.merge(joining, &block.MergeRequest{Arena: id, Version: record.Version, Token: record.Token, Sources: sources})
-	return err
+	return p.merge(joining, &block.MergeRequest{Arena: id, Version: record.Version, Token: record.Token, Sources: sources})
 }
 
 // sources returns the addresses from which to fill a new copy, and the lost servers that it must do without.
@@ -158,7 +153,7 @@ func (p *pass) relist(id paddock.ArenaID, version uint64, change func(store.Tx, 
 	return record, err
 }
 
-func (p *pass) merge(into member, request *block.MergeRequest) (*block.MergeReply, error) {
+func (p *pass) merge(into member, request *block.MergeRequest) error {
 	ctx, cancel := context.WithTimeout(p.ctx, mergeTimeout)
 	defer cancel()
 	reply, err := block.Merge.Call(ctx, p.client(into), request)
@@ -166,9 +161,9 @@ func (p *pass) merge(into member, request *block.MergeRequest) (*block.MergeRepl
 		err = errors.Join(err, p.sweepIfGone(request.Arena))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", into.name, err)
+		return fmt.Errorf("%s: %w", into.name, err)
 	}
-	return reply, nil
+	return nil
 }
 
 // sweepIfGone follows a merge, which may have brought back a copy of an arena that was dropped meanwhile.
@@ -179,76 +174,4 @@ func (p *pass) sweepIfGone(id paddock.ArenaID) error {
 		}
 		return nil
 	})
-}
-
-// dismiss drops a copy that the record does not list. It first offers it to the listed
-// ones, so that no step of healing can destroy the last copy of anything.
-func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) error {
-	if err := p.offer(stray, id, record); err != nil {
-		return err
-	}
-	// The boot must have been learnt before the record was read.
-	if records, err := p.readArenas(p.ctx, id); err != nil || records[0] != nil && records[0].Version != record.Version {
-		return errors.Join(errStale, err)
-	}
-	_, err := ask(p.ctx, p.client(stray), block.Drop, &block.DropRequest{Arena: id, Boot: stray.said.Boot, Version: record.Version})
-	return err
-}
-
-// offer gives the listed copies whatever only the server has.
-func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena) error {
-	var addrs []string
-	for _, name := range without(record.Copies, from.name) {
-		addrs = append(addrs, p.member(name).record.Addr)
-		if m := p.member(name); !m.up {
-			return fmt.Errorf("%s is down", name)
-		} else if _, err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}}); err != nil {
-			return err
-		}
-	}
-	if p.Pieces == nil {
-		return nil
-	}
-	// A merge copies rot as faithfully as data, and replaces none that it finds in place.
-	return p.check(record, func() error { return p.Pieces.Rescue(p.ctx, id, record, addrs, from.record.Addr) })
-}
-
-// dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.
-func (p *pass) dismissStrays(m member) error {
-	var first error
-	err := p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
-		if record == nil {
-			first = cmp.Or(first, p.sweepIfGone(listed.Arena))
-		} else if !slices.Contains(record.Copies, m.name) {
-			first = cmp.Or(first, p.dismiss(m, listed.Arena, record))
-		}
-		return p.ctx.Err() == nil
-	})
-	return errors.Join(err, first, p.ctx.Err())
-}
-
-// eachCopy visits what the server holds, with the arena's record or nil, for as long as visit returns true.
-func (p *pass) eachCopy(m member, visit func(block.Listed, *schema.Arena) bool) error {
-	for request := (block.ListRequest{}); ; {
-		page, err := block.List.Call(p.ctx, p.client(m), &request)
-		if err != nil {
-			return err
-		}
-		ids := make([]paddock.ArenaID, len(page.Copies))
-		for i, listed := range page.Copies {
-			ids[i], request.After = listed.Arena, listed.Arena
-		}
-		records, err := p.readArenas(p.ctx, ids...)
-		if err != nil {
-			return err
-		}
-		for i, record := range records {
-			if !visit(page.Copies[i], record) {
-				return nil
-			}
-		}
-		if !page.More {
-			return nil
-		}
-	}
 }

@@ -9,18 +9,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/block"
-	"github.com/paddockfs/paddock/internal/schema"
 )
-
-func (m member) available() bool { return m.up && m.record.State == schema.Active }
-
-func (m member) writable() bool { return m.available() && m.said.FreeBytes >= block.MinFreeBytes }
-
-// roomy reports whether the server can be given a whole copy and still take writes.
-func (m member) roomy() bool {
-	return m.writable() && m.said.FreeBytes >= min(2*block.ArenaBytes, m.capacity()/8)
-}
 
 // choose returns up to count servers that pass the test, in different failure domains, the best first.
 //

@@ -29,38 +29,38 @@ const (
 
 var errFencing = errors.New("the fence is not yet recorded")
 
-// A loan is a tenure, with where its arena is.
-type loan struct {
+// A tenure is a stored one, with where its arena is.
+type tenure struct {
 	tenureID
 	schema.Tenure
 	arena *schema.Arena // nil if its record is gone
 	addrs []string
 }
 
-// loansOf returns the epoch's tenures up to a token.
-func loansOf(tx store.Tx, e paddock.Epoch, through paddock.Token) (loans []loan) {
-	tenures := store.Range{From: schema.TenureKey(e, 0), To: schema.TenureKey(e, through) + "\x00"}
-	for _, row := range schema.Scan[schema.Tenure](tx, tenures, math.MaxInt32) {
-		l := loan{tenureID: tenureID{e, schema.Number[paddock.Token](row.Key, 1)}, Tenure: *row.Record}
-		if l.arena = getArena(tx, l.Arena); l.arena != nil {
-			l.addrs = addrsOf(tx, l.arena.Copies)
+// tenuresOf returns the epoch's tenures up to a token.
+func tenuresOf(tx store.Tx, e paddock.Epoch, through paddock.Token) (tenures []tenure) {
+	rows := store.Range{From: schema.TenureKey(e, 0), To: schema.TenureKey(e, through) + "\x00"}
+	for _, row := range schema.Scan[schema.Tenure](tx, rows, math.MaxInt32) {
+		lent := tenure{tenureID: tenureID{e, schema.Number[paddock.Token](row.Key, 1)}, Tenure: *row.Record}
+		if lent.arena = getArena(tx, lent.Arena); lent.arena != nil {
+			lent.addrs = addrsOf(tx, lent.arena.Copies)
 		}
-		loans = append(loans, l)
+		tenures = append(tenures, lent)
 	}
-	return loans
+	return tenures
 }
 
-// closeLoan closes the token on every copy, and returns the answer that all of them together give.
-func (m *Manager) closeLoan(ctx context.Context, l loan) (block.CloseReply, error) {
-	replies := make([]*block.CloseReply, len(l.addrs))
-	err := errors.Join(inParallel(l.addrs, func(i int, addr string) (err error) {
-		replies[i], err = ask(ctx, m.Pool.To(addr), block.Close, &block.CloseRequest{Arena: l.Arena, Token: l.token})
+// closeTenure closes the token on every copy, and returns the answer that all of them together give.
+func (m *Manager) closeTenure(ctx context.Context, lent tenure) (block.CloseReply, error) {
+	replies := make([]*block.CloseReply, len(lent.addrs))
+	err := errors.Join(inParallel(lent.addrs, func(i int, addr string) (err error) {
+		replies[i], err = ask(ctx, m.Pool.To(addr), block.Close, &block.CloseRequest{Arena: lent.Arena, Token: lent.token})
 		return err
 	})...)
 	if err != nil {
 		return block.CloseReply{}, err
 	}
-	all := block.CloseReply{Length: l.Start, Witnessed: len(replies) > 0}
+	all := block.CloseReply{Length: lent.Start, Witnessed: len(replies) > 0}
 	for _, reply := range replies {
 		all = block.CloseReply{Length: max(all.Length, reply.Length), Witnessed: all.Witnessed && reply.Witnessed}
 	}
@@ -71,17 +71,17 @@ func (m *Manager) closeLoan(ctx context.Context, l loan) (block.CloseReply, erro
 // block server has confirmed that, or has not for a second. The leader goes on
 // trying those, and hands the arenas on once the fence is recorded.
 func (m *Manager) Fence(ctx context.Context, e paddock.Epoch) {
-	var loans []loan
-	for m.view(ctx, func(tx store.Tx) error { loans = loansOf(tx, e, everyToken); return nil }) != nil {
+	var tenures []tenure
+	for m.view(ctx, func(tx store.Tx) error { tenures = tenuresOf(tx, e, everyToken); return nil }) != nil {
 		if !wait.For(ctx, retryPause) {
 			return
 		}
 	}
-	inParallel(loans, func(_ int, l loan) error {
-		_, err := m.closeLoan(ctx, l)
+	inParallel(tenures, func(_ int, lent tenure) error {
+		_, err := m.closeTenure(ctx, lent)
 		return err
 	})
-	if t := m.term.Load(); t != nil && len(loans) > 0 {
+	if t := m.term.Load(); t != nil && len(tenures) > 0 {
 		t.settle(e)
 	}
 }
@@ -137,16 +137,16 @@ func (t *term) keepSettling(e paddock.Epoch) bool {
 }
 
 func (t *term) settleOnce(e paddock.Epoch) error {
-	var loans []loan
+	var tenures []tenure
 	err := t.view(t.ctx, func(tx store.Tx) error {
 		through, err := settledThrough(tx, e)
-		loans = loansOf(tx, e, through)
+		tenures = tenuresOf(tx, e, through)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(inParallel(loans, func(_ int, l loan) error { return t.endLoan(l) })...)
+	return errors.Join(inParallel(tenures, func(_ int, lent tenure) error { return t.endTenure(lent) })...)
 }
 
 // settledThrough returns the greatest token under which no partition lets the epoch publish.
@@ -164,44 +164,44 @@ func settledThrough(tx store.Tx, e paddock.Epoch) (paddock.Token, error) {
 	return standing.SealedThrough, nil
 }
 
-// endLoan takes the arena back once every copy has confirmed. It is handed on,
+// endTenure takes the arena back once every copy has confirmed. It is handed on,
 // beyond its longest copy, only if each of them saw the whole tenure. One that has
 // restarted may have an old disk, and say that published bytes were never written.
-// Nor is it handed on if the tenant published bytes that really were never written.
-func (t *term) endLoan(l loan) error {
-	closed, err := t.closeLoan(t.ctx, l)
+// Nor is it handed on if the epoch published bytes that really were never written.
+func (t *term) endTenure(lent tenure) error {
+	closed, err := t.closeTenure(t.ctx, lent)
 	if err != nil {
 		return err
 	}
 	next := schema.AlignToPage(closed.Length)
-	claimed, err := t.claimedBeyond(l.Arena, next)
+	claimed, err := t.claimedBeyond(lent.Arena, next)
 	if err != nil {
 		return err
 	}
 	handedOn := false
 	err = t.update(t.ctx, func(tx store.Tx) error {
 		handedOn = false
-		tx.Delete(schema.TenureKey(l.epoch, l.token))
-		record := getArena(tx, l.Arena)
-		if record == nil || record.Owner != l.epoch || record.Token != l.token {
+		tx.Delete(schema.TenureKey(lent.epoch, lent.token))
+		record := getArena(tx, lent.Arena)
+		if record == nil || record.Owner != lent.epoch || record.Token != lent.token {
 			return nil
 		}
-		if l.arena == nil || record.Version != l.arena.Version {
+		if lent.arena == nil || record.Version != lent.arena.Version {
 			return errStale
 		}
 		record.Owner = 0
 		if handedOn = closed.Witnessed && !claimed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
 			record.Sealed = next
-			tx.Put(schema.SpareKey(l.Arena), store.CounterValue(1))
-			tx.Add(schema.SweepKey(l.Arena), 1)
+			tx.Put(schema.SpareKey(lent.Arena), store.CounterValue(1))
+			tx.Add(schema.SweepKey(lent.Arena), 1)
 		} else {
-			Retire(tx, l.Arena, record)
+			Retire(tx, lent.Arena, record)
 		}
-		schema.Put(tx, schema.ArenaKey(l.Arena), record)
+		schema.Put(tx, schema.ArenaKey(lent.Arena), record)
 		return nil
 	})
 	if err == nil && handedOn {
-		t.addSpare(spare{l.Arena, l.arena.Copies})
+		t.addSpare(spare{lent.Arena, lent.arena.Copies})
 	}
 	return err
 }

@@ -1,0 +1,86 @@
+package arena
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+// dismiss drops a copy that the record does not list. It first offers it to the listed
+// ones, so that no step of healing can destroy the last copy of anything.
+func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	if err := p.offer(stray, id, record); err != nil {
+		return err
+	}
+	// The Drop names the server's boot, which must have been learnt before the record was last read.
+	if now, err := p.readArena(p.ctx, id); err != nil || now != nil && now.Version != record.Version {
+		return errors.Join(errStale, err)
+	}
+	_, err := ask(p.ctx, p.client(stray), block.Drop, &block.DropRequest{Arena: id, Boot: stray.said.Boot, Version: record.Version})
+	return err
+}
+
+// offer gives the listed copies whatever only the server has.
+func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena) error {
+	var addrs []string
+	for _, name := range without(record.Copies, from.name) {
+		m := p.member(name)
+		if !m.up {
+			return fmt.Errorf("%s is down", name)
+		}
+		if err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}}); err != nil {
+			return err
+		}
+		addrs = append(addrs, m.record.Addr)
+	}
+	if p.Pieces == nil {
+		return nil
+	}
+	// A merge copies rot as faithfully as data, and replaces none that it finds in place.
+	return p.check(record, func() error { return p.Pieces.Rescue(p.ctx, id, record, addrs, from.record.Addr) })
+}
+
+// dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.
+func (p *pass) dismissStrays(m member) error {
+	var first error
+	err := p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
+		if record == nil {
+			first = cmp.Or(first, p.sweepIfGone(listed.Arena))
+		} else if !slices.Contains(record.Copies, m.name) {
+			first = cmp.Or(first, p.dismiss(m, listed.Arena, record))
+		}
+		return p.ctx.Err() == nil
+	})
+	return errors.Join(err, first, p.ctx.Err())
+}
+
+// eachCopy visits what the server holds, with the arena's record or nil, for as long as visit returns true.
+func (p *pass) eachCopy(m member, visit func(block.Listed, *schema.Arena) bool) error {
+	for request := (block.ListRequest{}); ; {
+		page, err := block.List.Call(p.ctx, p.client(m), &request)
+		if err != nil {
+			return err
+		}
+		ids := make([]paddock.ArenaID, len(page.Copies))
+		for i, listed := range page.Copies {
+			ids[i], request.After = listed.Arena, listed.Arena
+		}
+		records, err := p.readArenas(p.ctx, ids...)
+		if err != nil {
+			return err
+		}
+		for i, record := range records {
+			if !visit(page.Copies[i], record) {
+				return nil
+			}
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package arena
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// A member is what the leader knows of a block server. It is guarded by the term's lock, and copied to be used outside it.
+//
+// Three things about it vary apart, and the methods below name their combinations:
+//
+//   - Whether it answers: it is up, or down, or has been down for so long that it is lost.
+//   - Whether it holds what it should: it is behind after every restart, until it has caught up.
+//   - What the operator wants of it, which is the State in its record.
+type member struct {
+	name   string
+	record schema.BlockServer
+	// said is its last description, raised by the tenures that have been placed on it since.
+	said    block.Description
+	saidAt  time.Time // when that was asked for
+	upAt    time.Time // when it last answered well, or the term began
+	up      bool
+	overdue bool // it has been down for longer than the grace
+	// turns counts the times that it has gone down or come up.
+	turns int
+	// filling is how many copies it is being given now.
+	filling int
+	// empty says that no arena lists it or has missed it, and that none will while it stays as it is.
+	empty bool
+	// tidied says that its stray copies have been dismissed in this term. The last leader may have died in the middle of a move.
+	tidied bool
+
+	probeWanted wait.Bell
+}
+
+// lost reports whether healing goes on without the server.
+func (m member) lost() bool { return !m.up && (m.overdue || m.record.State >= schema.Removing) }
+
+// behind reports whether the server has restarted, or been lost, since it last caught up.
+func (m member) behind() bool { return m.said.Boot != m.record.Boot }
+
+// sameDisk reports whether its disk is the one that last caught up, or at worst an older copy of that.
+func (m member) sameDisk() bool { return m.said.Disk == m.record.Disk }
+
+// whole reports whether the server is known to hold all that it should.
+func (m member) whole() bool { return m.up && !m.behind() }
+
+// catchingUp reports whether the server may lack something, if only its share of the data.
+func (m member) catchingUp() bool {
+	return !m.whole() && !m.empty || m.filling > 0 || m.available() && m.record.Owed
+}
+
+// departing reports whether the server's copies should be elsewhere.
+func (m member) departing() bool { return m.lost() || m.record.State != schema.Active }
+
+// passedOverSince reports whether the server has been unfit for new copies all the time since then.
+func (m member) passedOverSince(then member) bool {
+	stillDown := !then.up && m.turns == then.turns
+	return stillDown || then.record.State != schema.Active && m.record.Orders == then.record.Orders
+}
+
+func (m member) available() bool { return m.up && m.record.State == schema.Active }
+
+func (m member) writable() bool { return m.available() && m.said.FreeBytes >= block.MinFreeBytes }
+
+// roomy reports whether the server can be given a whole copy and still take writes.
+func (m member) roomy() bool {
+	return m.writable() && m.said.FreeBytes >= min(2*block.ArenaBytes, m.capacity()/8)
+}
+
+func (m member) capacity() uint64 { return m.said.UsedBytes + m.said.FreeBytes }
