@@ -6,8 +6,12 @@
 // told. A change that fails with anything but a syscall.Errno may or may not have
 // taken effect.
 //
-// A read goes to the cache (cached.go) or through ask, and a change through change
-// (calls.go). Bytes that are written wait in a draft until they are published.
+// A look-up goes to the cache (cached.go) or through ask, and a change through change (calls.go).
+// What is worth caching is learnt from the answers (worth.go, habits.go).
+//
+// The handles on an inode share one file (file.go). It has windows on the extent map, which
+// reads go by (read.go), and a draft, in which written bytes wait until they are published (draft.go).
+// Drafts and locks belong to one epoch, and a fence ends them all (life.go).
 package client
 
 import (

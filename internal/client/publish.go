@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/wait"
 )
+
+// publishAfter is how long a write waits, if nobody closes or syncs its file.
+const publishAfter = 2 * time.Second
 
 // While a call is under way, its end is looked for at growing intervals.
 const (
@@ -17,19 +19,6 @@ const (
 )
 
 var errCutShort = errors.New("the mount ended in the middle of a write")
-
-// Between says that the thread is between its writes to the inode. If thread is 0, every thread is.
-func (c *Client) Between(inode paddock.Inode, thread uint32) {
-	f := c.files.find(inode)
-	if f == nil {
-		return
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if d := f.draft; d != nil && d.call != nil && (thread == 0 || d.call.Thread == thread) {
-		d.call = nil
-	}
-}
 
 // flush returns once every call that had returned is published.
 func (d *draft) flush(ctx context.Context) error {
@@ -97,13 +86,6 @@ func (d *draft) awaitCut() error {
 			return gaveUp(ctx)
 		}
 	}
-}
-
-func (d *draft) abandon(cause error) error {
-	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
-	d.fail(cause)
-	return cause
 }
 
 // tryCut cuts the draft, unless a cut covers the parts already or a call other

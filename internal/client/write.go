@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+const (
+	// A draft of crowdedPieces is published before it takes another call.
+	crowdedPieces = 256
+	// So is one that covers crowdedOverwriteBytes of the file. That may be thousands of
+	// extents, and the servers can drop only so many at one stroke.
+	crowdedOverwriteBytes = 32 << 20
+	// No write(2) is long enough to bring a draft to overfullPieces. It gets there
+	// only if the ends of its calls cannot be told, and is then published regardless.
+	overfullPieces = api.MaxWrites - 2
+)
+
+// A Part is some or all of the bytes of one write(2). The kernel hands over a
+// long call in several, in order, with no part of another call between them.
+type Part struct {
+	Data   []byte
+	Offset uint64
+	// Append puts the bytes at the end of the file, wherever that is when they are published.
+	Append bool
+	Author Caller
+	// Call is nil if the part is certainly the last of its call.
+	Call *Call
+	// Mapped marks pages of a memory map. They belong to no call, and may come in the middle of one.
+	Mapped bool
+}
+
+// A Call is a write(2) of which more may be coming.
+type Call struct {
+	// Parts that differ in Thread or Serial are of different calls.
+	Thread uint32
+	Serial uint64
+	// Returned reports whether the call is known to be over. It may be slow.
+	// awaited says that a read of the file is waiting for the call, which may in turn be waiting for the read.
+	Returned func(awaited bool) bool
+	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
+	CutShort func() bool
+}
+
+func (d *draft) write(ctx context.Context, part Part) error {
+	select {
+	case d.writing <- struct{}{}:
+		defer func() { <-d.writing }()
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
+	if d.endCallBefore(&part) {
+		if err := d.await(ctx, d.publishCut); err != nil {
+			return err
+		}
+	}
+	if err := d.dropPrivileges(ctx, &part); err != nil {
+		return err
+	}
+	if err := d.beginPart(&part); err != nil {
+		return err
+	}
+	return d.endPart(&part, d.copyIn(ctx, part))
+}
+
+// endCallBefore ends the open call unless part may belong to it. It reports
+// whether the draft is so long that it has been cut, and must be published first.
+func (d *draft) endCallBefore(part *Part) (crowded bool) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.call != nil && !part.Mapped && !d.mayContinue(part) {
+		d.call = nil
+	}
+	crowded = d.call == nil && (len(d.pieces) >= crowdedPieces || d.overwritesMuch()) || len(d.pieces) >= overfullPieces
+	if crowded || d.call == nil && d.cutWanted {
+		d.send(d.cut())
+	}
+	return crowded
+}
+
+func (d *draft) overwritesMuch() bool {
+	if d.length < crowdedOverwriteBytes || d.file.attr.Allocated == 0 {
+		return false
+	}
+	covered := 0
+	for _, p := range d.pieces {
+		if p.start < d.file.attr.Size {
+			covered += p.length
+		}
+	}
+	return covered >= crowdedOverwriteBytes
+}
+
+func (d *draft) mayContinue(part *Part) bool {
+	sameCall := part.Call == nil || part.Call.Thread == d.call.Thread && part.Call.Serial == d.call.Serial
+	return sameCall && part.Offset == d.callOffset
+}
+
+// dropPrivileges clears the setuid and setgid bits that the part will cost the
+// file, by publishing nothing in its author's name. They must not outlast the write(2).
+func (d *draft) dropPrivileges(ctx context.Context, part *Part) error {
+	f := d.file
+	f.mu.Lock()
+	attr := f.attr
+	f.mu.Unlock()
+	if part.Mapped || attr.Mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 {
+		return nil
+	}
+	var author api.Caller
+	var mode uint32
+	err := as(part.Author, &author, func() (err error) {
+		mode, err = access.AfterWrite(&attr, &author)
+		return err
+	})
+	if err == nil && mode != attr.Mode {
+		_, err = f.client.seen(changeUnder(ctx, f.client, d.life, part.Author, f.inode.Partition(), api.Publish, &api.PublishRequest{Inode: f.inode}))
+	}
+	return err
+}
+
+func (d *draft) beginPart(part *Part) error {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if err := d.failure(); err != nil {
+		return err
+	}
+	d.parts++
+	d.copying = true
+	if !part.Mapped {
+		d.author = part.Author
+	}
+	return nil
+}
+
+// endPart fails the draft if the part was not copied whole.
+func (d *draft) endPart(part *Part, copyErr error) error {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	d.copying = false
+	if copyErr != nil {
+		d.fail(copyErr)
+	}
+	if err := d.failure(); err != nil {
+		return err
+	}
+	if !part.Mapped {
+		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
+	}
+	if d.call == nil && d.cutWanted {
+		d.send(d.cut())
+	}
+	if d.timer == nil {
+		d.timer = time.AfterFunc(publishAfter, d.publishLate)
+	}
+	d.writtenAt = time.Now().UnixNano()
+	return nil
+}
+
+// Between says that the thread is between its writes to the inode. If thread is 0, every thread is.
+func (c *Client) Between(inode paddock.Inode, thread uint32) {
+	f := c.files.find(inode)
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := f.draft; d != nil && d.call != nil && (thread == 0 || d.call.Thread == thread) {
+		d.call = nil
+	}
+}
