@@ -244,7 +244,7 @@ that was still waiting then met the second outage. A mount now says goodbye unti
 
 Found while teaching it to expect bad copies. A finding's kind was written to JSON by name, and could not be read back. The torture took the error for a pass that a fault had broken off,
 so only clean passes ever counted. With that mended, the next two runs failed at once: the scrubber called the copies on a server that was still catching up strays. It now asks, before and after it
-looks, whether the server had caught up (`check/healing.go`). The simulation had excused bad copies and leaks for the same reason, and no longer does.
+looks, whether the server had caught up (`check/blocks.go`). The simulation had excused bad copies and leaks for the same reason, and no longer does.
 
 ## A read failed with ENOSPC
 

@@ -1,18 +1,20 @@
 // Package check finds what is wrong with a filesystem, and repairs it.
 //
 // The invariants are written once, as rules (record.go, node.go, extents.go,
-// names.go). A rule looks at one subject through a store.Tx and finds faults, each
+// names.go). A rule looks at one subject through an inquiry and finds faults, each
 // with its cure. Every finding comes from running a rule in a transaction, and every
 // repair from running it again in the transaction that applies the cure. So a
 // change that is under way cannot cause a finding, and a stale finding cannot cause a repair.
 //
 // Transactions are too slow to run on every key, so a partition's leader first
 // sifts a snapshot (sift.go), and only the suspects are put to the rules for real.
-// The rules that need the block servers are in arenas.go and data.go.
+// The rules that need the block servers are in arenas.go, copies.go and leaks.go.
 //
 // A coordinator cuts this work into slices and sends each to a leader. There are
 // three: Fsck, which is alone and may repair anything; ScrubOnce; and the scrubber,
 // which goes slowly, remembers where it was, and like ScrubOnce mends only what is safe.
+//
+// The healer, too, needs the files' checksums before it gives up a copy. A Rescuer checks for it (rescue.go, prove.go).
 package check
 
 import (
@@ -136,10 +138,6 @@ func (x *examination) report(findings ...Finding) {
 			x.reply.Findings = append(x.reply.Findings, f)
 		}
 	}
-}
-
-func (e *examiner) inquire(tx store.Tx) *inquiry {
-	return &inquiry{tx: tx, partitions: e.store.Partitions()}
 }
 
 // judge puts a suspect to its rule, in a transaction.

@@ -1,12 +1,9 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -73,70 +70,3 @@ func (f *Finding) String() string {
 }
 
 func (s Subject) partition() paddock.Partition { return store.Key(s.Key).Partition() }
-
-// A fault is a finding together with its cure.
-type fault struct {
-	Finding
-	// mend changes the transaction in which the fault was found.
-	mend func()
-}
-
-// An inquiry applies rules to what one transaction sees. Under View its faults
-// are findings. Under Update, mending one of them is a repair that commits only
-// if everything that the rule read, which is all its evidence, still holds.
-type inquiry struct {
-	tx         store.Tx
-	partitions int
-	subject    Subject
-	faults     []*fault
-	// salvage is what the coordinator has made of the Piece of the finding that is being mended.
-	salvage Salvage
-}
-
-// apply runs the subject's rule.
-func (q *inquiry) apply(subject Subject) {
-	q.subject = subject
-	switch k := store.Key(subject.Key); subject.Rule {
-	case recordRule:
-		q.record(k, q.tx.Get(k))
-	case contentsRule:
-		n := q.loadNode(inodeOf(k))
-		if q.shape(n) {
-			q.holdings(n)
-		}
-	case namesRule:
-		q.names(inodeOf(k), q.inode(inodeOf(k)), q.tx.Get(schema.UnlinkedKey(inodeOf(k))) != nil)
-	case ancestryRule:
-		q.ancestry(inodeOf(k))
-	case entryRule:
-		dir := q.inode(inodeOf(k))
-		q.entry(k, q.tx.Get(k), dir != nil && dir.IsDir())
-	case ownerRule:
-		q.owner(k, q.tx.Get(k))
-	case fenceRule:
-		q.fence(k)
-	case transactionRule:
-		q.transaction(k, q.tx.Get(k))
-	}
-}
-
-func (q *inquiry) find(kind Kind, mend func(), format string, args ...any) *fault {
-	f := &fault{Finding{Kind: kind, Subject: q.subject, Detail: fmt.Sprintf(format, args...)}, mend}
-	q.faults = append(q.faults, f)
-	return f
-}
-
-// maxFindingsPerSubject keeps one badly damaged file from filling a reply. The next round finds the rest.
-const maxFindingsPerSubject = 64
-
-// findings returns the faults, earliest kinds first, with the paths of their files.
-func (q *inquiry) findings() (findings []Finding) {
-	slices.SortStableFunc(q.faults, func(a, b *fault) int { return cmp.Compare(a.Kind, b.Kind) })
-	for _, f := range q.faults[:min(len(q.faults), maxFindingsPerSubject)] {
-		if f.Inode != 0 {
-			f.Path = q.path(f.Inode)
-		}
-		findings = append(findings, f.Finding)
-	}
-	return findings
-}

@@ -89,7 +89,7 @@ func (c *checker) run(ctx context.Context) error {
 		steps = append(steps, c.checkData)
 	}
 	for _, step := range append(steps, c.checkAccounts) {
-		if err := c.settle(ctx, step); err != nil {
+		if err := c.converge(ctx, step); err != nil {
 			return err
 		}
 	}
@@ -105,8 +105,8 @@ type round struct {
 	losses []Finding
 }
 
-// settle repeats a step, repairing the earliest kind of finding each time, until it finds nothing or can do no more.
-func (c *checker) settle(ctx context.Context, step func(context.Context, *round) error) error {
+// converge repeats a step, repairing the earliest kind of finding each time, until it finds nothing or can do no more.
+func (c *checker) converge(ctx context.Context, step func(context.Context, *round) error) error {
 	for spare, fruitless := spareRounds, 0; ; {
 		known := c.report.Problems
 		r, err := c.look(ctx, step)

@@ -45,17 +45,7 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 			found.Files, found.Untidy = found.Files+reply.Files, append(found.Untidy, reply.Untidy...)
 			found.Silent = report.Unexamined
 			report.PendingBytes += reply.PendingBytes
-			for _, f := range reply.Findings {
-				if f.Loss || f.Kind == KnownLoss {
-					report.noteDamage(&f)
-				}
-				if f.Kind != KnownLoss && report.add(&f) {
-					found.Findings = append(found.Findings, f)
-					if options.Found != nil {
-						options.Found(&f)
-					}
-				}
-			}
+			found.Findings = append(found.Findings, report.addOnline(reply.Findings, options.Found)...)
 		})
 		if err != nil {
 			return nil, err
@@ -65,6 +55,22 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 	report.Files, report.Remaining = totals.Files, totals.Unmended
 	report.ReclaimedBytes, report.RepairedExtents = totals.ReclaimedBytes, totals.RepairedExtents
 	return report, ctx.Err()
+}
+
+// addOnline returns the findings that are news, and tells found of them if it is not nil.
+// No repair follows that could bring bytes back, so every loss counts as damage at once.
+func (r *Report) addOnline(findings []Finding, found func(*Finding)) (news []Finding) {
+	for _, f := range findings {
+		if f.Loss || f.Kind == KnownLoss {
+			r.noteDamage(&f)
+		}
+		if f.Kind != KnownLoss && r.add(&f) {
+			if news = append(news, f); found != nil {
+				found(&f)
+			}
+		}
+	}
+	return news
 }
 
 // mendOnline mends what is safe of a reply's findings, adds the reply to totals, and tells of each finding and whether it is gone.

@@ -209,7 +209,7 @@ func (s *scrubber) advance(ctx context.Context, state *schema.Scrub) (failure er
 	return failure
 }
 
-// lap takes one slice in each lane, calling wait before each. A lane that fails stays where it is.
+// lap takes one slice in each lane, calling rest before each. A lane that fails stays where it is.
 func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, model slice, rest func()) (failure error) {
 	replies, errs := make([]*sliceReply, len(lanes)), make([]error, len(lanes))
 	var running sync.WaitGroup
