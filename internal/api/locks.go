@@ -29,7 +29,7 @@ type SetLockRequest struct {
 type TestLockRequest struct {
 	Inode paddock.Inode
 	Lock  schema.Lock
-	// Wait holds the reply back until nothing is, or for a second or so.
+	// Wait holds the reply back until nothing is, or for half a second.
 	Wait bool
 }
 

@@ -80,8 +80,8 @@ func (tx *Tx) Lasts(k store.Key) time.Duration {
 
 func (tx *Tx) longestLoan() time.Duration { return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan) }
 
-// reclaim returns once no borrower that heeds recalls can be using the dropped items. It reports false if the cache is closed first.
-func (c *Cache) reclaim(dropped map[store.Key]*item) bool {
+// takeBack returns once no borrower that heeds recalls can be using the dropped items. It reports false if the cache is closed first.
+func (c *Cache) takeBack(dropped map[store.Key]*item) bool {
 	c.mu.Lock()
 	recalled := c.recalled
 	c.mu.Unlock()

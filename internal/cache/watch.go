@@ -99,7 +99,7 @@ func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
 	dropped, keep := w.heed(reply, sent, request.Stage == grant.Begin)
 	request.Done, request.Lingering = reply.Position, w.linger(reply.Recalled, dropped)
 	request.Unwanted = w.idleShelves()
-	return keep && w.cache.reclaim(dropped)
+	return keep && w.cache.takeBack(dropped)
 }
 
 // heed drops what the reply recalls and extends the window, in one step. If the window

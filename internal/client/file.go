@@ -12,7 +12,7 @@ import (
 )
 
 // freshFor is how long an open file is read on the strength of a server's last
-// word about it. An open always asks, so this delays only those who follow a file.
+// word about it. An open always learns the present state, so this delays only those who follow a file.
 const freshFor = 100 * time.Millisecond
 
 // A file is what all the handles on one inode share: the newest published state

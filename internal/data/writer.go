@@ -1,5 +1,9 @@
 // Package data moves file data between a node and the block servers: a Writer
 // appends pieces to the arenas of one epoch, and a Reader fetches and checks them.
+//
+// Neither knows a file, and neither repairs anything in place. A writer whose copy fails
+// moves to another arena (tenure.go). A reader tries another copy, and reports a corrupt one.
+// Both avoid a server that has lately failed them (suspects.go).
 package data
 
 import (

@@ -1,4 +1,12 @@
 // Package meta is the metadata server: calls come in, and transactions go out.
+//
+// Run opens the store, and gives every duty of a leader its place on it: leases, arenas,
+// grants, reclaiming and checking. Each of those is a package, and registers its own calls.
+//
+// What is left here is the calls about files. Each runs one rule of package namespace on the
+// leader of its partition. A read goes through view (reads.go). Every change goes through
+// change (change.go), which refuses a fenced epoch and makes a retry take effect once.
+// To add a call, declare it in package api, write its rule, and join the two in files.go.
 package meta
 
 import (
@@ -62,18 +70,18 @@ func Run(ctx context.Context, cfg Config) error {
 	pool, server := wire.NewPool(cfg.Network), wire.NewServer(cfg.Network)
 	defer pool.Close()
 	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
-	watch := reclaim.NewWatch(grantor)
+	lookout := reclaim.NewLookout(grantor)
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
-		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: watch, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
+		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return err
 	}
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { grantor.Lead(ctx, s, p) })
 	assemble(cfg, s, pool, server)
-	reclaim.Start(reclaim.Config{Store: s, Watch: watch, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
+	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
 	if cfg.Opened != nil {

@@ -33,7 +33,7 @@ func (c *Call) Make(r *api.MakeRequest, fresh paddock.Inode) (*api.MakeReply, er
 	}
 	n := node{fresh, record}
 	c.attach(p, n)
-	c.settle(n)
+	c.saveNames(n)
 	c.stamp(p.dir)
 	c.Tx.Add(schema.InodeCount.Key(fresh.Partition()), 1)
 	return &api.MakeReply{Attr: *n.attr()}, nil
@@ -94,7 +94,7 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 		return nil, err
 	}
 	c.attach(p, n)
-	c.settle(n)
+	c.saveNames(n)
 	c.stamp(p.dir)
 	return n.attr(), nil
 }
@@ -116,7 +116,7 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 		return nil, err
 	}
 	c.detach(p, n)
-	c.settle(n)
+	c.saveNames(n)
 	c.stamp(p.dir)
 	return affected(n), nil
 }

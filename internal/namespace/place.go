@@ -84,7 +84,7 @@ func (n node) hasEntries(tx store.Tx) bool {
 	return n.IsDir() && len(tx.Scan(schema.Entries.Of(n.id), 1)) > 0
 }
 
-// attach gives n the name. It must be followed by settle.
+// attach gives n the name. It must be followed by saveNames.
 func (c *Call) attach(p place, n node) {
 	schema.Put(c.Tx, schema.EntryKey(p.dir.id, p.name), &schema.Entry{Inode: n.id, Type: n.kind()})
 	n.Links = append(n.Links, schema.Link{Dir: p.dir.id, Name: p.name})
@@ -93,7 +93,7 @@ func (c *Call) attach(p place, n node) {
 	}
 }
 
-// detach takes the name from n. It must be followed by settle.
+// detach takes the name from n. It must be followed by saveNames.
 func (c *Call) detach(p place, n node) {
 	c.Tx.Delete(schema.EntryKey(p.dir.id, p.name))
 	n.Links = slices.DeleteFunc(n.Links, func(l schema.Link) bool { return l == schema.Link{Dir: p.dir.id, Name: p.name} })
@@ -102,8 +102,8 @@ func (c *Call) detach(p place, n node) {
 	}
 }
 
-// settle saves a node whose names have changed, and lists it if it has none left.
-func (c *Call) settle(n node) {
+// saveNames saves a node whose names have changed, and lists it if it has none left.
+func (c *Call) saveNames(n node) {
 	n.Ctime = c.Now
 	n.save(c.Tx)
 	if n.unlinked() {

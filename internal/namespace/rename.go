@@ -103,7 +103,7 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 
 func (c *Call) finishRename(from, to place, nodes ...node) *api.Affected {
 	for _, n := range nodes {
-		c.settle(n)
+		c.saveNames(n)
 	}
 	c.stamp(from.dir)
 	if to.dir.id != from.dir.id {

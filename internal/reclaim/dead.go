@@ -22,7 +22,7 @@ const (
 
 // forwardDead has p's dead pieces discarded, for as long as this server leads it.
 func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
-	b := r.watch.follow(term, r.store, p, schema.DeadPieces)
+	b := r.lookout.follow(term, r.store, p, schema.DeadPieces)
 	b.drain(term, deadPause, func(keys []store.Key) {
 		spread(term, keys, piecesPerBatch, deadPause/2, func(batch []store.Key) {
 			if err := r.forward(term, p, batch); err != nil {

@@ -58,7 +58,7 @@ func Pieces(ctx context.Context, s *store.Store, table schema.Table, first, end 
 		return nil, err
 	}
 	for id, arena := range arenas {
-		arena.settle()
+		arena.sort()
 		arenas[id] = arena
 	}
 	return arenas, nil

@@ -20,8 +20,8 @@ func (a *ArenaPieces) add(r block.Range) {
 	last.To = max(last.To, r.To)
 }
 
-// settle puts in order ranges that were gathered from several places.
-func (a *ArenaPieces) settle() {
+// sort puts in order ranges that were gathered from several places.
+func (a *ArenaPieces) sort() {
 	gathered := a.Ranges
 	slices.SortFunc(gathered, func(a, b block.Range) int { return cmp.Compare(a.From, b.From) })
 	a.Ranges = gathered[:0]
@@ -33,7 +33,7 @@ func (a *ArenaPieces) settle() {
 // Joined returns the bytes of any ranges, in order and without overlap.
 func Joined(ranges []block.Range) []block.Range {
 	a := ArenaPieces{Ranges: slices.Clone(ranges)}
-	a.settle()
+	a.sort()
 	return a.Ranges
 }
 

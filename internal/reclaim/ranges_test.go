@@ -23,7 +23,7 @@ func TestRangesAgreeWithASetOfBits(t *testing.T) {
 			r := block.Range{From: from, To: from + 1 + random.Uint64N(12)}
 			a.Ranges, all, twice = append(a.Ranges, r), all|bitsOf(r), twice|all&bitsOf(r)
 		}
-		a.settle()
+		a.sort()
 		return a, all, twice
 	}
 	for range 10_000 {

@@ -7,7 +7,7 @@
 //   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go).
 //
 // All the work is stored, and a row is removed only after its work is done, so a
-// new leader carries on from whatever it finds. When in doubt a duty leaves the
+// new leader carries on from whatever it finds (backlog.go). When in doubt a duty leaves the
 // bytes where they are: a leak can be found later, and a wrong free cannot be undone.
 package reclaim
 
@@ -25,11 +25,11 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// Config is what one metadata server gives its Reclaimer.
+// Config is what one metadata server gives to reclaiming.
 type Config struct {
-	// Store must have been opened with Watch as its Gate, and not be running yet.
+	// Store must have been opened with Lookout as its Gate, and not be running yet.
 	Store   *store.Store
-	Watch   *Watch
+	Lookout *Lookout
 	Pool    *wire.Pool
 	Server  *wire.Server
 	Log     *slog.Logger
@@ -38,7 +38,7 @@ type Config struct {
 
 type reclaimer struct {
 	store      *store.Store
-	watch      *Watch
+	lookout    *Lookout
 	pool       *wire.Pool
 	log        *slog.Logger
 	metrics    metrics
@@ -55,7 +55,7 @@ func Start(config Config) {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "paddock_reclaim_" + name + "_total", Help: help})
 	}
-	r := &reclaimer{store: config.Store, watch: config.Watch, pool: config.Pool, log: config.Log, candidates: newCandidates()}
+	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, log: config.Log, candidates: newCandidates()}
 	r.absent.until = map[string]time.Time{}
 	r.metrics = metrics{
 		freedInodes:    counter("inodes", "Unlinked inodes that were freed."),

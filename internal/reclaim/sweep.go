@@ -30,7 +30,7 @@ const (
 
 // sweepOnRequest carries out the stored requests to sweep, for as long as this server leads the control partition.
 func (r *reclaimer) sweepOnRequest(term context.Context) {
-	b := r.watch.follow(term, r.store, paddock.Control, schema.Sweeps)
+	b := r.lookout.follow(term, r.store, paddock.Control, schema.Sweeps)
 	var mu sync.Mutex
 	failedAt := map[store.Key]time.Time{}
 	b.drain(term, sweepPause, func(keys []store.Key) {

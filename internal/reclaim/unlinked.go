@@ -39,7 +39,7 @@ type unlinked struct {
 // freeUnlinked frees p's unlinked inodes for as long as this server leads it.
 // A round spends most of its time waiting, so the next ones begin meanwhile.
 func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
-	b := r.watch.follow(term, r.store, p, schema.UnlinkedInodes)
+	b := r.lookout.follow(term, r.store, p, schema.UnlinkedInodes)
 	var rounds errgroup.Group
 	rounds.SetLimit(roundsAtOnce)
 	defer rounds.Wait()

@@ -68,7 +68,7 @@ func (l *leader) coordinate(ctx context.Context, request commitRequest, leave fu
 		entry, o, err = l.admit(preparing, home, request.Ticket, host.Writes(nil).Append(string(id.key(id.Home, decidedTable)), encode(&d)))
 	}
 	if err == nil {
-		return l.settle(ctx, entry, func() {
+		return l.awaitEntry(ctx, entry, func() {
 			leave()
 			settled()
 			if entry.Wait(context.Background()) == nil {

@@ -134,7 +134,7 @@ func (l *leader) commit(ctx context.Context, request commitRequest) error {
 		}
 		return err
 	}
-	return l.settle(ctx, entry, leave)
+	return l.awaitEntry(ctx, entry, leave)
 }
 
 func (l *leader) serveCommit(ctx context.Context, request *commitRequest) (*verdict, error) {
@@ -153,8 +153,8 @@ func (l *leader) enterGate(ctx context.Context, p *part, origin uint64) (leave f
 	return gate.Enter(ctx, p.Partition, keys, origin)
 }
 
-// settle waits for the entry, and calls then once it is committed or the term is over, even if ctx ends first.
-func (l *leader) settle(ctx context.Context, entry *host.Entry, then func()) error {
+// awaitEntry calls then once the entry is committed or the term is over, even if ctx ends first.
+func (l *leader) awaitEntry(ctx context.Context, entry *host.Entry, then func()) error {
 	err := entry.Wait(ctx)
 	if err == nil {
 		then()

@@ -38,7 +38,7 @@ func (l *leader) servePrepare(ctx context.Context, request *partRequest) (*verdi
 	if err != nil {
 		return judge(err)
 	}
-	return judge(l.settle(ctx, entry, func() { l.inquireAfter(inquiryDelay, request.ID) }))
+	return judge(l.awaitEntry(ctx, entry, func() { l.inquireAfter(inquiryDelay, request.ID) }))
 }
 
 func (l *leader) prepare(ctx context.Context, request *partRequest) (*host.Entry, error) {
@@ -114,7 +114,7 @@ func (l *leader) serveFinish(ctx context.Context, o *outcome) (*wire.Empty, erro
 		return nil, err
 	}
 	// The changes count from the decision on, so the keys stay locked until reads can see them.
-	return nil, l.settle(ctx, entry, func() {
+	return nil, l.awaitEntry(ctx, entry, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.prepared[o.ID] == h {

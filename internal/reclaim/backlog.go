@@ -16,18 +16,18 @@ import (
 const (
 	// maxBacklog bounds the keys that one backlog remembers. The rest wait in the store.
 	maxBacklog = 1 << 18
-	// rescanEvery bounds how long a row can go unnoticed, whatever the Watch missed.
+	// rescanEvery bounds how long a row can go unnoticed, whatever the Lookout missed.
 	rescanEvery = 5 * time.Minute
 )
 
-// A Watch tells a leader of new work as it is stored.
+// A Lookout tells a leader of new work as it is stored.
 //
 // The lists of work are tables whose rows live for a second or two. Each row
 // leaves a tombstone that lives far longer, so to poll such a table is to step
 // over millions of them to find a few rows. Instead the leader scans it once when
 // its term begins, and from then on overhears the keys that pass the store's Gate.
 // What it overhears is a hint: the row is read before anything is done about it.
-type Watch struct {
+type Lookout struct {
 	next store.Gate
 
 	mu       sync.Mutex
@@ -39,8 +39,8 @@ type list struct {
 	table     schema.Table
 }
 
-// NewWatch returns a Gate for the store, which passes every change on to next, if there is one.
-func NewWatch(next store.Gate) *Watch { return &Watch{next: next, backlogs: map[list]*backlog{}} }
+// NewLookout returns a Gate for the store, which passes every change on to next, if there is one.
+func NewLookout(next store.Gate) *Lookout { return &Lookout{next: next, backlogs: map[list]*backlog{}} }
 
 // striking labels transactions that only remove rows from the table, which is no news. No epoch has such a number.
 func striking(ctx context.Context, table schema.Table) context.Context {
@@ -48,10 +48,10 @@ func striking(ctx context.Context, table schema.Table) context.Context {
 }
 
 // Enter implements store.Gate.
-func (w *Watch) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, origin uint64) (leave func(), err error) {
+func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, origin uint64) (leave func(), err error) {
 	leave = func() {}
-	if w.next != nil {
-		if leave, err = w.next.Enter(ctx, p, keys, origin); err != nil {
+	if l.next != nil {
+		if leave, err = l.next.Enter(ctx, p, keys, origin); err != nil {
 			return nil, err
 		}
 	}
@@ -70,31 +70,31 @@ func (w *Watch) Enter(ctx context.Context, p paddock.Partition, keys []store.Key
 	leaveNext := leave
 	return func() {
 		leaveNext()
-		w.note(p, news)
+		l.note(p, news)
 	}, nil
 }
 
-func (w *Watch) note(p paddock.Partition, keys []store.Key) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+func (l *Lookout) note(p paddock.Partition, keys []store.Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, k := range keys {
-		if b := w.backlogs[list{p, schema.TableOf(k)}]; b != nil {
+		if b := l.backlogs[list{p, schema.TableOf(k)}]; b != nil {
 			b.add(k)
 		}
 	}
 }
 
 // follow returns the backlog of a table, for one term of leadership.
-func (w *Watch) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
+func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
 	b := &backlog{store: s, rows: table.In(p), keys: map[store.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.backlogs[list{p, table}] = b
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backlogs[list{p, table}] = b
 	context.AfterFunc(term, func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if w.backlogs[list{p, table}] == b {
-			delete(w.backlogs, list{p, table})
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.backlogs[list{p, table}] == b {
+			delete(l.backlogs, list{p, table})
 		}
 	})
 	return b
