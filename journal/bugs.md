@@ -499,6 +499,11 @@ Servers and mounts are open to the same race, but only until the next of their s
 | While a lost server had the only sound copy of one piece, 1,128 sound pieces were read again in a minute. | Every pass began the arena's proof afresh. | A proof begins with the piece on which it last failed. |
 | A server that lost its lead and won it back could hand it over at once, while it was waiting out a dead reader. | The time at which it began to put off the hand-over outlived the term. | The end of a term clears it. |
 
+## One damaged record stopped all healing
+
+Found by reading. The healer's scan gave up at an arena's record that did not decode, before any work was done. So no copy of any arena was rebuilt
+until an operator had run fsck, and `status` counted no arena as at risk. The scan now goes on, and takes such a record to list every server.
+
 ## A damaged journal brought back a copy that had been dropped
 
 Found by the audit (`--faults upkeep`, seed 26010). A block server was drained and put back, and later its journal rotted. Replay stopped at the damage, as it must, and we had thought the result no worse than an older disk.

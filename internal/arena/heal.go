@@ -67,6 +67,8 @@ type pass struct {
 	// tasks are the arenas whose copies need work. Those that have missed a server are in offers if it is back, or else in proofs.
 	tasks, offers, proofs []task
 	scanTime              time.Duration
+	// damaged names an arena whose record does not decode, if there is one.
+	damaged error
 	// unmerged has the servers that failed to catch up on some arena. It is guarded by the term's lock.
 	unmerged map[string]bool
 	// silentPartition is the error of a check that waited for a partition in vain.
@@ -122,7 +124,7 @@ func (p *pass) run() error {
 	if err := p.plan(); err != nil {
 		return err
 	}
-	errs := []error{p.work(p.tasks, p.restore), p.makeUpAll(p.offers)}
+	errs := []error{p.damaged, p.work(p.tasks, p.restore), p.makeUpAll(p.offers)}
 	errs = append(errs, inParallel(p.began, func(_ int, m member) error { return p.conclude(m) })...)
 	err := errors.Join(errs...)
 	if err == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block/memdisk"
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 func (f *farm) setState(name string, state schema.ServerState) error {
@@ -297,5 +298,30 @@ func TestADiscardDuringAMoveReachesTheNewCopy(t *testing.T) {
 		if got := f.status().UsedBytes; got != 2*3*schema.MaxPieceBytes {
 			f.Errorf("%d bytes are used", got)
 		}
+	})
+}
+
+func TestOneDamagedRecordStopsNoOtherArenasRebuild(t *testing.T) {
+	inFarm(t, 3, 2, func(f *farm) {
+		m := f.mount("mount")
+		damaged := m.take("block3")
+		m.write(m.take("block3"), noise(20_000))
+		sound := f.record(damaged.Arena)
+		put := func(value []byte) {
+			f.expect(f.store.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+				tx.Put(schema.ArenaKey(damaged.Arena), value)
+				return nil
+			}), nil)
+		}
+		put([]byte("garbage"))
+		f.kill("block1")
+		must(f, arena.SetState, arena.SetStateRequest{Name: "block1", State: schema.Removing})
+		f.await("the other arena is rebuilt", func() bool { return len(f.whereIs(f.pieces[0])) == 2 })
+		time.Sleep(time.Minute)
+		if s := f.server("block1"); s.Drained || !s.CatchingUp || f.status().HeldUp == "" {
+			f.Errorf("the damaged record may list block1, yet the status is %+v", f.status())
+		}
+		put(schema.Encode(sound))
+		f.await("block1 is forgotten", func() bool { return f.server("block1").Name == "" })
 	})
 }

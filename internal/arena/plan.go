@@ -1,7 +1,7 @@
 package arena
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,16 +29,13 @@ func (p *pass) plan() error {
 		}
 	}
 	scanBegan, atRisk := time.Now(), 0
-	var damaged error
 	err := p.scan(p.ctx, schema.Arenas, func(k store.Key, value []byte) {
-		var record schema.Arena
-		if err := schema.Decode(value, &record); err != nil {
-			damaged = err
-		} else if p.planArena(schema.Number[paddock.ArenaID](k, 0), &record, fleet) {
+		id, record := schema.Number[paddock.ArenaID](k, 0), schema.Decoded[schema.Arena](value)
+		if record == nil && p.planDamaged(id) || record != nil && p.planArena(id, record, fleet) {
 			atRisk++
 		}
 	})
-	if p.scanTime, err = time.Since(scanBegan), cmp.Or(damaged, err); err == nil {
+	if p.scanTime = time.Since(scanBegan); err == nil {
 		p.publishPlan(atRisk)
 	}
 	return err
@@ -61,6 +58,17 @@ func (p *pass) planArena(id paddock.ArenaID, record *schema.Arena, fleet map[str
 		p.offers = append(p.offers, task{id, atRisk})
 	} else if missing {
 		p.proofs = append(p.proofs, task{id, atRisk})
+	}
+	return atRisk
+}
+
+// planDamaged leaves a record that does not decode for fsck. It might list any server, so none
+// can be called caught up or empty. The other arenas are healed all the same.
+func (p *pass) planDamaged(id paddock.ArenaID) (atRisk bool) {
+	p.damaged = fmt.Errorf(`arena %d has a record that needs "paddock fsck --repair": %w`, id, paddock.ErrCorrupt)
+	for _, m := range p.began {
+		p.listed[m.name]++
+		p.unmerged[m.name], atRisk = true, atRisk || !m.whole()
 	}
 	return atRisk
 }
