@@ -2,6 +2,7 @@ package block
 
 import (
 	"crypto/rand"
+	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
@@ -123,6 +124,62 @@ func discardLater(written map[*stream][]ArenaRanges, after time.Duration) {
 	for server := range servers {
 		server.syncLog()
 	}
+}
+
+// A slowSyncing disk takes that much longer over each sync.
+type slowSyncing struct {
+	*File
+	by time.Duration
+}
+
+func (d slowSyncing) Sync() error {
+	time.Sleep(d.by)
+	return d.File.Sync()
+}
+
+// BenchmarkSurvivors gives one server its share of a farm's peak, and keeps one piece in twenty.
+// Few cells then die whole, so room comes back only as fast as holes are punched.
+func BenchmarkSurvivors(b *testing.B) {
+	for _, by := range []time.Duration{0, 2 * time.Millisecond} {
+		b.Run(fmt.Sprint("syncs+", by), func(b *testing.B) { survive(b, slowSyncing{openTestFile(b, b.TempDir()), by}) })
+	}
+}
+
+func survive(b *testing.B, disk slowSyncing) {
+	const perSecond, life, seconds = 4400, 3 * time.Second, 25
+	server := openTestVolume(b, disk)
+	streams, random := streamsOn([]*volume{server}, 90), mathrand.New(mathrand.NewPCG(1, 1))
+	waits := make([]time.Duration, perSecond*seconds)
+	var running sync.WaitGroup
+	doomed := map[*stream][]ArenaRanges{}
+	began := time.Now()
+	for i := range waits {
+		due := began.Add(time.Duration(i) * time.Second / perSecond)
+		time.Sleep(time.Until(due))
+		s, length := &streams[random.IntN(len(streams))], 1+random.IntN(60_000)
+		arena, r := s.reserve(length)
+		if random.IntN(20) > 0 {
+			doomed[s] = append(doomed[s], ArenaRanges{arena, []Range{{r.From, s.next}}})
+		}
+		running.Go(func() {
+			if err := server.append(arena, r, benchData[:length:length]); err != nil {
+				b.Error(err)
+			}
+			waits[i] = time.Since(due)
+		})
+		if old := doomed; (i+1)%(perSecond/4) == 0 {
+			doomed = map[*stream][]ArenaRanges{}
+			running.Go(func() { discardLater(old, life) })
+		}
+	}
+	var stat syscall.Stat_t
+	syscall.Fstat(int(disk.file.Fd()), &stat)
+	b.ReportMetric(float64(stat.Blocks*512)/float64(server.describe().UsedBytes), "taken/held")
+	running.Wait()
+	slices.Sort(waits)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "p99-ms")
 }
 
 // BenchmarkFrames writes whole pieces as fast as they go.
