@@ -23,8 +23,12 @@ const (
 
 	upkeepPause   = 250 * time.Millisecond
 	chunksPerTrim = 4
-	// A busy server rests this many times as long as a trim took.
-	trimRest = 3
+	// cellsPerTrim share a sync. With one each, a busy server would fill faster than it was trimmed.
+	cellsPerTrim = 64
+	// A busy server rests this many times as long as a trim took. It rests
+	// less once the dead bytes that wait are more than a share of its free room.
+	trimRest, hurriedRest = 3, 1
+	hurriedShare          = 8
 )
 
 type arenaCell struct {
@@ -45,13 +49,13 @@ type raggedCell struct {
 	deadBytes uint64 // no less than a trim would give back
 }
 
-func (q *raggedCells) add(c arenaCell, deadBytes uint64) {
+func (q *raggedCells) add(c arenaCell, deadBytes uint64, since time.Time) {
 	if q.cells == nil {
 		q.cells = map[arenaCell]raggedCell{}
 	}
 	ragged, queued := q.cells[c]
 	if !queued {
-		q.queue, ragged.since = append(q.queue, c), time.Now()
+		q.queue, ragged.since = append(q.queue, c), since
 	}
 	q.cells[c] = raggedCell{ragged.since, ragged.deadBytes + deadBytes}
 	q.deadBytes += deadBytes
@@ -87,7 +91,7 @@ func (v *volume) tidy(arena paddock.ArenaID, h *holding, r Range) {
 
 func (v *volume) trimLater(c arenaCell, deadBytes uint64) {
 	if v.disk.Sparse() {
-		v.ragged.add(c, deadBytes)
+		v.ragged.add(c, deadBytes, time.Now())
 		v.upkeepWanted.Ring()
 	}
 }
@@ -115,30 +119,27 @@ func (v *volume) upkeepLoop() {
 // upkeep does all that is due, and reports whether more will be.
 func (v *volume) upkeep() (waiting bool, err error) {
 	for err = v.yieldWithheld(); err == nil && v.life.Err() == nil; {
-		began := time.Now()
-		warmBy, raggedBy := began, began
+		now := time.Now()
+		warmBy, raggedBy, rest := now, now, 0
 		v.mu.Lock()
-		busy := began.Sub(v.writtenAt) < idleTime && v.diskFree > scantBytes
-		if busy {
-			warmBy, raggedBy = began.Add(-warmTime), began.Add(-v.raggedPatience())
+		if busy := now.Sub(v.writtenAt) < idleTime && v.diskFree > scantBytes; busy {
+			warmBy, raggedBy, rest = now.Add(-warmTime), now.Add(-v.raggedPatience()), v.rest()
 		}
 		rewrite := v.rewriteDue()
 		runs := v.pool.takeStale(warmBy, chunksPerTrim)
-		c, ragged := v.takeRagged(raggedBy)
+		ragged := v.takeRagged(raggedBy)
 		waiting = len(v.pool.warm)+len(v.ragged.queue)+v.drops > 0
 		v.mu.Unlock()
 
 		if rewrite && errors.Is(v.copyHead(), syscall.ENOSPC) { // any other failure is left for the rewrite to find
 			rewrite, waiting = false, true
 		}
-		if !rewrite && !ragged && len(runs) == 0 {
+		if !rewrite && len(ragged)+len(runs) == 0 {
 			return waiting, nil
 		}
-		if err = v.cool(runs); err == nil && ragged {
-			err = v.trimCell(c)
-		}
-		if busy {
-			time.Sleep(trimRest * time.Since(began))
+		err = rested(rest, func() error { return v.cool(runs) })
+		if err == nil && len(ragged) > 0 {
+			err = v.trimCells(ragged, rest)
 		}
 		if err == nil && rewrite {
 			err = v.rewriteJournal()
@@ -147,16 +148,33 @@ func (v *volume) upkeep() (waiting bool, err error) {
 	return false, err
 }
 
+// rested runs trim, and then lets writers have the file to themselves for rest times as long.
+func rested(rest int, trim func() error) error {
+	began := time.Now()
+	err := trim()
+	time.Sleep(time.Duration(rest) * time.Since(began))
+	return err
+}
+
+func (v *volume) rest() int {
+	if v.ragged.deadBytes > v.diskFree/hurriedShare {
+		return hurriedRest
+	}
+	return trimRest
+}
+
 // takeRagged passes over the cells that have filled or died since they were queued.
-func (v *volume) takeRagged(by time.Time) (c arenaCell, ok bool) {
-	for {
-		if c, ok = v.ragged.takeStale(by); !ok {
-			return c, false
+func (v *volume) takeRagged(by time.Time) (cells []arenaCell) {
+	for len(cells) < cellsPerTrim {
+		c, ok := v.ragged.takeStale(by)
+		if !ok {
+			break
 		}
 		if h := v.holdings[c.arena]; h != nil && h.chunkOf(c.cell) != 0 && len(h.emptyPages(c.cell)) > 0 {
-			return c, true
+			cells = append(cells, c)
 		}
 	}
+	return cells
 }
 
 func (v *volume) raggedPatience() time.Duration {
@@ -186,34 +204,52 @@ func (v *volume) trimChunks(numbers Range) error {
 	return v.disk.Trim(chunk(numbers.From).offset(), int64(numbers.Length())*chunkBytes)
 }
 
-// trimCell gives back every page of the cell in which no byte is held.
-func (v *volume) trimCell(c arenaCell) error {
-	v.mu.Lock()
-	if h := v.holdings[c.arena]; h == nil || h.chunkOf(c.cell) == 0 {
-		v.mu.Unlock()
-		return nil
+// trimCells trims cells that have been taken from the queue. Their discards are made
+// durable first, or a crash could leave zeros where the journal says that bytes are held.
+func (v *volume) trimCells(cells []arenaCell, rest int) error {
+	if err := v.syncLog(); err != nil {
+		return err
 	}
-	h := v.claim(c.arena, c.cell.bytes())
-	var spans []span
-	for _, pages := range h.emptyPages(c.cell) {
-		if h.chunkOf(c.cell) != 0 {
-			spans = h.locate(spans, pages)
+	for _, c := range cells {
+		if err := rested(rest, func() error { return v.trimCell(c) }); err != nil {
+			return err
 		}
 	}
-	v.mu.Unlock()
+	return v.syncLog() // for the chunks that emptied while they were claimed
+}
 
-	err := v.syncLog() // or a crash could leave zeros where the journal says that bytes are held
+// trimCell gives back every page of the cell in which no byte is held.
+func (v *volume) trimCell(c arenaCell) (err error) {
+	h, spans := v.claimEmptyPages(c)
+	if h == nil {
+		return nil
+	}
 	for _, s := range spans {
 		if err == nil {
 			err = v.disk.Trim(s.offset, s.length)
 		}
 	}
-
 	v.mu.Lock()
+	defer v.mu.Unlock()
 	v.release(c.arena, h, c.cell.bytes())
-	v.mu.Unlock()
-	if err != nil {
-		return err
+	return err
+}
+
+// claimEmptyPages claims nothing if the cell is in the queue again, since its latest discards may not be
+// durable. One that is being written goes back there, since to wait for it would hold up all the rest.
+func (v *volume) claimEmptyPages(c arenaCell) (_ *holding, spans []span) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	h := v.holdings[c.arena]
+	if _, queued := v.ragged.cells[c]; queued || h == nil || h.chunkOf(c.cell) == 0 {
+		return nil, nil
 	}
-	return v.syncLog()
+	if h.claimed.overlaps(c.cell.bytes()) {
+		v.ragged.add(c, 0, time.Now().Add(upkeepPause))
+		return nil, nil
+	}
+	for _, pages := range h.emptyPages(c.cell) {
+		spans = h.locate(spans, pages)
+	}
+	return v.claim(c.arena, c.cell.bytes()), spans
 }
