@@ -1,7 +1,9 @@
 package paddock
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"syscall"
 )
 
@@ -60,6 +62,9 @@ func (c Code) Error() string {
 func Transient(err error) bool {
 	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotLeader) || errors.Is(err, ErrBusy)
 }
+
+// Interrupted is the error of a call or a wait that ctx ended. Its outcome is unknown.
+func Interrupted(ctx context.Context) error { return fmt.Errorf("%w: %v", ErrUnavailable, ctx.Err()) }
 
 // Errno returns what an application should be told: the POSIX error inside err, or else EIO.
 func Errno(err error) syscall.Errno {

@@ -115,7 +115,7 @@ func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {
 		err = x.sift(ctx)
 	}
 	if ctx.Err() != nil {
-		return nil, fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err()) // servers may only have seemed silent
+		return nil, paddock.Interrupted(ctx) // servers may only have seemed silent
 	}
 	return &x.reply, err
 }

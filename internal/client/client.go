@@ -164,5 +164,5 @@ func gaveUp(ctx context.Context) error {
 	if cause := context.Cause(ctx); errors.Is(cause, paddock.ErrFenced) {
 		return cause
 	}
-	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+	return paddock.Interrupted(ctx)
 }

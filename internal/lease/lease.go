@@ -184,7 +184,7 @@ func (l *Lease) Change(ctx context.Context, p paddock.Partition, id *api.CallID,
 	select {
 	case l.turns <- struct{}{}:
 	case <-ctx.Done():
-		return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+		return paddock.Interrupted(ctx)
 	}
 	id.Slot, id.Sequence = l.takeSlot()
 	defer l.returnSlot(id.Slot)

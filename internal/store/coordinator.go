@@ -166,7 +166,7 @@ func (l *leader) serveInquire(ctx context.Context, id *txID) (*outcome, error) {
 		select {
 		case <-a.settled:
 		case <-ctx.Done():
-			return nil, interrupted(ctx)
+			return nil, paddock.Interrupted(ctx)
 		}
 	}
 	if err := l.term.CatchUp(ctx); err != nil {

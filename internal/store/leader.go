@@ -105,7 +105,7 @@ func (l *leader) outwait(ctx context.Context, o obstacle) error {
 	if l.ctx.Err() != nil {
 		return paddock.ErrNotLeader
 	} else if ctx.Err() != nil {
-		return interrupted(ctx)
+		return paddock.Interrupted(ctx)
 	}
 	return nil
 }
@@ -170,7 +170,7 @@ func (l *leader) awaitEntry(ctx context.Context, entry *host.Entry, then func())
 // admit puts the part's changes in the log, along with some of the store's own, if its compares hold.
 func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writes) (*host.Entry, obstacle, error) {
 	if l.term.Throttle(ctx); ctx.Err() != nil {
-		return nil, obstacle{}, interrupted(ctx)
+		return nil, obstacle{}, paddock.Interrupted(ctx)
 	}
 	if err := l.lockWithCounters(p.Changes); err != nil {
 		return nil, obstacle{}, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -43,7 +44,7 @@ func (l *leader) servePrepare(ctx context.Context, request *partRequest) (*verdi
 
 func (l *leader) prepare(ctx context.Context, request *partRequest) (*host.Entry, error) {
 	if l.term.Throttle(ctx); ctx.Err() != nil {
-		return nil, interrupted(ctx)
+		return nil, paddock.Interrupted(ctx)
 	}
 	record := host.Writes(nil).Append(string(request.ID.key(l.term.Partition, preparedTable)), encode(&request.Part))
 	l.mu.Lock()

@@ -39,7 +39,7 @@ func (s *Store) run(ctx context.Context, home paddock.Partition, fn func(Tx) err
 	defer t.close()
 	for attempt := 1; ; attempt++ {
 		if ctx.Err() != nil {
-			return interrupted(ctx)
+			return paddock.Interrupted(ctx)
 		}
 		if err := t.attempt(fn, mayChange); err != errConflict {
 			return err
@@ -56,10 +56,6 @@ func (s *Store) check(p paddock.Partition) error {
 		return fmt.Errorf("there is no partition %d: %w", p, syscall.EINVAL)
 	}
 	return nil
-}
-
-func interrupted(ctx context.Context) error {
-	return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
 }
 
 func (s *Store) newTicket() ticket { return ticket{time.Now().UnixNano(), s.nonce.Add(1)} }

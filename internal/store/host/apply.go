@@ -33,8 +33,8 @@ type applyJob struct {
 	truncate position
 }
 
-// handOver confirms committed entries to their writers, and gives them to the applier.
-func (g *group) handOver(m *pb.Message) {
+// queueApply confirms committed entries to their writers, and gives them to the applier.
+func (g *group) queueApply(m *pb.Message) {
 	job := applyJob{entries: m.GetEntries(), term: g.term, responses: m.GetResponses()}
 	// A term cannot begin, nor the members change again, until the state has caught up.
 	awaited := g.leading && g.term == nil

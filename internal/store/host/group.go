@@ -121,13 +121,13 @@ func (g *group) propose() {
 func (g *group) carryOut() {
 	for g.stirred && g.raw.HasReady() {
 		ready := g.raw.Ready()
-		voted := g.noteStanding(ready)
+		voted := g.noteRole(ready)
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case pb.MsgStorageAppend:
 				g.queueWrite(m, voted)
 			case pb.MsgStorageApply:
-				g.handOver(m)
+				g.queueApply(m)
 			case pb.MsgSnap:
 				g.sendSnapshot(m.GetTo())
 			case pb.MsgApp:
@@ -144,8 +144,8 @@ func (g *group) carryOut() {
 	g.stirred, g.asked = false, false
 }
 
-// noteStanding follows changes of term and role, and reports whether the term or the vote changed.
-func (g *group) noteStanding(ready raft.Ready) (voted bool) {
+// noteRole follows changes of term and role, and reports whether the term or the vote changed.
+func (g *group) noteRole(ready raft.Ready) (voted bool) {
 	if !raft.IsEmptyHardState(ready.HardState) {
 		was, now := g.log.hard, hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
 		g.log.hard, voted = now, now.term != was.term || now.vote != was.vote

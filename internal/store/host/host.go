@@ -8,6 +8,12 @@
 // One more writes the logs of all groups, so they share their syncs. Each group
 // has an applier, which copies committed writes into the state at its leisure.
 // Whatever the groups have to say to a peer in one turn of the loop leaves in one envelope.
+//
+//	a write       term.go, group.go, writer.go, apply.go
+//	a read        confirm.go
+//	an election   peers.go, election.go
+//	a move        roster.go, steer.go, snapshot.go, slot.go
+//	an old disk   mark.go, salvage.go
 package host
 
 import (

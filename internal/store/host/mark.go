@@ -172,7 +172,7 @@ func (n *node) start(replicas []uint64) {
 	n.started, n.announce = true, true
 	for p, replica := range replicas {
 		if n.slots[p].replica = replica; replica != 0 {
-			n.rebuild(paddock.Partition(p), func() error { return nil })
+			n.reopen(paddock.Partition(p), func() error { return nil })
 		}
 	}
 }

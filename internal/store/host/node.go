@@ -208,7 +208,7 @@ func (n *node) tick() {
 			slot.group.tick()
 		}
 		slot.cramped.Store(n.isCramped(p))
-		if n.started && !slot.rebuilding {
+		if n.started && !slot.reopening {
 			n.followRoster(p)
 		}
 	}

@@ -24,7 +24,7 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 				return nil
 			}
 			self, replica := n.self, n.self.newReplica(n.random)
-			return n.rebuild(p, func() (err error) { found, err = n.salvage(p, self, replica); return err })
+			return n.reopen(p, func() (err error) { found, err = n.salvage(p, self, replica); return err })
 		})
 		if done != nil {
 			_, err = await(ctx, n, done)

@@ -23,12 +23,12 @@ type slot struct {
 
 	// The rest belongs to the loop.
 
-	// replica is the ID of this server's replica, or zero. Its group is nil while it is rebuilding.
-	replica    uint64
-	group      *group
-	rebuilding bool
-	claim      claim
-	claimedAt  tick
+	// replica is the ID of this server's replica, or zero. Its group is nil while it is reopening.
+	replica   uint64
+	group     *group
+	reopening bool
+	claim     claim
+	claimedAt tick
 }
 
 type sighting struct{ replica, term uint64 }
@@ -43,14 +43,14 @@ func (s *slot) stopGroup() *group {
 	return g
 }
 
-// rebuild stops the slot's group, lets change do what it likes to the disk, and
+// reopen stops the slot's group, lets change do what it likes to the disk, and
 // starts whatever replica the disk then holds. Every change that Raft's log does
 // not make comes this way, so to Raft it looks like a restart, and whatever a crash
 // in the middle leaves behind is met by the same code.
-func (n *node) rebuild(p paddock.Partition, change func() error) (done <-chan struct{}) {
+func (n *node) reopen(p paddock.Partition, change func() error) (done <-chan struct{}) {
 	slot, finished := &n.slots[p], make(chan struct{})
 	old := slot.stopGroup()
-	slot.rebuilding = true
+	slot.reopening = true
 	self := n.self
 	n.work(func() error {
 		if old != nil {
@@ -107,14 +107,14 @@ func (n *node) followRoster(p paddock.Partition) {
 	slot, belongs := &n.slots[p], n.roster.places(p, n.self)
 	if slot.replica == 0 && belongs {
 		replica := n.self.newReplica(n.random)
-		n.rebuild(p, func() error { return n.assign(p, replica) })
+		n.reopen(p, func() error { return n.assign(p, replica) })
 	}
 	if slot.replica == 0 || belongs {
 		return
 	}
 	if leader := n.leaderOf(p); leader != nil && !leader.Members.has(slot.replica) && leader.Members.Index >= slot.group.members().Index {
 		placeholder := n.self.newReplica(n.random)
-		n.rebuild(p, func() error { return n.destroy(p, placeholder) })
+		n.reopen(p, func() error { return n.destroy(p, placeholder) })
 	}
 }
 
@@ -146,7 +146,7 @@ func (n *node) destroy(p paddock.Partition, placeholder uint64) error {
 
 func (n *node) startGroup(p paddock.Partition, log *raftLog) {
 	slot := &n.slots[p]
-	slot.rebuilding, slot.replica = false, 0
+	slot.reopening, slot.replica = false, 0
 	if log == nil {
 		return
 	}

@@ -193,14 +193,14 @@ func (a *arrival) add(c *chunk) error {
 
 func (n *node) install(ctx context.Context, c *chunk, slot *slot) error {
 	staging := slot.arrival.staging
-	// Once the loop has begun, the staging is the rebuild's, whatever becomes of this call.
+	// Once the loop has begun, the staging is reopen's, whatever becomes of this call.
 	done, err := ask(context.WithoutCancel(ctx), n, func() <-chan struct{} {
 		if !n.wants(c) {
 			return nil
 		}
 		slot.arrival.stopWatching()
 		slot.arrival = nil
-		return n.rebuild(c.Partition, func() error {
+		return n.reopen(c.Partition, func() error {
 			defer staging.Close()
 			if err := staging.Commit(); err != nil {
 				return err

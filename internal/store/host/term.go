@@ -73,7 +73,7 @@ func (e *Entry) Wait(ctx context.Context) error {
 	case <-e.done:
 		return e.err
 	case <-ctx.Done():
-		return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+		return paddock.Interrupted(ctx)
 	}
 }
 
@@ -104,7 +104,7 @@ func (t *Term) CatchUp(ctx context.Context) error {
 		case <-t.ctx.Done():
 			return paddock.ErrNotLeader
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %v", paddock.ErrUnavailable, ctx.Err())
+			return paddock.Interrupted(ctx)
 		}
 	}
 }
