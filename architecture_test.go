@@ -1,0 +1,74 @@
+package paddock_test
+
+import (
+	"go/build"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func architecture(t *testing.T) string {
+	text, err := os.ReadFile("ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// listedPackages returns the directories under internal that the architecture lists, in its order.
+func listedPackages(t *testing.T) (dirs []string) {
+	var parent string
+	for _, line := range regexp.MustCompile(`(?m)^ {8}(  )?(\w+)/ `).FindAllStringSubmatch(architecture(t), -1) {
+		if nested := line[1] != ""; nested {
+			dirs = append(dirs, path.Join(parent, line[2]))
+		} else {
+			parent = path.Join("internal", line[2])
+			dirs = append(dirs, parent)
+		}
+	}
+	return dirs
+}
+
+func TestImportsPointDownTheArchitecturesList(t *testing.T) {
+	listed := listedPackages(t)
+	for rank, dir := range listed {
+		p, err := build.ImportDir(dir, 0)
+		if err != nil {
+			t.Errorf("%s is listed: %v", dir, err)
+			continue
+		}
+		for _, name := range p.Imports {
+			imported, ours := strings.CutPrefix(name, "github.com/paddockfs/paddock/")
+			if ours && slices.Index(listed, imported) < rank && p.Name != "storetest" {
+				t.Errorf("%s imports %s, which is not listed below it", dir, imported)
+			}
+		}
+	}
+}
+
+func TestArchitectureListsEveryPackage(t *testing.T) {
+	listed := listedPackages(t)
+	err := filepath.WalkDir("internal", func(file string, _ fs.DirEntry, err error) error {
+		if path.Ext(file) == ".go" && !slices.Contains(listed, path.Dir(file)) {
+			t.Errorf("%s is not listed", path.Dir(file))
+			return fs.SkipDir
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestArchitectureNamesOnlyFilesThatExist(t *testing.T) {
+	for _, named := range regexp.MustCompile("`([a-z/]+\\.go)`").FindAllStringSubmatch(architecture(t), -1) {
+		if _, err := os.Stat(path.Join("internal", named[1])); err != nil {
+			t.Error(err)
+		}
+	}
+}
