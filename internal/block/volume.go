@@ -188,10 +188,16 @@ func (v *volume) failure() error {
 // minDiskBytes leaves a little for data beside the label and the journal's reserve.
 const minDiskBytes = 16 * chunkBytes
 
+// One chunk in discardShare is left for the journal. A chunk's pages may die one by one, and
+// their records, with those of a rewrite, take up to an eightieth of it before it is free.
+const discardShare = 64
+
 // freeBytes returns how much more data may be written. Enough is kept back for the
 // journal to grow and be rewritten, so that a full disk can still record discards.
 func (v *volume) freeBytes() uint64 {
-	free := v.room()
+	chunks := v.pool.count()
+	chunks -= min(chunks, uint64(v.disk.Size())/chunkBytes/discardShare)
+	free := min(v.room(), chunks*chunkBytes)
 	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes)
 	free = min(free, v.limit-min(v.limit, v.heldBytes))
 	return free - min(free, v.writingBytes)

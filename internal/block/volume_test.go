@@ -347,3 +347,33 @@ func TestNoRewriteBeginsThatAFullDeviceHasNoRoomFor(t *testing.T) {
 		})
 	}
 }
+
+type largeDevice struct{ device }
+
+func (largeDevice) Size() int64 { return 4 << 30 }
+
+// The pieces make one range while they live, so the journal is short. No chunk is free until nearly all are dead.
+func TestAFullDeviceCanDiscardEveryPageInAnyOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, zeros := largeDevice{device{memdisk.New(4 << 30)}}, make([]byte, chunkBytes)
+		v := openTestVolume(t, disk)
+		var pieces []placed
+		for at := uint64(0); v.append(paddock.ArenaID(at/ArenaBytes), rangeAt(at%ArenaBytes, chunkBytes), zeros) == nil; {
+			for range chunkBytes / pageBytes {
+				pieces = append(pieces, placed{paddock.ArenaID(at / ArenaBytes), rangeAt(at%ArenaBytes, pageBytes)})
+				at += pageBytes
+			}
+		}
+		if used := v.describe().UsedBytes; used < uint64(disk.Size())/100*98 {
+			t.Errorf("it is full with %d MiB", used>>20)
+		}
+		for done, i := range rand.New(rand.NewPCG(1, 0)).Perm(len(pieces)) {
+			if v.bury(pieces[i].arena, []Range{pieces[i].bytes}); done%1000 == 0 {
+				if err := v.sync(); err != nil {
+					t.Fatalf("after %d of %d discards: %v", done, len(pieces), err)
+				}
+				time.Sleep(upkeepPause)
+			}
+		}
+	})
+}
