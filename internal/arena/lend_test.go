@@ -149,6 +149,21 @@ func TestDeletedSparesAreNeitherLentNorWaitedFor(t *testing.T) {
 	})
 }
 
+func TestASpareOnAnAvoidedServerIsLentOnlyIfThereIsNoOther(t *testing.T) {
+	for servers, wantSpare := range map[int]bool{2: true, 3: false} {
+		inFarm(t, servers, 2, func(f *farm) {
+			m := f.mount("mount1")
+			first := m.fill(1)[0]
+			m.seal(first)
+			f.awaitNoOwner(first.Arena)
+			time.Sleep(time.Second)
+			if next := m.take(first.Addrs[0]); (next.Arena == first.Arena) != wantSpare {
+				f.Errorf("of %d servers, one that avoids %s got %+v after %+v", servers, first.Addrs[0], next, first)
+			}
+		})
+	}
+}
+
 func TestOnlyAnEpochsHolderMayUseItsArenas(t *testing.T) {
 	inFarm(t, 2, 2, func(f *farm) {
 		owner, other := f.mount("mount1"), f.mount("mount2")

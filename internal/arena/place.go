@@ -61,6 +61,13 @@ func (t *term) findSite(avoid []string) (site, error) {
 	arena, servers := t.takeSpare(avoid)
 	if arena == 0 {
 		servers = t.choose(t.Copies, avoid, member.writable)
+		// A server may be avoided for good. If it is needed all the same, each tenure must not make a new arena.
+		for _, m := range servers {
+			avoid = without(avoid, m.record.Addr)
+		}
+		if spare, holders := t.takeSpare(avoid); spare != 0 {
+			arena, servers = spare, holders
+		}
 	}
 	if len(servers) < t.Copies {
 		if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
