@@ -111,17 +111,22 @@ func (f *fault) rot() {
 }
 
 func (f *fault) checkSound() error {
+	_, err := f.scrubWhole()
+	return err
+}
+
+// scrubWhole fails unless the cluster is whole, and a pass of the scrubber then sees all of it and finds nothing.
+func (f *fault) scrubWhole() (found check.Report, _ error) {
 	if err := f.checkWhole(f.ctx); err != nil {
-		return err
+		return found, err
 	}
-	var found check.Report
 	if _, err := f.tool(f.ctx, healTimeout, &found, "scrub", "--once"); err != nil {
-		return err
+		return found, err
 	}
 	if found.Problems > 0 || len(found.Unexamined) > 0 {
-		return fmt.Errorf("the scrubber could not examine %v, and found %s", found.Unexamined, describe(&found))
+		return found, fmt.Errorf("the scrubber could not examine %v, and found %s", found.Unexamined, describe(&found))
 	}
-	return nil
+	return found, nil
 }
 
 func onlyBadCopies(found *check.Report) bool { return found.Kinds[check.BadCopy] == found.Problems }

@@ -38,6 +38,7 @@ func kinds() []kind {
 		{name: "replace", weight: 1, inject: (*fault).replace, lacks: lacksSpare, costly: true},
 		{name: "damage", weight: 1, inject: (*fault).damage, lacks: lacksRedundancy, costly: true},
 		{name: "rot", weight: 1, inject: (*fault).rot, lacks: lacksRedundancy, costly: true},
+		{name: "rot-journal", weight: 1, inject: (*fault).rotJournal, lacks: lacksSpareBlockServer, costly: true},
 		{name: "empty-disk", weight: 2, inject: (*fault).emptyDisk, lacks: lacksRedundancy, costly: true},
 		{name: "older-disk", weight: 2, inject: (*fault).olderDisk, lacks: lacksRedundancy, costly: true},
 		{name: "amnesia", weight: 1, inject: (*fault).amnesia, lacks: lacksRedundancy, costly: true},

@@ -69,3 +69,12 @@ func TestALeaderIsCaughtInTheMiddleOfACommit(t *testing.T) {
 		t.Fatalf("%+v\n%s", r, result.Stderr)
 	}
 }
+
+// The same goes for this fault and the block servers' journals.
+func TestABlockServersJournalIsCutShort(t *testing.T) {
+	t.Parallel()
+	result := clustertest.Start(t).Run("torture", "--duration", "1s", "--faults", "rot-journal", "--json")
+	if r := report(t, result); !r.Passed || !strings.Contains(result.Stderr, "frames of its journal") {
+		t.Fatalf("%+v\n%s", r, result.Stderr)
+	}
+}
