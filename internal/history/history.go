@@ -40,6 +40,12 @@ type FS interface {
 	Chmod(path string, mode uint32) error
 }
 
+// A KernelFS is an FS whose calls pass through Linux.
+type KernelFS interface {
+	FS
+	Symlink(target, path string) error
+}
+
 // A File is an open descriptor. Each method is one system call.
 type File interface {
 	// Read returns 0 at the end of the file.
@@ -69,7 +75,7 @@ type Mount struct {
 type Config struct {
 	Seed   uint64
 	Mounts []Mount
-	// Pause is about how long a worker rests between two steps. Each mount has eleven workers.
+	// Pause is about how long a worker rests between two steps. Each mount has twelve workers, and one more for duels.
 	Pause time.Duration
 	// Hold is the longest that a file is left open. It should exceed the lease.
 	Hold time.Duration
@@ -79,6 +85,15 @@ type Config struct {
 	Recovery time.Duration
 	// Kernel says that Linux may answer a rename by itself, as it does where a mount cannot trace its callers.
 	Kernel bool
+}
+
+func (c *Config) hasKernels() bool {
+	for _, m := range c.Mounts {
+		if _, ok := m.FS.(KernelFS); !ok {
+			return false
+		}
+	}
+	return len(c.Mounts) > 1
 }
 
 // refusal returns the errno if err is a POSIX rule saying no, so that the call surely did nothing.

@@ -17,6 +17,8 @@ type workload struct {
 	workers int
 	// brief says that its rooms wear out sooner.
 	brief bool
+	// needsKernel says that it is played only on two or more mounts, each a KernelFS.
+	needsKernel bool
 	// furnish makes what a new room starts with.
 	furnish func(*visit) error
 	step    func(*visit)
@@ -28,7 +30,7 @@ type workload struct {
 
 func workloads() []*workload {
 	return []*workload{namesWorkload(), inputsWorkload(), libraryWorkload(), ringWorkload(),
-		overwriteWorkload(), appendWorkload(), framesWorkload(), editsWorkload(), locksWorkload()}
+		overwriteWorkload(), appendWorkload(), framesWorkload(), editsWorkload(), locksWorkload(), duelsWorkload()}
 }
 
 // workloadOf returns the workload that a subject belongs to.
@@ -99,6 +101,9 @@ func Start(config Config) (*Load, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	l.stop = stop
 	for i, kind := range workloads() {
+		if kind.needsKernel && !config.hasKernels() {
+			continue
+		}
 		first, err := l.newWorker(ctx, i%len(config.Mounts)).furnish(kind)
 		if err != nil {
 			stop()

@@ -80,6 +80,11 @@ func (d Directory) Link(from, to string) error {
 	return d.at(func(root int) error { return unix.Linkat(root, from, root, to, 0) })
 }
 
+// Symlink implements KernelFS.
+func (d Directory) Symlink(target, path string) error {
+	return d.at(func(root int) error { return unix.Symlinkat(target, root, path) })
+}
+
 // Chmod implements FS.
 func (d Directory) Chmod(path string, mode uint32) error {
 	return d.at(func(root int) error { return unix.Fchmodat(root, path, mode, 0) })
