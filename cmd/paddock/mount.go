@@ -128,7 +128,7 @@ func (m *mounter) join(ctx context.Context) (*client.Client, error) {
 		defer cancel()
 	}
 	if err := m.awaitServers(ctx); err != nil {
-		return nil, err
+		return nil, cmp.Or(m.checkExpiry(m.config, cluster.MountName, m.network), err)
 	}
 	c, err := client.Start(ctx, client.Config{
 		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.memory) / bufferShare,

@@ -24,6 +24,7 @@ import (
 	"github.com/paddockfs/paddock/internal/clustertest"
 	"github.com/paddockfs/paddock/internal/credential"
 	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/torture/clock"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -153,6 +154,43 @@ func TestExpiryIsWarnedOfAndThenRefused(t *testing.T) {
 	}
 	c.Must("credential", "issue", "brief", "--lifetime", "1ns")
 	wantOneLine(t, c.Run("mount", t.TempDir(), "--credential", c.CredentialPath("brief")), "expired")
+}
+
+func TestAMountWhoseClockIsYearsAheadAtItsStartWaitsForTheDate(t *testing.T) {
+	if !clock.Supported() {
+		t.Skip("this machine cannot move a process's clock")
+	}
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	// The mount stands still at this pipe, so its clock moves before it reads its credential.
+	pipe, log := filepath.Join(c.Dir(), "pipe"), filepath.Join(t.TempDir(), "log")
+	description, err := os.ReadFile(c.Path)
+	if err := errors.Join(err, syscall.Mkfifo(pipe, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	mount, err := cluster.Spawn([]string{clustertest.Program(t), "mount", "--config", pipe, "--wait", "0", t.TempDir()}, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { mount.Signal(syscall.SIGTERM); <-mount.Ended() }()
+	feed, err := os.OpenFile(pipe, os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const ahead = 3000 * 24 * time.Hour
+	err = clock.Jump(mount.Pid(), ahead)
+	feed.Write(description)
+	if err := errors.Join(err, feed.Close()); err != nil {
+		t.Fatal(err)
+	}
+	var said []byte
+	clustertest.Eventually(t, "the mount says something", func() bool { said, _ = os.ReadFile(log); return len(said) > 0 })
+	if !strings.Contains(string(said), "waiting for the metadata servers") {
+		t.Fatalf("it says %s", said)
+	}
+	if err := errors.Join(clock.Jump(mount.Pid(), -ahead), mount.Ready(t.Context())); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestFloodsOfConnectionsAndGarbageDisturbNoMount(t *testing.T) {

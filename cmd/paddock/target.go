@@ -81,13 +81,20 @@ func (t *target) network(config *cluster.Config, name string) (*credential.Netwo
 	if err != nil {
 		return nil, err
 	}
-	switch own := network.Credential(); {
-	case own.Filesystem != config.Filesystem:
+	if own := network.Credential(); own.Filesystem != config.Filesystem {
 		return nil, fmt.Errorf("%s is for filesystem %q, but %s describes %q; use files that were made together", path, own.Filesystem, config.Path, config.Filesystem)
-	case time.Now().After(own.Expires):
-		return nil, fmt.Errorf("%s expired on %s; replace it with \"paddock credential renew\"", path, own.Expires.Format(time.DateOnly))
 	}
-	return network, nil
+	if name == cluster.MountName {
+		return network, nil // a render node that has just started may not know the date, so the servers judge
+	}
+	return network, t.checkExpiry(config, name, network)
+}
+
+func (t *target) checkExpiry(config *cluster.Config, name string, network *credential.Network) error {
+	if expires := network.Credential().Expires; time.Now().After(expires) {
+		return fmt.Errorf("%s expired on %s; replace it with \"paddock credential renew\"", cmp.Or(t.credential, config.CredentialPath(name)), expires.Format(time.DateOnly))
+	}
+	return nil
 }
 
 // A console is an administrator's connection to a filesystem.
