@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -50,8 +51,8 @@ func (v *visit) succeeds(verb Verb, name string, call func(path string) error) b
 	return v.must(v.path(name), v.try(verb, name, call)) == nil
 }
 
-func (v *visit) tryRename(from, to string) error {
-	return v.try(verbRename, from, func(path string) error { return v.mount.FS.Rename(path, v.path(to), 0) })
+func (v *visit) tryRename(name, toPath string) error {
+	return v.try(verbRename, name, func(path string) error { return v.mount.FS.Rename(path, toPath, 0) })
 }
 
 func (v *visit) sizeOf(name string) (size int64, ok bool) {
@@ -68,8 +69,11 @@ func (d duel) renameTwice() {
 	if d.here.makeDirs("0") != nil {
 		return
 	}
+	// On a plain path a mount may presume that the target is free, and so never meet the moved directory.
+	dir := d.here.room.dir
+	dir = pick(d.here.worker, dir, dir+"/../"+filepath.Base(dir))
 	for round := 0; round < duelRounds && d.goesOn(); round++ {
-		from, to := fmt.Sprint(round), fmt.Sprint(round+1)
+		from, to := fmt.Sprint(round), fmt.Sprint(dir, "/", round+1)
 		var theirs error
 		var racing sync.WaitGroup
 		racing.Go(func() { theirs = d.there.tryRename(from, to) })
@@ -96,7 +100,7 @@ func (d duel) renameNothing() {
 		return
 	}
 	// Any other error is a complaint.
-	if err := here.tryRename("a", "b"); err == nil || refusal(err) != 0 && refusal(err) != syscall.ENOENT {
+	if err := here.tryRename("a", here.path("b")); err == nil || refusal(err) != 0 && refusal(err) != syscall.ENOENT {
 		here.broke(Linearizable, "%s is gone, but its rename gave %v", here.path("a"), err)
 	}
 }
