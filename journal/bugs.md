@@ -346,6 +346,8 @@ snapshot while it asks other servers, and a failed disk cannot be closed until i
 Found by the torture (seed 9111), which set a mount's clock back eight years and restarted it. The servers' certificates were not valid yet, and the mount took that for a refusal.
 A render node that has just started may well not know the date, so the mount now keeps trying for as long as `--wait`.
 
+Later the torture set a clock forward just as its mount started, which then took its own credential to have expired, and ended. A mount now leaves that to the servers.
+
 ## A repack never ended
 
 Found by the simulation (seed 6902209), whose schedule then ran out of time before its last reads. Two repacks were still moving pieces after 100 s, one of them left over from a call that had been

@@ -61,6 +61,21 @@ We built the program with one safeguard patched out at a time, through `go build
 The same seed passes with nothing patched out. A missing sync is beyond it, since SIGKILL loses nothing that was written. The token check and the drain were not tried
 here. `internal/sim/sabotage` takes out those three, and the first two above, in every CI run.
 
+The audit's findings were tried in the same way, when their cases were added:
+
+| Without | Runs that it failed | What the torture said |
+|---|---|---|
+| Withholding a dropped copy's chunks (package `block` of `dae264d`) | 10 of 10, with `rot-journal` alone, each at its first fault | The scrubber found bad copies |
+| A `stat`'s wait for a truncation | 2 of 2 that reached a verdict | `stat` showed a size that had been replaced |
+| A new node id for a directory that is found under a new name | 2 of 2 | Both renames succeeded |
+| Showing a create's retry the link, and following it | 2 of 2 | `ESTALE` |
+| Presuming a rename's source only if its target is free | 2 of 2 | `EISDIR` |
+
+The duel of two renames at first passed without its safeguard, and so did the directed tests. On a plain path the look-up of the target is a [prelude](look-ups.md), which never meets the moved directory.
+Half of those duels, and a new test, now spell the target with `..`.
+
+`rot` could not hold the first of these, since it must excuse bad copies. `rot-journal` touches no data, so it need not. It reads the journal's format for itself, and a test fails if it finds no frame to spoil.
+
 ## A wrong guess
 
 That the first bugs would be in fencing or in Raft. The first three were all between the mount and the kernel or its FUSE library, and two needed no fault ([bugs.md](bugs.md)).

@@ -43,6 +43,26 @@ func TestOnlyOneOfTwoRacingRenamesWins(t *testing.T) {
 	}
 }
 
+// On a plain path the look-up of the target is a prelude, which never meets the moved directory.
+func TestOnlyOneOfTwoRacingRenamesOfADirectoryWinsByARoundaboutPath(t *testing.T) {
+	c := clustertest.Start(t)
+	must(t, errors.Join(os.Mkdir(c.Mount(1, "0"), 0o755), os.Mkdir(c.Mount(1, "detour"), 0o755)))
+	for round := range 400 {
+		var errs [2]error
+		var racers sync.WaitGroup
+		for i := range errs {
+			racers.Go(func() {
+				time.Sleep(time.Duration(i*round%40) * 50 * time.Microsecond)
+				errs[i] = syscall.Rename(c.Mount(i+1, fmt.Sprint(round)), fmt.Sprint(c.Mount(i+1, "detour"), "/../", round+1))
+			})
+		}
+		racers.Wait()
+		if (errs[0] == nil) == (errs[1] == nil) || !errors.Is(errors.Join(errs[:]...), fs.ErrNotExist) {
+			t.Fatalf("round %d: the renames gave %v", round, errs)
+		}
+	}
+}
+
 func TestReadersOfAStillFileThatGrowsNeverSeeItsPadding(t *testing.T) {
 	c := clustertest.Start(t)
 	line := []byte("another line\n")
