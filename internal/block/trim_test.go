@@ -91,3 +91,25 @@ func TestNoHoleIsPunchedAheadOfItsDiscard(t *testing.T) {
 		}
 	})
 }
+
+func TestACellThatIsBeingWrittenIsTrimmedLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := memdisk.New(diskBytes)
+		v := openTestVolume(t, disk)
+		halves := fillCells(t, v, 2)
+		before, written := disk.Allocated(), rangeAt(halves[0].To, pageBytes)
+		v.mu.Lock()
+		h := v.claim(1, written)
+		v.mu.Unlock()
+		v.bury(1, halves)
+		if time.Sleep(time.Minute); before-disk.Allocated() != chunkBytes/2 {
+			t.Errorf("%d bytes came back during the write", before-disk.Allocated())
+		}
+		v.mu.Lock()
+		v.release(1, h, written)
+		v.mu.Unlock()
+		if time.Sleep(time.Minute); before-disk.Allocated() != chunkBytes {
+			t.Errorf("%d bytes came back in all", before-disk.Allocated())
+		}
+	})
+}
