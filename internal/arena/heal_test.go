@@ -321,6 +321,9 @@ func TestOneDamagedRecordStopsNoOtherArenasRebuild(t *testing.T) {
 		if s := f.server("block1"); s.Drained || !s.CatchingUp || f.status().HeldUp == "" {
 			f.Errorf("the damaged record may list block1, yet the status is %+v", f.status())
 		}
+		if pending := f.status().PendingArenas; pending != 1 {
+			f.Errorf("%d arenas are pending, and only with one does the command say what holds them up", pending)
+		}
 		put(schema.Encode(sound))
 		f.await("block1 is forgotten", func() bool { return f.server("block1").Name == "" })
 	})

@@ -79,6 +79,9 @@ func (p *pass) publishPlan(atRisk int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.healer.atRisk, p.healer.healed, p.healer.pending = atRisk, 0, p.planned()
+	if p.damaged != nil {
+		p.healer.pending++
+	}
 	for _, then := range p.began {
 		if m := p.members[then.name]; m != nil && m.passedOverSince(then) {
 			m.empty = p.listed[m.name] == 0
