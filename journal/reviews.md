@@ -220,3 +220,19 @@ and about 15,000 rewrites, no confirmed piece was lost, no chunk was freed twice
 **A rewrite can still stop a server whose raw device is full, and stop it again after a restart.** A discard inside held bytes is one record, but is restated as two, so a rewrite can need twice the journal's length.
 `hasRoomToRewrite` asks for that length and two chunks, and a rewrite that the journal's growth calls for asks nothing. On a full device of 16 MiB, 170,000 scattered discards and a drop now end in `ENOSPC`,
 which they did not before `afb55d2`. With 200,000 no drop is needed, and that fault is older. A rewrite now begins only if the index, as it would be restated, fits.
+
+## The milestone, batched trims, and late servers
+
+A reviewer who wrote none of them tried to break these changes. None lost data or gave a wrong answer. Each of the three fixes has a test that failed before it.
+
+For the block server, four writers appended, restored, discarded and dropped, mostly beside a neighbour that kept filling the disk. The server was killed or lost power at a random sync, hole or write of a head or milestone,
+12,000 times, among 4,254 milestones. Copies of each disk were then damaged in one head, in the journal, or in both. This test convicts a server that ignores the milestone, that trims a cell which is queued again, or that forgets a claimed one.
+
+| Change | Finding |
+|---|---|
+| `98f5933`: the milestone. | No sound disk was refused, no server stopped, and no damaged disk held wrong bytes. One damaged head alone was enough for a refusal in 5 cases of 24,000. A disk of an older release has no milestone, by reading. |
+| `b4d8329`: batched trims. | No hole came ahead of its discard, and every volume came to rest with no page leaked. No test held that a claimed cell is trimmed later, and one now does. |
+| `3d4220e`: room for a rewrite. | Sound, but **a full raw device could still stop.** Its reserve went by the journal's length, not by what discards can add. With 4 GiB of 4 KiB pieces deleted in random order, it failed after 420,000 of 1,046,528. A device now keeps a 64th back. |
+| `ea2b2a7`: late servers. | No write failed among disks that kept changing speed. **But where the late server could not be done without, no spare was ever lent:** 16 arenas in ten minutes, where one or two do. Fixed. Not fixed: when another server dies, the writer is sent back to the late one, and stays until its tenure or the shunning ends. The stall grew only by that disk's 0.1 s. |
+| `ea49b3c`: a damaged arena record. | **`status` named the arena only while another was pending.** It now counts as pending itself. |
+| `fa603b2`, `d6d383c`, `5dc9c19`, `aa3fd20`, and the refactorings from `cbfb8db` to `f02f702`. | Nothing, by reading. No test was eased, nor by the torture's new fault and duels. |

@@ -41,7 +41,7 @@ func (f *fault) rotJournal() {
 	release := f.seize(n)
 	f.onDisk(n, func() error {
 		if f.fullDisks.since(began) {
-			return nil // docs/data.md says that a full disk runs this risk
+			return nil // docs/data.md says that the server may then refuse its disk
 		}
 		return f.cutJournal(n, before)
 	})
