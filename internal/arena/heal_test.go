@@ -1,6 +1,7 @@
 package arena_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -326,5 +327,37 @@ func TestOneDamagedRecordStopsNoOtherArenasRebuild(t *testing.T) {
 		}
 		put(schema.Encode(sound))
 		f.await("block1 is forgotten", func() bool { return f.server("block1").Name == "" })
+	})
+}
+
+// A badSector disk cannot read the page that has the mark.
+type badSector struct {
+	block.Disk
+	mark []byte
+}
+
+func (d badSector) ReadAt(p []byte, off int64) (int, error) {
+	n, err := d.Disk.ReadAt(p, off)
+	if bytes.Contains(p, d.mark) {
+		return 0, syscall.EIO
+	}
+	return n, err
+}
+
+func TestADiskWithABadSectorIsDrained(t *testing.T) {
+	inFarm(t, 3, 2, func(f *farm) {
+		m := f.mount("m")
+		tenure := m.take()
+		data := noise(20_000)
+		m.write(tenure, data)
+		m.seal(tenure)
+		time.Sleep(time.Second)
+		sick := tenure.Addrs[0]
+		disk := f.kill(sick)
+		f.start(sick, disk, func(c *block.Config) { c.Disk = badSector{c.Disk, data[:32]} })
+		f.awaitHealth()
+		must(f, arena.SetState, arena.SetStateRequest{Name: sick, State: schema.Draining})
+		f.await("it is drained", func() bool { return f.server(sick).Drained })
+		f.checkEveryCopy()
 	})
 }

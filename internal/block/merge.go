@@ -21,9 +21,11 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 		return nil, err
 	}
 	reply := &MergeReply{}
+	var unreadable []Range
 	for _, addr := range request.Sources {
+		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version}
 		for {
-			copied, err := s.mergeFrom(ctx, s.peers.To(addr), request.Arena, request.Version)
+			copied, err := s.mergeFrom(ctx, from)
 			if err != nil {
 				return nil, fmt.Errorf("arena %d from %s: %w", request.Arena, addr, err)
 			}
@@ -32,8 +34,34 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 			}
 			reply.CopiedBytes += copied
 		}
+		unreadable = append(unreadable, from.unreadable...)
 	}
-	return reply, s.volume.syncLog()
+	if err := s.volume.syncLog(); err != nil {
+		return nil, err
+	}
+	if lacking := s.missing(request.Arena, unreadable); len(lacking) > 0 {
+		return nil, fmt.Errorf("no source can read arena %d at %d: %w", request.Arena, lacking[0].From, paddock.ErrCorrupt)
+	}
+	return reply, nil
+}
+
+// A source is another server's copy, for the length of one merge.
+type source struct {
+	peer    *wire.Client
+	arena   paddock.ArenaID
+	version uint64
+	// unreadable is not asked for again, so that a bad sector keeps back nothing but itself.
+	unreadable rangeSet
+}
+
+// missing returns the parts of the ranges that are neither held nor dead here.
+func (s *server) missing(arena paddock.ArenaID, ranges []Range) (parts []Range) {
+	s.volume.inspect(arena, func(h *holding) {
+		for _, r := range ranges {
+			parts = append(parts, h.missing(r)...)
+		}
+	})
+	return parts
 }
 
 // endMissedTenure stops the other copies from growing under a token that is not open
@@ -53,28 +81,26 @@ func (s *server) endMissedTenure(ctx context.Context, request *MergeRequest) err
 	return err
 }
 
-// mergeFrom returns 0 once the peer has nothing that is missing here.
-func (s *server) mergeFrom(ctx context.Context, peer *wire.Client, arena paddock.ArenaID, version uint64) (wantedBytes uint64, err error) {
-	theirs, err := Survey.Call(ctx, peer, &SurveyRequest{Arena: arena})
+// mergeFrom returns 0 once the source can give nothing that is missing here.
+func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint64, err error) {
+	theirs, err := Survey.Call(ctx, from.peer, &SurveyRequest{Arena: from.arena})
 	if err != nil {
 		return 0, err
 	}
 	if err := errors.Join(checkRanges(theirs.Held), checkRanges(theirs.Dead)); err != nil {
 		return 0, err
 	}
-	s.volume.bury(arena, theirs.Dead)
+	s.volume.bury(from.arena, theirs.Dead)
 
-	_, tenureStart := s.gate.tenure(arena) // from there on, the writer itself brings the bytes
-	var missing []Range
-	s.volume.inspect(arena, func(h *holding) {
-		for _, r := range rangeSet(theirs.Held).within(Range{0, tenureStart}) {
-			missing = append(missing, h.missing(r)...)
-		}
-	})
-	for len(missing) > 0 {
+	_, tenureStart := s.gate.tenure(from.arena) // from there on, the writer itself brings the bytes
+	var offered []Range
+	for _, r := range rangeSet(theirs.Held).within(Range{0, tenureStart}) {
+		offered = append(offered, from.unreadable.gaps(r)...)
+	}
+	for missing := s.missing(from.arena, offered); len(missing) > 0; {
 		var portion []Range
 		portion, missing = splitAfter(missing, MaxReadBytes)
-		if err := s.copyFrom(ctx, peer, &ArenaRanges{arena, portion}, version); err != nil {
+		if err := s.copyFrom(ctx, from, portion); err != nil {
 			return 0, err
 		}
 		wantedBytes += totalLength(portion)
@@ -82,20 +108,26 @@ func (s *server) mergeFrom(ctx context.Context, peer *wire.Client, arena paddock
 	return wantedBytes, nil
 }
 
-func (s *server) copyFrom(ctx context.Context, peer *wire.Client, wanted *ArenaRanges, version uint64) error {
-	if err := s.pace.WaitN(ctx, int(totalLength(wanted.Ranges))); err != nil {
+func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) error {
+	if err := s.pace.WaitN(ctx, int(totalLength(wanted))); err != nil {
 		return err
 	}
-	fetched, err := Fetch.Call(ctx, peer, wanted)
-	if err != nil || len(fetched.Ranges) == 0 {
+	fetched, err := Fetch.Call(ctx, from.peer, &ArenaRanges{from.arena, wanted})
+	if err != nil {
 		return err
 	}
-	if checkRanges(fetched.Ranges) != nil || totalLength(fetched.Ranges) != uint64(len(fetched.Data)) ||
+	if errors.Join(checkRanges(fetched.Ranges), checkRanges(fetched.Unreadable)) != nil || totalLength(fetched.Ranges) != uint64(len(fetched.Data)) ||
 		!slices.Equal(fetched.Sums, schema.Sums(fetched.Data)) {
 		return fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
+	for _, r := range fetched.Unreadable {
+		from.unreadable.add(r)
+	}
+	if len(fetched.Ranges) == 0 {
+		return nil
+	}
 	s.metrics.mergedBytes.Add(float64(len(fetched.Data)))
-	return s.volume.restore(wanted.Arena, version, fetched.Ranges, fetched.Data)
+	return s.volume.restore(from.arena, from.version, fetched.Ranges, fetched.Data)
 }
 
 func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, error) {
@@ -111,16 +143,26 @@ func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, er
 	})
 	reply := &FetchReply{Data: make([]byte, 0, total)}
 	for _, r := range held {
-		longer := reply.Data[:len(reply.Data)+int(r.Length())]
-		switch err := s.volume.read(request.Arena, r.From, longer[len(reply.Data):]); {
-		case err == nil:
-			reply.Ranges, reply.Data = append(reply.Ranges, r), longer
-		case !errors.Is(err, paddock.ErrGone):
-			return nil, err
-		}
+		s.fetchInto(reply, request.Arena, r)
 	}
 	reply.Sums = schema.Sums(reply.Data)
 	return reply, nil
+}
+
+// fetchInto tries a range that cannot be read again, a page at a time.
+func (s *server) fetchInto(reply *FetchReply, arena paddock.ArenaID, r Range) {
+	longer := reply.Data[:len(reply.Data)+int(r.Length())]
+	switch err := s.volume.read(arena, r.From, longer[len(reply.Data):]); {
+	case err == nil:
+		reply.Ranges, reply.Data = append(reply.Ranges, r), longer
+	case errors.Is(err, paddock.ErrGone):
+	case r.From/pageBytes == (r.To-1)/pageBytes:
+		reply.Unreadable = append(reply.Unreadable, r)
+	default:
+		for page := r.From / pageBytes * pageBytes; page < r.To; page += pageBytes {
+			s.fetchInto(reply, arena, r.clip(rangeAt(page, pageBytes)))
+		}
+	}
 }
 
 func totalLength(ranges []Range) (total uint64) {

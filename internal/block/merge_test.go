@@ -1,7 +1,9 @@
 package block
 
 import (
+	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -154,5 +156,42 @@ func TestADropEndsAMergeThatIsUnderWay(t *testing.T) {
 		if got := must(b, Survey, SurveyRequest{1}).Held; len(got) > 0 {
 			r.Errorf("holds %v", got)
 		}
+	})
+}
+
+// A scratched disk cannot read the page that has the mark.
+type scratched struct {
+	Disk
+	mark []byte
+}
+
+func (d scratched) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := d.Disk.ReadAt(into, offset)
+	if bytes.Contains(into, d.mark) {
+		return 0, syscall.EIO
+	}
+	return n, err
+}
+
+func TestABadSectorKeepsBackNothingButItself(t *testing.T) {
+	inRack(t, func(r *rack) {
+		pieces := packed(300, 10_000)
+		sick, sound := r.twins(pieces...)
+		sick.stop()
+		sick = r.start(sick.name, sick.disk, func(c *Config) { c.Disk = scratched{c.Disk, contents(1, pieces[1])[5000:5032]} })
+
+		alone := r.fresh("block3")
+		r.expect(alone.mergeFrom(sick, 1, 1), paddock.ErrCorrupt)
+		alone = alone.losePower()
+		alone.holds(1, pieces[0])
+		alone.lacks(1, pieces[1])
+		alone.holds(1, pieces[2:]...)
+
+		helped := r.fresh("block4")
+		must(helped, Merge, MergeRequest{Arena: 1, Version: 1, Token: 1, Sources: []string{sick.name, sound.name}})
+		helped.holds(1, pieces...)
+
+		sick.discard(1, pieces[1])
+		r.expect(alone.mergeFrom(sick, 1, 1), nil)
 	})
 }

@@ -47,7 +47,8 @@ var (
 
 	// Fetch returns whatever the server holds of some ranges, which are MaxReadBytes long at most in all.
 	Fetch = upkeep[ArenaRanges, FetchReply](230, "Fetch")
-	// Merge brings the server's copy of an arena up to what others hold and have discarded.
+	// Merge brings the server's copy of an arena up to what others hold and have discarded. If it
+	// fails with ErrCorrupt over bytes that no source could read, it has brought all the rest.
 	Merge = upkeep[MergeRequest, MergeReply](231, "Merge")
 	// Verify checks pieces against their checksums, beside the data.
 	Verify = upkeep[VerifyRequest, VerifyReply](232, "Verify")
@@ -188,6 +189,8 @@ type FetchReply struct {
 	Ranges []Range
 	Data   []byte `msg:",zerocopy"`
 	Sums   []uint32
+	// Unreadable has the ranges that are held, and that the disk would not give.
+	Unreadable []Range
 }
 
 // A MergeRequest names the addresses of other copies, the preferred one first. All must answer.

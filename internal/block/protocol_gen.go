@@ -616,8 +616,8 @@ func (z *DropRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -629,6 +629,13 @@ func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sums)))
 	for za0002 := range z.Sums {
 		o = msgp.AppendUint32(o, z.Sums[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreadable)))
+	for za0003 := range z.Unreadable {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Unreadable[za0003].From)
+		o = msgp.AppendUint64(o, z.Unreadable[za0003].To)
 	}
 	return
 }
@@ -726,6 +733,46 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable")
+			return
+		}
+		if zb0006 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unreadable) >= int(zb0006) {
+			z.Unreadable = (z.Unreadable)[:zb0006]
+		} else {
+			z.Unreadable = make([]Range, zb0006)
+		}
+		for za0003 := range z.Unreadable {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreadable", za0003)
+				return
+			}
+			if zb0007 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				return
+			}
+			z.Unreadable[za0003].From, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreadable", za0003, "From")
+				return
+			}
+			z.Unreadable[za0003].To, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreadable", za0003, "To")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -740,7 +787,7 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Ranges) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Ranges) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Unreadable) * (9 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -203,7 +203,7 @@ func (c *compactor) moveFromAnyCopy(ctx context.Context, l arena.Layout, p paddo
 	defer cancel()
 	for _, server := range l.Arenas[load.Arena].Copies {
 		fetched, err := ask(ctx, c.reclaimer, l, server, block.Fetch, &load)
-		if err != nil || len(fetched.Data) == 0 {
+		if err != nil || len(fetched.Data) == 0 || len(fetched.Unreadable) > 0 {
 			continue
 		}
 		if err := c.move(ctx, p, load, fetched); !errors.Is(err, syscall.EINVAL) {
