@@ -60,9 +60,9 @@ func (m *Manager) closeTenure(ctx context.Context, lent tenure) (block.CloseRepl
 	if err != nil {
 		return block.CloseReply{}, err
 	}
-	all := block.CloseReply{Length: lent.Start, Witnessed: len(replies) > 0}
+	all := block.CloseReply{Length: lent.Start, Uninterrupted: len(replies) > 0}
 	for _, reply := range replies {
-		all = block.CloseReply{Length: max(all.Length, reply.Length), Witnessed: all.Witnessed && reply.Witnessed}
+		all = block.CloseReply{Length: max(all.Length, reply.Length), Uninterrupted: all.Uninterrupted && reply.Uninterrupted}
 	}
 	return all, nil
 }
@@ -190,7 +190,7 @@ func (t *term) endTenure(lent tenure) error {
 			return errStale
 		}
 		record.Owner = 0
-		if handedOn = closed.Witnessed && !claimed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
+		if handedOn = closed.Uninterrupted && !claimed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
 			record.Sealed = next
 			tx.Put(schema.SpareKey(lent.Arena), store.CounterValue(1))
 			tx.Add(schema.SweepKey(lent.Arena), 1)

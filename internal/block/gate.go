@@ -91,7 +91,7 @@ func (g *gate) leave(d *door) {
 
 // close refuses the token and every lesser one. If writes that they let in are
 // under way, it returns a channel that is closed when the last has left.
-func (g *gate) close(arena paddock.ArenaID, token paddock.Token) (drained <-chan struct{}, witnessed bool) {
+func (g *gate) close(arena paddock.ArenaID, token paddock.Token) (drained <-chan struct{}, uninterrupted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	d := g.door(arena)

@@ -66,7 +66,7 @@ func TestAMalformedWriteIsRefused(t *testing.T) {
 func TestACloseThatOvertakesItsOpenStillHolds(t *testing.T) {
 	inRack(t, func(r *rack) {
 		n := r.fresh("block1")
-		if must(n, Close, CloseRequest{1, 5}).Witnessed {
+		if must(n, Close, CloseRequest{1, 5}).Uninterrupted {
 			r.Error("the server vouches for a tenure that it never saw")
 		}
 		_, err := try(n, Open, n.opening(1, 5))
@@ -125,7 +125,7 @@ func TestCloseWaitsForAWriteThatIsStalledOnTheDisk(t *testing.T) {
 		n.disk.Resume()
 		r.expect(<-closed, nil)
 		r.expect(<-written, nil)
-		if *reply != (CloseReply{Length: 5000, Witnessed: true}) {
+		if *reply != (CloseReply{Length: 5000, Uninterrupted: true}) {
 			r.Errorf("got %+v", *reply)
 		}
 	})

@@ -103,20 +103,20 @@ func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint6
 		if err := s.copyFrom(ctx, from, portion); err != nil {
 			return 0, err
 		}
-		wantedBytes += totalLength(portion)
+		wantedBytes += TotalLength(portion)
 	}
 	return wantedBytes, nil
 }
 
 func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) error {
-	if err := s.pace.WaitN(ctx, int(totalLength(wanted))); err != nil {
+	if err := s.pace.WaitN(ctx, int(TotalLength(wanted))); err != nil {
 		return err
 	}
 	fetched, err := Fetch.Call(ctx, from.peer, &ArenaRanges{from.arena, wanted})
 	if err != nil {
 		return err
 	}
-	if errors.Join(checkRanges(fetched.Ranges), checkRanges(fetched.Unreadable)) != nil || totalLength(fetched.Ranges) != uint64(len(fetched.Data)) ||
+	if errors.Join(checkRanges(fetched.Ranges), checkRanges(fetched.Unreadable)) != nil || TotalLength(fetched.Ranges) != uint64(len(fetched.Data)) ||
 		!slices.Equal(fetched.Sums, schema.Sums(fetched.Data)) {
 		return fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
@@ -131,7 +131,7 @@ func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) err
 }
 
 func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, error) {
-	total := totalLength(request.Ranges)
+	total := TotalLength(request.Ranges)
 	if checkRanges(request.Ranges) != nil || total > MaxReadBytes {
 		return nil, syscall.EINVAL
 	}
@@ -163,13 +163,6 @@ func (s *server) fetchInto(reply *FetchReply, arena paddock.ArenaID, r Range) {
 			s.fetchInto(reply, arena, r.clip(rangeAt(page, pageBytes)))
 		}
 	}
-}
-
-func totalLength(ranges []Range) (total uint64) {
-	for _, r := range ranges {
-		total += r.Length()
-	}
-	return total
 }
 
 // splitAfter cuts ranges after limit bytes. It uses their memory for rest.

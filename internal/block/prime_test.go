@@ -27,7 +27,7 @@ func TestSmallPiecesGoWhereTheDiskIsWrittenAlready(t *testing.T) {
 		}
 
 		time.Sleep(2 * idleTime)
-		if spare := n.disk.Allocated() - emptyBytes - int64(totalLength(pieces)); spare != 0 {
+		if spare := n.disk.Allocated() - emptyBytes - int64(TotalLength(pieces)); spare != 0 {
 			r.Errorf("an idle server keeps %d bytes to spare", spare)
 		}
 		n.losePower().holds(1, pieces...)

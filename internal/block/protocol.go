@@ -130,9 +130,9 @@ type CloseRequest struct {
 type CloseReply struct {
 	// Length is the offset beyond which the copy is untouched.
 	Length uint64
-	// Witnessed says that the server has run since the tenure began. If it has not,
+	// Uninterrupted says that the server has run since the tenure began. If it has not,
 	// its disk may be an old one, and Length proves nothing.
-	Witnessed bool
+	Uninterrupted bool
 }
 
 // ArenaRanges are some ranges of one arena.

@@ -113,7 +113,7 @@ func (z CloseReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Length)
-	o = msgp.AppendBool(o, z.Witnessed)
+	o = msgp.AppendBool(o, z.Uninterrupted)
 	return
 }
 
@@ -134,9 +134,9 @@ func (z *CloseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Witnessed, bts, err = msgp.ReadBoolBytes(bts)
+		z.Uninterrupted, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Witnessed")
+			err = msgp.WrapError(err, "Uninterrupted")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

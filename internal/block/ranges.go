@@ -14,6 +14,14 @@ func rangeAt(offset uint64, length int) Range { return Range{offset, offset + ui
 // Length returns how many bytes r has.
 func (r Range) Length() uint64 { return r.To - r.From }
 
+// TotalLength returns how many bytes the ranges have in all.
+func TotalLength(ranges []Range) (total uint64) {
+	for _, r := range ranges {
+		total += r.Length()
+	}
+	return total
+}
+
 func (r Range) clip(to Range) Range { return Range{max(r.From, to.From), min(r.To, to.To)} }
 
 func (r Range) check() error {

@@ -27,7 +27,7 @@ func TestARangeSetAgreesWithABitmap(t *testing.T) {
 			t.Fatalf("%v misjudges %v", set, r)
 		}
 		adding := random.IntN(2) == 0
-		if adding && set.add(r) != totalLength(out) || !adding && set.remove(r) != totalLength(in) {
+		if adding && set.add(r) != TotalLength(out) || !adding && set.remove(r) != TotalLength(in) {
 			t.Fatalf("%v miscounted a change of %v", set, r)
 		}
 		for i := r.From; i < r.To; i++ {

@@ -232,7 +232,7 @@ func (s *server) open(_ context.Context, request *OpenRequest) (*wire.Empty, err
 }
 
 func (s *server) close(ctx context.Context, request *CloseRequest) (*CloseReply, error) {
-	drained, witnessed := s.gate.close(request.Arena, request.Token)
+	drained, uninterrupted := s.gate.close(request.Arena, request.Token)
 	if drained != nil {
 		select {
 		case <-drained:
@@ -243,7 +243,7 @@ func (s *server) close(ctx context.Context, request *CloseRequest) (*CloseReply,
 	if s.volume.life.Err() != nil {
 		return nil, s.volume.failure() // the writes left without being synced
 	}
-	reply := &CloseReply{Witnessed: witnessed}
+	reply := &CloseReply{Uninterrupted: uninterrupted}
 	s.volume.inspect(request.Arena, func(h *holding) { reply.Length = max(h.held.end(), h.dead.end()) })
 	return reply, nil
 }

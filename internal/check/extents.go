@@ -27,14 +27,7 @@ func (n *node) holes(r block.Range) (holes []block.Range, total uint64) {
 		mapped[i] = block.Range{From: e.Start, To: e.End()}
 	}
 	holes = reclaim.Without([]block.Range{{From: r.From, To: min(r.To, n.record.Size)}}, mapped)
-	return holes, lengthOf(holes)
-}
-
-func lengthOf(ranges []block.Range) (total uint64) {
-	for _, r := range ranges {
-		total += r.To - r.From
-	}
-	return total
+	return holes, block.TotalLength(holes)
 }
 
 func (q *inquiry) putExtent(id paddock.Inode, e *schema.Extent) {

@@ -22,7 +22,7 @@ func (x *examination) judgeSpace(ctx context.Context, a *arenaSurvey) error {
 	var unowned, leaked uint64
 	for server, held := range a.held {
 		loose := reclaim.Without(held, a.owned.Ranges)
-		unowned = max(unowned, lengthOf(loose))
+		unowned = max(unowned, block.TotalLength(loose))
 		sealed := reclaim.Without(loose, []block.Range{{From: record.Sealed, To: block.ArenaBytes}})
 		if suspect := reclaim.Without(sealed, a.dead); len(suspect) > 0 && !a.sweeping {
 			bytes, err := x.stillUnswept(ctx, a.Layout, server, a.id, suspect)
@@ -116,7 +116,7 @@ func (x *examination) stillUnswept(ctx context.Context, l arena.Layout, server s
 		if survey, silence := ask(ctx, x.pool, l, server, block.Survey, &block.SurveyRequest{Arena: id}); silence != nil {
 			x.noteSilent(server)
 		} else {
-			bytes = lengthOf(survey.Held) - lengthOf(reclaim.Without(survey.Held, ranges))
+			bytes = block.TotalLength(survey.Held) - block.TotalLength(reclaim.Without(survey.Held, ranges))
 		}
 		return nil
 	})

@@ -61,7 +61,7 @@ func (r *Rescuer) writtenUnderTenure(ctx context.Context, id paddock.ArenaID, re
 			return nil, err
 		}
 		closed, err := block.Close.Call(ctx, r.pool.To(addr), &block.CloseRequest{Arena: id, Token: record.Token})
-		if err != nil || closed.Witnessed {
+		if err != nil || closed.Uninterrupted {
 			return survey.Held, err
 		}
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/namespace"
 )
 
 const (
 	// preferredIOBytes sizes the buffers of stdio and the like. Each write is a trip through the kernel.
 	preferredIOBytes = 128 << 10
 	blockBytes       = 4 << 10
-	maxNameBytes     = 255
 	// There is no table of inodes to run out of, but programs expect a figure.
 	freeInodes = 1 << 40
 )
@@ -115,7 +115,7 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 		unit := blockBytes * uint64(max(space.Copies, 1))
 		free := (space.CapacityBytes - min(space.UsedBytes, space.CapacityBytes)) / unit
 		*out = fuse.StatfsOut{Blocks: space.CapacityBytes / unit, Bfree: free, Bavail: free,
-			Files: freeInodes, Ffree: freeInodes, Bsize: blockBytes, Frsize: blockBytes, NameLen: maxNameBytes}
+			Files: freeInodes, Ffree: freeInodes, Bsize: blockBytes, Frsize: blockBytes, NameLen: namespace.MaxNameBytes}
 	}
 	return r.end(err)
 }

@@ -3,6 +3,7 @@
 // The kernel checks no permissions (the servers do), and holds no dirty data but that of memory maps.
 // Each request is one method of filesystem, in names.go, dirs.go, files.go, attributes.go, locks.go or
 // xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
+// mount.go serves them, and mountpoint.go clears what an earlier mount has left.
 //
 // The other files work around the kernel, which takes itself for the only one that changes
 // the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.

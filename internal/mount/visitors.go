@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/namespace"
 )
 
 // visitors are threads of the mount that use one of its files as any program would. That is how
@@ -43,7 +44,7 @@ func (fs *filesystem) visit(v visit, use func(path string) error) error {
 		self := unix.Gettid()
 		fs.visitors.visits.Store(uint32(self), v)
 		defer fs.visitors.visits.Delete(uint32(self))
-		return use(filepath.Join(fs.mountpoint, strings.Repeat("_", maxNameBytes)+strconv.Itoa(self)))
+		return use(filepath.Join(fs.mountpoint, strings.Repeat("_", namespace.MaxNameBytes)+strconv.Itoa(self)))
 	})
 }
 
