@@ -532,3 +532,8 @@ That left a gap. A rewrite needs room, and on a disk that a neighbour has filled
 
 Random work beside a neighbour, with rot in the journal, left wrong bytes held before the cure, and none in ten seeds after.
 Our first directed test passed without the cure: it cut the power, which undid the holes that had been punched.
+
+## One unreadable sector kept a whole arena from being copied
+
+Found by reading. A fetch failed whole on `EIO`, and the merge with it. So a disk with one bad sector could not be drained, though another copy was sound. With the other copy lost, all that followed the sector in its arena stayed at one copy.
+Rot had been tested in every way, but only as wrong bytes and never as an error. A fetch now names the pages that it cannot read. The merge takes them from another source, and fails only at its end, if nobody had them.

@@ -47,7 +47,34 @@ We did not have the leader tell mounts who is down, since a server may be out of
 | Before (`d83cbca`) | 319 / 319 / 319 | 11.7 / 11.5 / 12.7 |
 | With probes (`1f39fc6`) | 32 / 23 / 42 | 12.9 / 12.2 / 13.4 |
 
-The same experiment showed two things that we left. Writers do not leave a server that is slow but answers within 700 ms. And one that returns gets few writes until their tenures end, within 75 s, so the others fill faster meanwhile.
+The same experiment showed that a server which returns gets few writes at first, so the others fill faster meanwhile. We thought that this ended with the tenures, within 75 s.
+But spare arenas are lent before new ones are made, so it lasts until those in use are full. We have left that.
+
+## A server that is slow but answers
+
+A writer left a server only after 700 ms. One that took 50 ms over every write kept its share of the files for good, and that alone would miss the main job's bound.
+
+| | |
+|---|---|
+| A shorter patience | The piece is written twice, and a busy writer blames servers for its own delays. |
+| Servers report their sync times, and the leader compares them | It sees only disks, not links or starved processes. An idle server would need syncs to prove that it is well again, and the leader would have to chase the open tenures. |
+| The leader shuns a server that writers complain of | One mount with a bad link could then take servers from the whole farm. |
+| **A writer compares the two copies of each piece** | Chosen. It is the same piece at the same moment, so size and the writer's own load cancel out. No message changes. Each writer must find out for itself, which costs it a second. |
+
+Only the last was built. The main job ran through 32 mounts on four block servers, in turn on a quiet machine. The slow server was stopped for 90 ms in every 100, from 8 s before the timing.
+
+| | Before (`d855355`) | After (`b4d8329`) |
+|---|---|---|
+| One slow server, 1,500 offered: files/s | 1,330 / 1,340 / 1,313 | 1,500 / 1,499 / 1,501 |
+| Slowest 1%, ms | 6,103 / 5,983 / 6,738 | 63 / 54 / 52 |
+| None slow, 2,000 offered: slowest 1%, ms | 30 / 30 / 35 | 29 / 31 / 29 |
+| None slow, flat out: files/s | 3,919 / 3,918 / 3,332 | 3,966 / 3,610 / 4,410 |
+| Frames written through 4 mounts, MB/s | 1,000 / 882 / 827 | 1,056 / 959 / 986 |
+
+The seconds in the first column are a queue, since four threads on a mount could not keep up. No healthy server was shunned in the main job's runs. The slowest 1% is still just over 50 ms, probably because reads go on using the slow server.
+
+We missed two things, which [a review](reviews.md) found. Where the slow server was needed all the same, every tenure made a new arena, which is fixed. And while another server is failing, a writer does not name the slow one to the leader,
+so it may be sent back there for up to a tenure. That is left.
 
 ## What a failure costs
 

@@ -69,3 +69,25 @@ of which 3 MiB is what empty disks take, and rewrote 5 MB to do it (`compare/upk
 and it leaves alone an arena that is still shrinking by itself.
 
 Not done: a piece that is partly overwritten stays whole, and compaction moves it whole.
+
+## When a few files live on
+
+In [the run with failures at full size](../docs/scale.md#when-servers-fail) the block servers filled up. We blamed the failures, and could not make one cause it. The other thing that was new in that run was that one file
+in twenty was never deleted. A cell has about 35 files, so five cells in six then keep one, and all their room must come back by punching: 130 cells a second on each server.
+A cell cost two syncs and its punches, and then a rest of three times all that. So a disk that took 2 ms to sync could not keep up, however idle it was.
+
+`BenchmarkSurvivors` in `internal/block` gives one server that load for 25 s: 4,400 pieces a second, of which 19 in 20 die after 3 s. About 1.45 is the least that the 2 s of patience allows.
+
+| In turn, on a quiet machine | Disk over bytes held | Slowest 1% of writes, ms | With 2 ms added to each sync | Slowest 1%, ms |
+|---|---|---|---|---|
+| A cell at a time (`d855355`) | 2.55 / 2.59 / 2.29 | 5.6 / 6.2 / 6.2 | 4.53 / 4.52 / 4.54 | 10.0 / 10.4 / 10.2 |
+| 64 cells for a sync (`b4d8329`) | 1.50 / 1.58 / 1.54 | 6.1 / 6.5 / 5.6 | 1.55 / 1.54 / 1.59 | 11.9 / 15.1 / 12.4 |
+
+So the batch that we took out above was right, and our test of it had too low a rate and too quick a sync to show it. It needed two more things.
+
+- **Pass over a cell that is being written.** Trimming waited for it, and then rested three times as long as it had waited. A test's busy writer kept every other cell waiting for good.
+- **Rest less when room is short.** A punch takes about 0.7 ms here, so three rests allow 360 a second, which is just what this load needs. With no rest, the slowest 1% took 35 ms against 11, in one run each on a busy machine.
+  So the rest falls to one only when the dead bytes pass an eighth of the free room.
+
+The cost is in the last column: the work that used to be put off is now done, beside the writes. The main job did not move ([healing.md](healing.md#a-server-that-is-slow-but-answers) has the same runs).
+We have not repeated the run at full size, nor `compare/upkeep churn`.
