@@ -235,4 +235,5 @@ For the block server, four writers appended, restored, discarded and dropped, mo
 | `3d4220e`: room for a rewrite. | Sound, but **a full raw device could still stop.** Its reserve went by the journal's length, not by what discards can add. With 4 GiB of 4 KiB pieces deleted in random order, it failed after 420,000 of 1,046,528. A device now keeps a 64th back. |
 | `ea2b2a7`: late servers. | No write failed among disks that kept changing speed. **But where the late server could not be done without, no spare was ever lent:** 16 arenas in ten minutes, where one or two do. Fixed. Not fixed: when another server dies, the writer is sent back to the late one, and stays until its tenure or the shunning ends. The stall grew only by that disk's 0.1 s. |
 | `ea49b3c`: a damaged arena record. | **`status` named the arena only while another was pending.** It now counts as pending itself. |
-| `fa603b2`, `d6d383c`, `5dc9c19`, `aa3fd20`, and the refactorings from `cbfb8db` to `f02f702`. | Nothing, by reading. No test was eased, nor by the torture's new fault and duels. |
+| `96cbcd9`: a merge around a bad sector. | By reading: it still fails while any byte is lacking. Two things are left. A server of an older release ignores `Unreadable`, and keeps asking for that page. And unpublished bytes that the leaving copy cannot read are no longer compared before it is dropped. |
+| `fa603b2`, `d6d383c`, `5dc9c19`, `aa3fd20`, and the refactorings from `cbfb8db` to `fff3685`. | Nothing, by reading. No test was eased, nor by the torture's new fault and duels. |
