@@ -537,3 +537,12 @@ Our first directed test passed without the cure: it cut the power, which undid t
 
 Found by reading. A fetch failed whole on `EIO`, and the merge with it. So a disk with one bad sector could not be drained, though another copy was sound. With the other copy lost, all that followed the sector in its arena stayed at one copy.
 Rot had been tested in every way, but only as wrong bytes and never as an error. A fetch now names the pages that it cannot read. The merge takes them from another source, and fails only at its end, if nobody had them.
+
+## A metadata server on an older disk never caught up
+
+**Not explained, and not fixed.** The torture met it once, with seed 1, at `d855355` with `rot-journal` and the duels added. That build also lacked a `stat`'s wait for a truncation, which is in the mount alone.
+Four seconds into a new cluster's life, `meta3` came back on an older disk. Four seconds later the other three were left 128 MiB of room for 2 s. Two minutes after the last fault, `meta3` was still catching up.
+
+Only 4 passes of `scrub --once` had ended, where 15 s of the same run usually has 17. So we suspect that one partition stood still from about the time of the first fault.
+A script of ours deleted the logs. The same faults then passed 36 times, and 39 more older disks found nothing. Reading `store/host` found no cause.
+[An earlier failure](#two-snapshots-spoiled-each-other-for-ever) ended in the same words, and its logs were lost too, so the two may be one bug. If it comes again, the goroutines in each server's log should show what waits.

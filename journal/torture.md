@@ -75,6 +75,7 @@ The duel of two renames at first passed without its safeguard, and so did the di
 Half of those duels, and a new test, now spell the target with `..`.
 
 `rot` could not hold the first of these, since it must excuse bad copies. `rot-journal` touches no data, so it need not. It reads the journal's format for itself, and a test fails if it finds no frame to spoil.
+It is sharpest early in a round. In one run without the fix it came a minute in, its drains took 21 s, and it found nothing. We think that compaction had by then replaced the pieces at risk.
 
 ## A wrong guess
 
