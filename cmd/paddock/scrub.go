@@ -61,7 +61,7 @@ Space from deleted files and dead writers comes back whether or not the scrubber
 	target.addFlags(command)
 	output.addFlags(command)
 	command.Flags().BoolVar(&once, "once", false, "run one whole pass now, at full speed and data included, and wait for it")
-	command.Flags().BoolVar(&repack, "repack", false, "compact every arena now, at full speed, and wait for it; this rewrites all the data")
+	command.Flags().BoolVar(&repack, "repack", false, "compact every arena now, one after another, and wait for it; this rewrites all the data")
 	command.Flags().BoolVar(&pause, "pause", false, "stop the scrubber where it is")
 	command.Flags().BoolVar(&resume, "resume", false, "let it carry on")
 	command.Flags().Int64Var(&rate, "rate", 0, "scrub `N` inodes a second, pass after pass; 0, the default, covers the filesystem once a day at least")
