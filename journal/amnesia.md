@@ -39,7 +39,7 @@ the original can have moved on.
 | Take a new identity | Taken. To Raft the old replica is dead, which needs no new proof. |
 
 A replica's ID is chosen at random by the server that makes it. A server that should hold a partition and has no replica makes an empty one, and says so in
-its reports. The leader adds it as a learner, fills it, promotes it and removes the old one. That is also how a replica moves, so one piece of code does both.
+its reports. The leader adds it as a learner, fills it, removes the old one and promotes the new. We first promoted before removing, as when a replica moves, and [that was wrong](bugs.md#two-changes-of-members-that-one-lost-server-could-make-final).
 
 The cost is a whole snapshot, even if the disk was only a minute old. We accept that for something so rare.
 

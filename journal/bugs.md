@@ -546,3 +546,15 @@ Four seconds into a new cluster's life, `meta3` came back on an older disk. Four
 Only 4 passes of `scrub --once` had ended, where 15 s of the same run usually has 17. So we suspect that one partition stood still from about the time of the first fault.
 A script of ours deleted the logs. The same faults then passed 36 times, and 39 more older disks found nothing. Reading `store/host` found no cause.
 [An earlier failure](#two-snapshots-spoiled-each-other-for-ever) ended in the same words, and its logs were lost too, so the two may be one bug. If it comes again, the goroutines in each server's log should show what waits.
+
+## Two changes of members that one lost server could make final
+
+Found by reading `store/host` for the failure above, and asking which states leave a partition without a majority while most servers are up. Each stopped a partition until a salvage, and lost nothing.
+
+- **A server had two votes, one of them dead.** After a lost disk, the new replica was promoted before the old was removed. For about 0.1 s there were four voters, of which three were needed, and two were on that server.
+  If it stopped then, so did the partition, and for good if it lost its disk again. A test that wipes one server twice failed at 2 of 19 intervals. The old replica is now removed first, which never needs more servers than before.
+- **A replica was destroyed while others still counted it.** Members change when they hear that the change is committed. A drained server heard that from the leader's claim and deleted its replica at once. If the leader was cut off from the
+  other two just then, and was lost, they needed three votes of four for ever. The leaver now stays for 15 s of such claims, which no leader keeps up without a majority.
+
+Neither the torture nor 100,000 schedules had met them, since both wait for health before they take a second disk. The first ends just as the failure above did, with one partition still and its server catching up.
+But it needs that server to give up its replicas twice, and we know of nothing in that run which would have made it. So that failure stays unexplained.

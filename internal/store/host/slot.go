@@ -29,6 +29,8 @@ type slot struct {
 	reopening bool
 	claim     claim
 	claimedAt tick
+	// letGoAt is when a leader's claim first left the replica out, or zero.
+	letGoAt tick
 }
 
 type sighting struct{ replica, term uint64 }
@@ -101,6 +103,10 @@ func (n *node) loadProgress(p paddock.Partition, self ServerID) (state progress,
 	return state, err
 }
 
+// leaveTime is how long a replica outstays its removal. The others count it until they hear that the
+// removal is committed, and may need its vote. A leader that cannot tell them is deposed well within this.
+const leaveTime = 15 * second
+
 // followRoster makes an empty replica where one belongs, which the leader will
 // notice and fill, and destroys one that the leader has let go.
 func (n *node) followRoster(p paddock.Partition) {
@@ -109,10 +115,12 @@ func (n *node) followRoster(p paddock.Partition) {
 		replica := n.self.newReplica(n.random)
 		n.reopen(p, func() error { return n.assign(p, replica) })
 	}
-	if slot.replica == 0 || belongs {
-		return
-	}
-	if leader := n.leaderOf(p); leader != nil && !leader.Members.has(slot.replica) && leader.Members.Index >= slot.group.members().Index {
+	leader := n.leaderOf(p)
+	if slot.replica == 0 || belongs || leader == nil || leader.Members.has(slot.replica) || leader.Members.Index < slot.group.members().Index {
+		slot.letGoAt = 0
+	} else if slot.letGoAt == 0 {
+		slot.letGoAt = n.now
+	} else if n.now-slot.letGoAt > leaveTime {
 		placeholder := n.self.newReplica(n.random)
 		n.reopen(p, func() error { return n.destroy(p, placeholder) })
 	}

@@ -16,8 +16,8 @@ const (
 
 // steer takes the leader's next step from the members that it has towards those
 // that the roster asks for. A replica joins as a learner and votes once it has
-// caught up, and only then does another leave. Moving a replica, and replacing one
-// whose server lost its disk, are the same steps.
+// caught up, and only then does another leave. If it replaces one whose server lost
+// its disk, that one leaves just before it votes.
 func (g *group) steer() {
 	if g.log.progress.Applied.Index < g.members().Index || g.node.now%2 != 0 || g.raw.BasicStatus().LeadTransferee != raft.None {
 		return
@@ -58,10 +58,21 @@ func (g *group) settleLearners(fit func(uint64) bool) bool {
 		if !g.belongs(id) {
 			return g.change(pb.ConfChangeRemoveNode, id)
 		} else if fit(id) {
-			return g.change(pb.ConfChangeAddNode, id)
+			return g.promote(id)
 		}
 	}
 	return false
+}
+
+// promote never gives a server two votes. One would be dead, and with both
+// counted, the loss of that server alone would leave the rest no majority.
+func (g *group) promote(learner uint64) bool {
+	for _, voter := range g.members().Voters {
+		if serverOf(voter) == serverOf(learner) {
+			return g.change(pb.ConfChangeRemoveNode, voter)
+		}
+	}
+	return g.change(pb.ConfChangeAddNode, learner)
 }
 
 // dismiss removes a voter that does not belong, if there are too many and a majority of the rest is fit.
