@@ -556,5 +556,5 @@ Found by reading `store/host` for the failure above, and asking which states lea
 - **A replica was destroyed while others still counted it.** Members change when they hear that the change is committed. A drained server heard that from the leader's claim and deleted its replica at once. If the leader was cut off from the
   other two just then, and was lost, they needed three votes of four for ever. The leaver now stays for 15 s of such claims, which no leader keeps up without a majority.
 
-Neither the torture nor 100,000 schedules had met them, since both wait for health before they take a second disk. The first ends just as the failure above did, with one partition still and its server catching up.
+Neither the torture nor 100,000 schedules had met them. The first ends just as the failure above did, with one partition still and its server catching up.
 But it needs that server to give up its replicas twice, and we know of nothing in that run which would have made it. So that failure stays unexplained.
