@@ -555,6 +555,7 @@ Found by reading `store/host` for the failure above, and asking which states lea
   If it stopped then, so did the partition, and for good if it lost its disk again. A test that wipes one server twice failed at 2 of 19 intervals. The old replica is now removed first, which never needs more servers than before.
 - **A replica was destroyed while others still counted it.** Members change when they hear that the change is committed. A drained server heard that from the leader's claim and deleted its replica at once. If the leader was cut off from the
   other two just then, and was lost, they needed three votes of four for ever. The leaver now stays for 15 s of such claims, which no leader keeps up without a majority.
+  That was not enough under load, as a review showed: the leaver can also have later entries, and then refuses its vote. So a refusal now names the last committed change of members, and an asker that has that very entry commits it.
 
 Neither the torture nor 100,000 schedules had met them. The first ends just as the failure above did, with one partition still and its server catching up.
 But it needs that server to give up its replicas twice, and we know of nothing in that run which would have made it. So that failure stays unexplained.

@@ -237,3 +237,13 @@ For the block server, four writers appended, restored, discarded and dropped, mo
 | `ea49b3c`: a damaged arena record. | **`status` named the arena only while another was pending.** It now counts as pending itself. |
 | `96cbcd9`: a merge around a bad sector. | By reading: it still fails while any byte is lacking. Two things are left. A server of an older release ignores `Unreadable`, and keeps asking for that page. And unpublished bytes that the leaving copy cannot read are no longer compared before it is dropped. |
 | `fa603b2`, `d6d383c`, `5dc9c19`, `aa3fd20`, and the refactorings from `cbfb8db` to `fff3685`. | Nothing, by reading. No test was eased, nor by the torture's new fault and duels. |
+
+## Two votes, and a leaver's stay
+
+`9e726d6` lost nothing. Random drains, drains called off, crashes, cuts and 223 lost or older disks, which never waited for health, left all of 422,000 confirmed writes in place and nothing stuck. That was 45 seeds, with 1, 2, 3 and 5 replicas.
+
+- **The leaver's stay did not close its hole under load.** If the leader's sync is slow, the leaver can get later entries that the other two miss, and then will not vote for them: 5 timings of 20. The reviewer wrote the cure, and the first author checked it.
+  It commits only an entry whose index and term are those of a committed one, and it ends only the campaign of a replica that lacked that news.
+- **A salvage can take a leaver's old copy**, and a server that is removed within its stay never deletes its own. The runbooks now say so. Refusing such a salvage could refuse the only copy left.
+
+`94b847a`, `48c25b4` and `6730cb7` were read, and we found nothing wrong. Nor did we find why [a server never caught up](bugs.md#a-metadata-server-on-an-older-disk-never-caught-up).

@@ -1,12 +1,18 @@
 package store
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 func TestAServerThatIsLostAgainWhileItsReplicasAreReplacedStopsNothing(t *testing.T) {
@@ -31,26 +37,76 @@ func TestAServerThatIsLostAgainWhileItsReplicasAreReplacedStopsNothing(t *testin
 	}
 }
 
+func (c *cluster) drainAFollower() (leader, leaver *server) {
+	leader = c.leader(0)
+	others, voters := c.except(leader), c.status(leader).Partitions[0].Replicas
+	leaver = others[slices.IndexFunc(others, func(s *server) bool { return slices.Contains(voters, s.name) })]
+	c.must(c.changeServers(DrainServer, leaver))
+	return leader, leaver
+}
+
+func (c *cluster) cutFromAllBut(from, spared *server) {
+	for _, s := range c.except(from) {
+		if s != spared {
+			c.net.Cut(from.name, s.name)
+		}
+	}
+}
+
 // The others still count the leaver, until they hear that its removal was committed.
 func TestAReplicaOutstaysItsRemovalUntilTheOthersKnowOfIt(t *testing.T) {
 	t.Parallel()
 	simulate(t, 4, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		c.put(key(0, "k"), "v")
-		leader := c.leader(0)
-		votes := func(s *server) bool { return slices.Contains(c.status(leader).Partitions[0].Replicas, s.name) }
-		leaver := c.except(leader)[slices.IndexFunc(c.except(leader), votes)]
-		c.must(c.changeServers(DrainServer, leaver))
-		for votes(leaver) {
+		leader, leaver := c.drainAFollower()
+		for slices.Contains(c.status(leader).Partitions[0].Replicas, leaver.name) {
 			time.Sleep(100 * time.Microsecond)
 		}
-		for _, s := range c.except(leader) {
-			if s != leaver {
-				c.net.Cut(leader.name, s.name)
-			}
-		}
+		c.cutFromAllBut(leader, leaver)
 		time.Sleep(5 * time.Second)
 		c.crash(leader)
 		c.put(key(0, "k"), "later")
 	})
+}
+
+// A removalWatch is a log that rings when a leader proposes to remove a replica.
+type removalWatch wait.Bell
+
+func (w removalWatch) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("ConfChangeRemoveNode")) {
+		wait.Bell(w).Ring()
+	}
+	return len(line), nil
+}
+
+// The leaver hears of its removal, and gets later entries, in an append that the others miss. So it neither stands nor votes.
+func TestTheOthersLearnOfARemovalFromTheLeaver(t *testing.T) {
+	t.Parallel()
+	for _, syncTime := range []time.Duration{0, 3, 7, 23} {
+		for _, delay := range []time.Duration{100, 500, 900, 1500, 3000} {
+			syncTime, delay := syncTime*time.Millisecond, delay*time.Microsecond
+			t.Run(fmt.Sprint(syncTime, ",", delay), func(t *testing.T) {
+				simulate(t, 4, 1, func(t *testing.T, c *cluster) {
+					removing := wait.NewBell()
+					c.config.Log = slog.New(slog.NewTextHandler(removalWatch(removing), &slog.HandlerOptions{Level: slog.LevelDebug}))
+					c.boot()
+					c.leader(0).onSync.Store(new(func() error { time.Sleep(syncTime); return nil }))
+					via := c.leader(0).store()
+					stop := hammer(16, func(ctx context.Context, name string) {
+						via.Update(ctx, 0, put(key(0, name), "v"))
+						time.Sleep(time.Millisecond + rand.N(20*time.Millisecond))
+					})
+					leader, leaver := c.drainAFollower()
+					<-removing
+					time.Sleep(delay)
+					c.cutFromAllBut(leader, leaver)
+					time.Sleep(30 * time.Millisecond)
+					c.crash(leader)
+					stop()
+					c.put(key(0, "k"), "later")
+				})
+			})
+		}
+	}
 }

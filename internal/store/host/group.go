@@ -103,8 +103,30 @@ func (g *group) receive(m *message) {
 		g.asked = true
 	case pb.MsgVote, pb.MsgPreVote:
 		g.owesHeartbeat = true
+	case pb.MsgPreVoteResp:
+		g.learnCommit(m)
 	}
 	g.step(m.unpack())
+}
+
+// tellCommit has the answer to a pre-vote name the last change of members. The asker may have it, and not know that
+// it is committed. It would then wait for the vote of a replica that has left, whose log may be too long to give it.
+func (g *group) tellCommit(answer *pb.Message) {
+	index := g.members().Index
+	if term, err := g.log.Term(index); err == nil {
+		answer.Commit, answer.LogTerm = &index, &term
+	}
+}
+
+// learnCommit passes the news to Raft as an empty append, which commits the entry only if the log has that very one.
+func (g *group) learnCommit(answer *message) {
+	if status := g.raw.BasicStatus(); status.RaftState == raft.StatePreCandidate && answer.Commit > status.GetCommit() && answer.Reject {
+		g.step(&pb.Message{
+			Type: pb.MsgApp.Enum(), From: &answer.From, To: &g.id, Term: new(status.GetTerm()),
+			Index: &answer.Commit, LogTerm: &answer.LogTerm, Commit: &answer.Commit,
+		})
+		g.raw.ForgetLeader()
+	}
 }
 
 func (g *group) propose() {
@@ -206,9 +228,12 @@ func (g *group) respond(responses []*pb.Message) {
 	for _, m := range responses {
 		if m.GetTo() == g.id {
 			g.step(m)
-		} else {
-			g.node.send(g.partition, m)
+			continue
 		}
+		if m.GetType() == pb.MsgPreVoteResp {
+			g.tellCommit(m)
+		}
+		g.node.send(g.partition, m)
 	}
 }
 
