@@ -81,6 +81,7 @@ At `cbd4f41` the main job made [1.7 times MooseFS's rate](../docs/benchmarks.md#
 | Job start, tasks/s | 772 / 711 / 920 | 285 / 240 / 290 |
 
 Later fixes to healing and to the block servers' journal cost nothing that we could see: 3,402 / 4,111 / 4,570 / 4,559 / 4,398 files a second at `aa5e11b`, and 3,925 / 4,167 / 4,460 / 4,500 / 4,656 at `3341bab`, in turn.
+Nor did the last tidying and its fixes: 4,474 / 4,067 / 4,172 / 4,538 / 5,017 at `d855355`, and 4,782 / 4,287 / 4,449 / 4,828 / 4,891 at `a56a2ff`. At 2,500 a second the slowest 1% took 24 / 32 / 42 / 35 / 55 ms before, and 38 / 36 / 30 / 32 / 32 after.
 One of them took nine tenths off the slowest 1% [while a block server is silent](healing.md#a-block-server-that-stays-silent).
 
 ## Frames
