@@ -247,3 +247,9 @@ For the block server, four writers appended, restored, discarded and dropped, mo
 - **A salvage can take a leaver's old copy**, and a server that is removed within its stay never deletes its own. The runbooks now say so. Refusing such a salvage could refuse the only copy left.
 
 `94b847a`, `48c25b4` and `6730cb7` were read, and we found nothing wrong. Nor did we find why [a server never caught up](bugs.md#a-metadata-server-on-an-older-disk-never-caught-up).
+
+## The audit's full block server
+
+When `full-block` failed with seed 7152, a reviewer who did not write its replacement replayed the server's journal, and found the test at fault: the server restarted with 37 MiB of its 32, but its first commit discarded 17 MiB, and it never again held 21.
+It was rightly not called full, and rightly lent no new arena, since [lending](../docs/data.md#the-life-of-an-arena) goes by free space and the others had far more.
+The replacement first waits until the server holds 64 MiB and keeps every limit and demand of the old test, though neither checks that the server stays full for all of its 15 s.
