@@ -160,6 +160,16 @@ type status struct {
 type server struct {
 	Name string
 	Full bool
+	Used int64 `json:"used_bytes"`
+}
+
+func (s status) server(name string) server {
+	for _, v := range s.Servers {
+		if v.Name == name {
+			return v
+		}
+	}
+	return server{}
 }
 
 func (c *cluster) status() (s status) {

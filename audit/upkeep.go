@@ -111,13 +111,16 @@ func (i *injector) silenceBlock(silence func(time.Duration, *node)) {
 }
 
 // fillBlock leaves one server without room. The other two are enough.
+// It must hold far too much beforehand: deletes soon make room, and writers prefer the other servers and never fill it.
 func (i *injector) fillBlock() {
+	const capacity = 32 << 20
 	n := i.shuffled("block")[0]
+	i.await("holding enough", func(s status) bool { return s.server(n.Name).Used > 2*capacity })
 	argv := n.Argv
 	i.stop(n)
-	n.Argv = append(slices.Clip(argv), "--capacity", "32MiB")
+	n.Argv = append(slices.Clip(argv), "--capacity", fmt.Sprintf("%dMiB", capacity>>20))
 	i.start(n)
-	i.await("full", func(s status) bool { return slices.Contains(s.Servers, server{n.Name, true}) })
+	i.await("full", func(s status) bool { return s.server(n.Name).Full })
 	rest(15)
 	i.stop(n)
 	n.Argv = argv
