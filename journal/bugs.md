@@ -544,7 +544,7 @@ Rot had been tested in every way, but only as wrong bytes and never as an error.
 Four seconds into a new cluster's life, `meta3` came back on an older disk. Four seconds later the other three were left 128 MiB of room for 2 s. Two minutes after the last fault, `meta3` was still catching up.
 
 Only 4 passes of `scrub --once` had ended, where 15 s of the same run usually has 17. So we suspect that one partition stood still from about the time of the first fault.
-A script of ours deleted the logs. The same faults then passed 36 times, and 39 more older disks found nothing. Reading `store/host` found no cause.
+A script of ours deleted the logs. The same faults then passed 36 times, and 39 more older disks found nothing. Reading `store/host` found no cause, and nor did 91 more short runs or a review.
 [An earlier failure](#two-snapshots-spoiled-each-other-for-ever) ended in the same words, and its logs were lost too, so the two may be one bug. If it comes again, the goroutines in each server's log should show what waits.
 
 ## Two changes of members that one lost server could make final
