@@ -559,3 +559,12 @@ Found by reading `store/host` for the failure above, and asking which states lea
 
 Neither the torture nor 100,000 schedules had met them. The first ends just as the failure above did, with one partition still and its server catching up.
 But it needs that server to give up its replicas twice, and we know of nothing in that run which would have made it. So that failure stays unexplained.
+
+## A node crashed while it listed its goroutines
+
+`TestANodeThatEndsUnaskedFailsTheRunAndLeavesEvidence` failed once, at `39f0d9b`. The torture ends a failed run by sending `SIGQUIT` to each node, and one of them died of `unsafe.Slice: len out of range` in Go's
+signal handler, with no list. The signal had met a thread inside the race detector, which runs on another stack, and the runtime tried to print the stretch between the two.
+
+Our first try at reproducing it passed 100 times, because a signal goes to the first thread, which was asleep. Sent to a running thread, it crashed 17 of 100 programs that had the race detector, and none of 100 that had not.
+We could have taught the tests to overlook this one crash, but the evidence would still have been lost. So a build with the race detector now makes the list itself, and none of 100 crashed.
+The released program is unchanged: the runtime's own list also comes from a process in which no goroutine can run.
