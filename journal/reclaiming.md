@@ -70,6 +70,23 @@ and it leaves alone an arena that is still shrinking by itself.
 
 Not done: a piece that is partly overwritten stays whole, and compaction moves it whole.
 
+## Where a move runs
+
+The audit saw `scrub --repack` move 150 small files a second between machines that were 3 ms apart. On one machine nobody had noticed. The compactor runs beside partition 0's leader,
+and ran each move's transaction there. A transaction works anywhere, but away from its partition's leader every read is a round trip, and a piece takes five.
+
+We tried two cures on virtual time, with 3,200 files of 9 KB in 16 partitions, messages that take 1 to 2 ms, and syncs of 1 ms. Virtual time counts waits and no work, so these are bounds.
+
+| | A repack took |
+|---|---|
+| As it was | 30.8 s |
+| All partitions at once | 3.3 s |
+| **The transaction is sent to its partition's leader** | 0.76 s |
+
+The first cure makes as many calls as before, and gains nothing for an arena whose files are all in one directory. The second makes one call for up to 256 pieces, and costs one more message to keep.
+A call can be repeated after it has taken effect, so a piece that has moved already now counts as gone, where it was an error.
+Compaction that nobody asked for still rests twice as long as it works, so it takes the same share of the time and does more in it.
+
 ## When a few files live on
 
 In [the run with failures at full size](../docs/scale.md#when-servers-fail) the block servers filled up. We blamed the failures, and could not make one cause it. The other thing that was new in that run was that one file

@@ -265,6 +265,7 @@ func TestRelocateMovesWhatIsLeftOfAPiece(t *testing.T) {
 	f.expect("under a sealed token", relocate(2, moved), paddock.ErrBadToken)
 	f.expect("to other bytes", relocate(3, other), syscall.EINVAL)
 	f.must(relocate(3, moved))
+	f.expect("again", relocate(3, moved), syscall.ENOENT)
 	f.expect("once it is dead", relocate(3, other), syscall.ENOENT)
 
 	at := moved.Piece.Offset

@@ -52,13 +52,13 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 	if err := call.checkPiece(moved); err != nil {
 		return err
 	}
-	movedKey := schema.OwnerKey(p, moved.Piece.Arena, moved.Piece.Offset)
-	if tx.Get(movedKey) != nil {
-		return errPublished
-	}
 	owner := schema.Get[schema.Owner](tx, schema.OwnerKey(p, arena, offset))
 	if owner == nil {
 		return syscall.ENOENT
+	}
+	movedKey := schema.OwnerKey(p, moved.Piece.Arena, moved.Piece.Offset)
+	if tx.Get(movedKey) != nil {
+		return errPublished
 	}
 	file, err := loadFile(tx, owner.Inode)
 	if err == syscall.ESTALE {

@@ -17,9 +17,11 @@ import (
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (
@@ -221,27 +223,37 @@ func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.Ar
 		return err
 	}
 	defer c.writer.Settle(written)
-	err = c.store.Update(ctx, p, func(tx store.Tx) error {
-		for _, piece := range load.Ranges {
-			at, ok := positionIn(fetched, piece)
-			if !ok {
-				continue
-			}
+	request := &relocateRequest{Partition: p, Epoch: c.epoch, Arena: load.Arena}
+	for _, piece := range load.Ranges {
+		if at, ok := positionIn(fetched, piece); ok {
 			bytes := fetched.Data[at : at+piece.To-piece.From]
-			moved := &api.Write{Token: written.Token, Piece: schema.Piece{
+			request.Moves = append(request.Moves, move{From: piece.From, To: api.Write{Token: written.Token, Piece: schema.Piece{
 				Arena: written.Piece.Arena, Offset: written.Piece.Offset + at, Length: uint32(len(bytes)), Sums: schema.Sums(bytes),
-			}}
-			if err := namespace.Relocate(tx, p, load.Arena, piece.From, c.epoch, moved); err != nil && !errors.Is(err, syscall.ENOENT) {
+			}}})
+		}
+	}
+	if _, err := route.Call(ctx, c.store.Router(), p, relocate, request); err != nil {
+		return err
+	}
+	c.movedBytes += uint64(len(fetched.Data))
+	c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
+	return nil
+}
+
+// relocate skips the pieces that have died or moved since they were listed, and so is safe to repeat.
+func (r *reclaimer) relocate(ctx context.Context, request *relocateRequest) (*wire.Empty, error) {
+	p := request.Partition
+	if !r.store.Leads(p) {
+		return nil, paddock.ErrNotLeader
+	}
+	return nil, r.store.Update(ctx, p, func(tx store.Tx) error {
+		for _, m := range request.Moves {
+			if err := namespace.Relocate(tx, p, request.Arena, m.From, request.Epoch, &m.To); err != nil && !errors.Is(err, syscall.ENOENT) {
 				return err
 			}
 		}
 		return nil
 	})
-	if err == nil {
-		c.movedBytes += uint64(len(fetched.Data))
-		c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
-	}
-	return err
 }
 
 // positionIn returns where the piece begins in the fetched data.

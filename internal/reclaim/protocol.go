@@ -2,13 +2,14 @@ package reclaim
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply
+//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move
 
 const servers = paddock.RoleServer | paddock.RoleAdmin
 
@@ -22,6 +23,8 @@ var (
 	listPieces = wire.Method[piecesRequest, piecesReply]{ID: 702, Name: "reclaim.ListPieces", Roles: servers}
 	// repack asks the control partition's leader to compact a few arenas now.
 	repack = wire.Method[repackRequest, repackReply]{ID: 703, Name: "reclaim.Repack", Roles: servers}
+	// relocate points a partition's extents at a compactor's copies. It runs on the leader, where its many reads are local.
+	relocate = wire.Method[relocateRequest, wire.Empty]{ID: 704, Name: "reclaim.Relocate", Roles: paddock.RoleServer}
 )
 
 // A SweepRequest names an arena.
@@ -40,6 +43,20 @@ type repackReply struct {
 	// Next is the newest arena that is still to do, or zero.
 	Next       paddock.ArenaID
 	MovedBytes uint64
+}
+
+type relocateRequest struct {
+	Partition paddock.Partition
+	// Epoch is the compactor's, and Arena the one that it is emptying.
+	Epoch paddock.Epoch
+	Arena paddock.ArenaID
+	Moves []move
+}
+
+// A move gives the offset of a piece, and its copy.
+type move struct {
+	From uint64
+	To   api.Write
 }
 
 type piecesRequest struct{ From, To string }

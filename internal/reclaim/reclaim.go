@@ -67,6 +67,7 @@ func Start(config Config) {
 	discardDead.Handle(config.Server, r.discardDead)
 	listPieces.Handle(config.Server, r.listPieces)
 	repack.Handle(config.Server, r.repack)
+	relocate.Handle(config.Server, r.relocate)
 	Sweep.Handle(config.Server, r.sweep)
 	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
 		var duties sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -295,6 +296,34 @@ func TestRepackingDoesNotFollowAnArenaThatKeepsGrowing(t *testing.T) {
 	})
 }
 
+// Each call is a round trip, so one for every piece would hold compaction to a few hundred files a second.
+func TestRepackingMakesNoCallForEachPiece(t *testing.T) {
+	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
+		const dirs, files, length = 8, 400, 100
+		name := func(i int) string { return fmt.Sprint(i%dirs, "/", i) }
+		for i := range dirs {
+			c.Must(a.Mkdir(fmt.Sprint(i)))
+		}
+		for i := range files {
+			c.Must(a.WriteFile(name(i), contents(byte(i), length)))
+		}
+		var calls atomic.Int64
+		stop := c.Watch(func(answer sim.Answer) {
+			if !strings.HasPrefix(answer.Method, "host.") { // those are Raft's
+				calls.Add(1)
+			}
+		})
+		router, _ := c.Admin()
+		moved, err := reclaim.Repack(c.Context(), router)
+		if stop(); err != nil || moved != files*length || calls.Load() > files/2 {
+			t.Fatalf("it moved %d bytes in %d calls; error %v", moved, calls.Load(), err)
+		}
+		for i := range files {
+			expectFile(c, b, name(i), contents(byte(i), length))
+		}
+	})
+}
+
 // letDisksSettle waits for block servers to give back the room that they keep ready while they are written to.
 func letDisksSettle() { time.Sleep(time.Second) }
 
@@ -307,7 +336,7 @@ func allocated(c *sim.Cluster) (total int64) {
 
 // Each step of reclaiming is a call, and its caller or its server may lose power before the answer leaves.
 func TestReclaimingSurvivesAPowerCutAtAnyStep(t *testing.T) {
-	for _, method := range []string{"Census", "reclaim.DiscardDead", "reclaim.ListPieces", "block.Discard", "block.Fetch", "TakeArena", "block.Write", "block.Drop"} {
+	for _, method := range []string{"Census", "reclaim.DiscardDead", "reclaim.ListPieces", "block.Discard", "block.Fetch", "TakeArena", "block.Write", "reclaim.Relocate", "block.Drop"} {
 		for side, name := range []string{"caller", "server"} {
 			t.Run(method+"/"+name, func(t *testing.T) {
 				run(t, func(c *sim.Cluster, a, b *sim.Mount) {
