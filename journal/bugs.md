@@ -568,3 +568,16 @@ signal handler, with no list. The signal had met a thread inside the race detect
 Our first try at reproducing it passed 100 times, because a signal goes to the first thread, which was asleep. Sent to a running thread, it crashed 17 of 100 programs that had the race detector, and none of 100 that had not.
 We could have taught the tests to overlook this one crash, but the evidence would still have been lost. So a build with the race detector now makes the list itself, and none of 100 crashed.
 The released program is unchanged: the runtime's own list also comes from a process in which no goroutine can run.
+
+## A salvage could choose an old copy over a whole one
+
+Found by a review, and at first left to the runbook, which told the operator to choose the survivor that ran last. A drained server keeps its copy for 15 s, or for good if it is down. Salvaged, that copy replaced a member's,
+and confirmed changes were lost although a running server had them. With five replicas, the slower of two survivors would do the same. No operator can see which is ahead, and it differs between partitions.
+
+| Cure | |
+|---|---|
+| Refuse a copy that is no longer a member's | It may be the only one left, and it does not tell two members apart. |
+| Have the command salvage each partition wherever its latest copy is | One command, but it would destroy copies on the word of servers that the operator never named. |
+| **Ask the running servers where their copies end, and leave a partition to a later one** | Chosen. Stopping that server overrules it. |
+
+Copies are compared as in an election, by their last entries. Without a majority that is a best guess: the later log can lack an entry that an earlier term left on the other, and that a lost leader then committed.

@@ -244,7 +244,7 @@ For the block server, four writers appended, restored, discarded and dropped, mo
 
 - **The leaver's stay did not close its hole under load.** If the leader's sync is slow, the leaver can get later entries that the other two miss, and then will not vote for them: 5 timings of 20. The reviewer wrote the cure, and the first author checked it.
   It commits only an entry whose index and term are those of a committed one, and it ends only the campaign of a replica that lacked that news.
-- **A salvage can take a leaver's old copy**, and a server that is removed within its stay never deletes its own. The runbooks now say so. Refusing such a salvage could refuse the only copy left.
+- **A salvage can take a leaver's old copy**, and a server that is removed within its stay never deletes its own. The runbooks said so, and a salvage now [looks for a later copy](bugs.md#a-salvage-could-choose-an-old-copy-over-a-whole-one).
 
 `94b847a`, `48c25b4` and `6730cb7` were read, and we found nothing wrong. Nor did we find why [a server never caught up](bugs.md#a-metadata-server-on-an-older-disk-never-caught-up).
 

@@ -111,8 +111,9 @@ func newMetaSalvageCommand() *cobra.Command {
 		Use:   "salvage --dir DIR --accept-loss NAME",
 		Short: "Restart, from one server's copy, the partitions that have lost their majority for good",
 		Long: `Salvage is the last resort. For each partition that has no majority, it makes this server's copy the
-only one. Confirmed changes that the copy lacks are lost. Stop every mount first, make sure that the
-lost servers cannot start on their old disks, and run "paddock fsck --repair" afterwards.`,
+only one. Confirmed changes that the copy lacks are lost, so it leaves a partition alone if another
+running server has a later copy. Stop every mount first, make sure that the lost servers cannot start
+on their old disks, and run "paddock fsck --repair" afterwards.`,
 		Example: "  paddock meta salvage --dir /etc/paddock --accept-loss meta3",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *console, args []string) (metaResult, error) {

@@ -191,6 +191,33 @@ func TestSalvageRestartsFromTheLastCopyAndTheOthersRefill(t *testing.T) {
 	}
 }
 
+func TestSalvageLeavesAPartitionToTheSurvivorWithTheLatestCopy(t *testing.T) {
+	t.Parallel()
+	simulate(t, 4, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.put(key(0, "k"), "old")
+		leader, leaver := c.drainAFollower()
+		c.eventually("the leaver has left", func() bool { return !slices.Contains(c.status(leader).Partitions[0].Replicas, leaver.name) })
+		c.put(key(0, "k"), "new")
+		time.Sleep(time.Second)
+		members := c.except(leaver)
+		survivor, lost := members[0], members[1:]
+		c.crash(lost...)
+		for _, s := range lost {
+			s.fs = vfs.NewCrashableMem()
+		}
+		c.start(lost...)
+		c.expectSilence()
+		if _, err := Salvage.Call(t.Context(), c.admin.To(leaver.name), &wire.Empty{}); err == nil || !strings.Contains(err.Error(), survivor.name+" has a later copy") {
+			t.Fatalf("salvaging the old copy gave %v", err)
+		}
+		_, err := Salvage.Call(t.Context(), c.admin.To(survivor.name), &wire.Empty{})
+		c.must(err)
+		c.awaitReplicas()
+		c.expect(key(0, "k"), "new")
+	})
+}
+
 func TestADamagedFileIsNoticedAndItsReplicasAreRebuilt(t *testing.T) {
 	t.Parallel()
 	const bytes = 256 << 10

@@ -190,6 +190,9 @@ func (h *Host) handle() {
 	sendChunk.Handle(h.Server, func(ctx context.Context, c *chunk) (*chunkReceipt, error) {
 		return h.node.Load().receiveChunk(ctx, c)
 	})
+	askEndings.Handle(h.Server, func(ctx context.Context, _ *wire.Empty) (*endings, error) {
+		return h.node.Load().endings(ctx)
+	})
 }
 
 // Adopt makes a committed roster this server's, and soon every other's, unless it has a newer one.

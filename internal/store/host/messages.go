@@ -11,16 +11,17 @@ import (
 //
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:16777216
-//msgp:vartuple envelope message entry report claim probe question chunk chunkReceipt position progress membership Roster Server
+//msgp:vartuple envelope message entry report claim probe question chunk chunkReceipt endings position progress membership Roster Server
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
 //msgp:replace pb.EntryType with:int32
 
 var (
-	deliver   = wire.Method[envelope, wire.Empty]{ID: 110, Name: "host.Deliver", Roles: paddock.RoleServer}
-	askTerms  = wire.Method[probe, wire.Empty]{ID: 111, Name: "host.AskTerms", Roles: paddock.RoleServer}
-	tellTerms = wire.Method[probe, wire.Empty]{ID: 112, Name: "host.TellTerms", Roles: paddock.RoleServer}
-	sendChunk = wire.Method[chunk, chunkReceipt]{ID: 113, Name: "host.SendChunk", Roles: paddock.RoleServer}
+	deliver    = wire.Method[envelope, wire.Empty]{ID: 110, Name: "host.Deliver", Roles: paddock.RoleServer}
+	askTerms   = wire.Method[probe, wire.Empty]{ID: 111, Name: "host.AskTerms", Roles: paddock.RoleServer}
+	tellTerms  = wire.Method[probe, wire.Empty]{ID: 112, Name: "host.TellTerms", Roles: paddock.RoleServer}
+	sendChunk  = wire.Method[chunk, chunkReceipt]{ID: 113, Name: "host.SendChunk", Roles: paddock.RoleServer}
+	askEndings = wire.Method[wire.Empty, endings]{ID: 114, Name: "host.AskEndings", Roles: paddock.RoleServer}
 )
 
 // A ServerID is a server's place in the roster, counting from 1.
@@ -104,6 +105,14 @@ type membership struct {
 
 // A position names an entry of a log.
 type position struct{ Index, Term uint64 }
+
+// isAfter orders the ends of logs as an election does.
+func (a position) isAfter(b position) bool {
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+
+// endings has the last entry of a server's copy of each partition, whether or not that copy still votes.
+type endings struct{ Last []position }
 
 // progress is stored among a partition's keys, and changes in the same batch as they do.
 type progress struct {

@@ -3,10 +3,14 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // A salvaged replica leaps this far ahead in term and index, beyond anything that a
@@ -15,12 +19,22 @@ const salvageLeap = 1 << 32
 
 // Salvage makes this server's copy the only one of every partition that has lost
 // its majority, and returns those partitions. Whatever that copy lacks is gone.
+// So it leaves alone a partition of which a running server has a later copy, and then ends in an error.
 func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ error) {
 	n := h.node.Load()
+	latest, err := n.latestHolders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var left []string
 	for i := range n.slots {
 		p, found := paddock.Partition(i), false
 		done, err := ask(ctx, n, func() <-chan struct{} {
 			if !n.started || n.slots[p].group == nil || n.mayRecover(p) {
+				return nil
+			}
+			if latest[p] != h.Name {
+				left = append(left, fmt.Sprintf("%s has a later copy of partition %d", latest[p], p))
 				return nil
 			}
 			self, replica := n.self, n.self.newReplica(n.random)
@@ -37,10 +51,69 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 			salvaged = append(salvaged, p)
 		}
 	}
+	if len(left) > 0 {
+		return salvaged, fmt.Errorf("salvaged %d partitions and left %d: %s; salvage there", len(salvaged), len(left), strings.Join(left, ", "))
+	}
 	if len(salvaged) == 0 {
 		return nil, errors.New(h.Name + " holds no partition that has lost its majority")
 	}
 	return salvaged, nil
+}
+
+// latestHolders names, for each partition, the running server whose copy goes furthest. This one wins a tie.
+func (n *node) latestHolders(ctx context.Context) ([]string, error) {
+	furthest, err := n.endings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := ask(ctx, n, n.status)
+	if err != nil {
+		return nil, err
+	}
+	holders := slices.Repeat([]string{n.Name}, len(n.slots))
+	for _, other := range status.Members {
+		if !other.Up || other.Name == n.Name {
+			continue
+		}
+		theirs, err := askEndings.Call(ctx, n.Pool.To(other.Addr), &wire.Empty{})
+		if err != nil {
+			return nil, fmt.Errorf("asking %s what it holds: %w", other.Name, err)
+		}
+		for p := range min(len(holders), len(theirs.Last)) {
+			if theirs.Last[p].isAfter(furthest.Last[p]) {
+				holders[p], furthest.Last[p] = other.Name, theirs.Last[p]
+			}
+		}
+	}
+	return holders, nil
+}
+
+// endings reads the disk and not the groups, since a retired replica has none.
+func (n *node) endings(ctx context.Context) (*endings, error) {
+	self, err := ask(ctx, n, func() ServerID { return n.self })
+	if err == nil {
+		err = n.disk.Hold()
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer n.disk.Release()
+	all := new(endings)
+	for p := range paddock.Partition(len(n.slots)) {
+		state, err := n.loadProgress(p, self)
+		log := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}
+		if err := errors.Join(err, log.loadLast()); err != nil {
+			return nil, err
+		}
+		last := state.Applied
+		for _, e := range log.tail {
+			if at := (position{e.GetIndex(), e.GetTerm()}); at.isAfter(last) {
+				last = at
+			}
+		}
+		all.Last = append(all.Last, last)
+	}
+	return all, nil
 }
 
 // mayRecover reports whether p has a leader, or the voters to elect one.
