@@ -1,7 +1,6 @@
 package arena_test
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -330,20 +329,6 @@ func TestOneDamagedRecordStopsNoOtherArenasRebuild(t *testing.T) {
 	})
 }
 
-// A badSector disk cannot read the page that has the mark.
-type badSector struct {
-	block.Disk
-	mark []byte
-}
-
-func (d badSector) ReadAt(p []byte, off int64) (int, error) {
-	n, err := d.Disk.ReadAt(p, off)
-	if bytes.Contains(p, d.mark) {
-		return 0, syscall.EIO
-	}
-	return n, err
-}
-
 func TestADiskWithABadSectorIsDrained(t *testing.T) {
 	inFarm(t, 3, 2, func(f *farm) {
 		m := f.mount("m")
@@ -354,7 +339,8 @@ func TestADiskWithABadSectorIsDrained(t *testing.T) {
 		time.Sleep(time.Second)
 		sick := tenure.Addrs[0]
 		disk := f.kill(sick)
-		f.start(sick, disk, func(c *block.Config) { c.Disk = badSector{c.Disk, data[:32]} })
+		disk.Scratch(data[:32])
+		f.start(sick, disk)
 		f.awaitHealth()
 		must(f, arena.SetState, arena.SetStateRequest{Name: sick, State: schema.Draining})
 		f.await("it is drained", func() bool { return f.server(sick).Drained })

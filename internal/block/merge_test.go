@@ -1,9 +1,7 @@
 package block
 
 import (
-	"bytes"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -159,26 +157,13 @@ func TestADropEndsAMergeThatIsUnderWay(t *testing.T) {
 	})
 }
 
-// A scratched disk cannot read the page that has the mark.
-type scratched struct {
-	Disk
-	mark []byte
-}
-
-func (d scratched) ReadAt(into []byte, offset int64) (int, error) {
-	n, err := d.Disk.ReadAt(into, offset)
-	if bytes.Contains(into, d.mark) {
-		return 0, syscall.EIO
-	}
-	return n, err
-}
-
 func TestABadSectorKeepsBackNothingButItself(t *testing.T) {
 	inRack(t, func(r *rack) {
 		pieces := packed(300, 10_000)
 		sick, sound := r.twins(pieces...)
 		sick.stop()
-		sick = r.start(sick.name, sick.disk, func(c *Config) { c.Disk = scratched{c.Disk, contents(1, pieces[1])[5000:5032]} })
+		sick.disk.Scratch(contents(1, pieces[1])[5000:5032])
+		sick = r.start(sick.name, sick.disk)
 
 		alone := r.fresh("block3")
 		r.expect(alone.mergeFrom(sick, 1, 1), paddock.ErrCorrupt)

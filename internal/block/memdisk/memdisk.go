@@ -28,6 +28,7 @@ type Disk struct {
 	synced    map[int64]*page
 	syncTime  time.Duration
 	failSyncs bool
+	scratch   []byte
 	resumed   chan struct{} // non-nil while the disk is stalled
 	gone      bool
 }
@@ -125,6 +126,13 @@ func (d *Disk) Rot(pattern []byte) (flipped int) {
 	return flipped
 }
 
+// Scratch makes every read fail that would return pattern, as a bad sector under it would.
+func (d *Disk) Scratch(pattern []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.scratch = pattern
+}
+
 // Allocated returns the room that is taken.
 func (d *Disk) Allocated() int64 {
 	d.mu.Lock()
@@ -172,6 +180,10 @@ func (d *Disk) ReadAt(into []byte, offset int64) (done int, err error) {
 		for done < len(into) {
 			at := offset + int64(done)
 			done += copy(into[done:], d.get(at / pageBytes)[at%pageBytes:])
+		}
+		if d.scratch != nil && bytes.Contains(into, d.scratch) {
+			done = 0
+			return syscall.EIO
 		}
 		return nil
 	})
