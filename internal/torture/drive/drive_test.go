@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -70,5 +72,37 @@ func TestATrappedWriteLandsOnlyOnceItIsReleased(t *testing.T) {
 	<-written
 	if after, _ := os.ReadFile(filepath.Join(d.Dir, "file")); string(before) != "a" || string(after) != "ab" {
 		t.Fatalf("the file held %q, and then %q", before, after)
+	}
+}
+
+// Pebble takes a table in by a hard link, and may open it while it removes the first name.
+func TestAFileStaysWhileItsOtherNameIsRemoved(t *testing.T) {
+	_, file := openOnDrive(t)
+	file.Close()
+	other := filepath.Join(filepath.Dir(file.Name()), "elsewhere", "other")
+	if err := os.Mkdir(filepath.Dir(other), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer done.Store(true)
+	for _, use := range []func() error{
+		func() error { _, err := os.ReadFile(file.Name()); return err },
+		func() error { _, err := os.Stat(file.Name()); return err },
+	} {
+		readers.Go(func() {
+			for !done.Load() {
+				if err := use(); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for range 1000 {
+		if err := errors.Join(os.Link(file.Name(), other), os.Remove(other)); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

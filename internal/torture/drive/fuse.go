@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -32,7 +33,7 @@ func (d *Drive) Attach(ctx context.Context) (path string, detach func(), err err
 	}
 	defer os.Remove(mountpoint)
 	// A server syncs the parent of its directory too.
-	top := &node{&fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: filepath.Dir(d.Dir)}}, d, ctx}
+	top := &node{&fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: filepath.Dir(d.Dir)}}, d, ctx, new(sync.RWMutex)}
 	server, err := fs.Mount(mountpoint, top, &fs.Options{MountOptions: fuse.MountOptions{
 		Name: "paddock-drive", DirectMount: true, DisableXAttrs: true, DisableSplice: true, MaxWrite: 1 << 20,
 		Logger: log.New(io.Discard, "", 0)}})
@@ -57,10 +58,29 @@ type node struct {
 	drive *Drive
 	// life stands in for the context of each request, which ends at any signal, and the Go runtime sends many.
 	life context.Context
+	// names is held while one is removed. The loopback reaches a file by the name that was
+	// last looked up, so a file with two would otherwise seem to be gone just then.
+	names *sync.RWMutex
 }
 
 func (n *node) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
-	return &node{child.(*fs.LoopbackNode), n.drive, n.life}
+	return &node{child.(*fs.LoopbackNode), n.drive, n.life, n.names}
+}
+
+func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
+	n.names.Lock()
+	defer n.names.Unlock()
+	errno := n.LoopbackNode.Unlink(ctx, name)
+	if errno == 0 {
+		n.RmChild(name)
+	}
+	return errno
+}
+
+func (n *node) Getattr(ctx context.Context, opened fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	n.names.RLock()
+	defer n.names.RUnlock()
+	return n.LoopbackNode.Getattr(ctx, opened, out)
 }
 
 func (n *node) Statfs(ctx context.Context, out *fuse.StatfsOut) syscall.Errno {
@@ -73,6 +93,8 @@ func (n *node) Statfs(ctx context.Context, out *fuse.StatfsOut) syscall.Errno {
 }
 
 func (n *node) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	n.names.RLock()
+	defer n.names.RUnlock()
 	opened, how, errno := n.LoopbackNode.Open(ctx, flags)
 	if errno != 0 {
 		return nil, 0, errno
