@@ -40,7 +40,7 @@ func (m *MetaServer) prepare(l *life) func() error {
 		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease, Grace: c.Shape.Grace,
 		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
 		BlockServers: Names(c.Blocks), ChunkBytes: c.Shape.ChunkBytes,
-		Network: l.network, FS: errorfs.Wrap(sizedFS{m.disk, c.Shape.MetaDiskBytes, &m.fillers}, errorfs.InjectorFunc(m.drive.perform)), Dir: "store",
+		Network: l.network, FS: sizedFS{errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.drive.perform)), c.Shape.MetaDiskBytes, &m.fillers}, Dir: "store",
 		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name), Opened: m.store.Store,
 	}
 	for _, name := range Names(c.Metas[:c.Shape.Meta]) {
@@ -212,4 +212,12 @@ func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		free = fs.bytes / 1000
 	}
 	return vfs.DiskUsage{TotalBytes: fs.bytes, AvailBytes: free, UsedBytes: fs.bytes - free}, nil
+}
+
+// ReuseForWrite opens the file anew, since errorfs would not watch one that is reused.
+func (fs sizedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Rename(old, name); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(name, category)
 }

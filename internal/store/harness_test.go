@@ -144,6 +144,14 @@ func (f sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{}, vfs.ErrUnsupported
 }
 
+// ReuseForWrite opens the file anew, since errorfs would not watch one that is reused.
+func (f sizedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.Rename(old, name); err != nil {
+		return nil, err
+	}
+	return f.OpenReadWrite(name, category)
+}
+
 func (c *cluster) slowSyncs(each time.Duration) {
 	for _, s := range c.servers {
 		s.onSync.Store(new(func() error { time.Sleep(each); return nil }))
