@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -215,6 +216,47 @@ func TestSalvageLeavesAPartitionToTheSurvivorWithTheLatestCopy(t *testing.T) {
 		c.must(err)
 		c.awaitReplicas()
 		c.expect(key(0, "k"), "new")
+	})
+}
+
+// A replica's state is deleted before its log, which may then go further than any whole copy.
+func TestSalvageTakesAHalfDeletedReplicaForNoCopy(t *testing.T) {
+	t.Parallel()
+	simulate(t, 4, 1, func(t *testing.T, c *cluster) {
+		for _, s := range c.servers {
+			s.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 20}) // a small disk keeps a short log
+		}
+		c.boot()
+		c.put(key(0, "k"), "v")
+		leader := c.leader(0)
+		older := leader.copyDisk()
+		fill(c, 0, 256<<10) // so that the logs lose their beginnings
+		_, leaver := c.drainAFollower()
+		var beforeLastSync atomic.Pointer[vfs.MemFS]
+		leaver.onSync.Store(new(func() error {
+			beforeLastSync.Store(leaver.fs.CrashClone(vfs.CrashCloneCfg{}))
+			return nil
+		}))
+		time.Sleep(30 * time.Second)
+		leaver.onSync.Store(nil)
+		c.crash(c.servers...)
+		for _, s := range c.servers {
+			s.fs = vfs.NewCrashableMem()
+		}
+		leaver.fs = beforeLastSync.Load()
+		c.start(c.servers...)
+		c.expectSilence()
+		if _, err := Salvage.Call(t.Context(), c.admin.To(leaver.name), &wire.Empty{}); err == nil || !strings.Contains(err.Error(), "holds no partition") {
+			t.Fatalf("salvaging what was half deleted gave %v", err)
+		}
+		c.stop(leader)
+		leader.fs = older
+		c.start(leader)
+		c.expectSilence()
+		_, err := Salvage.Call(t.Context(), c.admin.To(leader.name), &wire.Empty{})
+		c.must(err)
+		c.awaitReplicas()
+		c.expect(key(0, "k"), "v")
 	})
 }
 

@@ -100,20 +100,30 @@ func (n *node) endings(ctx context.Context) (*endings, error) {
 	defer n.disk.Release()
 	all := new(endings)
 	for p := range paddock.Partition(len(n.slots)) {
-		state, err := n.loadProgress(p, self)
-		log := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}
-		if err := errors.Join(err, log.loadLast()); err != nil {
+		_, last, err := n.loadCopy(p, self)
+		if err != nil {
 			return nil, err
-		}
-		last := state.Applied
-		for _, e := range log.tail {
-			if at := (position{e.GetIndex(), e.GetTerm()}); at.isAfter(last) {
-				last = at
-			}
 		}
 		all.Last = append(all.Last, last)
 	}
 	return all, nil
+}
+
+// loadCopy returns the progress of p's state, and the last entry that its log can bring it to.
+func (n *node) loadCopy(p paddock.Partition, self ServerID) (state progress, last position, err error) {
+	state, err = n.loadProgress(p, self)
+	log := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}
+	err = errors.Join(err, load(n.disk.Log, log.keys.truncation(), &log.start), log.loadLast())
+	last = state.Applied
+	if last.Index < log.start.Index {
+		return state, last, err // destroy was cut short, and left a log without its state
+	}
+	for _, e := range log.tail {
+		if at := (position{e.GetIndex(), e.GetTerm()}); at.isAfter(last) {
+			last = at
+		}
+	}
+	return state, last, err
 }
 
 // mayRecover reports whether p has a leader, or the voters to elect one.
@@ -130,12 +140,12 @@ func (n *node) mayRecover(p paddock.Partition) bool {
 // salvage applies the whole log, committed or not, of whichever replica the state
 // belongs to, retired or not, and hands the result to a new replica that is its own majority.
 func (n *node) salvage(p paddock.Partition, self ServerID, replica uint64) (found bool, _ error) {
-	state, err := n.loadProgress(p, self)
-	if err != nil {
+	state, last, err := n.loadCopy(p, self)
+	if err != nil || last.Index <= 1 {
 		return false, err
 	}
 	log, err := openLog(n.disk, p, state, 0)
-	if err != nil || log.last() <= 1 {
+	if err != nil {
 		return false, err
 	}
 	for state.Applied.Index < log.last() {
