@@ -253,3 +253,22 @@ For the block server, four writers appended, restored, discarded and dropped, mo
 When `full-block` failed with seed 7152, a reviewer who did not write its replacement replayed the server's journal, and found the test at fault: the server restarted with 37 MiB of its 32, but its first commit discarded 17 MiB, and it never again held 21.
 It was rightly not called full, and rightly lent no new arena, since [lending](../docs/data.md#the-life-of-an-arena) goes by free space and the others had far more.
 The replacement first waits until the server holds 64 MiB and keeps every limit and demand of the old test, though neither checks that the server stays full for all of its 15 s.
+
+## A move in one call, a salvage, and the torture's drive
+
+A reviewer who wrote none of these changes tried to break them.
+
+| Change | Finding |
+|---|---|
+| `f6f0445`: a move in one call. | Nothing. Calls were refused or failed after taking effect, and each was run four more times, up to 33 s late, among overwrites, deletes and power cuts. In 100 runs, with 76,000 late calls, no byte was wrong or leaked. The fence refused half of them. The new speed is no new case: it is how a move always ran where one server led both partitions. |
+| `9368580`: the latest copy in a salvage. | **A replica whose deletion was cut short passed for the latest copy.** Its state goes before its log. Salvaged, it made its server call the store damaged and set the whole disk aside, with its copies of other partitions. It now counts as no copy, and has a test that failed before. In 1,000 seeds of drains, crashes, and lost and older disks, with 2, 3 and 5 replicas, one salvage on each server in any order was always enough, but for three seeds, which are told below. |
+| `f949708`: `SIGQUIT`. | Sound, and the test that failed is unchanged. |
+| `cf6ad65`: the torture's drive. | The drive was wrong, and no fault is eased: the lock is never held across a stall or a trap. **Rename has a like race, which is left.** Of opens beside 1,000 renames over a file, 99 got `ENOENT`. No server opens a file while it replaces it. |
+| `17a3c5d`: one bad sector. | As strict: both tests still meet the failed read. |
+
+**Disk faults missed part of the simulation.** Pebble's `errorfs` does not watch a journal file that is reused, so its syncs could not be slowed, stalled or failed. A file was reused in 21 schedules of 24.
+The simulation and the store's tests now watch those too, and 600 schedules then passed.
+
+**A disk that passes for the real one can do more harm than we said. This is not fixed.** In the three seeds, a server came back on a copy from the last quarter of a second of its life, which no witness can tell.
+In the two that we traced, a leader was then elected that lacked an entry, although a running replica had applied it. That replica refused every append, the leader sent it again at once, and the test never ended.
+The replica could notice and give itself up, but a server gives up all of its replicas together, which could cost other partitions their majority.
