@@ -1,10 +1,11 @@
 package torture
 
 import (
-	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
+var damageLine = regexp.MustCompile(`the store is damaged.*`)
+
 // damage flips a bit in one of a metadata server's logs or tables. The server must notice, unless
 // it has no more use for the file, and the cluster is not whole again until it has.
 func (f *fault) damage() {
@@ -21,6 +24,7 @@ func (f *fault) damage() {
 	release := f.seize(n)
 	var path string
 	ended := f.announce(nil, "a %s file of %s", suffix, n.Name)
+	n.spoiled = true
 	f.onDisk(n, func() (err error) {
 		path, err = f.damageFile(n, suffix)
 		return err
@@ -30,13 +34,22 @@ func (f *fault) damage() {
 	ended()
 	release()
 	err := await(f.ctx, func() error {
-		if _, err := os.Stat(path); err == nil && !bytes.Contains(n.logOf(damaged), []byte("the store is damaged")) {
+		if _, err := os.Stat(path); err == nil && !damageLine.Match(n.logOf(damaged)) {
 			return fmt.Errorf("%s has not noticed the damage in %s", n.Name, path)
 		}
 		return nil
 	})
 	if err != nil {
 		f.broke(ruleHeals, "%v", err)
+	}
+}
+
+// checkStores blames a metadata server for damage that no fault did. It heals, so nothing else would show it.
+func (t *torture) checkStores(ctx context.Context) {
+	for _, n := range t.withRole(cluster.RoleMeta) {
+		if line := damageLine.Find(n.logOf(n.first)); line != nil && !n.spoiled && ctx.Err() == nil {
+			t.broke(ruleRepairable, "no fault damaged %s, but it says: %s", n.Name, line)
+		}
 	}
 }
 

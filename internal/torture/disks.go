@@ -30,12 +30,18 @@ func (f *fault) onDisk(n *node, change func() error) {
 	}
 }
 
+// emptyDisk may take a metadata server's disk again and again, while its replicas are being replaced.
 func (f *fault) emptyDisk() {
 	n := pick(f.random, f.servers())
 	defer f.seize(n)()
 	defer f.announce(nil, "%s", n.Name)()
 	f.wipe(n)
 	n.start()
+	for n.Role == cluster.RoleMeta && f.random.IntN(3) > 0 && wait.For(f.ctx, between(f.random, 100*time.Millisecond, 700*time.Millisecond)) {
+		f.say("%s %s again", f.kind, n.Name)
+		f.wipe(n)
+		n.start()
+	}
 }
 
 func (f *fault) wipe(n *node) {

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -28,6 +29,10 @@ type node struct {
 	life *life
 	// drive is under a server's disk, if any of the run's faults needs one.
 	drive *drive.Drive
+	// spoiled means that a fault has damaged its store. An older disk may bring that back at any later time.
+	spoiled bool
+	// first is the run's first life.
+	first *life
 }
 
 // A life is one run of a node.
@@ -51,7 +56,7 @@ func (n *node) start() {
 		n.t.broke(ruleAlive, "%s cannot be started: %v", n.Name, err)
 		return
 	}
-	n.life = l
+	n.life, n.first = l, cmp.Or(n.first, l)
 	go func() {
 		<-l.Ended()
 		detach()

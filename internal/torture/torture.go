@@ -74,7 +74,7 @@ const (
 	ruleHeals history.Rule = "heals"
 	// ruleStops is broken by a server that carries on after a failed sync.
 	ruleStops history.Rule = "stops"
-	// ruleRepairable is broken by a finding of the checker or the scrubber.
+	// ruleRepairable is broken by a finding of the checker or the scrubber, or damage to a store that no fault did.
 	ruleRepairable history.Rule = "repairable"
 	// ruleReclaims is broken by space that outlives every file.
 	ruleReclaims history.Rule = "reclaims"
@@ -203,6 +203,7 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 	t.weather(ctx, load, rand.New(rand.NewPCG(seed, 0)), length)
 	bystanders.Wait()
 	t.judge(ctx, load)
+	t.checkStores(ctx)
 	return nil
 }
 
@@ -210,6 +211,7 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 func (t *torture) weather(ctx context.Context, load *loadProcess, random *rand.Rand, length time.Duration) {
 	defer t.beginUpkeep(ctx)()
 	for end := time.Now().Add(length); time.Now().Before(end) && ctx.Err() == nil; {
+		t.checkStores(ctx)
 		t.storm(ctx, load, rand.New(rand.NewPCG(random.Uint64(), 0)))
 	}
 	t.awaitWhole(ctx)

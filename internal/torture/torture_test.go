@@ -61,6 +61,20 @@ func TestANodeThatEndsUnaskedFailsTheRunAndLeavesEvidence(t *testing.T) {
 	}
 }
 
+func TestDamageThatNoFaultDidFailsTheRun(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	c.Kill("meta2")
+	manifests, _ := filepath.Glob(filepath.Join(c.Node("meta2").Data, "store", "state", "MANIFEST-*"))
+	for _, path := range manifests {
+		os.Remove(path)
+	}
+	result := c.Run("torture", "--faults", "delay", "--json")
+	if r := report(t, result); r.Passed || !strings.Contains(result.Stdout, "no fault damaged meta2") {
+		t.Fatalf("%+v\n%s", r, result.Stderr)
+	}
+}
+
 // The fault reads the store's logs as they are written, so a change to their format would silently disarm it.
 func TestALeaderIsCaughtInTheMiddleOfACommit(t *testing.T) {
 	t.Parallel()
