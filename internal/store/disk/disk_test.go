@@ -112,3 +112,13 @@ func TestFewSyncsOfTheLogLengthenAFile(t *testing.T) {
 		t.Errorf("in %d syncs the files had %d lengths", syncs, len(lengths))
 	}
 }
+
+// A caller carries on after ENOSPC, and would overlook a failed sync that came with it.
+func TestAFileThatFindsNoRoomIsNotSynced(t *testing.T) {
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return map[errorfs.OpKind]error{errorfs.OpFileWrite: syscall.ENOSPC, errorfs.OpFileSync: syscall.EIO}[op.Kind]
+	}))
+	if err := (File{files, "file"}).Save([]byte("contents")); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) {
+		t.Fatal(err)
+	}
+}

@@ -36,8 +36,10 @@ func (f File) Save(contents []byte) error {
 		return err
 	}
 	// A vfs.File may scribble on what it is given.
-	_, err = file.Write(slices.Clone(contents))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if _, err = file.Write(slices.Clone(contents)); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	if err := f.FS.Rename(f.Path+draftSuffix, f.Path); err != nil {
