@@ -540,12 +540,27 @@ Rot had been tested in every way, but only as wrong bytes and never as an error.
 
 ## A metadata server on an older disk never caught up
 
-**Not explained, and not fixed.** The torture met it once, with seed 1, at `d855355` with `rot-journal` and the duels added. That build also lacked a `stat`'s wait for a truncation, which is in the mount alone.
+The torture met it once, with seed 1, at `d855355` with `rot-journal` and the duels added.
 Four seconds into a new cluster's life, `meta3` came back on an older disk. Four seconds later the other three were left 128 MiB of room for 2 s. Two minutes after the last fault, `meta3` was still catching up.
 
-Only 4 passes of `scrub --once` had ended, where 15 s of the same run usually has 17. So we suspect that one partition stood still from about the time of the first fault.
-A script of ours deleted the logs. The same faults then passed 36 times, and 39 more older disks found nothing. Reading `store/host` found no cause, and nor did 91 more short runs or a review.
-[An earlier failure](#two-snapshots-spoiled-each-other-for-ever) ended in the same words, and its logs were lost too, so the two may be one bug. If it comes again, the goroutines in each server's log should show what waits.
+Only 4 passes of `scrub --once` had ended, where 15 s of the same run usually has 17, so a partition had probably stood still. A script of ours deleted the logs, and 127 more runs and a review found nothing.
+
+We then gave the metadata servers an older disk every few seconds, and read the logs of runs that *passed*. Once in 237 times, a server said that its store was damaged: a table that it had just taken in was not there.
+That was the torture's drive. Pebble takes in a snapshot by a hard link, and removes the first name while another goroutine opens the second. The FUSE library reaches a file by the name that was last looked up, and so gave `ENOENT`.
+The server rightly gave up its replicas a second time. If one of them had just been promoted, that was [the first bug below](#two-changes-of-members-that-one-lost-server-could-make-final), and its partition stopped for good.
+
+With a few milliseconds of sleep in the drive's `open` and `unlink`:
+
+| Code | Faults | False damage | Runs that stuck |
+|---|---|---|---|
+| `1b9e8bb` | Seed 1 | 13 times | 3 of 15: one in the very same words, and two with a mount that could not start |
+| `17a3c5d`, which has the fix below | Seed 1 | 24 times | 0 of 11 |
+| `d855355` | 47 older disks | Yes | 4 of 5. Each partition that stopped had just promoted that server's replica. |
+| `39f0d9b`, which has it too | 124 older disks | 89 times | 0 of 10 |
+| `cf6ad65`, with the drive mended | 72 older disks | None | 0 of 5 |
+
+Most of the runs with older disks also had random sleeps in `store/host`. Without the first logs this is no proof, but it is the same seed, server and ending. The full disks had nothing to do with it.
+The torture now fails a run for damage that no fault did. It also does on purpose what its drive did by accident: `empty-disk` may strike a server again while it is refilled. With the old order of changes, that alone failed 5 runs of 5.
 
 ## Two changes of members that one lost server could make final
 
@@ -557,8 +572,7 @@ Found by reading `store/host` for the failure above, and asking which states lea
   other two just then, and was lost, they needed three votes of four for ever. The leaver now stays for 15 s of such claims, which no leader keeps up without a majority.
   That was not enough under load, as a review showed: the leaver can also have later entries, and then refuses its vote. So a refusal now names the last committed change of members, and an asker that has that very entry commits it.
 
-Neither the torture nor 100,000 schedules had met them. The first ends just as the failure above did, with one partition still and its server catching up.
-But it needs that server to give up its replicas twice, and we know of nothing in that run which would have made it. So that failure stays unexplained.
+100,000 schedules had met neither. The first needs a server to give up its replicas twice, and only later did we find what had made it do so in the failure above.
 
 ## A node crashed while it listed its goroutines
 
@@ -581,3 +595,8 @@ and confirmed changes were lost although a running server had them. With five re
 | **Ask the running servers where their copies end, and leave a partition to a later one** | Chosen. Stopping that server overrules it. |
 
 Copies are compared as in an election, by their last entries. Without a majority that is a best guess: the later log can lack an entry that an earlier term left on the other, and that a lost leader then committed.
+
+## A full server outlived a failed sync
+
+Found by the torture, in 2 runs of 2 with seed 15 and eight kinds of fault. The witness's ledger was synced even if its write had found no room. The two errors were joined, and the server waited out the `ENOSPC` and overlooked the `EIO`.
+Nothing was lost, since that draft is never put in place. It is no longer synced, and the seed passes.
