@@ -559,7 +559,7 @@ With a few milliseconds of sleep in the drive's `open` and `unlink`:
 | `39f0d9b`, which has it too | 124 older disks | 89 times | 0 of 10 |
 | `cf6ad65`, with the drive mended | 72 older disks | None | 0 of 5 |
 
-Most of the runs with older disks also had random sleeps in `store/host`. Without the first logs this is no proof, but it is the same seed, server and ending. The full disks had nothing to do with it.
+Most of the runs with older disks also had random sleeps in `store/host`. Without the first logs this is no proof, but it is the same seed, server and ending. The full disks are not needed for it.
 The torture now fails a run for damage that no fault did. It also does on purpose what its drive did by accident: `empty-disk` may strike a server again while it is refilled. With the old order of changes, that alone failed 5 runs of 5.
 
 ## Two changes of members that one lost server could make final
@@ -572,7 +572,7 @@ Found by reading `store/host` for the failure above, and asking which states lea
   other two just then, and was lost, they needed three votes of four for ever. The leaver now stays for 15 s of such claims, which no leader keeps up without a majority.
   That was not enough under load, as a review showed: the leaver can also have later entries, and then refuses its vote. So a refusal now names the last committed change of members, and an asker that has that very entry commits it.
 
-100,000 schedules had met neither. The first needs a server to give up its replicas twice, and only later did we find what had made it do so in the failure above.
+100,000 schedules had met neither. The first needs a server to give up its replicas twice, and only later did we find what probably made it do so in the failure above.
 
 ## A node crashed while it listed its goroutines
 

@@ -265,6 +265,9 @@ A reviewer who wrote none of these changes tried to break them.
 | `f949708`: `SIGQUIT`. | Sound, and the test that failed is unchanged. |
 | `cf6ad65`: the torture's drive. | The drive was wrong, and no fault is eased: the lock is never held across a stall or a trap. **Rename has a like race, which is left.** Of opens beside 1,000 renames over a file, 99 got `ENOENT`. No server opens a file while it replaces it. |
 | `17a3c5d`: one bad sector. | As strict: both tests still meet the failed read. |
+| `2d397c7`: disks emptied again, and damage that no fault did. | By reading, it only adds. A seed draws the same faults as before, since each has its own generator. A server that `damage` has once struck is excused for the rest of the run. |
+| `7672d4f`: no sync after a write that found no room. | Sound. The draft is never put in place, and is made anew. |
+| The account of [the server that never caught up](bugs.md#a-metadata-server-on-an-older-disk-never-caught-up). | It was reproduced only with sleeps added, and the first logs are lost. Four sentences took the cause for proved, and no longer do. |
 
 **Disk faults missed part of the simulation.** Pebble's `errorfs` does not watch a journal file that is reused, so its syncs could not be slowed, stalled or failed. A file was reused in 21 schedules of 24.
 The simulation and the store's tests now watch those too, and 600 schedules then passed.
