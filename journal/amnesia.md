@@ -46,6 +46,22 @@ The cost is a whole snapshot, even if the disk was only a minute old. We accept 
 The old data is not deleted until its replacement has arrived. If all three servers were restored from backups, all three would find themselves behind, and
 wiping at once would destroy the only copies. As it is, they wait, and `paddock meta salvage` can start from any of them.
 
+## The last second
+
+We had written that a copy from a server's last second loses entries only if the other replica that has them is lost too. A review's random schedules showed that it need only be slow: the copy and the third replica elect
+one of themselves before it is heard. It then refused the new leader's log, which was sent again at once, for ever. Three things changed, each with a test that failed before.
+
+- **A mark follows the first write at once.** It used to wait for the next tick, so a copy of a long idle disk passed for up to a second after a change. There are no more marks than before.
+- **A server that has just started looks at every running voter's log before it elects anyone.** Reports now say where each log ends. It waits 1 s for a voter that is silent, and 10 s for one that is ahead or still starting.
+  It never grants more than Raft would, so it cannot harm Raft's safety. The cost is that second, when servers restart without one of their number.
+- **A replica that a leader contradicts gives itself up,** alone and not with its server's others. That saves no entry, but there is then one history, and an error in the log.
+
+Our first version waited for any voter that was silent, however lately it had spoken. Losing a leader in a cluster's first second then took over a second, and a test failed.
+A server now waits only for those that it has never heard, and not at all once a leader has checked its log.
+
+The window is narrower and not closed. Closing it takes a witness for each commit that only a bare majority holds. That is a second round of syncs just when a server is down,
+and metadata could not then be changed without the block servers. We have not built it.
+
 ## Wrong guesses
 
 - *The witnesses can be fixed at founding.* Once most founders had been drained, nobody could have started. The seats now follow the roster, which a waiting server learns from its peers.

@@ -272,6 +272,6 @@ A reviewer who wrote none of these changes tried to break them.
 **Disk faults missed part of the simulation.** Pebble's `errorfs` does not watch a journal file that is reused, so its syncs could not be slowed, stalled or failed. A file was reused in 21 schedules of 24.
 The simulation and the store's tests now watch those too, and 600 schedules then passed.
 
-**A disk that passes for the real one can do more harm than we said. This is not fixed.** In the three seeds, a server came back on a copy from the last quarter of a second of its life, which no witness can tell.
+**A disk that passes for the real one can do more harm than we said.** That has since been [narrowed](amnesia.md#the-last-second). In the three seeds, a server came back on a copy from the last quarter of a second of its life, which no witness can tell.
 In the two that we traced, a leader was then elected that lacked an entry, although a running replica had applied it. That replica refused every append, the leader sent it again at once, and the test never ended.
 The replica could notice and give itself up, but a server gives up all of its replicas together, which could cost other partitions their majority.

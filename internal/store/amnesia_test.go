@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/simnet"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -85,13 +86,82 @@ func TestAServerWhoseDiskHasLostACommitDoesNotHelpToEraseIt(t *testing.T) {
 	}
 }
 
+// copyJustAfterAMark returns a copy that the witnesses will take for the disk itself, if the server stops within a second.
+func (c *cluster) copyJustAfterAMark(s *server) *vfs.MemFS {
+	time.Sleep(3 * time.Second)
+	c.put(key(0, "k"), "old")
+	time.Sleep(50 * time.Millisecond)
+	return s.copyDisk()
+}
+
+func TestTheWitnessesHearAtOnceOfAnIdleServersFirstWrite(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		a := c.leader(0)
+		b, third := c.except(a)[0], c.except(a)[1]
+		c.crash(third)
+		time.Sleep(3 * time.Second)
+		older := b.copyDisk()
+		c.put(key(0, "k"), "new")
+		time.Sleep(20 * time.Millisecond)
+		c.crash(a, b)
+		b.fs = older
+		c.start(b, third)
+		c.expectSilence()
+	})
+}
+
+// loseACommitUnseen leaves only a with a confirmed change, and the other two stopped.
+func (c *cluster) loseACommitUnseen() (a *server, others []*server) {
+	first := c.leader(0)
+	c.crash(first)
+	a = c.leader(0)
+	b := slices.DeleteFunc(c.except(a), func(s *server) bool { return s == first })[0]
+	older := c.copyJustAfterAMark(b)
+	c.put(key(0, "k"), "new")
+	c.crash(b)
+	b.fs = older
+	time.Sleep(3 * time.Second)
+	return a, []*server{first, b}
+}
+
+func TestACopyTooRecentForTheWitnessesDoesNotOutvoteARunningReplica(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond} {
+		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+			c.boot()
+			a, others := c.loseACommitUnseen()
+			c.crash(a)
+			c.net.Delay(a.name, simnet.Everyone, delay)
+			c.start(append(others, a)...)
+			c.expect(key(0, "k"), "new")
+		})
+	}
+}
+
+func TestAReplicaThatTheLeaderContradictsIsCopiedAfresh(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		a, others := c.loseACommitUnseen()
+		mend := c.net.Isolate(a.name)
+		c.start(others...)
+		c.put(key(0, "other"), "v")
+		mend()
+		c.eventually("it was copied afresh", func() bool { return a.count("snapshots") == 1 })
+		c.awaitHealth()
+		c.crash(c.leader(0))
+		c.expect(key(0, "other"), "v")
+	})
+}
+
 func TestACopyTooRecentForTheWitnessesIsCaughtByTheLeader(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.boot()
-		time.Sleep(3 * time.Second)
 		b := c.except(c.leader(0))[0]
-		older := b.copyDisk()
+		older := c.copyJustAfterAMark(b)
 		c.must(c.leader(0).store().Update(t.Context(), 0, put(key(0, "k"), "new")))
 		time.Sleep(5 * time.Millisecond)
 		c.crash(b)

@@ -91,7 +91,7 @@ func (g *group) considerStanding() {
 	}
 	g.raw.ForgetLeader()
 	g.stirred = true
-	if !g.isVoter() || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap {
+	if !g.isVoter() || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap || !g.mayElect(g.log.end()) {
 		return
 	}
 	if g.raw.BasicStatus().RaftState == raft.StateCandidate {

@@ -38,6 +38,8 @@ type group struct {
 	streams map[uint64]bool
 
 	election
+	// vetted means that the log is known to reach a leader's own term, so that nothing is missing from before this start.
+	vetted  bool
 	leading bool
 	term    *Term // nil until a leader has caught up
 	// deferredAt is when this term's lead was first due to be handed over, if that has lately been put off.
@@ -89,20 +91,27 @@ func (g *group) receive(m *message) {
 	current := m.Term >= g.log.hard.term
 	switch m.Type {
 	case pb.MsgHeartbeat:
-		// A leader names no commit index beyond what this replica has acknowledged.
-		if current && m.Commit > g.lastQueued {
+		if current && !g.vet(m) {
 			g.node.disk.Fail(errBehind)
 			return
 		}
-		fallthrough
+		if current {
+			g.heardLeader()
+		}
 	case pb.MsgApp:
+		if current && g.contradicts(m) {
+			g.retire()
+			return
+		}
 		if current {
 			g.heardLeader()
 		}
 	case pb.MsgHeartbeatResp:
 		g.asked = true
 	case pb.MsgVote, pb.MsgPreVote:
-		g.owesHeartbeat = true
+		if g.owesHeartbeat = true; m.Type == pb.MsgPreVote && !g.mayElect(position{m.Index, m.LogTerm}) {
+			return
+		}
 	case pb.MsgPreVoteResp:
 		g.learnCommit(m)
 	}
@@ -254,7 +263,7 @@ func (g *group) beginTerm() {
 	t.ctx, t.stop = context.WithCancel(n.ctx)
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
 	t.quorum.hedge = time.AfterFunc(hedgeDelay, func() { t.probeVoters(true) })
-	g.term, n.announce = t, true
+	g.term, g.vetted, n.announce = t, true, true
 	g.slot.term.Store(t)
 	g.oldCommit, g.recentCommit = g.log.hard.commit, g.log.hard.commit
 	n.metrics.terms.Inc()

@@ -13,7 +13,7 @@
 //	a read        confirm.go
 //	an election   peers.go, election.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
-//	an old disk   mark.go, salvage.go
+//	an old disk   mark.go, wary.go, salvage.go
 package host
 
 import (

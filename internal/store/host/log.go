@@ -98,12 +98,15 @@ func (l *raftLog) restartAt(at position) error {
 	return l.disk.Log.Commit(batch, pebble.NoSync)
 }
 
-func (l *raftLog) last() uint64 {
+func (l *raftLog) end() position {
 	if len(l.tail) == 0 {
-		return l.start.Index
+		return l.start
 	}
-	return l.tail[len(l.tail)-1].GetIndex()
+	e := l.tail[len(l.tail)-1]
+	return position{e.GetIndex(), e.GetTerm()}
 }
+
+func (l *raftLog) last() uint64 { return l.end().Index }
 
 // tailStart returns the index of the first entry in memory.
 func (l *raftLog) tailStart() uint64 { return l.last() + 1 - uint64(len(l.tail)) }

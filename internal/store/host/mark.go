@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A server whose log is growing raises its mark every markInterval. That is how
+	// A server raises its mark as soon as its log grows, but only once in markInterval. That is how
 	// recent a copy of a running server's disk can be and not be known for a copy.
 	markInterval = time.Second
 	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
@@ -37,24 +37,24 @@ func (n *node) keepMark() error {
 		}
 	}
 	n.post(func() { n.start(replicas) })
-	ticker := time.NewTicker(markInterval)
-	defer ticker.Stop()
-	for toldAt := time.Now(); ; {
+	for remind := time.After(reminderInterval); ; {
+		raised := false
 		select {
-		case <-ticker.C:
-		case <-n.ctx.Done():
-			return nil
-		}
-		if n.written.Swap(false) {
+		case <-n.written:
+			raised = true
 			if mark, err = n.raiseMark(n.disk.Log.NewBatch(), mark); err != nil {
 				return err
 			}
-		} else if time.Since(toldAt) < reminderInterval {
-			continue
+		case <-remind:
+		case <-n.ctx.Done():
+			return nil
 		}
-		ctx, cancel := context.WithTimeout(n.ctx, markInterval)
-		if n.panel.Peers = *n.witnesses.Load(); n.panel.Record(ctx, mark) == nil {
-			toldAt = time.Now()
+		round, cancel := context.WithTimeout(n.ctx, markInterval)
+		n.panel.Peers, remind = *n.witnesses.Load(), time.After(reminderInterval)
+		if n.panel.Record(round, mark) != nil {
+			remind = time.After(0)
+		} else if raised {
+			<-round.Done()
 		}
 		cancel()
 	}
@@ -169,7 +169,7 @@ func (n *node) retireReplicas(batch *pebble.Batch, seed uint64) error {
 }
 
 func (n *node) start(replicas []uint64) {
-	n.started, n.announce = true, true
+	n.started, n.startedAt, n.announce = true, n.now, true
 	for p, replica := range replicas {
 		if n.slots[p].replica = replica; replica != 0 {
 			n.reopen(paddock.Partition(p), func() error { return nil })

@@ -85,6 +85,8 @@ type report struct {
 	Hears int
 	// Full means that the disk is short of room, and Unwell that the server should not lead.
 	Full, Unwell bool
+	// Ends has the last entry of each replica in Held, or zero while that is not known.
+	Ends []position
 }
 
 // A claim says that a replica leads its partition.

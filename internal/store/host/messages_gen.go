@@ -1489,8 +1489,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -1507,6 +1507,13 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Hears)
 	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendBool(o, z.Unwell)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
+	for za0003 := range z.Ends {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Ends[za0003].Index)
+		o = msgp.AppendUint64(o, z.Ends[za0003].Term)
+	}
 	return
 }
 
@@ -1601,6 +1608,57 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ends) >= int(zb0004) {
+			z.Ends = (z.Ends)[:zb0004]
+		} else {
+			z.Ends = make([]position, zb0004)
+		}
+		for za0003 := range z.Ends {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				z.Ends[za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0003, "Index")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Ends[za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0003, "Term")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1619,6 +1677,6 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }

@@ -47,6 +47,8 @@ type node struct {
 	// vouched is rung by an operator who answers for the disk when the witnesses cannot.
 	vouched       wait.Bell
 	rosterChanged wait.Bell
+	// written is rung when the log has grown.
+	written wait.Bell
 	// sending admits the snapshots that may be streamed at once.
 	sending chan struct{}
 
@@ -54,7 +56,6 @@ type node struct {
 	peers     atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
 	routes    atomic.Pointer[route.Map]
 	witnesses atomic.Pointer[[]string]
-	written   atomic.Bool // the log has grown since the last mark
 	full      atomic.Bool
 
 	// The rest belongs to the loop.
@@ -64,7 +65,8 @@ type node struct {
 	roster *Roster
 	self   ServerID // zero until the roster names this server
 	// started means that the witnesses have spoken, and the slots say what this server holds.
-	started bool
+	started   bool
+	startedAt tick
 	// logWrites wait for the next sync. The last one began at syncBeganAt.
 	logWrites   []logWrite
 	syncBeganAt tick
@@ -82,7 +84,7 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 	n := &node{
 		Host: h, disk: d, behind: behind, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
-		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), sending: make(chan struct{}, 2),
+		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions),
 	}
 	// Replica IDs come from here, so it must differ between starts with the same seed.

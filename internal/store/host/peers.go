@@ -210,10 +210,14 @@ func (n *node) report() *report {
 	if !n.started {
 		return r
 	}
-	r.Held = make([]uint64, len(n.slots))
+	r.Held, r.Ends = make([]uint64, len(n.slots)), make([]position, len(n.slots))
 	for p := range n.slots {
 		r.Held[p] = n.slots[p].replica
-		if g := n.slots[p].group; g != nil && g.leading {
+		g := n.slots[p].group
+		if g == nil {
+			continue
+		}
+		if r.Ends[p] = g.log.end(); g.leading {
 			r.Claims = append(r.Claims, g.claim())
 		}
 	}

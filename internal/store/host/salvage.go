@@ -114,14 +114,9 @@ func (n *node) loadCopy(p paddock.Partition, self ServerID) (state progress, las
 	state, err = n.loadProgress(p, self)
 	log := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}
 	err = errors.Join(err, load(n.disk.Log, log.keys.truncation(), &log.start), log.loadLast())
-	last = state.Applied
-	if last.Index < log.start.Index {
-		return state, last, err // destroy was cut short, and left a log without its state
-	}
-	for _, e := range log.tail {
-		if at := (position{e.GetIndex(), e.GetTerm()}); at.isAfter(last) {
-			last = at
-		}
+	// If destroy was cut short, it left a log without its state.
+	if last = state.Applied; last.Index >= log.start.Index && log.end().isAfter(last) {
+		last = log.end()
 	}
 	return state, last, err
 }

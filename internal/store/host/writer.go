@@ -36,7 +36,7 @@ func (n *node) writeLogs(ctx context.Context) {
 			return
 		}
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
-		n.written.Store(true)
+		n.written.Ring()
 		n.post(func() {
 			for _, w := range writes {
 				w.group.synced(w)
