@@ -140,6 +140,25 @@ func TestACopyTooRecentForTheWitnessesDoesNotOutvoteARunningReplica(t *testing.T
 	}
 }
 
+func TestServersThatWaitForASilentVoterStillStandInTurn(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 6, func(t *testing.T, c *cluster) {
+		c.boot()
+		time.Sleep(10 * time.Second)
+		before := c.status(c.servers[0]).Partitions
+		c.crash(c.servers...)
+		c.stopWitness() // so that the two end their waits together
+		c.start(c.servers[:2]...)
+		time.Sleep(250 * time.Millisecond)
+		c.startWitness()
+		for p, was := range before {
+			if now := c.status(c.leader(paddock.Partition(p))).Partitions[p]; now.Term > was.Term+1 {
+				t.Errorf("partition %d took %d elections", p, now.Term-was.Term)
+			}
+		}
+	})
+}
+
 func TestAReplicaThatTheLeaderContradictsIsCopiedAfresh(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {

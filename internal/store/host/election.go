@@ -91,7 +91,11 @@ func (g *group) considerStanding() {
 	}
 	g.raw.ForgetLeader()
 	g.stirred = true
-	if !g.isVoter() || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap || !g.mayElect(g.log.end()) {
+	if !g.mayElect(g.log.end()) {
+		// Servers that started together end this wait together, and must still stand in turn.
+		g.notBefore = max(g.notBefore, n.now+1+g.rank()*standingGap)
+	}
+	if !g.isVoter() || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap {
 		return
 	}
 	if g.raw.BasicStatus().RaftState == raft.StateCandidate {
