@@ -275,3 +275,19 @@ The simulation and the store's tests now watch those too, and 600 schedules then
 **A disk that passes for the real one can do more harm than we said.** That has since been [narrowed](amnesia.md#the-last-second). In the three seeds, a server came back on a copy from the last quarter of a second of its life, which no witness can tell.
 In the two that we traced, a leader was then elected that lacked an entry, although a running replica had applied it. That replica refused every append, the leader sent it again at once, and the test never ended.
 The replica could notice and give itself up, but a server gives up all of its replicas together, which could cost other partitions their majority.
+
+## The last second
+
+A reviewer who did not write [`bc1f880`](amnesia.md#the-last-second) tried to break it, on virtual time.
+
+- **Servers that restarted without one of their number split the vote.** They ended their waits together, which undid the order in which they stand. In 303 such restarts, the first writes took over 2 s in 34, and 3.5 s at worst.
+  They now stand in turn after the wait, and a test failed before. That left 10 over 2 s. In the two that we traced, the servers had started exactly one turn apart. Before `bc1f880` the worst was 1.3 s.
+  A lone server's death, often just after another's restart, stalled writes for 1.2 s at worst in 297.
+- **No good replica gave itself up.** That was 400 schedules of crashes, power cuts, stalls, cuts, slow syncs, drains and empty disks, with 2, 3 and 5 replicas, and none of 646,000 confirmed writes was lost.
+  Nor did any in the 1,000 seeds above, which now all end.
+  By reading, it could if a replica had applied an entry, did not know of the term that committed it, and heard from a deposed leader with another in its place. That needs Raft's rarest history, and a crash or a snapshot at one instant. We left it.
+- **A server whose reports do not say where its logs end counts as still starting.** So in an upgrade to this release, an election that needs a restarted server can wait 10 s for one of the last release. That is by reading, and is left.
+- The marks' new loop is sound, by reading. An idle server's first write is still unmarked for a sync and a round trip.
+- The changed test of a copy that the leader catches is as strict: without the heartbeat's check it fails 10 times of 10.
+
+`581f963` was checked too. Pebble's `errorfs` does hand back a reused file unwatched. The replacement renames and opens as the disk beneath does, and takes no fault away.
