@@ -53,7 +53,7 @@ one of themselves before it is heard. It then refused the new leader's log, whic
 
 - **A mark follows the first write at once.** It used to wait for the next tick, so a copy of a long idle disk passed for up to a second after a change. There are no more marks than before.
 - **A server that has just started looks at every running voter's log before it elects anyone.** Reports now say where each log ends. It waits 1 s for a voter that is silent, and 10 s for one that is ahead or still starting.
-  It never grants more than Raft would, so it cannot harm Raft's safety. The cost is that second, when servers restart without one of their number.
+  It never grants more than Raft would, so it cannot harm Raft's safety. The cost falls on servers that restart without one of their number: their first write took [1.2 s and not 0.6](reviews.md#the-last-second) at the median, on virtual time.
 - **A replica that a leader contradicts gives itself up,** alone and not with its server's others. That saves no entry, but there is then one history, and an error in the log.
 
 Our first version waited for any voter that was silent, however lately it had spoken. Losing a leader in a cluster's first second then took over a second, and a test failed.

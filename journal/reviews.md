@@ -281,7 +281,7 @@ The replica could notice and give itself up, but a server gives up all of its re
 A reviewer who did not write [`bc1f880`](amnesia.md#the-last-second) tried to break it, on virtual time.
 
 - **Servers that restarted without one of their number split the vote.** They ended their waits together, which undid the order in which they stand. In 303 such restarts, the first writes took over 2 s in 34, and 3.5 s at worst.
-  They now stand in turn after the wait, and a test failed before. That left 10 over 2 s. In the two that we traced, the servers had started exactly one turn apart. Before `bc1f880` the worst was 1.3 s.
+  They now stand in turn after the wait, and a test failed before. That left 10 over 2 s, and the worst that we have seen since is 3.2 s. In the two that we traced, the servers had started exactly one turn apart. Before `bc1f880` the worst was 1.3 s. The median went from 0.6 s to 1.2 s.
   A lone server's death, often just after another's restart, stalled writes for 1.2 s at worst in 297.
 - **No good replica gave itself up.** That was 400 schedules of crashes, power cuts, stalls, cuts, slow syncs, drains and empty disks, with 2, 3 and 5 replicas, and none of 646,000 confirmed writes was lost.
   Nor did any in the 1,000 seeds above, which now all end.

@@ -82,6 +82,13 @@ At `cbd4f41` the main job made [1.7 times MooseFS's rate](../docs/benchmarks.md#
 
 Later fixes to healing and to the block servers' journal cost nothing that we could see: 3,402 / 4,111 / 4,570 / 4,559 / 4,398 files a second at `aa5e11b`, and 3,925 / 4,167 / 4,460 / 4,500 / 4,656 at `3341bab`, in turn.
 Nor did the last tidying and its fixes: 4,474 / 4,067 / 4,172 / 4,538 / 5,017 at `d855355`, and 4,782 / 4,287 / 4,449 / 4,828 / 4,891 at `a56a2ff`. At 2,500 a second the slowest 1% took 24 / 32 / 42 / 35 / 55 ms before, and 38 / 36 / 30 / 32 / 32 after.
+The fixes since then were timed against `d855355` twice, because the first set had them 2% slower and the runs differ by far more. The second had them 2% faster.
+
+| Files a second | `d855355` | `ad0f61f` |
+|---|---|---|
+| First set | 4,562 / 4,532 / 5,147 / 4,989 / 4,965 | 4,227 / 4,876 / 4,952 / 4,850 / 4,328 |
+| Second set | 4,667 / 4,713 / 4,891 / 4,961 / 5,116 / 4,984 / 5,294 / 5,381 | 4,649 / 4,863 / 4,650 / 5,045 / 5,182 / 5,079 / 5,284 / 5,173 |
+| Median of all | 4,965 | 4,876 |
 One of them took nine tenths off the slowest 1% [while a block server is silent](healing.md#a-block-server-that-stays-silent).
 
 ## Frames
