@@ -85,7 +85,8 @@ We tried two cures on virtual time, with 3,200 files of 9 KB in 16 partitions, m
 
 The first cure makes as many calls as before, and gains nothing for an arena whose files are all in one directory. The second makes one call for up to 256 pieces, and costs one more message to keep.
 A call can be repeated after it has taken effect, so a piece that has moved already now counts as gone, where it was an error.
-Compaction that nobody asked for still rests twice as long as it works, so it takes the same share of the time and does more in it.
+Compaction that nobody asked for still rests twice as long as it works, so it takes the same share of the time and does more in it. We have not measured what that costs the main job.
+On separate machines the audit's 6,400 files then took 4.0 s, where they had taken 42 (`ad0f61f`). Large files gain little, since a batch is still 1 MiB at most: 2.8 GB of mixed sizes took 285 s.
 
 ## When a few files live on
 
