@@ -79,9 +79,9 @@ We tried two cures on virtual time, with 3,200 files of 9 KB in 16 partitions, m
 
 | | A repack took |
 |---|---|
-| As it was | 30.8 s |
-| All partitions at once | 3.3 s |
-| **The transaction is sent to its partition's leader** | 0.76 s |
+| As it was (`f949708`) | 30.8 s |
+| All partitions at once (a sketch, not committed) | 3.3 s |
+| **The transaction is sent to its partition's leader** (`f6f0445`) | 0.76 s |
 
 The first cure makes as many calls as before, and gains nothing for an arena whose files are all in one directory. The second makes one call for up to 256 pieces, and costs one more message to keep.
 A call can be repeated after it has taken effect, so a piece that has moved already now counts as gone, where it was an error.
