@@ -10,6 +10,8 @@ type Disk interface {
 	io.WriterAt
 	// Sync makes every write that has returned survive a loss of power.
 	Sync() error
+	// DropCache makes reads forget the writes whose sync failed, even in an earlier process. No later Sync would store them.
+	DropCache() error
 
 	// Size is the offset that writes must stay below.
 	Size() int64

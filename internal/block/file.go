@@ -166,6 +166,15 @@ func (f *File) Sync() error {
 	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.file.Fd())))
 }
 
+// DropCache implements Disk. Linux marks a page clean when it has failed to write it, and keeps it.
+func (f *File) DropCache() error {
+	// The kernel drops only clean pages, and may cache several as one.
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
 // Size implements Disk.
 func (f *File) Size() int64 { return f.size }
 

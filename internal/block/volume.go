@@ -92,6 +92,11 @@ func (v *volume) load(filesystem, name string) (err error) {
 	if v.disk.Size() < minDiskBytes {
 		return fmt.Errorf("it is smaller than %d MiB; give this server a larger one", minDiskBytes>>20)
 	}
+	// A run whose sync failed leaves writes that can be read and will never be durable.
+	// Frames that were chained to those would be out of reach of the next replay.
+	if err = v.disk.DropCache(); err != nil {
+		return err
+	}
 	if v.diskID, err = identify(v.disk, filesystem, name); err != nil {
 		return err
 	}

@@ -25,7 +25,10 @@ type Disk struct {
 	capacity int64
 	pages    map[int64]*page
 	// synced has the durable contents of each page that has changed since, nil for a hole.
-	synced    map[int64]*page
+	synced map[int64]*page
+	// unwritten is the same for pages whose sync failed. As in Linux, they go on reading as
+	// they were written, and no later sync writes them unless they are changed again.
+	unwritten map[int64]*page
 	syncTime  time.Duration
 	failSyncs bool
 	scratch   []byte
@@ -35,14 +38,14 @@ type Disk struct {
 
 // New returns a blank disk with room for capacity bytes.
 func New(capacity int64) *Disk {
-	return &Disk{capacity: capacity, pages: map[int64]*page{}, synced: map[int64]*page{}}
+	return &Disk{capacity: capacity, pages: map[int64]*page{}, synced: map[int64]*page{}, unwritten: map[int64]*page{}}
 }
 
 // Clone returns a copy of d as it reads now, as cp would make.
 func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return &Disk{capacity: d.capacity, pages: maps.Clone(d.pages), synced: map[int64]*page{}}
+	return &Disk{capacity: d.capacity, pages: maps.Clone(d.pages), synced: map[int64]*page{}, unwritten: map[int64]*page{}}
 }
 
 // Kill takes the disk from its server, whose calls fail from now on, and returns it
@@ -52,12 +55,14 @@ func (d *Disk) Kill() *Disk {
 	defer d.mu.Unlock()
 	d.gone = true
 	d.resume()
-	return &Disk{capacity: d.capacity, pages: maps.Clone(d.pages), synced: maps.Clone(d.synced), syncTime: d.syncTime}
+	return &Disk{capacity: d.capacity, pages: maps.Clone(d.pages), synced: maps.Clone(d.synced), unwritten: maps.Clone(d.unwritten), syncTime: d.syncTime}
 }
 
 // LosePower is Kill, except that each unsynced page is lost unless random spares it. Nil spares none.
 func (d *Disk) LosePower(random *rand.Rand) *Disk {
 	next := d.Kill()
+	maps.Copy(next.synced, next.unwritten)
+	clear(next.unwritten)
 	for _, n := range slices.Sorted(maps.Keys(next.synced)) {
 		if random == nil || random.IntN(2) == 0 {
 			next.set(n, next.synced[n])
@@ -157,7 +162,10 @@ func (d *Disk) do(operation func() error) error {
 }
 
 func (d *Disk) set(n int64, p *page) {
-	if _, changed := d.synced[n]; !changed {
+	if durable, failed := d.unwritten[n]; failed {
+		d.synced[n] = durable
+		delete(d.unwritten, n)
+	} else if _, changed := d.synced[n]; !changed {
 		d.synced[n] = d.pages[n]
 	}
 	if p == nil {
@@ -221,9 +229,24 @@ func (d *Disk) Sync() error {
 	time.Sleep(syncTime)
 	return d.do(func() error {
 		if d.failSyncs {
+			maps.Copy(d.unwritten, d.synced)
+			clear(d.synced)
 			return syscall.EIO
 		}
 		clear(d.synced)
+		return nil
+	})
+}
+
+// DropCache implements block.Disk.
+func (d *Disk) DropCache() error {
+	return d.do(func() error {
+		for n, durable := range d.unwritten {
+			if d.pages[n] = durable; durable == nil {
+				delete(d.pages, n)
+			}
+		}
+		clear(d.unwritten)
 		return nil
 	})
 }
