@@ -37,6 +37,7 @@ func newMetaCommand() *cobra.Command {
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
+					HasJoined: s.config.HasJoined(self.Name), Joined: s.noteJoined,
 				}
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})
@@ -56,4 +57,12 @@ func newMetaCommand() *cobra.Command {
 	command.Flags().DurationVar(&grace, "rebuild-after", time.Minute, "how long a server may be down before its replicas or copies are made again elsewhere")
 	command.AddCommand(newMetaAddCommand(), newMetaDrainCommand(), newMetaRemoveCommand(), newMetaVouchCommand(), newMetaSalvageCommand())
 	return command
+}
+
+// noteJoined only warns of a failure, since the cluster's directory need not be writable.
+func (s *server) noteJoined() {
+	if err := s.config.NoteJoined(s.name); err != nil {
+		s.log.Warn("cannot note that this server has run, so if every server starts without its disk they will take the filesystem for new; "+
+			"make this directory, and let the server write to it", "dir", filepath.Dir(s.config.JoinedPath(s.name)), "err", err)
+	}
 }

@@ -53,6 +53,9 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 		return err
 	}
 	s.data, s.metricsAddr = cmp.Or(s.data, s.config.DataPath(s.name)), cmp.Or(s.metricsAddr, bindable(self.Metrics))
+	if err := cluster.CheckDataPath(s.data); err != nil {
+		return err
+	}
 	if err := s.start(s.name); err != nil {
 		return err
 	}

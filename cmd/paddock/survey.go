@@ -183,11 +183,23 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 	for _, m := range newest.Members {
 		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: !m.Lost, Draining: m.Draining, Lost: m.Lost}
 		if view := views[m.Addr]; view != nil {
-			own := memberAt(view, m.Addr)
+			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
 		}
 		s.Servers = append(s.Servers, server)
 	}
+}
+
+// ownWord returns what a server's view says of that server. The others may still go by what its last process told them.
+// One that has not heard from its witnesses, or whose disk is too empty to list the server itself, is catching up.
+func ownWord(view *store.Status, name string) store.MemberStatus {
+	for _, m := range view.Members {
+		if m.Name == name {
+			m.CatchingUp = m.CatchingUp || m.Waiting
+			return m
+		}
+	}
+	return store.MemberStatus{CatchingUp: true}
 }
 
 func memberAt(view *store.Status, addr string) store.MemberStatus {

@@ -5,6 +5,7 @@
 //
 //	cluster.json          the Config
 //	credentials/NAME.pem  the authority, and a credential for each server, for mounts and for administrators
+//	joined/NAME           written once, when a metadata server first runs
 //	data/NAME/            all that a server changes while it runs
 //
 // and, if the cluster was started by "paddock up":

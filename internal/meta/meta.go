@@ -43,6 +43,9 @@ type Config struct {
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
 	BlockServers []string
+	// HasJoined and Joined keep an empty directory from founding a second filesystem. See store.Config.
+	HasJoined bool
+	Joined    func()
 	// Grace is how long a server may be down before its replicas or copies are rebuilt. Zero means the default.
 	Grace time.Duration
 
@@ -75,6 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
+		HasJoined: cfg.HasJoined, Joined: cfg.Joined,
 	})
 	if err != nil {
 		return err

@@ -35,11 +35,15 @@ func TestFoundersMayStartInAnyOrderAndALateOneIsNotTakenForEmptied(t *testing.T)
 				time.Sleep(7 * time.Second)
 				c.start(s)
 			}
+			c.expectSilence() // the last one's disk may hold a filesystem
+			c.start(c.servers[late])
 			c.put(key(0, "k"), "v")
 			// It can make a majority with just one other, so it must be a voter from the start.
-			c.crash(c.running()[0])
-			c.start(c.servers[late])
+			c.crash(c.except(c.servers[late])[0])
 			c.expect(key(0, "k"), "v")
+			if c.servers[late].count("snapshots") > 0 {
+				t.Error("the late founder was copied afresh")
+			}
 		})
 	}
 }

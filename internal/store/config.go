@@ -26,6 +26,11 @@ type Config struct {
 	Replicas   int
 	// BlockServers are the addresses of some block servers, to be witnesses beside the founders.
 	BlockServers []string
+	// HasJoined says that this server has been part of the filesystem, so an empty directory must not found another.
+	HasJoined bool
+	// Joined, if not nil, is called at each start before the server votes. It should
+	// note, somewhere other than in Dir, that HasJoined is true from now on.
+	Joined func()
 	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.
 	Grace time.Duration
 

@@ -35,7 +35,8 @@ type cluster struct {
 	config  Config
 	servers []*server
 	// prepare, if set, sees each store before it runs.
-	prepare func(*server, *Store)
+	prepare    func(*server, *Store)
+	keepsNotes bool
 
 	admin       *wire.Pool
 	router      *route.Router
@@ -53,6 +54,8 @@ type server struct {
 	life   atomic.Pointer[life]
 
 	ledgerFails atomic.Bool
+	// joined is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
+	joined atomic.Bool
 }
 
 type life struct {
@@ -170,6 +173,7 @@ func (c *cluster) tryStart(s *server) (err error) {
 	config := c.config
 	config.Name, config.FS, config.Metrics = s.name, sizedFS{errorfs.Wrap(s.fs, s), s}, l.metrics
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
+	config.HasJoined, config.Joined = s.joined.Load(), func() { s.joined.Store(c.keepsNotes) }
 	if os.Getenv("PADDOCK_LOG") != "" {
 		config.Log = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("server", s.name)
 	}

@@ -42,7 +42,14 @@ func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
 }
 
 // Ask returns once a quorum has said what it knows.
-func (p *Panel) Ask(ctx context.Context) error { return p.consult(ctx, grace) }
+func (p *Panel) Ask(ctx context.Context) error { return p.consult(ctx, p.isQuorum, grace) }
+
+// AskEveryPeer returns once every other metadata server has said what it knows, or any witness has heard of this one.
+func (p *Panel) AskEveryPeer(ctx context.Context) error {
+	return p.consult(ctx, func(answered map[string]bool) bool {
+		return p.Highest() > 0 || !slices.ContainsFunc(p.Peers, func(addr string) bool { return !answered[addr] })
+	}, grace)
+}
 
 // Highest returns the highest mark that any witness has been heard to have for
 // this server. If that is zero after Ask, the server has never run.
@@ -51,7 +58,7 @@ func (p *Panel) Highest() uint64 { return p.known.Marks[p.name] }
 // Record returns once a quorum has recorded the mark, which must be on this server's disk already.
 func (p *Panel) Record(ctx context.Context, mark uint64) error {
 	p.known.Marks[p.name] = max(p.Highest(), mark)
-	return p.consult(ctx, 0)
+	return p.consult(ctx, p.isQuorum, 0)
 }
 
 type answer struct {
@@ -61,7 +68,7 @@ type answer struct {
 
 // consult exchanges marks with every witness. It returns when a quorum has
 // answered, and each of the rest has answered, failed or had time to linger.
-func (p *Panel) consult(ctx context.Context, linger time.Duration) error {
+func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]bool) bool, linger time.Duration) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -73,8 +80,8 @@ func (p *Panel) consult(ctx context.Context, linger time.Duration) error {
 	}
 	answered := map[string]bool{} // false for those that have only failed
 	var enough <-chan time.Time
-	for !p.isQuorum(answered) || len(answered) < len(everyone) {
-		if enough == nil && p.isQuorum(answered) {
+	for !isQuorum(answered) || len(answered) < len(everyone) {
+		if enough == nil && isQuorum(answered) {
 			enough = time.After(linger)
 		}
 		select {

@@ -13,7 +13,7 @@
 //	a read        confirm.go
 //	an election   peers.go, election.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
-//	an old disk   mark.go, wary.go, salvage.go
+//	an old disk   mark.go, empty.go, wary.go, salvage.go
 package host
 
 import (
@@ -47,6 +47,9 @@ type Config struct {
 	Founding *Roster
 	// BlockServers are the addresses of those that share a seat on the panel of witnesses.
 	BlockServers []string
+	// HasJoined and Joined are as in store.Config.
+	HasJoined bool
+	Joined    func()
 
 	Disk   disk.Config
 	Pool   *wire.Pool

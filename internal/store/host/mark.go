@@ -30,13 +30,6 @@ func (n *node) keepMark() error {
 	if err != nil {
 		return err
 	}
-	replicas := make([]uint64, len(n.slots))
-	for p := range replicas {
-		if replicas[p], err = loadNumber(n.disk.Log, slotKey(paddock.Partition(p))); err != nil {
-			return err
-		}
-	}
-	n.post(func() { n.start(replicas) })
 	for remind := time.After(reminderInterval); ; {
 		raised := false
 		select {
@@ -60,37 +53,44 @@ func (n *node) keepMark() error {
 	}
 }
 
-// takeOath returns once the disk's replicas are ones that have forgotten nothing,
-// and the witnesses could tell this start from any before it.
+// takeOath starts replicas that have forgotten nothing. It returns once
+// the witnesses could tell this start from any before it.
 func (n *node) takeOath() (mark uint64, err error) {
 	ctx, cancel := n.untilVouched()
 	defer cancel()
 	if mark, err = loadNumber(n.disk.Log, markKey); err != nil {
 		return 0, err
 	}
-	unanswered := n.consult(ctx, n.panel.Ask)
-	highest := n.panel.Highest()
+	batch := n.disk.Log.NewBatch()
+	kind := n.judgeDisk(ctx, mark)
 	if n.ctx.Err() != nil {
 		return 0, n.ctx.Err()
 	}
-	batch := n.disk.Log.NewBatch()
-	switch {
-	case highest > mark || n.behind:
-		n.Log.Warn("this disk is empty or out of date, so its replicas will be copied afresh before they vote")
-		err = n.retireReplicas(batch, max(mark, highest))
-	case mark == 0 && unanswered == nil:
-		// Nobody has heard of this server, so it has never voted.
+	switch kind {
+	case foundingDisk:
 		n.foundReplicas(batch)
+	case replacementDisk:
+		if err := n.standBy(mark); err != nil {
+			return 0, err
+		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	if mark, err = n.raiseMark(batch, max(mark, highest)); err != nil {
+	if mark, err = n.raiseMark(batch, max(mark, n.panel.Highest())); err != nil {
 		return 0, err
 	}
 	// This fails only if the operator has vouched, or the node has stopped.
 	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })
-	return mark, n.ctx.Err()
+	if n.ctx.Err() != nil {
+		return 0, n.ctx.Err()
+	}
+	if n.Joined != nil {
+		n.Joined()
+	}
+	if kind != replacementDisk {
+		err = n.startReplicas(false)
+	}
+	n.post(func() { n.standingBy, n.announce = false, true })
+	close(n.marked)
+	return mark, err
 }
 
 // consult begins again whenever the roster changes. An old or empty disk may name
@@ -123,7 +123,7 @@ func (n *node) untilVouched() (context.Context, context.CancelFunc) {
 		for complaint := time.After(complaintDelay); ctx.Err() == nil; {
 			select {
 			case <-complaint:
-				n.Log.Warn("waiting for other servers to say whether this disk is up to date; if too many are gone for good, run: paddock meta vouch " + n.Name)
+				n.post(n.complainOfWitnesses)
 			case <-n.vouched:
 				cancel()
 			case <-ctx.Done():
@@ -131,6 +131,12 @@ func (n *node) untilVouched() (context.Context, context.CancelFunc) {
 		}
 	})
 	return ctx, cancel
+}
+
+func (n *node) complainOfWitnesses() {
+	if !n.started {
+		n.Log.Warn("waiting for other servers to say whether this disk is up to date; if too many are gone for good, run: paddock meta vouch " + n.Name)
+	}
 }
 
 // raiseMark commits the batch with a new mark. Taking the time into account
@@ -168,20 +174,30 @@ func (n *node) retireReplicas(batch *pebble.Batch, seed uint64) error {
 	return nil
 }
 
-func (n *node) start(replicas []uint64) {
-	n.started, n.startedAt, n.announce = true, n.now, true
-	for p, replica := range replicas {
-		if n.slots[p].replica = replica; replica != 0 {
-			n.reopen(paddock.Partition(p), func() error { return nil })
+// startReplicas has the loop open the replicas that the disk names.
+func (n *node) startReplicas(standingBy bool) (err error) {
+	replicas := make([]uint64, len(n.slots))
+	for p := range replicas {
+		if replicas[p], err = loadNumber(n.disk.Log, slotKey(paddock.Partition(p))); err != nil {
+			return err
 		}
 	}
+	n.post(func() {
+		n.started, n.startedAt, n.standingBy, n.announce = true, n.now, standingBy, true
+		for p, replica := range replicas {
+			if n.slots[p].replica = replica; replica != 0 {
+				n.reopen(paddock.Partition(p), func() error { return nil })
+			}
+		}
+	})
+	return nil
 }
 
 // Vouch ends this server's wait for witnesses, on an operator's word that its
 // disk is the one that it last ran on. Any witness that says otherwise still counts.
 func (h *Host) Vouch(ctx context.Context) error {
 	n := h.node.Load()
-	started, err := ask(ctx, n, func() bool { return n.started })
+	started, err := ask(ctx, n, func() bool { return n.started && !n.standingBy })
 	if started {
 		return errors.New(h.Name + " is not waiting for witnesses")
 	}

@@ -47,6 +47,10 @@ type node struct {
 	// vouched is rung by an operator who answers for the disk when the witnesses cannot.
 	vouched       wait.Bell
 	rosterChanged wait.Bell
+	// replace is rung when a disk that stands by may take the last one's place.
+	replace wait.Bell
+	// marked is closed once the witnesses have this start's mark.
+	marked chan struct{}
 	// written is rung when the log has grown.
 	written wait.Bell
 	// sending admits the snapshots that may be streamed at once.
@@ -67,6 +71,8 @@ type node struct {
 	// started means that the witnesses have spoken, and the slots say what this server holds.
 	started   bool
 	startedAt tick
+	// standingBy means that the disk is empty or old and has no mark yet, so its replicas are kept from the leaders.
+	standingBy bool
 	// logWrites wait for the next sync. The last one began at syncBeganAt.
 	logWrites   []logWrite
 	syncBeganAt tick
@@ -85,7 +91,7 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 		Host: h, disk: d, behind: behind, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
-		slots: make([]slot, partitions),
+		slots: make([]slot, partitions), replace: wait.NewBell(), marked: make(chan struct{}),
 	}
 	// Replica IDs come from here, so it must differ between starts with the same seed.
 	n.random = rand.New(rand.NewPCG(h.Seed^xxhash.Sum64String(h.Name), uint64(time.Now().UnixNano())))
@@ -204,6 +210,7 @@ func (n *node) tick() {
 	n.now++
 	n.announce = true
 	n.judgePeers()
+	n.considerReplacing()
 	for i := range n.slots {
 		p, slot := paddock.Partition(i), &n.slots[i]
 		if slot.group != nil {

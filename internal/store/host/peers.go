@@ -212,7 +212,9 @@ func (n *node) report() *report {
 	}
 	r.Held, r.Ends = make([]uint64, len(n.slots)), make([]position, len(n.slots))
 	for p := range n.slots {
-		r.Held[p] = n.slots[p].replica
+		if !n.standingBy {
+			r.Held[p] = n.slots[p].replica
+		}
 		g := n.slots[p].group
 		if g == nil {
 			continue

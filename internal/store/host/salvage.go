@@ -22,6 +22,9 @@ const salvageLeap = 1 << 32
 // So it leaves alone a partition of which a running server has a later copy, and then ends in an error.
 func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ error) {
 	n := h.node.Load()
+	if err := n.endStandBy(ctx); err != nil {
+		return nil, err
+	}
 	latest, err := n.latestHolders(ctx)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// unmount leaves a stopped server an empty directory. Mount stops the server, and starts it on its own disk.
+func (c *cluster) unmount(s *server) (mount func()) {
+	own := s.fs
+	s.fs = vfs.NewCrashableMem()
+	return func() {
+		c.stop(s)
+		s.fs = own
+		c.start(s)
+	}
+}
+
+// bootWithoutDisks cuts the power, and starts some servers on empty directories, beside a block server that has no disk either.
+func (c *cluster) bootWithoutDisks(servers ...*server) (mounts []func()) {
+	c.crash(c.servers...)
+	c.stopWitness()
+	c.startWitness()
+	for _, s := range servers {
+		mounts = append(mounts, c.unmount(s))
+		c.start(s)
+	}
+	return mounts
+}
+
+func (c *cluster) vouch(servers ...*server) {
+	c.t.Helper()
+	for _, s := range servers {
+		_, err := Vouch.Call(c.t.Context(), c.admin.To(s.name), &wire.Empty{})
+		c.must(err)
+	}
+}
+
+func TestAMajorityOfEmptyDirectoriesFoundsNoFilesystem(t *testing.T) {
+	t.Parallel()
+	for late := range 3 {
+		simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+			c.boot()
+			c.put(key(0, "k"), "v")
+			mounts := c.bootWithoutDisks(c.except(c.servers[late])...)
+			c.expectSilence()
+			c.start(c.servers[late])
+			c.expectSilence()
+			for _, mount := range mounts {
+				mount()
+			}
+			c.expect(key(0, "k"), "v")
+			c.awaitHealth()
+		})
+	}
+}
+
+func TestServersThatHaveRunFoundNothingThoughEveryDirectoryIsEmpty(t *testing.T) {
+	t.Parallel()
+	for _, founders := range []int{1, 3} {
+		simulate(t, founders, 2, func(t *testing.T, c *cluster) {
+			c.keepsNotes = true
+			c.boot()
+			c.put(key(0, "k"), "v")
+			mounts := c.bootWithoutDisks(c.servers...)
+			c.expectSilence()
+			for _, mount := range mounts {
+				mount()
+				time.Sleep(10 * time.Second)
+			}
+			c.expect(key(0, "k"), "v")
+			c.awaitHealth()
+		})
+	}
+}
+
+// With five servers, some partitions have leaders while the others wait for the two.
+func TestAStartOnTheWrongDiskDoesNotMakeTheRightOneOld(t *testing.T) {
+	t.Parallel()
+	for _, founders := range []int{3, 5} {
+		for _, empty := range []bool{true, false} {
+			simulate(t, founders, 5, func(t *testing.T, c *cluster) {
+				c.boot()
+				wrong := []*vfs.MemFS{c.servers[0].copyDisk(), c.servers[1].copyDisk()}
+				time.Sleep(3 * time.Second)
+				for p := range paddock.Partition(5) {
+					c.put(key(p, "k"), "v")
+				}
+				time.Sleep(3 * time.Second)
+				c.crash(c.servers...)
+				mounts := []func(){c.unmount(c.servers[0]), c.unmount(c.servers[1])}
+				if !empty {
+					c.servers[0].fs, c.servers[1].fs = wrong[0], wrong[1]
+				}
+				c.start(c.servers...)
+				time.Sleep(20 * time.Second)
+				for _, mount := range mounts {
+					mount()
+				}
+				for p := range paddock.Partition(5) {
+					c.expect(key(p, "k"), "v")
+				}
+				c.awaitHealth()
+			})
+		}
+	}
+}
+
+func TestAnOperatorMayFoundWithoutOneFounderWhichVotesWhenItComes(t *testing.T) {
+	t.Parallel()
+	for late := range 3 {
+		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+			early := c.except(c.servers[late])
+			c.start(early...)
+			time.Sleep(7 * time.Second)
+			c.vouch(early...)
+			c.put(key(0, "k"), "v")
+			c.crash(early[0])
+			c.start(c.servers[late])
+			time.Sleep(7 * time.Second)
+			c.vouch(c.servers[late])
+			c.expect(key(0, "k"), "v")
+		})
+	}
+}
