@@ -47,7 +47,7 @@ type CallID struct {
 	Retry bool
 }
 
-// MaxSlots bounds the changes that one epoch has under way, and so its receipts.
+// MaxSlots bounds the changes that one epoch has under way in one partition, and so its receipts there.
 const MaxSlots = 128
 
 // A Caller is the process on whose behalf a call is made.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,11 +48,7 @@ type Lease struct {
 	stopped chan struct{}
 	clock   atomic.Pointer[reading]
 	seals   chan paddock.Token
-
-	turns    chan struct{} // holds a value for each slot in use
-	mu       sync.Mutex
-	free     []uint16 // a stack, so that few receipts are kept
-	sequence uint64
+	slots   slots
 }
 
 // Take joins under a new epoch, and renews it until it ends. A mount waits for the checker to finish.
@@ -74,10 +69,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 		return nil, err
 	}
 	l := &Lease{request: request, router: router, granted: *reply,
-		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1), turns: make(chan struct{}, api.MaxSlots)}
-	for slot := api.MaxSlots - 1; slot >= 0; slot-- {
-		l.free = append(l.free, uint16(slot))
-	}
+		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1)}
 	l.clock.Store(&reading{reply.Time, time.Now()})
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
@@ -181,13 +173,12 @@ func (l *Lease) Leave(ctx context.Context) error {
 // only if id.Retry is set.
 func (l *Lease) Change(ctx context.Context, p paddock.Partition, id *api.CallID, attempt func(context.Context, *wire.Client) error) error {
 	*id = api.CallID{Epoch: l.Epoch()}
-	select {
-	case l.turns <- struct{}{}:
-	case <-ctx.Done():
-		return paddock.Interrupted(ctx)
+	slot, sequence, err := l.slots.take(ctx, p)
+	if err != nil {
+		return err
 	}
-	id.Slot, id.Sequence = l.takeSlot()
-	defer l.returnSlot(id.Slot)
+	defer l.slots.release(p, slot)
+	id.Slot, id.Sequence = slot, sequence
 	return l.Notice(l.router.Do(ctx, p, func(ctx context.Context, leader *wire.Client) error {
 		if l.ctx.Err() != nil {
 			return context.Cause(l.ctx)
@@ -198,19 +189,4 @@ func (l *Lease) Change(ctx context.Context, p paddock.Partition, id *api.CallID,
 		}
 		return err
 	}))
-}
-
-func (l *Lease) takeSlot() (slot uint16, sequence uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	slot, l.free = l.free[len(l.free)-1], l.free[:len(l.free)-1]
-	l.sequence++
-	return slot, l.sequence
-}
-
-func (l *Lease) returnSlot(slot uint16) {
-	l.mu.Lock()
-	l.free = append(l.free, slot)
-	l.mu.Unlock()
-	<-l.turns
 }

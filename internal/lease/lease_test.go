@@ -247,3 +247,24 @@ func TestCensusWaitsForEveryEpochToReportOrBeFenced(t *testing.T) {
 		f.expect(silent, schema.Fenced)
 	})
 }
+
+func TestChangesThatWaitForOnePartitionLeaveSlotsForTheOthers(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		l := f.mount("a")
+		ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
+		var waiters sync.WaitGroup
+		defer waiters.Wait()
+		defer cancel()
+		for range 2 * api.MaxSlots {
+			waiters.Go(func() {
+				l.Change(ctx, 1, new(api.CallID), func(context.Context, *wire.Client) error { return paddock.ErrNotLeader })
+			})
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		err := l.Change(ctx, 2, new(api.CallID), func(context.Context, *wire.Client) error { return nil })
+		if err != nil || time.Since(began) > time.Second {
+			f.Errorf("a change in a healthy partition gave %v after %v", err, time.Since(began))
+		}
+	})
+}

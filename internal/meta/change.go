@@ -33,11 +33,13 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 		return nil, err
 	}
 	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run}
-	ctx = store.WithOrigin(ctx, uint64(a.id.Epoch))
+	lasting := wire.Lasting(ctx)
 	for {
-		err := f.store.Update(ctx, home, a.transact)
+		err := f.store.Update(store.WithOrigin(ctx, uint64(a.id.Epoch)), home, a.transact)
 		refusal, refused := errors.AsType[syscall.Errno](a.verdict)
 		switch {
+		case a.verdict == namespace.ErrUnfinished && ctx != lasting && (err == nil || ctx.Err() != nil):
+			ctx = lasting // a step may have been taken, so the rest follow even if the caller gives up
 		case refused && a.id.Retry && errors.Is(err, a.verdict):
 			a.refusal = refusal
 		case err != nil:

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/namespace"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/simnet"
 	"github.com/paddockfs/paddock/internal/store"
@@ -27,6 +28,7 @@ const testPartitions = 4
 type fileServer struct {
 	*testing.T
 	net    *simnet.Net
+	server *wire.Server
 	store  *store.Store
 	epochs paddock.Epoch
 }
@@ -48,6 +50,7 @@ func withFileServer(t *testing.T, test func(*fileServer)) {
 		s := &fileServer{T: t, net: simnet.New()}
 		node := s.net.Node("meta1", paddock.RoleServer)
 		server := wire.NewServer(node)
+		s.server = server
 		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server = server })
 		serveFiles(server, s.store, lease.NewHolders(s.store), arenaOne{}, api.Caller{}, 0)
 		storetest.Run(t, s.store)
@@ -187,6 +190,37 @@ func TestACallOfManyStepsIsFinishedAndAnsweredOnce(t *testing.T) {
 		truncate.ID.Retry = true
 		if again, err := api.SetAttr.Call(s.Context(), m.client, &truncate); err != nil || first.Size != 1 || *again != *first {
 			s.Errorf("got %+v, and then %+v, %v", first, again, err)
+		}
+	})
+}
+
+func TestACallOfManyStepsIsFinishedThoughItsCallerGivesUp(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		const steps = 5
+		m, reached := s.mount(wire.Peer{}), uint64(0)
+		giveUp, gaveUp := context.WithCancel(s.Context())
+		method := wire.Method[wire.Empty, wire.Empty]{ID: 499, Name: "steps", Roles: paddock.AnyRole}
+		finished, request := make(chan error, 1), m.next()
+		f := &files{store: s.store, holders: lease.NewHolders(s.store)}
+		f.formatted.Store(true)
+		method.Handle(s.server, func(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) {
+			_, err := change(ctx, f, paddock.Control, &request, func(c *namespace.Call) (*wire.Empty, error) {
+				if reached = c.Cursor; reached == steps {
+					return &wire.Empty{}, nil
+				}
+				if reached == 0 {
+					gaveUp()
+					<-ctx.Done()
+				}
+				c.Cursor++
+				return nil, namespace.ErrUnfinished
+			})
+			finished <- err
+			return nil, err
+		})
+		method.Call(giveUp, m.client, &wire.Empty{})
+		if err := <-finished; err != nil || reached != steps {
+			s.Errorf("it stopped after %d of %d steps: %v", reached, steps, err)
 		}
 	})
 }

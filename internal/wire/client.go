@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -147,6 +148,7 @@ func (c call) wait(ctx context.Context) (payload, error) {
 		return a.body, a.err
 	case <-ctx.Done():
 		if c.conn.take(c.number) != nil {
+			c.conn.giveUp(c.number)
 			return payload{}, unavailable(ctx.Err())
 		}
 		a := <-c.answered // it came in time after all
@@ -188,6 +190,13 @@ func (conn *connection) take(number uint32) chan<- answer {
 	waiter := conn.waiting[number]
 	delete(conn.waiting, number)
 	return waiter.answered
+}
+
+// giveUp tells the server to stop working on a call. The notice is queued however far behind the
+// peer is, since the call would otherwise keep its place there. There is at most one for each call.
+func (conn *connection) giveUp(number uint32) {
+	conn.link.tryQueue(header{kindNotice, cancelMethod, number}, &Empty{}, math.MaxInt)
+	conn.link.flushLater()
 }
 
 func (conn *connection) wantsBuffer(h header) bool {

@@ -49,6 +49,10 @@ const (
 	kindPong
 )
 
+// cancelMethod is that of a notice which says that the call with its number was given up.
+// It is no kind of its own, so that a server from before there was cancelling ignores it.
+const cancelMethod = 0
+
 type header struct {
 	kind   kind
 	method uint16

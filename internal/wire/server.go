@@ -18,9 +18,6 @@ import (
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// A connection with this much under way is told ErrBusy, so that one runaway peer cannot starve the rest.
-	maxCallsPerConnection = 2048
-	maxBytesPerConnection = 128 << 20
 	// Workers outlive their calls because growing a fresh goroutine's stack costs as much as a small call.
 	maxIdleWorkers = 256
 )
@@ -106,7 +103,8 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 		return
 	}
 	l := newLink(context.WithValue(serving, peerKey{}, peer), conn)
-	var calls, bytes atomic.Int64
+	connection := context.WithValue(l.ctx, connectionKey{}, l.ctx)
+	calls := newUnderWay()
 	for {
 		h, body, err := l.receive(s.wantsBuffer)
 		if err != nil {
@@ -122,24 +120,29 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 		switch {
 		case h.kind == kindPing:
 			l.post(header{kind: kindPong}, &Empty{})
+		case h.kind == kindNotice && h.method == cancelMethod:
+			calls.cancel(h.number)
 		case h.kind == kindNotice:
 			s.run(l.ctx, peer, h.method, body)
-		case calls.Load() >= maxCallsPerConnection || bytes.Load() >= maxBytesPerConnection:
-			queueReply(l, h, nil, paddock.ErrBusy)
-			l.flushLater()
 		default:
-			calls.Add(1)
-			bytes.Add(int64(len(body.bytes)))
+			ctx, end, ok := calls.admit(connection, h, len(body.bytes), s.allows(peer, h.method))
+			if !ok {
+				body.buffer.Free()
+				queueReply(l, h, nil, paddock.ErrBusy)
+				l.flushLater()
+				continue
+			}
 			s.spawn(serving, func() {
-				message, err := s.run(l.ctx, peer, h.method, body)
+				defer end()
+				message, err := s.run(ctx, peer, h.method, body)
 				queueReply(l, h, message, err)
 				l.flushNow()
-				calls.Add(-1)
-				bytes.Add(-int64(len(body.bytes)))
 			})
 		}
 	}
 }
+
+func (s *Server) allows(peer Peer, id uint16) bool { return (*s.methods.Load())[id].Roles&peer.Role != 0 }
 
 func (s *Server) wantsBuffer(h header) bool { return (*s.methods.Load())[h.method].buffered }
 

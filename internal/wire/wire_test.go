@@ -371,3 +371,56 @@ func TestFileDataLeavesRoomInTheQueueForSmallMessages(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestCallsThatWereGivenUpLeaveTheServer(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		entered, _ := r.hang()
+		const calls = 3000 // more than a connection has room for
+		for range calls {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := other.Call(ctx, r.client, &blob{})
+			cancel()
+			if !errors.Is(err, paddock.ErrUnavailable) {
+				t.Fatalf("after %d calls were given up, the next got %v", entered.Load(), err)
+			}
+		}
+		if entered.Load() != calls {
+			t.Errorf("%d of %d calls ran", entered.Load(), calls)
+		}
+	})
+}
+
+func TestWaitersLeaveRoomForTheCallThatEndsTheirWait(t *testing.T) {
+	for _, waiters := range []struct{ count, bytes int }{{3000, 0}, {200, 1 << 20}} {
+		inRig(t, func(t *testing.T, r *rig) {
+			r.hang()
+			body := &blob{make([]byte, waiters.bytes)}
+			for range waiters.count {
+				other.Start(t.Context(), r.client, body)
+			}
+			synctest.Wait()
+			mustEcho(t, r.client, []byte("finish"))
+		})
+	}
+}
+
+func TestLastingWorkOutlivesItsCallerButNotItsConnection(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		contexts := make(chan context.Context, 1)
+		other.Handle(r.server, func(ctx context.Context, b *blob) (*blob, error) {
+			<-ctx.Done()
+			contexts <- wire.Lasting(ctx)
+			return b, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		other.Call(ctx, r.client, &blob{})
+		lasting := <-contexts
+		synctest.Wait()
+		if lasting.Err() != nil || wire.PeerOf(lasting).Name != "mount1" {
+			t.Errorf("the lasting context has the error %v and the peer %v", lasting.Err(), wire.PeerOf(lasting))
+		}
+		r.client.Close()
+		<-lasting.Done()
+	})
+}

@@ -67,6 +67,7 @@ func Serve(server *wire.Server, ledger Ledger) error {
 }
 
 func (w *witness) exchange(ctx context.Context, told *testimony) (*testimony, error) {
+	ctx = wire.Lasting(ctx) // the teller leaves once enough others have answered, and one more witness is still worth having
 	var known *testimony
 	select {
 	case known = <-w.known:

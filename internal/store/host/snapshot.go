@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (
@@ -156,7 +157,7 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 		start, end := stateSpan(c.Partition)
 		slot.discardArrival()
 		slot.arrival = &arrival{stream: c.Stream, staging: n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)}
-		slot.arrival.stopWatching = context.AfterFunc(ctx, func() { slot.dropArrival(c.Stream) })
+		slot.arrival.stopWatching = context.AfterFunc(wire.Lasting(ctx), func() { slot.dropArrival(c.Stream) })
 	}
 	a := slot.arrival
 	if a == nil || a.stream != c.Stream || a.next != c.Number {
