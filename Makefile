@@ -1,4 +1,4 @@
-.PHONY: build demo test lint fuse check fuzz model sim torture hosts generate clean
+.PHONY: build demo test lint fuse check fuzz model sim torture hosts cases generate clean
 
 # Paddock is one static binary. The race detector needs cgo, so only this build turns it off.
 build:
@@ -56,6 +56,11 @@ torture: fuse build
 
 hosts: fuse build
 	examples/hosts/run
+
+# The scripts that have shown bugs. Many provoke a race or watch the clock, so they are not part of check.
+JOBS ?= 5
+cases: fuse build
+	JOBS=$(JOBS) cases/check bin/paddock $(CASES)
 
 generate:
 	go generate ./...
