@@ -1,5 +1,7 @@
 # Fewer look-ups
 
+The preludes that this describes gave wrong answers, and [have been removed](bug-look-ups-were-answered-by-guess.md).
+
 ## The problem
 
 After the [cache](caching.md), a file still cost 29 requests from the kernel and about seven calls to a metadata server. Half of those calls were look-ups of the mount's

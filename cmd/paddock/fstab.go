@@ -23,7 +23,7 @@ const mountFailure = 32
 // These options of fstab are for mount(8) and systemd, or describe what a mount does anyway.
 var ignoredOptions = []string{
 	"defaults", "rw", "auto", "noauto", "nofail", "_netdev", "user", "users", "nouser",
-	"dev", "suid", "exec", "async", "atime", "noatime", "relatime",
+	"exec", "async", "atime", "noatime", "relatime",
 }
 
 // runHelper is this program when it is called as mount.paddock SOURCE MOUNTPOINT [-sfnv] [-o OPTIONS].

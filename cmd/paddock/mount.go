@@ -31,7 +31,7 @@ const (
 	minMountMemoryBytes = 128 << 20
 )
 
-var kernelOptions = []string{"ro", "nosuid", "nodev", "noexec", "allow_other"}
+var kernelOptions = []string{"ro", "suid", "nosuid", "dev", "nodev", "noexec", "allow_other"}
 
 type mounter struct {
 	node

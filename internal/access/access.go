@@ -1,7 +1,7 @@
 // Package access says who may do what to an inode, as Linux does for a local filesystem.
 //
-// The kernel checks no permissions on a Paddock mount, so these rules are all
-// there is. They are pure: a server applies them inside a transaction, and a
+// The kernel checks too, but at an earlier moment, and it does not know that root
+// may be squashed, so these rules have the last word. They are pure: a server applies them inside a transaction, and a
 // mount applies the same ones to attributes that it has cached.
 //
 // A caller's supplementary groups are costly to find. A rule fails with

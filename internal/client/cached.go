@@ -41,10 +41,10 @@ func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
 // Only the names of directories are lent to the kernel. A file's name is looked up
 // here at each use, so replacing a file never has to wait for a kernel.
 func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
-	answer, hit, err := c.WalkCached(who, dir, name)
+	answer, hit, err := c.walkCached(who, dir, name)
 	// The directory may have to be entered, and then its child. No more fetches would find an inode that is lost.
 	for entered := 0; !hit && entered < 2 && c.enter(dir, name); entered++ {
-		answer, hit, err = c.WalkCached(who, dir, name)
+		answer, hit, err = c.walkCached(who, dir, name)
 	}
 	if hit {
 		return answer, err
@@ -58,8 +58,8 @@ func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name s
 	return answer, err
 }
 
-// WalkCached is Walk, if no server need be asked.
-func (c *Client) WalkCached(who Caller, dir paddock.Inode, name string) (answer Answer, hit bool, err error) {
+// walkCached is Walk, if no server need be asked.
+func (c *Client) walkCached(who Caller, dir paddock.Inode, name string) (answer Answer, hit bool, err error) {
 	request := &api.LookupRequest{Dir: dir, Name: name}
 	hit, err = c.fromCache(who, &request.Caller, func(call *namespace.Call, tx *cache.Tx) error {
 		child, err := call.Lookup(request)
@@ -72,7 +72,7 @@ func (c *Client) WalkCached(who Caller, dir paddock.Inode, name string) (answer 
 		if answer.partial = answer.Attr.IsDir(); !answer.partial {
 			answer.AttrLasts = tx.Lasts(schema.InodeKey(child))
 		} else if parent, _ := call.Record(dir); parent.Mode&0o111 == 0o111 {
-			// The kernel checks no permissions on names that it holds, so they must be everybody's to see.
+			// The kernel does not know that root may be squashed, so the names that it holds must be everybody's to see.
 			answer.NameLasts = tx.Lend(schema.EntryKey(dir, name))
 		}
 		return nil

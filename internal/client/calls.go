@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -82,6 +83,9 @@ func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Conte
 	})
 	return reply, err
 }
+
+// Patience returns how long a call waits before it fails.
+func (c *Client) Patience() time.Duration { return c.config.Patience }
 
 func (c *Client) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, c.config.Patience)

@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var mountFlags = map[string]uintptr{"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC}
+var mountFlags = map[string]uintptr{
+	"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC, "suid": 0, "dev": 0,
+}
 
 // attach mounts a new FUSE connection, and returns its descriptor.
 func attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
@@ -33,7 +35,9 @@ func attachAsRoot(mountpoint, source, name string, words []string) (int, error) 
 	var flags uintptr
 	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
 	for _, word := range words {
-		if flags |= mountFlags[word]; mountFlags[word] == 0 {
+		flag, isFlag := mountFlags[word]
+		flags |= flag
+		if !isFlag {
 			data += "," + word
 		}
 	}

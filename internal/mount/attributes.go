@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -21,9 +22,14 @@ const (
 	blockBytes       = 4 << 10
 	// There is no table of inodes to run out of, but programs expect a figure.
 	freeInodes = 1 << 40
+	// slowStat is how long a stat waits for its size before the mount looks at what its caller is doing.
+	slowStat = 20 * time.Millisecond
 )
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
+		return fs.statVisited(v, &out.Attr)
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	var answer client.Answer
 	var err error
@@ -32,9 +38,12 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		answer.Attr, err = f.Attr(r.ctx)
 		fs.tell(&answer.Attr)
 	} else {
-		answer, err = fs.stat(r.ctx, r.inode)
+		answer, err = fs.stat(&r)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
+	if fs.linked.mayBeShort(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
+		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
+	}
 	status := r.end(err)
 	if r.prompt() && !isTwin(in.NodeId) { // a recall would not reach a twin
 		out.SetTimeout(answer.AttrLasts)
@@ -43,16 +52,42 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 }
 
 // stat returns attributes once the kernel can be trusted with their size.
-func (fs *filesystem) stat(ctx context.Context, inode paddock.Inode) (client.Answer, error) {
-	answer, err := fs.client.Stat(ctx, inode)
+//
+// The kernel also asks in order to check a permission, and for some calls it then holds a lock that the
+// wait may need (see visitors). Those calls show no size, so they get the one that is held back.
+func (fs *filesystem) stat(r *request) (client.Answer, error) {
+	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return answer, err
 	}
-	defer fs.sizes.told(&answer.Attr)
-	if err := fs.awaitSize(ctx, answer.Attr); err != nil {
-		return answer, err
+	ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
+	defer cancel()
+	ready := make(chan error, 1)
+	go func(attr api.Attr) { ready <- fs.readySize(ctx, attr) }(answer.Attr)
+	for slow := time.After(slowStat); ; {
+		select {
+		case err := <-ready:
+			return answer, err
+		case <-slow:
+			if call, _ := r.thread().AwaitBlocked(); call.ChecksUnderLock() {
+				answer.AttrLasts = 0
+				fs.tell(&answer.Attr)
+				return answer, nil
+			}
+		case <-ctx.Done():
+			return answer, paddock.ErrUnavailable
+		case <-r.ctx.Done():
+			return answer, paddock.ErrUnavailable
+		}
 	}
-	return answer, fs.catchUp(ctx, &answer.Attr)
+}
+
+func (fs *filesystem) readySize(ctx context.Context, attr api.Attr) error {
+	if err := fs.awaitSize(ctx, attr); err != nil {
+		return err
+	}
+	defer fs.sizes.told(&attr)
+	return fs.catchUp(ctx, &attr)
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -102,14 +137,8 @@ func fields(valid uint32) (set api.Field) {
 	return set
 }
 
-func (fs *filesystem) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	r := fs.begin(cancel, &in.InHeader)
-	return r.end(fs.client.Access(r.ctx, r.caller, r.inode, in.Mask))
-}
-
 func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	r := fs.begin(cancel, in)
-	fs.noteStacking(r.thread())
 	space, err := fs.client.Space(r.ctx)
 	if err == nil {
 		unit := blockBytes * uint64(max(space.Copies, 1))

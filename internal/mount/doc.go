@@ -1,13 +1,13 @@
 // Package mount turns the kernel's FUSE requests into client calls.
 //
-// The kernel checks no permissions (the servers do), and holds no dirty data but that of memory maps.
+// The kernel checks permissions, and the servers check them again. It holds no dirty data but that of memory maps.
 // Each request is one method of filesystem, in names.go, dirs.go, files.go, attributes.go, locks.go or
 // xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
 // mount.go serves them, and mountpoint.go clears what an earlier mount has left.
 //
 // The other files work around the kernel, which takes itself for the only one that changes
 // the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.
-// Preludes and pages are there for speed, and the rest so that programs get right answers.
+// Pages are there for speed, and the rest so that programs get right answers.
 //
 // # A request does not say who wants it, or what for
 //
@@ -15,14 +15,12 @@
 //
 //	calls.go     where a write(2) ends, so that it is published whole
 //	signals.go   whether an interrupt is meant to stop the caller
-//	special.go   whether a look-up is about to open a FIFO or a device, which needs permission
 //
 // # The kernel decides things from the names that it holds
 //
 //	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
-//	trails.go    each thread's last look-ups, for twins and preludes
+//	trails.go    each thread's last look-ups, for twins
 //	twins.go     a second node for a file, so that only one of two racing renames succeeds
-//	preludes.go  the look-up before a create, rename or unlink is answered without a server
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     a spare name in a file's count, so that link(2) is not refused unasked
 //

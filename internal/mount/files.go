@@ -62,9 +62,6 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if err == nil {
 		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, first, out)
 	}
-	if errors.Is(err, syscall.ESTALE) {
-		fs.trails.doubt(r.thread(), link)
-	}
 	status := r.endChange(err)
 	if occupied, ok := errors.AsType[client.OccupiedError](err); ok && first {
 		fs.retries.expect(r.thread(), link, &occupied.By)

@@ -2,9 +2,7 @@ package mount
 
 import (
 	"log/slog"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -30,7 +28,6 @@ type filesystem struct {
 	retries retries
 	trails  trails
 	linked  linked
-	stacked atomic.Bool // see noteStacking
 
 	// What it believes of pages and sizes.
 	pages    *pages
@@ -39,7 +36,6 @@ type filesystem struct {
 	visitors visitors
 
 	mountpoint string // absolute, and through no symbolic link
-	readOnly   bool
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
 }
@@ -61,7 +57,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 
 // attach must be called before the first request is served.
 func (fs *filesystem) attach(device *fusedev.Device, config Config) {
-	fs.mountpoint, fs.readOnly = resolve(config.Mountpoint), slices.Contains(config.Options, "ro")
+	fs.mountpoint = resolve(config.Mountpoint)
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })

@@ -31,8 +31,8 @@ func (l linked) needsSpare(by proc.Thread, attr *api.Attr) bool {
 	if attr.Links > 1 && attr.Mode&unix.S_IFMT != unix.S_IFDIR {
 		l.Add(attr.Inode, struct{}{})
 	}
-	if attr.Links != 1 || !l.Contains(attr.Inode) {
-		return false
-	}
-	return by.MayBeIn(unix.SYS_LINKAT)
+	return l.mayBeShort(attr) && by.MayBeIn(unix.SYS_LINKAT)
 }
+
+// mayBeShort reports whether one subtraction too many would leave the kernel with a count of zero.
+func (l linked) mayBeShort(attr *api.Attr) bool { return attr.Links == 1 && l.Contains(attr.Inode) }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,7 +29,7 @@ type Config struct {
 	Mountpoint string
 	// Source is what the mount table shows as the device. "mount -a" compares it with fstab.
 	Source string
-	// Options are added to the mount's own, as in mount(8): ro, nosuid, nodev, noexec, allow_other.
+	// Options are added to the mount's own, as in mount(8): ro, suid, dev, noexec, allow_other.
 	Options []string
 	// Ready, if not nil, is called once the mount can be used.
 	Ready func()
@@ -70,7 +72,7 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 	return &fuse.MountOptions{
 		FsName:             cmp.Or(config.Source, subtype),
 		Name:               subtype,
-		Options:            config.Options,
+		Options:            kernelOptions(config.Options),
 		AllowOther:         os.Geteuid() == 0,
 		MaxWrite:           maxPartBytes,
 		MaxBackground:      maxBackground,
@@ -85,6 +87,20 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 			panic(cause) // a mount that has lost its footing must not go on publishing
 		},
 	}
+}
+
+// kernelOptions has the kernel check permissions, since it allows some things without a request: to watch
+// a directory, open a FIFO, walk through "..". Setuid bits and device nodes count only if they were asked for,
+// since whoever is root on any node can make them. Of two opposite options, the later holds.
+func kernelOptions(asked []string) []string {
+	options := []string{"default_permissions", "nosuid", "nodev"}
+	for _, option := range asked {
+		options = slices.DeleteFunc(options, func(earlier string) bool {
+			return strings.TrimPrefix(earlier, "no") == strings.TrimPrefix(option, "no")
+		})
+		options = append(options, option)
+	}
+	return options
 }
 
 // LevelTrace logs every FUSE request.

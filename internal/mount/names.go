@@ -17,13 +17,11 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fs.lookUpVisited(v, out)
 	}
 	r, at := fs.begin(cancel, in), place{in.NodeId, name}
-	answer, cached, err := fs.client.WalkCached(r.caller, r.inode, name)
+	var answer client.Answer
+	var err error
 	if fs.retries.underWay(r.thread()) {
 		answer, err = fs.walkAndKeep(&r, name)
-	} else if !cached {
-		if status, answered := fs.answerPrelude(&r, at, out); answered {
-			return status
-		}
+	} else {
 		answer, err = fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	}
 	link := schema.Link{Dir: r.inode, Name: name}
@@ -31,18 +29,8 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		answer, err = client.Answer{Attr: *occupant}, nil
 	}
 	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: link, target: answer.Target})
-	switch {
-	case errors.Is(err, syscall.ENOENT):
-		fs.nodes.emptied(at)
-	case err != nil:
-	case answer.IsDir() && earlier.presumed && earlier.inode != 0:
-		// The kernel would refuse to rename a file onto this, and the source may be no file after all.
-		fs.trails.doubt(r.thread(), earlier.name)
-		err = syscall.ESTALE
-	default:
-		if err = fs.checkSpecial(&answer.Attr, r.caller, r.thread()); err == nil {
-			fs.fillFound(&r, at, &answer, fs.needsTwin(&r, earlier, &answer.Attr), out)
-		}
+	if err == nil {
+		fs.fillFound(&r, at, &answer, fs.needsTwin(&r, earlier, &answer.Attr), out)
 	}
 	return r.end(err)
 }
@@ -114,11 +102,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	fs.trails.end(r.thread())
-	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
-	if err == nil || errors.Is(err, syscall.ENOENT) {
-		fs.nodes.emptied(place{in.NodeId, name})
-	}
-	return r.endChange(err)
+	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
 }
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

@@ -43,7 +43,6 @@ func TestOnlyOneOfTwoRacingRenamesWins(t *testing.T) {
 	}
 }
 
-// On a plain path the look-up of the target is a prelude, which never meets the moved directory.
 func TestOnlyOneOfTwoRacingRenamesOfADirectoryWinsByARoundaboutPath(t *testing.T) {
 	c := clustertest.Start(t)
 	must(t, errors.Join(os.Mkdir(c.Mount(1, "0"), 0o755), os.Mkdir(c.Mount(1, "detour"), 0o755)))

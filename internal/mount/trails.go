@@ -11,7 +11,7 @@ import (
 // watchedRenamers is more threads than look anything up between the two look-ups of one rename.
 const watchedRenamers = 4096
 
-// trails has each thread's last look-ups. A rename makes two, and twins and preludes must know the first to answer the second.
+// trails has each thread's last look-ups. A rename makes two, and twins must know the first to answer the second.
 type trails struct {
 	threads *lru.Cache[proc.Thread, trail]
 }
@@ -20,8 +20,6 @@ type trails struct {
 // name twice running if it held another node there, and the answers may differ.
 type trail struct {
 	earlier, latest sighting
-	// doubted is a name for which a prelude misled the kernel. The thread's next try must be told the truth.
-	doubted schema.Link
 }
 
 type sighting struct {
@@ -29,8 +27,6 @@ type sighting struct {
 	name  schema.Link
 	// target is a symbolic link's.
 	target string
-	// presumed marks the answer to a prelude.
-	presumed bool
 }
 
 func newTrails() trails {
@@ -42,9 +38,6 @@ func (t trails) of(by proc.Thread) trail {
 	seen, _ := t.threads.Peek(by)
 	return seen
 }
-
-// doubt is for a thread that is about to get ESTALE. It starts its call again, and so a new trail.
-func (t trails) doubt(by proc.Thread, name schema.Link) { t.threads.Add(by, trail{doubted: name}) }
 
 // follow notes a look-up, and returns the thread's last one of another name.
 func (t trails) follow(by proc.Thread, now sighting) (earlier sighting) {

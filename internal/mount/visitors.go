@@ -49,10 +49,16 @@ func (fs *filesystem) visit(v visit, use func(path string) error) error {
 }
 
 func (fs *filesystem) lookUpVisited(v visit, out *fuse.EntryOut) fuse.Status {
+	status := fs.statVisited(v, &out.Attr)
+	out.NodeId = out.Ino
+	return status
+}
+
+// statVisited never waits for a size, since the visitor is what brings that to the kernel.
+func (fs *filesystem) statVisited(v visit, out *fuse.Attr) fuse.Status {
 	attr, err := v()
 	fs.tell(&attr)
-	out.NodeId = uint64(attr.Inode)
-	fillAttr(&out.Attr, &attr)
+	fillAttr(out, &attr)
 	return fuse.Status(paddock.Errno(err))
 }
 

@@ -59,31 +59,43 @@ func (t Thread) MayBeIn(numbers ...int) bool {
 	return !ok || slices.Contains(numbers, call.Number)
 }
 
+// IsIn reports whether the caller of a request is seen to wait in the system call.
+func (t Thread) IsIn(number int) bool {
+	call, ok := t.AwaitBlocked()
+	return ok && call.Number == number
+}
+
 // Calls that amd64 still has, and newer architectures only in their *at forms.
 const (
-	sysOpen   = 2
-	sysRename = 82
-	sysLink   = 86
-	sysUnlink = 87
+	sysRename    = 82
+	sysLink      = 86
+	sysUtime     = 132
+	sysUtimes    = 235
+	sysFutimesat = 261
 )
 
-// modern returns the call in its *at form.
+// modern returns the call in its *at form. Of one that sets times, only the number is kept.
 func (c Call) modern() Call {
 	cwd := uint64(1<<32 + unix.AT_FDCWD)
 	switch a := c.Args; {
 	case c.Number == unix.SYS_RENAMEAT:
 		return Call{unix.SYS_RENAMEAT2, [6]uint64{a[0], a[1], a[2], a[3]}}
 	case runtime.GOARCH != "amd64":
-	case c.Number == sysOpen:
-		return Call{unix.SYS_OPENAT, [6]uint64{cwd, a[0], a[1]}}
 	case c.Number == sysRename:
 		return Call{unix.SYS_RENAMEAT2, [6]uint64{cwd, a[0], cwd, a[1]}}
 	case c.Number == sysLink:
 		return Call{unix.SYS_LINKAT, [6]uint64{cwd, a[0], cwd, a[1]}}
-	case c.Number == sysUnlink:
-		return Call{unix.SYS_UNLINKAT, [6]uint64{cwd, a[0]}}
+	case c.Number == sysUtime || c.Number == sysUtimes || c.Number == sysFutimesat:
+		return Call{Number: unix.SYS_UTIMENSAT}
 	}
 	return c
+}
+
+// ChecksUnderLock reports whether the kernel checks the call's permission on a file while it holds that file's lock, or a directory's.
+func (c Call) ChecksUnderLock() bool {
+	return slices.Contains([]int{unix.SYS_LINKAT, unix.SYS_UTIMENSAT,
+		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_SETXATTRAT,
+		unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR, unix.SYS_REMOVEXATTRAT}, c.Number)
 }
 
 // IsWrite reports whether the call is one that can write to a file.

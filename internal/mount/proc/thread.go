@@ -1,5 +1,5 @@
 // Package proc finds out what a FUSE request does not say about the thread that made it: its groups and
-// signals (thread.go), the system call that it waits in (call.go), and the paths in that call (intent.go).
+// signals (thread.go), and the system call that it waits in (call.go).
 //
 // The thread may have ended, and a mount that is not root's may not trace other users' threads.
 // So every reading can come back empty, and whoever asks must have a safe answer for that.

@@ -13,7 +13,7 @@ import (
 
 const procFilesKept = 256
 
-// Threads keeps open the files in /proc that are read for every create and write, so that a reading is one system call.
+// Threads keeps open the files in /proc that are read for every write, so that a reading is one system call.
 type Threads struct {
 	files *lru.Cache[procFile, *os.File]
 }
@@ -31,13 +31,6 @@ func NewThreads() *Threads {
 
 // Close closes the files that are kept open.
 func (ts *Threads) Close() { ts.files.Purge() }
-
-// WaitingIn is a quick BlockedIn for the caller of a request. It finds no call if that has yet to fall asleep.
-func (ts *Threads) WaitingIn(caller Thread) Call {
-	text, _ := ts.read(procFile{caller, "syscall"}, readRaw)
-	call, _ := parseCall(text)
-	return call
-}
 
 // WritesBefore returns how many write calls a thread had finished before the one that now waits for our answer.
 func (ts *Threads) WritesBefore(caller Thread) (uint64, error) { return ts.writes(caller, readRaw) }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -21,6 +22,7 @@ func TestChangesAreJudgedByWhatIsThereAndNotByWhatTheKernelBelieves(t *testing.T
 		"a rename leads through its target":    aRenameLeadsThroughItsTarget,
 		"a file keeps its size through rename": aFileKeepsItsSizeThroughARename,
 		"create finds the end of a grown file": createFindsTheEndOfAFileThatGrewUnderAReader,
+		"a refused open truncates nothing":     aRefusedOpenTruncatesNothing,
 		"a refused unlink leaves no doubt":     anUnlinkThatTheKernelRefusesFailsNoLaterCall,
 	})
 }
@@ -118,4 +120,20 @@ func TestAnOverlayInTheMountsOwnPlaceIsToldWhatIsThere(t *testing.T) {
 	withOwnMounts(t, `mount -t tmpfs none "$2"; mkdir "$2"/{upper,work}
 		mount -t overlay -o "lowerdir=$1,upperdir=$2/upper,workdir=$2/work" none "$1"
 		echo new >> "$1/file"; diff "$1/file" <(printf 'old\nnew\n')`, c.Mount(1, "dir"), t.TempDir())
+}
+
+// The program runs under another of its names, so the kernel has yet to see the one that is opened.
+func aRefusedOpenTruncatesNothing(t *testing.T, here, there string) {
+	shell(t, `cp "$(command -v sleep)" "$1/sleep" && ln "$1/sleep" "$1/renderer"`, there)
+	size := stat(t, there, "renderer").Size()
+	running := exec.CommandContext(t.Context(), filepath.Join(here, "sleep"), "600")
+	must(t, running.Start())
+	defer running.Wait()
+	defer running.Process.Kill()
+	f, err := os.Create(filepath.Join(here, "renderer"))
+	f.Close()
+	expectErrno(t, "opening a running program", err, syscall.ETXTBSY)
+	if left := stat(t, there, "renderer").Size(); left != size {
+		t.Errorf("%d of its %d bytes are left", left, size)
+	}
 }
