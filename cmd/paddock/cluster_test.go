@@ -168,7 +168,7 @@ func TestUpInTheForegroundTakesTheClusterDownWhenInterrupted(t *testing.T) {
 
 func TestFenceReturnsOnceRecordedAndTheMountCarriesOn(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--lease", "1m")
+	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--lease", "1m", "--on-fence", "resume")
 	epoch := c.Status().Live("mount1")
 	c.Pause("mount1")
 	c.Must("fence", "mount1")

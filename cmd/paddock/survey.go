@@ -63,6 +63,8 @@ type mountStatus struct {
 	Epoch  paddock.Epoch `json:"epoch"`
 	State  string        `json:"state"`
 	Reason string        `json:"reason,omitempty"`
+	// Held is true of a fenced epoch whose mount still runs, and refuses changes until it rejoins.
+	Held bool `json:"held,omitempty"`
 }
 
 type serverStatus struct {

@@ -56,6 +56,8 @@ type Config struct {
 	BufferBytes int64
 	// NoCache asks a server at every call, so that no answer rests on the rate of a clock.
 	NoCache bool
+	// Resume has a fenced client rejoin by itself. Otherwise it is held until Rejoin, or an administrator's release.
+	Resume  bool
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -74,6 +76,7 @@ type Client struct {
 
 	writeBuffers *buffers
 	squashRoot   atomic.Bool
+	drain        atomic.Pointer[func(context.Context) error] // see OnRejoin
 
 	// Reading ahead has memory of its own, so that it never holds up a writer.
 	aheadRoom *semaphore.Weighted
@@ -82,9 +85,9 @@ type Client struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu       sync.Mutex
-	life     *life
-	rejoined chan struct{} // closed, and replaced, when life is
+	mu      sync.Mutex
+	life    *life
+	joining context.Context // changes wait until it ends; nil before the first rejoin
 }
 
 // Start joins the filesystem, and waits for its servers until ctx ends. The
@@ -101,11 +104,10 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		lockers:      &lockers{byInode: map[paddock.Inode][]*locker{}},
 		writeBuffers: newBuffers(config.BufferBytes / 4 * 3),
 		aheadRoom:    semaphore.NewWeighted(config.BufferBytes / 4),
-		rejoined:     make(chan struct{}),
 	}
 	c.router = route.New(c.pool, config.Meta)
 	c.reader = data.NewReader(c.router, c.pool)
-	first, err := c.join(ctx)
+	first, err := c.join(ctx, nil)
 	if err != nil {
 		c.pool.Close()
 		return nil, err

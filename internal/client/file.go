@@ -83,7 +83,7 @@ func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) e
 		return f.client.May(who, &attr, want)
 	}
 	f.mu.Lock()
-	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == under, TrustClocks: !f.client.config.NoCache}
+	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == under && under.ended() == nil, TrustClocks: !f.client.config.NoCache}
 	f.mu.Unlock()
 	reply, err := askAs(ctx, f.client, who, f.inode.Partition(), api.Open, request, &request.Caller)
 	if err == nil {

@@ -34,12 +34,13 @@ type Handle struct {
 // Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,
 // O_APPEND, OpenToExecute and OpenToKeep. The handle sees all that was published before the call.
 func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flags int) (*Handle, error) {
-	under, err := c.live(ctx)
+	under := c.latest() // a reader does not mind if it has ended
 	if Wants(flags)&access.Write != 0 {
-		err = cmp.Or(err, c.mayChange(who))
-	}
-	if err != nil {
-		return nil, err
+		var err error
+		under, err = c.live(ctx)
+		if err = cmp.Or(err, c.mayChange(who)); err != nil {
+			return nil, err
+		}
 	}
 	f := c.files.hold(c, inode)
 	if err := f.open(ctx, under, who, Wants(flags)); err != nil {

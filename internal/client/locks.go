@@ -33,12 +33,18 @@ func (h *Handle) TryLock(ctx context.Context, lock schema.Lock) error {
 }
 
 // Lock is TryLock, but waits for other locks to go. If interrupted closes first, it fails with EINTR.
+// A fence ends the wait, which would otherwise carry the call into the next epoch.
 func (h *Handle) Lock(ctx context.Context, lock schema.Lock, interrupted <-chan struct{}) error {
+	under, err := h.file.client.live(ctx)
+	if err != nil {
+		return err
+	}
 	for {
 		if err := h.takeLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
 			return err
 		}
-		if err := h.awaitLock(ctx, lock, interrupted); err != nil {
+		err := h.awaitLock(ctx, under, lock, interrupted)
+		if err = cmp.Or(under.ended(), err); err != nil {
 			return err
 		}
 	}
@@ -58,12 +64,14 @@ func (h *Handle) takeLock(ctx context.Context, lock schema.Lock) error {
 }
 
 // awaitLock returns once nothing is in the way of the lock.
-func (h *Handle) awaitLock(ctx context.Context, lock schema.Lock, interrupted <-chan struct{}) error {
+func (h *Handle) awaitLock(ctx context.Context, under *life, lock schema.Lock, interrupted <-chan struct{}) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		select {
 		case <-interrupted:
+			cancel()
+		case <-under.lease.Context().Done():
 			cancel()
 		case <-ctx.Done():
 		}

@@ -66,12 +66,15 @@ type Device struct {
 	work    chan request
 	idle    atomic.Int32
 	workers sync.WaitGroup
+
+	calls, reads, uncounted tally // see Drain
 }
 
 // A request is a frame from the kernel.
 type request struct {
 	frame    []byte
 	borrowed *large // what frame lies in, if it is large
+	round    uint64 // of its tally, when it was read
 }
 
 func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
@@ -159,6 +162,7 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 
 // dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
 func (d *Device) dispatch(r request) {
+	r.round = d.tallyOf(r).begin()
 	select {
 	case d.work <- r:
 	default:
@@ -170,7 +174,9 @@ func (d *Device) dispatch(r request) {
 func (d *Device) answerFrom(r request) {
 	scratch := make([]byte, smallBytes)
 	for more := true; more; {
+		tally := d.tallyOf(r)
 		d.answer(r, scratch)
+		tally.end(r.round)
 		if more = d.idle.Add(1) <= maxIdleWorkers; more {
 			r, more = <-d.work
 		}

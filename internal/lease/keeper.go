@@ -55,6 +55,8 @@ func NewKeeper(cfg Config) *Keeper {
 	handle(k, api.Fence, (*term).fenceOnRequest)
 	handle(k, api.Epochs, (*term).list)
 	handle(k, api.Census, (*term).census)
+	handle(k, api.Held, (*term).noteHeld)
+	handle(k, api.Release, (*term).release)
 	return k
 }
 
@@ -121,6 +123,7 @@ func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error
 				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
 			})
 		})
+		reply.Epochs = t.withHeld(tx, reply.Epochs)
 		return nil
 	})
 }

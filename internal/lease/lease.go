@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -23,6 +24,8 @@ const (
 	reportPause = 50 * time.Millisecond
 	// offlinePause is how often a mount asks whether the checker has finished.
 	offlinePause = 500 * time.Millisecond
+	// longestHeldPause bounds how long a held mount takes to hear of its release.
+	longestHeldPause = time.Second
 )
 
 // A Request says who wants an epoch, and what for.
@@ -33,6 +36,8 @@ type Request struct {
 	// complete if it lacks no file whose opening had begun by the time asOf.
 	Open func(asOf time.Time) (open []paddock.Inode, complete bool)
 	Log  *slog.Logger
+	// Follows is the last lease of a mount that is rejoining, or nil.
+	Follows *Lease
 }
 
 // A Lease is the holder's side of an epoch.
@@ -42,6 +47,7 @@ type Request struct {
 type Lease struct {
 	request Request
 	router  *route.Router
+	nonce   uint64
 	granted api.JoinReply
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -56,24 +62,60 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	// The nonce is not drawn from a seed, which a restarted process might repeat.
 	var nonce [8]byte
 	rand.Read(nonce[:])
-	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:])}
-	reply, err := route.Call(ctx, router, paddock.Control, api.Join, join)
-	for errors.Is(err, paddock.ErrOffline) && request.Purpose == schema.ForMount && ctx.Err() == nil {
-		select {
-		case <-time.After(offlinePause):
-			reply, err = route.Call(ctx, router, paddock.Control, api.Join, join)
-		case <-ctx.Done():
-		}
+	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:]), Version: api.JoinVersion}
+	if last := request.Follows; last != nil {
+		// The nonce tells the servers which epochs of the name are this process's own.
+		join.Nonce, join.Follows = last.nonce, last.Epoch()
+		request.Follows = nil // or each lease would keep all earlier ones in memory
 	}
+	reply, err := askToJoin(ctx, router, join)
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{request: request, router: router, granted: *reply,
+	l := &Lease{request: request, router: router, nonce: join.Nonce, granted: *reply,
 		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1)}
 	l.clock.Store(&reading{reply.Time, time.Now()})
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
 	return l, nil
+}
+
+func askToJoin(ctx context.Context, router *route.Router, join *api.JoinRequest) (*api.JoinReply, error) {
+	for {
+		reply, err := route.Call(ctx, router, paddock.Control, api.Join, join)
+		switch {
+		case err == nil && reply.InTheWay != 0:
+			join.Displaces = reply.InTheWay
+		case errors.Is(err, paddock.ErrOffline) && join.Purpose == schema.ForMount && wait.For(ctx, offlinePause):
+		default:
+			return reply, err
+		}
+	}
+}
+
+// Confirm asks the servers whether the epoch stands. If its fence has begun, the lease ends.
+func (l *Lease) Confirm(ctx context.Context) error {
+	// With no Roll, this does not count as a report of open files.
+	reply, err := route.Call(ctx, l.router, paddock.Control, api.Renew, &api.RenewRequest{Epoch: l.Epoch()})
+	if err == nil && reply.Ending {
+		err = fmt.Errorf("epoch %d: %w", l.Epoch(), paddock.ErrFenced)
+	}
+	return l.Notice(err)
+}
+
+// AwaitRelease tells the servers that the mount of this ended lease is held, until an
+// administrator releases it. It reports false if ctx ends first.
+func (l *Lease) AwaitRelease(ctx context.Context) bool {
+	request := &api.HeldRequest{Epoch: l.Epoch(), Name: l.request.Name}
+	for {
+		reply, err := route.Call(ctx, l.router, paddock.Control, api.Held, request)
+		if err == nil && reply.Released {
+			return true
+		}
+		if !wait.For(ctx, min(l.granted.Lease/renewalsPerLease, longestHeldPause)) {
+			return false
+		}
+	}
 }
 
 // Epoch returns the epoch that the lease keeps alive.

@@ -268,3 +268,64 @@ func TestChangesThatWaitForOnePartitionLeaveSlotsForTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func (f *farm) join(router *route.Router, request api.JoinRequest) (*api.JoinReply, error) {
+	request.Name, request.Version = "node", api.JoinVersion
+	return route.Call(f.Context(), router, paddock.Control, api.Join, &request)
+}
+
+func TestAMountStartsOnlyOnceItsPredecessorIsFencedThoughTheLeaderChanges(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		old := f.mount("node")
+		f.arenasStuck.Store(true)
+		go func() {
+			time.Sleep(time.Second)
+			f.elect()
+			time.Sleep(2 * length)
+			f.arenasStuck.Store(false)
+		}()
+		fresh := f.mount("node")
+		f.expect(old, schema.Fenced)
+		f.expect(fresh, schema.Live)
+	})
+}
+
+func TestAJoinThatArrivesLateFencesNobody(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		first, second := f.mount("node"), f.mount("node")
+		for _, displaces := range []paddock.Epoch{0, first.Epoch()} {
+			f.join(f.router("node", paddock.RoleMount), api.JoinRequest{Nonce: 1, Displaces: displaces})
+		}
+		time.Sleep(time.Second)
+		f.expect(second, schema.Live)
+	})
+}
+
+func TestAMountThatWasReplacedCannotRejoin(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		old, successor := f.mount("node"), f.mount("node")
+		_, err := lease.Take(f.Context(), f.router("node", paddock.RoleMount), lease.Request{Name: "node", Follows: old})
+		if !errors.Is(err, syscall.EBUSY) {
+			f.Errorf("it got %v", err)
+		}
+		f.expect(successor, schema.Live)
+	})
+}
+
+func TestARepeatedRejoinDoesNotStepOverAFence(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		router := f.router("node", paddock.RoleMount)
+		var epochs []paddock.Epoch
+		for _, follows := range []paddock.Epoch{0, 1, 1} {
+			reply, err := f.join(router, api.JoinRequest{Nonce: 1, Follows: follows})
+			if err != nil {
+				f.Fatal(err)
+			}
+			epochs = append(epochs, reply.Epoch)
+			time.Sleep(2 * length)
+		}
+		if !slices.Equal(epochs, []paddock.Epoch{1, 2, 2}) {
+			f.Errorf("it was given %v", epochs)
+		}
+	})
+}

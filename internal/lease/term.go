@@ -28,6 +28,7 @@ type term struct {
 
 	mu      sync.Mutex
 	tenants map[paddock.Epoch]*tenant
+	held    map[heldKey]*heldMount
 	newest  paddock.Epoch // every unfenced epoch up to this one is in tenants
 	roll    uint64        // see census
 	ticked  chan struct{} // closed, and replaced, at each tick
@@ -49,7 +50,7 @@ type tenant struct {
 
 func newTerm(ctx context.Context, cfg Config) *term {
 	return &term{Config: cfg, ctx: ctx, joining: make(chan struct{}, 1),
-		tenants: map[paddock.Epoch]*tenant{}, ticked: make(chan struct{})}
+		tenants: map[paddock.Epoch]*tenant{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
 }
 
 // open takes a range of roll numbers above any earlier leader's, and resumes unfinished fences.
@@ -132,6 +133,7 @@ func (t *term) tick() {
 			t.end(e, reasonExpired)
 		}
 	}
+	t.forgetSilentHeld()
 	close(t.ticked)
 	t.ticked = make(chan struct{})
 }
@@ -169,7 +171,7 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	if tenant.roll <= request.Roll && request.Roll <= t.roll {
 		tenant.roll, tenant.open = request.Roll, request.Open
 	}
-	return &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough}, nil
+	return &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending}, nil
 }
 
 // await waits for done, as long as both the caller and the term last.

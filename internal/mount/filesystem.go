@@ -60,6 +60,7 @@ func (fs *filesystem) attach(device *fusedev.Device, config Config) {
 	fs.mountpoint = resolve(config.Mountpoint)
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	fs.client.OnRejoin(device.Drain)
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })
 }
 

@@ -159,7 +159,9 @@ func TestLostMountIsFencedAndItsWritersFail(t *testing.T) {
 		"able to say but not hear": func(c *Cluster, m *Mount) func() { return c.Net.Cut(simnet.Everyone, m.Name) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, Usual(), func(c *Cluster, lost, other *Mount) {
+			shape := Usual()
+			shape.Hold = true
+			scenario(t, shape, func(c *Cluster, lost, other *Mount) {
 				f, epoch := c.beginWriting(lost, "frame"), lost.Client().Epoch()
 				waiter, err := other.Open("frame", os.O_RDONLY)
 				c.Must(errors.Join(err, f.TryLock(), f.Write(tooLate, 0)))
@@ -173,6 +175,11 @@ func TestLostMountIsFencedAndItsWritersFail(t *testing.T) {
 					c.Fatal("a call on the lost descriptor succeeded")
 				}
 				c.AwaitMounts()
+				time.Sleep(shape.Lease)
+				if lost.Client().Epoch() == epoch && lost.Unlink("frame") == nil {
+					c.Fatal("it made a change before it rejoined")
+				}
+				c.Must(lost.Client().Rejoin(c.Context()))
 				c.publish(lost, "again")
 				if lost.Client().Epoch() <= epoch {
 					c.Fatal("it carries on under its old epoch")
@@ -181,6 +188,29 @@ func TestLostMountIsFencedAndItsWritersFail(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCallThatWasWalkingItsPathAtTheFenceChangesNothing(t *testing.T) {
+	shape := Usual()
+	shape.NoCache = true
+	scenario(t, shape, func(c *Cluster, lost, other *Mount) {
+		dir := "."
+		for range 30 {
+			dir += "/d"
+			c.Must(other.Mkdir(dir))
+		}
+		c.publish(other, dir+"/frame")
+		epoch, mend := lost.Client().Epoch(), c.Net.Isolate(lost.Name)
+		unlinked := make(chan error)
+		go func() { unlinked <- lost.Unlink(dir + "/frame") }()
+		c.Await("the fence is recorded", usableWithin, func() bool { return c.isFenced(epoch) })
+		mend()
+		if <-unlinked == nil {
+			c.Fatal("the call succeeded")
+		}
+		c.Await("it has rejoined", time.Minute, func() bool { return lost.Client().Epoch() > epoch })
+		c.expect(other, dir+"/frame")
+	})
 }
 
 func TestMountCutOffFromOnlyBlockServersWaitsAndKeepsItsLease(t *testing.T) {
