@@ -142,7 +142,9 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 	}
 }
 
-func (s *Server) allows(peer Peer, id uint16) bool { return (*s.methods.Load())[id].Roles&peer.Role != 0 }
+func (s *Server) allows(peer Peer, id uint16) bool {
+	return (*s.methods.Load())[id].Roles&peer.Role != 0
+}
 
 func (s *Server) wantsBuffer(h header) bool { return (*s.methods.Load())[h.method].buffered }
 
