@@ -49,6 +49,9 @@ type Config struct {
 	// Its lead is then not moved for the sake of balance, for a while. It must not block.
 	Busy func(paddock.Partition) bool
 
+	// Salvaged, if not nil, makes changes to a partition in the same step as its salvage. It can reach no other.
+	Salvaged func(Tx, paddock.Partition, Leap)
+
 	Gate    Gate                  // may be nil
 	Log     *slog.Logger          // may be nil
 	Metrics prometheus.Registerer // may be nil

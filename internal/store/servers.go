@@ -48,18 +48,34 @@ func (s *Store) serveOperators() {
 	})
 }
 
-// changeRoster stores what change makes of the roster, and has the host spread it.
+// changeRoster stores what change makes of the roster, and has the host spread it. Only the control partition's leader may call it.
+//
+// The stored roster goes back in time with its partition, and those of the servers do not. So it starts from the host's if
+// that is newer, and the first change after a salvage leaps over whatever a server that is down may have.
 func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*host.Roster, error)) error {
+	l := s.homeLeader(ctx, paddock.Control)
+	if l == nil {
+		return paddock.ErrNotLeader
+	}
+	heard, err := s.host.Roster(ctx)
+	if err != nil {
+		return err
+	}
 	var next *host.Roster
-	err := s.Update(ctx, paddock.Control, func(tx Tx) (err error) {
-		roster := s.founding
-		if value := tx.Get(rosterKey); value != nil {
-			roster = new(host.Roster)
-			if _, err := roster.UnmarshalMsg(value); err != nil {
-				return fmt.Errorf("the roster: %w: %v", paddock.ErrCorrupt, err)
-			}
+	err = s.Update(context.WithValue(ctx, leaderKey{}, l), paddock.Control, func(tx Tx) error {
+		stored, err := s.storedRoster(tx)
+		if err != nil {
+			return err
 		}
-		if next, err = change(roster); err == nil && next != roster {
+		newest := stored
+		if heard.Version > stored.Version {
+			newest = heard
+		}
+		base := newest.Leaped(host.Generation(l.term.Number))
+		if next, err = change(base); next == base {
+			next = newest
+		}
+		if err == nil && next != stored {
 			tx.Put(rosterKey, encode(next))
 		}
 		return err
@@ -68,6 +84,18 @@ func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*ho
 		s.host.Adopt(next)
 	}
 	return err
+}
+
+func (s *Store) storedRoster(tx Tx) (*host.Roster, error) {
+	value := tx.Get(rosterKey)
+	if value == nil {
+		return s.founding, nil
+	}
+	roster := new(host.Roster)
+	if _, err := roster.UnmarshalMsg(value); err != nil {
+		return nil, fmt.Errorf("the roster: %w: %v", paddock.ErrCorrupt, err)
+	}
+	return roster, nil
 }
 
 // serveChangeServers ignores its caller's going away, so that a roster that commits is always spread.

@@ -13,7 +13,7 @@
 //	a read        confirm.go
 //	an election   peers.go, election.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
-//	an old disk   mark.go, empty.go, wary.go, salvage.go
+//	an old disk   mark.go, empty.go, wary.go, salvage.go, lastcopy.go
 package host
 
 import (
@@ -28,6 +28,7 @@ import (
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
@@ -58,6 +59,8 @@ type Config struct {
 	Router *route.Router
 	// Lead runs in a goroutine of its own for each term that this server leads.
 	Lead func(*Term)
+	// Salvaged adds to the batch that makes this server's copy of a partition the only one, in the given term.
+	Salvaged func(_ paddock.Partition, _ *pebble.Batch, term uint64) error
 	// Busy is as in store.Config.
 	Busy func(paddock.Partition) bool
 	// ChunkBytes is how much of a snapshot goes in one call.
@@ -78,6 +81,7 @@ type Host struct {
 	panel       *witness.Panel
 	metrics     *metrics
 	node        atomic.Pointer[node]
+	salvaging   atomic.Bool
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -147,6 +151,9 @@ func (h *Host) startAfresh(ctx context.Context, damage error) error {
 	if len(h.Founding.Placement[0]) == 1 {
 		return fmt.Errorf("%w; there is no other replica to rebuild it from", damage)
 	}
+	if !h.awaitOtherCopies(ctx, damage) {
+		return fmt.Errorf("%w; no running server had another copy to rebuild it from", damage)
+	}
 	h.Log.Error("the store is damaged, and will be rebuilt from the other servers", "damage", damage)
 	if err := h.givenRoom(ctx, func() error { return disk.SetAside(h.Disk) }); err != nil {
 		return err
@@ -202,6 +209,12 @@ func (h *Host) handle() {
 func (h *Host) Adopt(roster *Roster) {
 	n := h.node.Load()
 	n.post(func() { n.adopt(roster) })
+}
+
+// Roster returns the newest roster that this server has heard of.
+func (h *Host) Roster(ctx context.Context) (*Roster, error) {
+	n := h.node.Load()
+	return ask(ctx, n, func() *Roster { return n.roster })
 }
 
 // Cramped reports whether a disk that holds p is nearly full.

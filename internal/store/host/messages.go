@@ -114,7 +114,13 @@ func (a position) isAfter(b position) bool {
 }
 
 // endings has the last entry of a server's copy of each partition, whether or not that copy still votes.
-type endings struct{ Last []position }
+type endings struct {
+	Last []position
+	// Runs has, for each partition, the last entry that is known to be committed, and then the last entry of each term that follows.
+	Runs [][]position
+	// Salvaging says that the server has begun a salvage, and not finished it.
+	Salvaging bool
+}
 
 // progress is stored among a partition's keys, and changes in the same batch as they do.
 type progress struct {

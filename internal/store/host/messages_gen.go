@@ -530,8 +530,8 @@ func (z *claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
 		// array header, size 2
@@ -539,6 +539,17 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Last[za0001].Index)
 		o = msgp.AppendUint64(o, z.Last[za0001].Term)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0002 := range z.Runs {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Runs[za0002])))
+		for za0003 := range z.Runs[za0002] {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Runs[za0002][za0003].Index)
+			o = msgp.AppendUint64(o, z.Runs[za0002][za0003].Term)
+		}
+	}
+	o = msgp.AppendBool(o, z.Salvaging)
 	return
 }
 
@@ -602,6 +613,82 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Runs) >= int(zb0004) {
+			z.Runs = (z.Runs)[:zb0004]
+		} else {
+			z.Runs = make([][]position, zb0004)
+		}
+		for za0002 := range z.Runs {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0002)
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Runs[za0002]) >= int(zb0005) {
+				z.Runs[za0002] = (z.Runs[za0002])[:zb0005]
+			} else {
+				z.Runs[za0002] = make([]position, zb0005)
+			}
+			for za0003 := range z.Runs[za0002] {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0002, za0003)
+					return
+				}
+				for zb0006 > 0 {
+					z.Runs[za0002][za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Runs", za0002, za0003, "Index")
+						return
+					}
+					if zb0006--; zb0006 == 0 {
+						break
+					}
+					z.Runs[za0002][za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Runs", za0002, za0003, "Term")
+						return
+					}
+					if zb0006--; zb0006 == 0 {
+						break
+					}
+					for ; zb0006 > 0; zb0006-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Salvaging, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvaging")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -616,7 +703,11 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *endings) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Last) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Last) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Runs {
+		s += msgp.ArrayHeaderSize + (len(z.Runs[za0002]) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -104,6 +104,19 @@ func (r *Roster) With(server Server) (*Roster, error) {
 	return next, nil
 }
 
+// skippedIDs is more servers than can have been added in a history that a salvage has lost.
+const skippedIDs = 16
+
+// Leaped returns r, or if r is from before the salvage that began the generation, a copy that skips
+// the versions and IDs of that salvage's lost history. A server that was down may come back with those.
+func (r *Roster) Leaped(generation uint64) *Roster {
+	if Generation(r.Version) >= generation {
+		return r
+	}
+	servers := slices.Concat(r.Servers, slices.Repeat([]Server{{Removed: true}}, skippedIDs))
+	return &Roster{Version: generation << generationShift, Servers: servers, Placement: r.Placement}
+}
+
 func (r *Roster) rebalance() {
 	active, held, led := r.active(), map[ServerID]int{}, map[ServerID]int{}
 	for _, place := range r.Placement {

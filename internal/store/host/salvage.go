@@ -6,52 +6,71 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// A salvaged replica leaps this far ahead in term and index, beyond anything that a
-// lost one can have reached. Whoever comes back must then follow it, and take a snapshot.
-const salvageLeap = 1 << 32
+// A salvage makes one server's copy of a partition the only one. That takes the partition back in
+// time, and whatever lies outside it still remembers the history that is lost. So no number
+// of that history may be used again.
+//
+// The salvaged replica's term and index both leap to
+//
+//	generation (34 bits) | server (8 bits) | zero (22 bits)
+//
+// The generation is the time in seconds, unless some copy has got further than that. Whoever comes back
+// must then follow this replica, and take a snapshot. Two salvages leap to different places, even if they
+// start from one backup or cannot see each other, and the later one's history replaces the other's whole.
+const (
+	generationShift = 30
+	leaperShift     = 22
+	// leastGenerations keeps a leap above 1<<32, whatever the clock says.
+	leastGenerations = 5
+	// latestGeneration leaves room for further leaps after a clock that is wildly wrong.
+	latestGeneration = 1 << 32
+
+	// rivalPatience is how long a salvage waits for another server's to give way.
+	rivalPatience = 2 * time.Second
+)
+
+// Generation returns zero for a term of a partition that was never salvaged, and rises with each salvage.
+func Generation(term uint64) uint64 { return term >> generationShift }
 
 // Salvage makes this server's copy the only one of every partition that has lost
 // its majority, and returns those partitions. Whatever that copy lacks is gone.
 // So it leaves alone a partition of which a running server has a later copy, and then ends in an error.
+// It may be cut short at any step, and run again.
 func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ error) {
+	if !h.salvaging.CompareAndSwap(false, true) {
+		return nil, fmt.Errorf("%s is salvaging already; try again when it has finished", h.Name)
+	}
+	defer h.salvaging.Store(false)
 	n := h.node.Load()
 	if err := n.endStandBy(ctx); err != nil {
 		return nil, err
 	}
-	latest, err := n.latestHolders(ctx)
+	survivors, err := n.surveyAlone(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var left []string
-	for i := range n.slots {
-		p, found := paddock.Partition(i), false
-		done, err := ask(ctx, n, func() <-chan struct{} {
-			if !n.started || n.slots[p].group == nil || n.mayRecover(p) {
-				return nil
-			}
-			if latest[p] != h.Name {
-				left = append(left, fmt.Sprintf("%s has a later copy of partition %d", latest[p], p))
-				return nil
-			}
-			self, replica := n.self, n.self.newReplica(n.random)
-			return n.reopen(p, func() (err error) { found, err = n.salvage(p, self, replica); return err })
-		})
-		if done != nil {
-			_, err = await(ctx, n, done)
-		}
-		if err != nil {
+	generation := nextGeneration(survivors)
+	for p := range paddock.Partition(len(n.slots)) {
+		latest := latestHolder(survivors, p)
+		lost, found, err := n.salvageIfLost(ctx, p, generation, latest == h.Name)
+		switch {
+		case err != nil:
 			return salvaged, err
-		}
-		if found {
+		case found:
 			h.Log.Warn("salvaged a partition from this server alone", "partition", p)
 			salvaged = append(salvaged, p)
+		case lost && latest != h.Name:
+			left = append(left, fmt.Sprintf("%s has a later copy of partition %d", latest, p))
 		}
 	}
 	if len(left) > 0 {
@@ -63,9 +82,61 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 	return salvaged, nil
 }
 
-// latestHolders names, for each partition, the running server whose copy goes furthest. This one wins a tie.
-func (n *node) latestHolders(ctx context.Context) ([]string, error) {
-	furthest, err := n.endings(ctx)
+// salvageIfLost reports whether p is here without a majority, and whether it was salvaged.
+// Once it has begun it outlasts ctx, so that no step is under way when this server says that it is not salvaging.
+func (n *node) salvageIfLost(ctx context.Context, p paddock.Partition, generation uint64, isLatest bool) (lost, found bool, _ error) {
+	if ctx.Err() != nil {
+		return false, false, paddock.Interrupted(ctx)
+	}
+	ctx = context.WithoutCancel(ctx)
+	var isLost, isFound bool
+	done, err := ask(ctx, n, func() <-chan struct{} {
+		isLost = n.started && n.slots[p].group != nil && !n.mayRecover(p)
+		if !isLost || !isLatest {
+			return nil
+		}
+		self, replica := n.self, n.self.newReplica(n.random)
+		leap := generation<<generationShift | uint64(uint8(self))<<leaperShift
+		return n.reopen(p, func() (err error) { isFound, err = n.salvage(p, self, replica, leap); return err })
+	})
+	if done != nil {
+		_, err = await(ctx, n, done)
+	}
+	if err != nil {
+		return false, false, err
+	}
+	return isLost, isFound, nil
+}
+
+// A survivor is a running server, and what it holds.
+type survivor struct {
+	name string
+	*endings
+}
+
+// surveyAlone returns the running servers, this one first, as they were while no other was salvaging.
+//
+// A server says that it is salvaging before it asks the others, so of two that begin together at least one
+// sees the other. The one with the greater name then gives way at once, and the other waits a little for that.
+func (n *node) surveyAlone(ctx context.Context) ([]survivor, error) {
+	for began := time.Now(); ; {
+		survivors, err := n.survey(ctx)
+		if err != nil {
+			return nil, err
+		}
+		at := slices.IndexFunc(survivors, func(s survivor) bool { return s.Salvaging && s.name != n.Name })
+		if at < 0 {
+			return survivors, nil
+		}
+		rival := survivors[at].name
+		if rival < n.Name || time.Since(began) > rivalPatience || !wait.For(ctx, tickInterval) {
+			return nil, fmt.Errorf("%s is salvaging; try again when it has finished", rival)
+		}
+	}
+}
+
+func (n *node) survey(ctx context.Context) ([]survivor, error) {
+	own, err := n.endings(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +144,7 @@ func (n *node) latestHolders(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	holders := slices.Repeat([]string{n.Name}, len(n.slots))
+	survivors := []survivor{{n.Name, own}}
 	for _, other := range status.Members {
 		if !other.Up || other.Name == n.Name {
 			continue
@@ -82,17 +153,65 @@ func (n *node) latestHolders(ctx context.Context) ([]string, error) {
 		if err != nil {
 			return nil, fmt.Errorf("asking %s what it holds: %w", other.Name, err)
 		}
-		for p := range min(len(holders), len(theirs.Last)) {
-			if theirs.Last[p].isAfter(furthest.Last[p]) {
-				holders[p], furthest.Last[p] = other.Name, theirs.Last[p]
-			}
+		if len(theirs.Last) == len(n.slots) {
+			survivors = append(survivors, survivor{other.Name, theirs})
 		}
 	}
-	return holders, nil
+	return survivors, nil
+}
+
+func nextGeneration(survivors []survivor) uint64 {
+	generation := uint64(min(max(time.Now().Unix(), 0), latestGeneration))
+	for _, s := range survivors {
+		for _, last := range s.Last {
+			generation = max(generation, Generation(max(last.Term, last.Index))+leastGenerations)
+		}
+	}
+	return generation
+}
+
+// latestHolder names the survivor whose copy of p goes furthest, of those that have every entry
+// which any of them knows to be committed. The first wins a tie.
+//
+// The last entries alone do not tell. A later term's entry that was never committed can stand, in
+// one log, where a still later leader has committed an earlier term's entry in the others.
+func latestHolder(survivors []survivor, p paddock.Partition) string {
+	var committed position
+	for _, s := range survivors {
+		if runs := s.runs(p); runs[0].Index > committed.Index {
+			committed = runs[0]
+		}
+	}
+	latest := survivors[0]
+	for _, s := range survivors[1:] {
+		if s.has(p, committed) && (!latest.has(p, committed) || s.Last[p].isAfter(latest.Last[p])) {
+			latest = s
+		}
+	}
+	return latest.name
+}
+
+// runs is Runs[p]. A server that is too old to tell knows of nothing that is committed.
+func (e *endings) runs(p paddock.Partition) []position {
+	if int(p) >= len(e.Runs) || len(e.Runs[p]) == 0 {
+		return []position{{}, e.Last[p]}
+	}
+	return e.Runs[p]
+}
+
+// has reports whether the copy has an entry that is at least as late as any it knows to be committed.
+func (e *endings) has(p paddock.Partition, entry position) bool {
+	if int(p) >= len(e.Runs) {
+		return !entry.isAfter(e.Last[p])
+	}
+	at := slices.IndexFunc(e.runs(p), func(end position) bool { return end.Index >= entry.Index })
+	return at >= 0 && e.runs(p)[at].Term == entry.Term
 }
 
 // endings reads the disk and not the groups, since a retired replica has none.
 func (n *node) endings(ctx context.Context) (*endings, error) {
+	// This comes first: if it is false, the disk shows all that an earlier salvage has done.
+	all := &endings{Salvaging: n.salvaging.Load()}
 	self, err := ask(ctx, n, func() ServerID { return n.self })
 	if err == nil {
 		err = n.disk.Hold()
@@ -101,15 +220,42 @@ func (n *node) endings(ctx context.Context) (*endings, error) {
 		return nil, err
 	}
 	defer n.disk.Release()
-	all := new(endings)
 	for p := range paddock.Partition(len(n.slots)) {
-		_, last, err := n.loadCopy(p, self)
+		runs, err := n.loadRuns(p, self)
 		if err != nil {
 			return nil, err
 		}
-		all.Last = append(all.Last, last)
+		all.Last, all.Runs = append(all.Last, runs[len(runs)-1]), append(all.Runs, runs)
 	}
 	return all, nil
+}
+
+// loadRuns returns p's element of endings.Runs. The replica may be at work meanwhile.
+func (n *node) loadRuns(p paddock.Partition, self ServerID) ([]position, error) {
+	state, last, err := n.loadCopy(p, self)
+	runs := []position{state.Applied}
+	if err != nil || last == state.Applied {
+		return runs, err
+	}
+	log, hard := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}, make(numbers, 3)
+	if err := load(n.disk.Log, log.keys.hardState(), hard); err != nil {
+		return nil, err
+	}
+	commit := min(hard[2], last.Index)
+	for next := max(commit, state.Applied.Index+1); next <= last.Index; {
+		entries, err := log.read(next, last.Index+1, lazyBytes)
+		if err != nil {
+			return nil, fmt.Errorf("partition %d's log has changed or cannot be read: %v", p, err)
+		}
+		for _, e := range entries {
+			if e.GetIndex() == commit || len(runs) > 1 && runs[len(runs)-1].Term == e.GetTerm() {
+				runs = runs[:len(runs)-1]
+			}
+			runs = append(runs, position{e.GetIndex(), e.GetTerm()})
+		}
+		next += uint64(len(entries))
+	}
+	return runs, nil
 }
 
 // loadCopy returns the progress of p's state, and the last entry that its log can bring it to.
@@ -137,31 +283,49 @@ func (n *node) mayRecover(p paddock.Partition) bool {
 
 // salvage applies the whole log, committed or not, of whichever replica the state
 // belongs to, retired or not, and hands the result to a new replica that is its own majority.
-func (n *node) salvage(p paddock.Partition, self ServerID, replica uint64) (found bool, _ error) {
+//
+// The new replica takes the slot first, and the state then changes in one batch. A crash between
+// the two leaves a retired replica with all its data, which the next salvage takes up.
+func (n *node) salvage(p paddock.Partition, self ServerID, replica, leap uint64) (found bool, _ error) {
 	state, last, err := n.loadCopy(p, self)
 	if err != nil || last.Index <= 1 {
 		return false, err
 	}
-	log, err := openLog(n.disk, p, state, 0)
+	batch, err := n.replay(p, state)
 	if err != nil {
 		return false, err
 	}
-	for state.Applied.Index < log.last() {
-		entries, err := log.read(state.Applied.Index+1, log.last()+1, lazyBytes)
-		if err != nil {
-			return false, err
-		}
-		var gathered writeSet
-		if err := gathered.add(entries); err != nil {
-			return false, err
-		}
-		if err := n.disk.State.Commit(gathered.drain(n.disk.State.NewBatch()), pebble.NoSync); err != nil {
-			return false, err
-		}
-		state.Applied.Index += uint64(len(entries))
-	}
-	at := position{state.Applied.Index + salvageLeap, log.hard.term + salvageLeap}
-	batch := n.disk.State.NewBatch()
+	at := position{leap, leap}
 	batch.Set(progressKey(p), encode(&progress{replica, at, membership{Index: at.Index, Voters: []uint64{replica}}, true}), nil)
-	return true, errors.Join(n.disk.State.Commit(batch, pebble.NoSync), n.disk.State.Flush(), n.assign(p, replica), n.dropOtherLogs(p, replica))
+	if err = n.Salvaged(p, batch, leap); err == nil {
+		err = n.assign(p, replica)
+	}
+	if err != nil {
+		batch.Close()
+		return false, err
+	}
+	if err := errors.Join(n.disk.State.Commit(batch, pebble.NoSync), n.disk.State.Flush()); err != nil {
+		return false, err
+	}
+	return true, n.dropOtherLogs(p, replica)
+}
+
+// replay returns a batch, which can be read, with the writes of every entry that the state lacks.
+func (n *node) replay(p paddock.Partition, state progress) (*pebble.Batch, error) {
+	log, err := openLog(n.disk, p, state, 0)
+	if err != nil {
+		return nil, err
+	}
+	var gathered writeSet
+	for next := state.Applied.Index + 1; next <= log.last(); {
+		entries, err := log.read(next, log.last()+1, lazyBytes)
+		if err == nil {
+			err = gathered.add(entries)
+		}
+		if err != nil {
+			return nil, err
+		}
+		next += uint64(len(entries))
+	}
+	return gathered.drain(n.disk.State.NewIndexedBatch()), nil
 }

@@ -111,9 +111,11 @@ const leaveTime = 15 * second
 // notice and fill, and destroys one that the leader has let go.
 func (n *node) followRoster(p paddock.Partition) {
 	slot, belongs := &n.slots[p], n.roster.places(p, n.self)
-	if slot.replica == 0 && belongs {
+	// A server that a salvage forgot, and that was added again, has replicas under its former ID.
+	if slot.replica == 0 && belongs || slot.replica != 0 && n.self != 0 && serverOf(slot.replica) != n.self {
 		replica := n.self.newReplica(n.random)
 		n.reopen(p, func() error { return n.assign(p, replica) })
+		return
 	}
 	leader := n.leaderOf(p)
 	if slot.replica == 0 || belongs || leader == nil || leader.Members.has(slot.replica) || leader.Members.Index < slot.group.members().Index {
