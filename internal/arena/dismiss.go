@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 // dismiss drops a copy that the record does not list. It first offers it to the listed
@@ -22,6 +23,22 @@ func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) e
 		return errors.Join(errStale, err)
 	}
 	_, err := ask(p.ctx, p.client(stray), block.Drop, &block.DropRequest{Arena: id, Boot: stray.said.Boot, Version: record.Version})
+	if errors.Is(err, paddock.ErrBadToken) && record.Owner == 0 {
+		return errors.Join(err, p.leapVersion(id, record.Version))
+	}
+	return err
+}
+
+// lostVersions is more moves of one arena than a history that was lost can have made.
+const lostVersions = 1 << 16
+
+// leapVersion follows a refusal to drop a copy. If the record has gone back in time, the
+// server remembers being listed by a later version of it, and would otherwise refuse for good.
+func (p *pass) leapVersion(id paddock.ArenaID, version uint64) error {
+	_, err := p.relist(id, version, func(_ store.Tx, record *schema.Arena) error {
+		record.Version += lostVersions
+		return nil
+	})
 	return err
 }
 

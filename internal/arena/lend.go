@@ -175,7 +175,7 @@ func occupy(tx store.Tx, s site) (paddock.ArenaID, *schema.Arena) {
 			return s.arena, record
 		}
 	}
-	return paddock.ArenaID(schema.LastArena.Next(tx, paddock.Control, 1)), &schema.Arena{Copies: s.names(), Version: 1}
+	return paddock.ArenaID(schema.LastArena.NextUnused(tx, schema.Arenas)), &schema.Arena{Copies: s.names(), Version: 1}
 }
 
 // allActive is compared by whatever lists a server in an arena, so that none is added behind a drain's scan.

@@ -21,6 +21,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"sync"
 	"syscall"
@@ -82,10 +83,23 @@ func (e *examiner) plan(ctx context.Context, request *planRequest) (reply *planR
 	}
 	defer snapshot.Close()
 	tx := snapshot.Tx(p)
-	return &planReply{
-		Inodes: schema.InodeCount.Read(tx, p), OwnedBytes: schema.OwnedBytes.Read(tx, p),
-		LastSerial: schema.LastSerial.Read(tx, p), LastArena: schema.LastArena.Read(tx, p),
-	}, tx.Err()
+	reply = &planReply{
+		Inodes: schema.InodeCount.Read(tx, p), OwnedBytes: schema.OwnedBytes.Read(tx, p), LastSerial: schema.LastSerial.Read(tx, p),
+	}
+	for _, row := range tx.Scan(schema.Inodes.In(p).After(schema.InodeKey(paddock.Root)), 1) {
+		reply.FirstSerial = int64(inodeOf(row.Key).Serial())
+	}
+	reply.FirstArena, reply.LastArena = busiestArenas(tx, p)
+	return reply, tx.Err()
+}
+
+// busiestArenas returns the arena numbers from before a salvage's leap, or those from after it if they are more.
+func busiestArenas(tx store.Tx, p paddock.Partition) (first, last int64) {
+	first, last = schema.SkippedThrough.Read(tx, p), schema.LastArena.Read(tx, p)
+	if before := schema.SkippedAfter.Read(tx, p); before > last-first && before <= math.MaxInt32 {
+		return 0, before
+	}
+	return first, last
 }
 
 func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {

@@ -190,6 +190,10 @@ var damages = []damage{
 	{name: "inode numbers about to be used again", kind: check.WrongAccount, plant: func(f *farm) {
 		f.remove(schema.LastSerial.Key(f.inodes["a"].Partition()))
 	}},
+	{name: "tokens about to be used again", kind: check.WrongAccount, plant: func(f *farm) { f.remove(schema.LastToken.Key(paddock.Control)) }},
+	{name: "epochs about to be used again", kind: check.WrongAccount, plant: func(f *farm) {
+		f.put(schema.StandingKey(1, 50), &schema.Standing{Fenced: true})
+	}},
 }
 
 // movePiece says, in both maps, that the file's bytes are somewhere else.

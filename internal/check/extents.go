@@ -85,7 +85,8 @@ func (q *inquiry) wrongAllocation(n *node, allocated uint64) {
 }
 
 func (q *inquiry) lostPiece(p paddock.Partition, length uint32) schema.Piece {
-	offset := namespace.ReserveSerials(q.tx, p, 1) * schema.MaxPieceBytes
+	const mostPieces = 1 << 62 / schema.MaxPieceBytes // a whole serial would overflow the offset
+	offset := namespace.ReserveSerials(q.tx, p, 1) % mostPieces * schema.MaxPieceBytes
 	return schema.Piece{Arena: schema.LostArena, Offset: offset, Length: length, Sums: make([]uint32, schema.SumCount(int(length)))}
 }
 

@@ -136,6 +136,9 @@ func (e *examiner) free(ctx context.Context, request *mendRequest) (*mendReply, 
 		}
 		// A sweep drops no arena that this filesystem has yet to make. That takes an operator's word.
 		tx.Max(schema.LastArena.Key(paddock.Control), int64(id))
+		if int64(id) <= schema.SkippedThrough.Read(tx, paddock.Control) {
+			tx.Max(schema.SkippedAfter.Key(paddock.Control), int64(id))
+		}
 		return nil
 	})
 	if err != nil {

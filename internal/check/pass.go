@@ -62,7 +62,7 @@ func (p *pass) plan(ctx context.Context) error {
 
 // strands cuts the parts into slices that between them cover every key, whatever the plans say.
 func (p *pass) strands(model slice, parts ...part) (strands []slice, rows int64) {
-	lastArena := uint64(max(p.plans[paddock.Control].LastArena, 0))
+	firstArena, arenas := span(p.plans[paddock.Control].FirstArena, p.plans[paddock.Control].LastArena)
 	for _, part := range parts {
 		model.Part, model.Limit = part, rowsPerSlice
 		for i, plan := range p.plans {
@@ -70,10 +70,10 @@ func (p *pass) strands(model slice, parts ...part) (strands []slice, rows int64)
 			count := plan.Inodes / rowsPerSlice
 			switch part {
 			case nodesPart, dataPart:
-				last := min(uint64(max(plan.LastSerial, 0)), paddock.Inode(math.MaxUint64).Serial())
-				strands, rows = cut(strands, model, uint64(paddock.MakeInode(model.Partition, 0)), last, count), rows+plan.Inodes
+				first, serials := span(plan.FirstSerial, min(plan.LastSerial, int64(paddock.Inode(math.MaxUint64).Serial())))
+				strands, rows = cut(strands, model, uint64(paddock.MakeInode(model.Partition, first)), serials, count), rows+plan.Inodes
 			case ownersPart:
-				strands, rows = cut(strands, model, 0, lastArena, count), rows+plan.Inodes
+				strands, rows = cut(strands, model, firstArena, arenas, count), rows+plan.Inodes
 			case ledgerPart, accountsPart:
 				strands = cut(strands, model, 0, 0, 0)
 			}
@@ -84,7 +84,7 @@ func (p *pass) strands(model slice, parts ...part) (strands []slice, rows int64)
 		case arenasPart:
 			model.Limit = arenasPerSlice
 			first := len(strands)
-			strands, rows = cut(strands, model, 0, lastArena, int64(lastArena)), rows+int64(lastArena)
+			strands, rows = cut(strands, model, firstArena, arenas, int64(arenas)), rows+int64(arenas)
 			for i := range strands[first:] {
 				strands[first+i].Partition = paddock.Partition(i % p.partitions) // any leader will do
 			}
@@ -98,6 +98,13 @@ func (p *pass) strands(model slice, parts ...part) (strands []slice, rows int64)
 		turn[s.Partition]++
 	}
 	return slices.Concat(byTurn...), rows
+}
+
+// span makes sense of a plan's first and last numbers, whatever they are.
+func span(first, last int64) (base, length uint64) {
+	last = max(last, 0)
+	first = min(max(first, 0), last)
+	return uint64(first), uint64(last - first)
 }
 
 // cut appends about count strands, which divide the numbers from base to base+span evenly. The first and the last are open-ended.

@@ -154,7 +154,11 @@ type sliceReply struct {
 type planRequest struct{ Partition paddock.Partition }
 
 // A planReply has the counters by which a pass is cut into slices. They may be wrong: that only makes the cut uneven.
-type planReply struct{ Inodes, OwnedBytes, LastSerial, LastArena int64 }
+type planReply struct {
+	Inodes, OwnedBytes, LastSerial, LastArena int64
+	// FirstSerial and FirstArena are where most of the numbers in use begin.
+	FirstSerial, FirstArena int64
+}
 
 type mendRequest struct {
 	Finding Finding

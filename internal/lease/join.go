@@ -94,7 +94,7 @@ func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch) (epoch padd
 	if epoch != 0 {
 		return epoch, displaced, nil
 	}
-	epoch = paddock.Epoch(schema.LastEpoch.Next(tx, paddock.Control, 1))
+	epoch = paddock.Epoch(schema.LastEpoch.NextUnused(tx, schema.Epochs, schema.Standings))
 	schema.Put(tx, schema.EpochKey(epoch), record)
 	tx.Put(latestKey, store.CounterValue(int64(epoch)))
 	if record.Purpose == schema.ForCheck {

@@ -78,7 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
-		HasJoined: cfg.HasJoined, Joined: cfg.Joined,
+		HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged,
 	})
 	if err != nil {
 		return err

@@ -71,13 +71,6 @@ func Format(tx store.Tx, owner api.Caller, now int64) {
 	tx.Add(schema.InodeCount.Key(paddock.Control), 1)
 }
 
-// ReserveSerials sets aside count inode serials in p, and returns the first.
-func ReserveSerials(tx store.Tx, p paddock.Partition, count int64) uint64 {
-	last := max(schema.LastSerial.Read(tx, p), int64(paddock.Root.Serial()))
-	tx.Put(schema.LastSerial.Key(p), store.CounterValue(last+count))
-	return uint64(last + 1)
-}
-
 // pauseAt ends a step.
 func (c *Call) pauseAt(n node, cursor uint64) error {
 	n.save(c.Tx)

@@ -164,6 +164,7 @@ func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaI
 func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.ArenaID, reach uint64, p paddock.Partition) error {
 	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, reach)}
 	for {
+		c.awaitReplicas(ctx)
 		var rows []store.Pair
 		err := c.store.View(ctx, p, func(tx store.Tx) error {
 			rows = tx.Scan(rest, piecesPerMove)
@@ -181,6 +182,13 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 		if !c.eager {
 			wait.For(ctx, moveRest*time.Since(began))
 		}
+	}
+}
+
+// awaitReplicas holds up background compaction while a metadata server lacks something that it should hold.
+// That server's copy may be all that a salvage has left, and would then place old files where their bytes no longer are.
+func (c *compactor) awaitReplicas(ctx context.Context) {
+	for !c.eager && !c.store.IsWhole(ctx) && wait.For(ctx, time.Second) {
 	}
 }
 

@@ -3,10 +3,12 @@ package reclaim
 import (
 	"context"
 	"math"
+	"sort"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 const arenasPerRepack = 16
@@ -46,10 +48,17 @@ func (r *reclaimer) newestArenas(ctx context.Context, through paddock.ArenaID) (
 	defer snapshot.Close()
 	view := snapshot.Tx(paddock.Control)
 	next = min(through, paddock.ArenaID(schema.LastArena.Read(view, paddock.Control)))
-	for ; next > 0 && len(arenas) < arenasPerRepack; next-- {
-		if view.Get(schema.ArenaKey(next)) != nil {
-			arenas = append(arenas, next)
+	for next > 0 && len(arenas) < arenasPerRepack {
+		if next = newestArena(view, next); next > 0 {
+			arenas, next = append(arenas, next), next-1
 		}
 	}
 	return arenas, next, view.Err()
+}
+
+// newestArena returns the last arena up to the given one, or zero. It bisects, since a salvage leaves a vast gap in the numbers.
+func newestArena(view store.Tx, through paddock.ArenaID) paddock.ArenaID {
+	return paddock.ArenaID(sort.Search(int(through), func(after int) bool {
+		return len(view.Scan(schema.Arenas.Between(paddock.Control, uint64(after)+1, uint64(through)+1), 1)) == 0
+	}))
 }

@@ -175,7 +175,7 @@ func isUnchanged(tx store.Tx, id paddock.ArenaID, record *schema.Arena) bool {
 
 // wasDeleted tells an arena that was deleted from one whose record is merely lost.
 func wasDeleted(tx store.Tx, id paddock.ArenaID) bool {
-	if tx.Get(schema.ArenaKey(id)) != nil || int64(id) > schema.LastArena.Read(tx, paddock.Control) {
+	if tx.Get(schema.ArenaKey(id)) != nil || !arena.WasMade(tx, id) {
 		return false
 	}
 	tenures := schema.Scan[schema.Tenure](tx, schema.Tenures.In(paddock.Control), math.MaxInt32)

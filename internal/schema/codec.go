@@ -111,3 +111,24 @@ func (c Counter) Next(tx store.Tx, p paddock.Partition, n int64) int64 {
 	tx.Put(c.Key(p), store.CounterValue(next))
 	return next
 }
+
+// Set gives the counter in p a value.
+func (c Counter) Set(tx store.Tx, p paddock.Partition, value int64) {
+	tx.Put(c.Key(p), store.CounterValue(value))
+}
+
+// NextUnused is Next for a counter of the control partition that numbers the rows of the tables.
+// It also passes every number that they have, so a counter that was damaged gives out none twice.
+func (c Counter) NextUnused(tx store.Tx, tables ...Table) int64 {
+	last := c.Read(tx, paddock.Control)
+	for _, table := range tables {
+		store.ScanAll(tx, table.Between(paddock.Control, uint64(last)+1, MaxNumber), func(k store.Key, _ []byte) {
+			last = max(last, int64(Number[uint64](k, 0)))
+		})
+	}
+	c.Set(tx, paddock.Control, last+1)
+	return last + 1
+}
+
+// MaxNumber is beyond any epoch, arena or token. A row that has so great a number is damaged, and raises no counter.
+const MaxNumber = 1 << 60

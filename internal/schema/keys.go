@@ -218,6 +218,9 @@ const (
 	LastEpoch Counter = "epoch"
 	LastArena Counter = "arena"
 	LastToken Counter = "token"
+	// The arena numbers after SkippedAfter, through SkippedThrough, may have been used in a history that was lost.
+	SkippedAfter   Counter = "skipped after"
+	SkippedThrough Counter = "skipped through"
 	// LastKeeper counts the leaders that have kept the leases.
 	LastKeeper Counter = "keeper"
 	// Checker is the epoch that has closed the filesystem to all others, if there is one.

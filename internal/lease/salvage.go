@@ -1,0 +1,26 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const reasonSalvaged = "the control partition was salvaged"
+
+// Salvaged makes the epochs safe in a control partition that has gone back in time.
+//
+// Other partitions still have the receipts and standings of the epochs that were forgotten, so their
+// numbers are skipped. An epoch that seems live may have been fenced since, or hold arenas under tokens
+// that were forgotten, so each is revoked. The next leader finishes the fences.
+func Salvaged(tx store.Tx, leap store.Leap) {
+	schema.LastEpoch.Set(tx, paddock.Control, leap(schema.LastEpoch.Read(tx, paddock.Control)))
+	eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
+		if record.State == schema.Live {
+			record.State, record.Reason, record.Ended = schema.Fencing, reasonSalvaged, time.Now().UnixNano()
+			schema.Put(tx, schema.EpochKey(e), record)
+		}
+	})
+}

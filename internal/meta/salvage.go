@@ -1,0 +1,19 @@
+package meta
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// salvaged is part of the step that takes a partition back in time, so it is done before any leader runs.
+// Other partitions, block servers and mounts still remember what the lost history gave out.
+func salvaged(tx store.Tx, p paddock.Partition, leap store.Leap) {
+	namespace.LeapSerials(tx, p)
+	if p == paddock.Control {
+		lease.Salvaged(tx, leap)
+		arena.Salvaged(tx, leap)
+	}
+}

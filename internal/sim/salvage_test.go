@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/reclaim"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// backUpMetadata copies the first server's disk. Salvage loses every disk, and starts again from that copy.
+func (c *Cluster) backUpMetadata() (salvage func()) {
+	time.Sleep(3 * time.Second)
+	restore := c.Metas[0].BackUp()
+	return func() {
+		c.Helper()
+		time.Sleep(3 * time.Second)
+		restart := Together(c.Metas, (*Node).Kill)
+		for _, m := range c.Metas {
+			m.Wipe()
+		}
+		restore()
+		restart()
+		time.Sleep(4 * time.Second)
+		_, err := store.Salvage.Call(c.ctx, c.pool.To(c.Metas[0].Name), &wire.Empty{})
+		c.Must(err)
+		c.AwaitHealth()
+	}
+}
+
+func (c *Cluster) extentOf(m *Mount, name string) (inode paddock.Inode, piece schema.Piece) {
+	c.Helper()
+	attr, err := m.Client().Lookup(c.ctx, root, paddock.Root, name)
+	c.Must(err)
+	c.Tamper(attr.Inode.Partition(), func(tx store.Tx) {
+		piece = schema.Scan[schema.Extent](tx, schema.Extents.Of(attr.Inode), 1)[0].Record.Piece
+	})
+	return attr.Inode, piece
+}
+
+func (c *Cluster) controlCounter(counter schema.Counter) (value int64) {
+	c.Tamper(paddock.Control, func(tx store.Tx) { value = counter.Read(tx, paddock.Control) })
+	return value
+}
+
+func (c *Cluster) expectText(m *Mount, name, want string) {
+	c.Helper()
+	if got, err := m.ReadFile(name); err != nil || string(got) != want {
+		c.Fatalf("%s holds %q, not %q; error %v", name, got, want, err)
+	}
+}
+
+func (c *Cluster) repairUntilClean() {
+	c.Helper()
+	for _, repair := range []bool{true, false} {
+		report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: repair, VerifyData: true})
+		if c.Must(err); !repair && report.Problems > 0 {
+			c.Fatalf("after its repair the checker finds %v", report.Findings)
+		}
+	}
+}
+
+func TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		c.unmountAll() // which leaves a spare arena
+		salvage := c.backUpMetadata()
+		c.remountAll()
+		c.Must(m.WriteFile("in the spare", []byte("lost")))
+		c.Must(c.Mounts[1].WriteFile("in a new arena", []byte("lost")))
+		lostInode, lost := c.extentOf(m, "in a new arena")
+		lostEpoch, lostToken := c.controlCounter(schema.LastEpoch), c.controlCounter(schema.LastToken)
+		c.unmountAll()
+		before := c.LiveBytes()
+		salvage()
+
+		if token := c.controlCounter(schema.LastToken); token < lostToken {
+			t.Errorf("the tokens are back at %d, from %d", token, lostToken)
+		}
+		c.remountAll()
+		c.Must(m.WriteFile("new", []byte("new")))
+		if inode, piece := c.extentOf(m, "new"); inode <= lostInode || piece.Arena <= lost.Arena || int64(m.Client().Epoch()) <= lostEpoch {
+			t.Fatalf("inode %d, arena %d and epoch %d follow %d, %d and %d", inode, piece.Arena, m.Client().Epoch(), lostInode, lost.Arena, lostEpoch)
+		}
+		time.Sleep(5 * time.Second)
+		if now, kept := c.LiveBytes(), before+2*uint64(len("new"))-2*uint64(len("lost")); now != kept {
+			t.Errorf("the block servers hold %d bytes, not %d: only fsck may drop an arena that was forgotten", now, kept)
+		}
+		c.unmountAll()
+		c.repairUntilClean()
+		_, err := reclaim.Repack(c.ctx, c.router)
+		c.Must(err)
+		c.remountAll()
+		c.expectText(m, "old", "old")
+		c.expectText(m, "new", "new")
+		c.RemoveEverything()
+	})
+}
+
+func TestASalvageFencesTheEpochsThatSeemLive(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		e := c.Mounts[0].Client().Epoch()
+		c.backUpMetadata()()
+		c.awaitFence(e)
+	})
+}
+
+func TestAServerDropsACopyThatItWasGivenInTheHistoryThatASalvageLoses(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		_, piece := c.extentOf(m, "old")
+		c.unmountAll()
+		salvage := c.backUpMetadata()
+		copies := func() (names []string) {
+			c.Tamper(paddock.Control, func(tx store.Tx) { names = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+			return names
+		}
+		first := copies()[0]
+		c.Must(c.setState(first, schema.Draining))
+		c.Await("the copy has moved", time.Minute, func() bool { return copies()[0] != first })
+		salvage()
+		c.Await("the two listed copies alone are left", 15*time.Second, func() bool { return c.LiveBytes() == 2*uint64(len("old")) && c.holdsBytes(first) })
+	})
+}
+
+func TestAnOldDescriptorReachesNoNewFileAfterEveryServerIsRestored(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Partitions = 1
+	Run(t, shape, func(c *Cluster) {
+		restartAll := func(meanwhile func()) {
+			restart := Together(c.Servers(), (*Node).Kill)
+			meanwhile()
+			restart()
+			c.AwaitHealth()
+		}
+		var restores []func()
+		restartAll(func() {
+			for i := range c.Metas {
+				restores = append(restores, c.Metas[i].BackUp(), c.Blocks[i].BackUp())
+			}
+		})
+		log, err := c.Mounts[0].Open("log", os.O_WRONLY|os.O_CREATE)
+		c.Must(err)
+		time.Sleep(time.Second)
+		restartAll(all(restores...))
+		c.Must(c.Mounts[1].WriteFile("frame", []byte("pixels")))
+		log.Write([]byte("a line"), 0) // either may fail
+		log.Close()
+		c.expectText(c.Mounts[1], "frame", "pixels")
+	})
+}
+
+func (c *Cluster) holdsBytes(server string) bool {
+	reply, err := block.List.Call(c.ctx, c.pool.To(server), &block.ListRequest{})
+	c.Must(err)
+	return slices.ContainsFunc(reply.Copies, func(l block.Listed) bool { return l.LiveBytes > 0 })
+}
+
+func TestCountersThatWereDamagedGiveOutNoEpochOrArenaTwice(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		_, old := c.extentOf(m, "old")
+		c.Tamper(paddock.Control, func(tx store.Tx) { tx.Delete(schema.LastArena.Key(paddock.Control)) })
+		c.Must(c.Mounts[1].WriteFile("new", []byte("new")))
+		if _, piece := c.extentOf(m, "new"); piece.Arena == old.Arena {
+			t.Fatalf("arena %d was made twice", old.Arena)
+		}
+		c.unmountAll()
+		last := c.controlCounter(schema.LastEpoch)
+		c.Tamper(paddock.Control, func(tx store.Tx) { tx.Delete(schema.LastEpoch.Key(paddock.Control)) })
+		c.remountAll()
+		if e := m.Client().Epoch(); int64(e) <= last {
+			t.Fatalf("epoch %d follows %d", e, last)
+		}
+		c.expectText(m, "old", "old")
+	})
+}
+
+func TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m, survivor := c.Mounts[0], c.Metas[2]
+		c.Must(m.WriteFile("old", []byte("old")))
+		_, piece := c.extentOf(m, "old")
+		time.Sleep(time.Second)
+		restart := survivor.Kill()
+		c.unmountAll()
+		c.Tamper(paddock.Control, func(tx store.Tx) { // a small arena that is retired is worth compacting
+			record := schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena))
+			record.Owner = 0
+			arena.Retire(tx, piece.Arena, record)
+			schema.Put(tx, schema.ArenaKey(piece.Arena), record)
+		})
+		time.Sleep(45 * time.Second)
+		restartLost := Together(c.Metas[:2], (*Node).Kill)
+		c.Metas[0].Wipe()
+		c.Metas[1].Wipe()
+		all(restart, restartLost)()
+		time.Sleep(4 * time.Second)
+		_, err := store.Salvage.Call(c.ctx, c.pool.To(survivor.Name), &wire.Empty{})
+		c.Must(err)
+		c.AwaitHealth()
+		c.remountAll()
+		c.expectText(m, "old", "old")
+		c.Await("the file is moved at last", time.Minute, func() bool {
+			_, now := c.extentOf(m, "old")
+			return now.Arena != piece.Arena
+		})
+	})
+}

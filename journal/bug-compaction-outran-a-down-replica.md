@@ -1,0 +1,25 @@
+# A salvage lost old files that compaction had moved
+
+## Found by
+
+Reading the code, for other ways in which a salvage loses more than the last moments.
+
+## How it showed
+
+In simulation: while one metadata server was down, compaction moved an old file and discarded its old place. After a salvage from that server the file gave `EIO`.
+
+## Cause
+
+Compaction changes files that no user has touched, and ran while a replica could not hear of it.
+
+## Fix
+
+Background compaction waits while any metadata server is down or catching up. A repack, which an operator asks for, does not. A salvage from a backup still loses what was moved since the backup.
+
+## Test
+
+`TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown` in `internal/sim`.
+
+## Cost
+
+Scattered space does not come back until that server has returned or been replaced. Whole dead pieces are discarded as before.
