@@ -4,7 +4,7 @@
 // Every call waits for the servers for Config.Patience at most, or until its
 // context ends. paddock.Errno turns its error into what an application should be
 // told. A change that fails with anything but a syscall.Errno may or may not have
-// taken effect.
+// taken effect, but does not take effect later (lease.Change, and commit.go for writes).
 //
 // A look-up goes to the cache (cached.go) or through ask, and a change through change (calls.go).
 // What is worth caching is learnt from the answers (worth.go, habits.go).
@@ -73,6 +73,8 @@ type Client struct {
 	files   *openFiles
 	lockers *lockers
 	metrics *metrics
+
+	deserted sync.Map // has each *draft with deserted pieces as a key
 
 	writeBuffers *buffers
 	squashRoot   atomic.Bool

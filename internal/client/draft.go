@@ -40,6 +40,12 @@ type draft struct {
 	cutPieces  int    // pieces[:cutPieces] are whole calls
 	cutParts   uint64 // parts, as of that cut
 	cutWanted  bool
+
+	// See commit.go for these.
+	lastCommit     *commit
+	withdrawn      <-chan struct{} // commit.returned, of the last that was withdrawn
+	desertedPieces int             // nobody waits for pieces[:desertedPieces]
+	pin            *uint64         // the only version of the file that those may be published over
 }
 
 // draftUnder returns the draft for a handle that was opened under that life. It needs f.mu.
@@ -70,6 +76,7 @@ func (d *draft) fail(cause error) {
 	c := d.file.client
 	// A fence ends the calls that are under way, and those know only that they got no answer.
 	d.err = cmp.Or(d.life.ended(), cause)
+	d.withdrawCommit()
 	if d.file.draft == d {
 		d.file.draft = nil
 	}
@@ -99,6 +106,7 @@ func (d *draft) abandon(cause error) error {
 // forget takes the first n pieces out of the draft. It needs file.mu.
 func (d *draft) forget(n int) {
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
+	d.forgetDeserted(n)
 	d.end, d.length = 0, 0
 	for _, p := range d.pieces {
 		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)

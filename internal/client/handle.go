@@ -181,7 +181,11 @@ func (h *Handle) WritePart(ctx context.Context, part Part) error {
 	case part.Offset > math.MaxInt64-uint64(len(part.Data)):
 		return syscall.EFBIG
 	}
-	return h.draft.write(ctx, part)
+	err := h.draft.write(ctx, part)
+	if err != nil {
+		h.draft.awaitWithdrawal()
+	}
+	return err
 }
 
 // Truncate is ftruncate(2).
@@ -211,12 +215,17 @@ func (h *Handle) Sync(ctx context.Context) error {
 	return h.draft.flush(ctx)
 }
 
-// Flush is Sync if the handle can write, and otherwise does nothing.
+// Flush is Sync if the handle can write, and otherwise does nothing. It is what close(2) does, so
+// if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
 	if h.draft == nil {
 		return nil
 	}
-	return h.Sync(ctx)
+	err := h.Sync(ctx)
+	if err != nil {
+		h.draft.desert()
+	}
+	return err
 }
 
 // Close is close(2) of the only descriptor. It releases the handle whatever comes of flushing it.

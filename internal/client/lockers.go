@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -29,6 +30,7 @@ type locker struct {
 	pid    uint32
 	file   *file
 	life   *life
+	since  time.Time              // when it first asked for a lock
 	handle atomic.Pointer[Handle] // the last that it locked through
 
 	// turn holds a value while a change is under way, and guards retired.
@@ -63,6 +65,9 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
 	if err := l.file.flush(ctx); err != nil {
 		return err
 	}
+	if err := l.awaitGivenUp(ctx); err != nil {
+		return err
+	}
 	return l.inTurn(ctx, func() error {
 		if l.retired {
 			return syscall.EBADF
@@ -85,7 +90,44 @@ func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
 	if ctx.Err() != nil {
 		return gaveUp(ctx) // the publication goes on, and must not outlast the lock
 	}
-	return cmp.Or(l.inTurn(ctx, func() error { return l.send(ctx, lock, true) }), unpublished)
+	if err := l.awaitGivenUp(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(l.sendUnlock(ctx, lock), unpublished)
+}
+
+// awaitGivenUp keeps what may have been done under the locker's locks from taking effect under the next holder's.
+func (l *locker) awaitGivenUp(ctx context.Context) error {
+	if !l.holding.Load() {
+		return nil
+	}
+	ctx, cancel := l.file.client.patiently(ctx)
+	defer cancel()
+	l.file.client.awaitDeserted(ctx)
+	if ctx.Err() != nil {
+		return gaveUp(ctx)
+	}
+	return l.life.lease.AwaitGivenUp(ctx, l.since)
+}
+
+// sendUnlock goes on if ctx ends, since few programs would try again. It keeps the turn, so no later lock overtakes it.
+func (l *locker) sendUnlock(ctx context.Context, lock schema.Lock) error {
+	select {
+	case l.turn <- struct{}{}:
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
+	done := make(chan error, 1)
+	l.file.client.spawn(func() {
+		defer func() { <-l.turn }()
+		done <- l.send(l.life.lease.Context(), lock, true)
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
 }
 
 // retire unlocks all that the locker holds, however long that takes.
@@ -143,7 +185,7 @@ func (ls *lockers) enrol(h *Handle, under *life, lock schema.Lock) *locker {
 	i := slices.IndexFunc(list, func(l *locker) bool { return l.key == key })
 	if i < 0 {
 		ls.last++
-		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, turn: make(chan struct{}, 1)})
+		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, since: time.Now(), turn: make(chan struct{}, 1)})
 	}
 	ls.byInode[h.Inode()] = list
 	list[i].handle.Store(h)

@@ -25,10 +25,13 @@ func (d *draft) flush(ctx context.Context) error {
 	d.file.mu.Lock()
 	clean, err := len(d.pieces) == 0, d.failure()
 	d.file.mu.Unlock()
-	if clean || err != nil {
-		return err
+	if !clean && err == nil {
+		err = d.await(ctx, d.publish)
 	}
-	return d.await(ctx, d.publish)
+	if err != nil {
+		d.awaitWithdrawal()
+	}
+	return err
 }
 
 // await runs a publication and waits for it. The publication goes on if ctx
@@ -142,10 +145,6 @@ func (d *draft) publishCut() error {
 	d.forget(len(request.Writes))
 	f.client.metrics.publishedBytes.Add(float64(before - d.length))
 	return nil
-}
-
-func (d *draft) commit(author Caller, request *api.PublishRequest) (*api.Attr, error) {
-	return changeUnder(d.life.lease.Context(), d.file.client, d.life, author, d.file.inode.Partition(), api.Publish, request)
 }
 
 // storedWrites waits until the pieces before the cut are on the block servers.

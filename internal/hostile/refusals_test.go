@@ -18,7 +18,7 @@ var forMounts = strings.Fields(`
 	route.GetMap store.GetStatus
 	Join Renew Leave Held TakeArena Seal Locate Space ReportDamage
 	Lookup GetAttr Open Extents List Make Link Remove Rename SetAttr Publish Allocate
-	GetXattr ListXattrs SetXattr SetLock TestLock
+	GetXattr ListXattrs SetXattr SetLock TestLock Clock
 	grant.Poll grant.Fetch grant.FetchShelf
 	block.Write block.Read`)
 

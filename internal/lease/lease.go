@@ -15,7 +15,6 @@ import (
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (
@@ -55,6 +54,9 @@ type Lease struct {
 	clock   atomic.Pointer[reading]
 	seals   chan paddock.Token
 	slots   slots
+
+	changes  changes
+	transits transits
 }
 
 // Take joins under a new epoch, and renews it until it ends. A mount waits for the checker to finish.
@@ -207,28 +209,4 @@ func (l *Lease) Leave(ctx context.Context) error {
 	l.Abandon()
 	_, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
 	return err
-}
-
-// Change makes a call that must take effect at most once. It fills in *id, which
-// attempt must send, and repeats attempt against p's leader until it is answered.
-// If it fails with ErrFenced or ErrUnavailable, the call may have taken effect
-// only if id.Retry is set.
-func (l *Lease) Change(ctx context.Context, p paddock.Partition, id *api.CallID, attempt func(context.Context, *wire.Client) error) error {
-	*id = api.CallID{Epoch: l.Epoch()}
-	slot, sequence, err := l.slots.take(ctx, p)
-	if err != nil {
-		return err
-	}
-	defer l.slots.release(p, slot)
-	id.Slot, id.Sequence = slot, sequence
-	return l.Notice(l.router.Do(ctx, p, func(ctx context.Context, leader *wire.Client) error {
-		if l.ctx.Err() != nil {
-			return context.Cause(l.ctx)
-		}
-		err := attempt(ctx, leader)
-		if errors.Is(err, paddock.ErrUnavailable) {
-			id.Retry = true
-		}
-		return err
-	}))
 }

@@ -32,6 +32,7 @@ type farm struct {
 	*testing.T
 	store.DB
 	net    *simnet.Net
+	server *wire.Server
 	keeper *lease.Keeper
 	depose func()
 	// storeDown fails every transaction. arenasStuck holds up fences between revoking and recording.
@@ -54,6 +55,7 @@ func onFarm(t *testing.T, test func(*farm)) {
 		f := &farm{T: t, net: simnet.New(), depose: func() {}}
 		node := f.net.Node("meta1", paddock.RoleServer)
 		server := wire.NewServer(node)
+		f.server = server
 		f.DB = storetest.Start(t, partitions, func(c *store.Config) { c.Server = server })
 		f.keeper = lease.NewKeeper(lease.Config{DB: f, Server: server, Length: length, Log: slog.New(slog.DiscardHandler),
 			FenceArenas: func(ctx context.Context, _ paddock.Epoch) {

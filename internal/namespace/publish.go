@@ -25,7 +25,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.IfVersion != 0 && r.IfVersion != file.Version {
+	if (r.IfVersion != 0 || r.IfUnwritten) && r.IfVersion != file.Version {
 		return nil, api.ErrChanged
 	}
 	if err := c.markWritten(file); err != nil {

@@ -31,7 +31,8 @@ var safeguards = []struct {
 	},
 	{
 		"the epoch check",
-		patch{"meta/change.go", "if standing.Fenced {", "if false {"},
+		// Most of what a fenced mount sends is also late, and that refusal would hide the lack of this one.
+		patch{"meta/change.go", "if standing.Fenced {", "if a.late = false; false {"},
 		"TestPublicationHeldInTheNetworkUntilAfterTheFenceIsRefusedInEveryPartition", "linearizable: |fenced: ",
 	},
 	{
