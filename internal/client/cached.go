@@ -145,9 +145,10 @@ func (c *Client) countsAs(caller api.Caller) api.Caller {
 }
 
 // seenFor is seen for an answer from the cache. What this mount has yet to publish is not lent.
+// Nor is a file that has locks here, or the kernel would read its pages to a process that has lost one.
 func (c *Client) seenFor(answer Answer, err error) (Answer, error) {
 	attr, err := c.seen(&answer.Attr, err)
-	if attr != answer.Attr {
+	if attr != answer.Attr || c.lockers.any(attr.Inode) {
 		answer.AttrLasts = 0
 	}
 	answer.Attr = attr

@@ -19,6 +19,7 @@ type Caller struct {
 	// Groups finds its supplementary groups, if a permission turns out to depend on them. Nil means none.
 	Groups func() []uint32
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
+	// A caller that the mount cannot see is process 0.
 	Within func(pid uint32) bool
 }
 

@@ -72,6 +72,7 @@ type Client struct {
 	habits  *habits
 	files   *openFiles
 	lockers *lockers
+	takers  Takers // may be nil
 	metrics *metrics
 
 	deserted sync.Map // has each *draft with deserted pieces as a key

@@ -30,6 +30,10 @@ type file struct {
 	windows   []window // of the extent map, all as of attr.Version
 	draft     *draft   // nil unless it has been opened for writing, and after a failure
 	written   bool     // it has been opened for writing
+	// confirmed is a version that no lock of this mount was lost before: see confirmLocks.
+	confirmed uint64
+	// mappable are the open handles through which pages may be stored to.
+	mappable []*Handle
 	// heldUnder is the life whose reports have kept the file from being freed.
 	heldUnder *life
 }

@@ -130,6 +130,9 @@ func newHandle(f *file, under *life, who Caller, flags int) *Handle {
 	if Wants(flags)&access.Write != 0 {
 		h.draft, f.written = f.draftUnder(under), true
 	}
+	if h.draft != nil && flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		f.mappable = append(f.mappable, h)
+	}
 	return h
 }
 
@@ -160,6 +163,9 @@ func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, e
 		return 0, err
 	}
 	n, err := h.file.read(ctx, into, offset, &h.ahead)
+	if err == nil {
+		err = h.file.confirmLocks(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -180,6 +186,8 @@ func (h *Handle) WritePart(ctx context.Context, part Part) error {
 		return syscall.EBADF
 	case part.Offset > math.MaxInt64-uint64(len(part.Data)):
 		return syscall.EFBIG
+	case part.Mapped && h.file.hasStaleMapper():
+		return h.draft.abandon(errStaleMapping)
 	}
 	err := h.draft.write(ctx, part)
 	if err != nil {
@@ -239,6 +247,7 @@ func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
 	h.releaseLocks()
+	h.file.unmap(h)
 	if h.draft == nil || !h.draft.dirty() {
 		c.files.release(h.file)
 		return
@@ -251,7 +260,7 @@ func (h *Handle) Release() {
 
 func (h *Handle) err() error {
 	if h.draft == nil {
-		return h.file.client.lockers.lost(func(l *locker) bool { return l.handle.Load() == h })
+		return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool { return l.handle.Load() == h })
 	}
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()

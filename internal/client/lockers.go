@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -17,10 +16,7 @@ import (
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
-var errLockLost = fmt.Errorf("a lock was lost: %w", paddock.ErrFenced)
-
-// A locker is one owner of locks on one file, under one epoch. The servers know
-// which bytes it holds; the mount knows only whether it holds any.
+// A locker is one owner of locks on one file, under one epoch.
 //
 // It goes by a number of its own, because the kernel's name for an owner is an
 // address, which the next owner may have while this one's unlock is on its way.
@@ -36,8 +32,7 @@ type locker struct {
 	// turn holds a value while a change is under way, and guards retired.
 	turn    chan struct{}
 	retired bool
-	// holding is false only if it certainly holds nothing.
-	holding atomic.Bool
+	holding holding
 }
 
 type lockerKey struct {
@@ -72,12 +67,13 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
 		if l.retired {
 			return syscall.EBADF
 		}
-		held := l.holding.Swap(true)
+		held := l.holding.get()
+		l.hold(l.holding.with(lock))
 		err := l.send(ctx, lock, false)
-		if _, refused := errors.AsType[syscall.Errno](err); refused || errors.Is(err, paddock.ErrFenced) {
-			l.holding.Store(held)
+		if _, refused := errors.AsType[syscall.Errno](err); refused || err != nil && l.life.ended() != nil {
+			l.hold(held)
 		}
-		if held && lock.Flock && errors.Is(err, syscall.EAGAIN) {
+		if len(held) > 0 && lock.Flock && errors.Is(err, syscall.EAGAIN) {
 			// As on Linux. Two that both kept their shared lock would wait for each other.
 			return cmp.Or(l.send(ctx, wholeFile, true), err)
 		}
@@ -98,7 +94,7 @@ func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
 
 // awaitGivenUp keeps what may have been done under the locker's locks from taking effect under the next holder's.
 func (l *locker) awaitGivenUp(ctx context.Context) error {
-	if !l.holding.Load() {
+	if !l.holding.any() {
 		return nil
 	}
 	ctx, cancel := l.file.client.patiently(ctx)
@@ -134,10 +130,10 @@ func (l *locker) sendUnlock(ctx context.Context, lock schema.Lock) error {
 func (l *locker) retire() {
 	ctx := l.life.lease.Context()
 	err := l.inTurn(ctx, func() error { l.retired = true; return nil })
-	for err == nil && l.holding.Load() && paddock.Transient(l.unlock(ctx, wholeFile)) {
+	for err == nil && l.holding.any() && paddock.Transient(l.unlock(ctx, wholeFile)) {
 		err = ctx.Err()
 	}
-	l.holding.Store(false)
+	l.hold(nil)
 }
 
 func (l *locker) inTurn(ctx context.Context, work func() error) error {
@@ -151,13 +147,14 @@ func (l *locker) inTurn(ctx context.Context, work func() error) error {
 }
 
 func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error {
-	if !l.holding.Load() {
+	if !l.holding.any() {
 		return nil
 	}
 	request := &api.SetLockRequest{Inode: l.file.inode, Lock: l.own(lock), Unlock: unlock}
 	_, err := changeUnder(ctx, l.file.client, l.life, Caller{}, l.file.inode.Partition(), api.SetLock, request)
-	if unlock && lock.First == wholeFile.First && lock.Last == wholeFile.Last && (err == nil || errors.Is(err, paddock.ErrFenced)) {
-		l.holding.Store(false)
+	// Under an ended epoch the call may fail in any way, and that tells the owner that the lock is gone.
+	if unlock && (err == nil || l.life.ended() != nil) {
+		l.hold(l.holding.without(lock))
 	}
 	return err
 }
@@ -167,7 +164,7 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 // A fence takes locks away from processes that cannot be told. Their open files
 // fail, but the mount goes on under a new epoch, in which they could open others:
 // SQLite would delete a journal that is by then the next holder's. So a process
-// that has lost a lock may change nothing until it unlocks or closes that file.
+// that has lost a lock may change nothing until it unlocks or closes that file (lostlocks.go).
 type lockers struct {
 	mu      sync.Mutex
 	last    uint64
@@ -181,7 +178,7 @@ func (ls *lockers) enrol(h *Handle, under *life, lock schema.Lock) *locker {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	key, list := keyOf(h, lock), ls.byInode[h.Inode()]
-	list = slices.DeleteFunc(list, func(l *locker) bool { return l.key == key && l.life != under && !l.holding.Load() })
+	list = slices.DeleteFunc(list, func(l *locker) bool { return l.key == key && l.life != under && !l.holding.any() })
 	i := slices.IndexFunc(list, func(l *locker) bool { return l.key == key })
 	if i < 0 {
 		ls.last++
@@ -236,17 +233,4 @@ func (ls *lockers) noteFence() {
 		fenced = append(fenced, list...)
 	}
 	ls.fenced.Store(&fenced)
-}
-
-// mayChange refuses a process that has lost a lock. Call it after choosing the life for the change.
-func (c *Client) mayChange(who Caller) error {
-	return c.lockers.lost(func(l *locker) bool { return l.pid != 0 && who.Within != nil && who.Within(l.pid) })
-}
-
-// lost returns errLockLost if a locker that is chosen still believes in a lock that a fence has taken.
-func (ls *lockers) lost(chosen func(*locker) bool) error {
-	if fenced := ls.fenced.Load(); fenced != nil && slices.ContainsFunc(*fenced, func(l *locker) bool { return l.holding.Load() && chosen(l) }) {
-		return errLockLost
-	}
-	return nil
 }

@@ -45,6 +45,12 @@ func (o *openFiles) release(f *file) {
 	}
 }
 
+func (o *openFiles) isShared(f *file) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return f.uses > 1
+}
+
 // creating notes that a create has begun. Call held once its file is counted, or it has failed.
 func (o *openFiles) creating() (held func()) {
 	began := new(time.Now())

@@ -130,6 +130,9 @@ func (d *Device) Severed() bool {
 	return severed
 }
 
+// Close ends the connection wherever it is mounted. Every call on it fails from then on.
+func (d *Device) Close() { d.file.Close() }
+
 // Serve answers requests until the filesystem is unmounted.
 func (d *Device) Serve() error {
 	defer d.file.Close()

@@ -36,6 +36,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
 	if f := fs.files.get(in.Fh()); f != nil {
 		answer.Attr, err = f.Attr(r.ctx)
+		if err == nil {
+			err = f.MayRead(r.ctx, r.caller) // the read may find its pages, and ask us nothing more
+		}
 		fs.tell(&answer.Attr)
 	} else {
 		answer, err = fs.stat(&r)

@@ -3,9 +3,12 @@ package mount_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"syscall"
@@ -13,7 +16,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/mount"
 )
 
 func smallCluster(t *testing.T, flags ...string) *clustertest.Cluster {
@@ -137,4 +142,168 @@ func TestAFenceEndsAWaitForALock(t *testing.T) {
 	if calls.Wait(); err == nil {
 		t.Error("a call from before the fence took the lock after it")
 	}
+}
+
+func mapShared(t *testing.T, f *os.File) (pages []byte, unmap func()) {
+	pages, err := unix.Mmap(int(f.Fd()), 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	unmap = sync.OnceFunc(func() { unix.Munmap(pages) })
+	t.Cleanup(unmap)
+	return pages, unmap
+}
+
+// store reports whether the bytes were stored and synced. A fault is one way to fail.
+func store(pages []byte, text string) (stored bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { recover() }()
+	copy(pages, text)
+	return unix.Msync(pages, unix.MS_SYNC) == nil
+}
+
+func TestAMappingFromBeforeAFenceIsNotWrittenBackThroughALaterOne(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	here, there := c.Mount(1), c.Mount(2)
+	put(t, there, "index", []byte("first"))
+	old := open(t, here, "index", os.O_RDWR)
+	oldPages, unmapOld := mapShared(t, old)
+	c.Must("fence", "mount1")
+	put(t, there, "index", []byte("fresh"))
+	c.Rejoin(1)
+	later := open(t, here, "index", os.O_RDWR)
+	laterPages, unmapLater := mapShared(t, later)
+	if got := string(laterPages[:5]); got != "fresh" {
+		t.Fatalf("the later mapping shows %q", got)
+	}
+	if store(oldPages, "stale") {
+		t.Error("the fenced task was told that its store is safe")
+	}
+	unmapOld()
+	unmapLater()
+	old.Close()
+	later.Close()
+	expectContent(t, there, "index", []byte("fresh"))
+
+	clustertest.Eventually(t, "the file can be mapped once the old task has gone", func() bool {
+		f := open(t, here, "index", os.O_RDWR)
+		defer f.Close()
+		pages, unmap := mapShared(t, f)
+		defer unmap()
+		return store(pages, "third")
+	})
+	expectContent(t, there, "index", []byte("third"))
+}
+
+func TestAProcessThatHasLostItsLockIsNotShownTheNextHoldersBytes(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t, "--lease", "10m") // so that no renewal tells the mount of its fence
+	put(t, c.Mount(2), "db", []byte("AAAA"))
+	reader := open(t, c.Mount(1), "db", os.O_RDONLY)
+	must(t, unix.Flock(int(reader.Fd()), unix.LOCK_SH))
+	c.Must("fence", "mount1")
+	writer := open(t, c.Mount(2), "db", os.O_WRONLY)
+	must(t, unix.Flock(int(writer.Fd()), unix.LOCK_EX))
+	write(t, writer, []byte("BB"))
+	must(t, writer.Sync())
+	stat(t, c.Mount(1), "db")
+	if got, err := io.ReadAll(reader); !errors.Is(err, syscall.EIO) {
+		t.Errorf("under its shared lock it read %q: %v", got, err)
+	}
+}
+
+// expectBarredUntilClosed is for a test that has lost its lock on the file.
+func expectBarredUntilClosed(t *testing.T, dir string, locked *os.File) {
+	t.Helper()
+	if os.Mkdir(filepath.Join(dir, "holder"), 0o755) == nil || exec.Command("mkdir", filepath.Join(dir, "child")).Run() == nil {
+		t.Fatal("a process that had lost its lock made a change, or its child did")
+	}
+	locked.Close()
+	clustertest.Eventually(t, "it may change things again", func() bool { return os.Mkdir(filepath.Join(dir, "later"), 0o755) == nil })
+}
+
+func TestAProcessThatLostItsLockWithTheLastMountChangesNothingThroughTheNext(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	for round, end := range []func(){func() { c.Kill("mount1") }, func() { c.Stop("mount1") }} {
+		dir := c.Mount(1, fmt.Sprint(round))
+		must(t, os.Mkdir(dir, 0o755))
+		locked, unlocked := open(t, dir, "a", os.O_CREATE|os.O_RDWR), open(t, dir, "b", os.O_CREATE|os.O_RDWR)
+		must(t, unix.Flock(int(locked.Fd()), unix.LOCK_EX))
+		lockAndUnlockARange(t, unlocked)
+		for range 2 {
+			end()
+			c.Restart("mount1")
+		}
+		expectBarredUntilClosed(t, dir, locked)
+	}
+}
+
+func lockAndUnlockARange(t *testing.T, f *os.File) {
+	for _, kind := range []int16{unix.F_RDLCK, unix.F_UNLCK} {
+		must(t, unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: kind, Start: 10, Len: 100}))
+	}
+}
+
+func TestAFenceBarsNobodyWhoHasUnlockedEveryRange(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	lockAndUnlockARange(t, open(t, c.Mount(1), "f", os.O_CREATE|os.O_RDONLY))
+	c.Must("fence", "mount1")
+	c.Rejoin(1)
+	put(t, c.Mount(1), "g", nil)
+}
+
+// mountAt starts one more mount, behind the words of a launcher.
+func mountAt(t *testing.T, c *clustertest.Cluster, place, name string, launcher ...string) *cluster.Process {
+	argv := append(launcher, clustertest.Program(t), "mount", "--dir", c.Dir(), "--name", name, place)
+	process, err := cluster.Spawn(argv, filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	t.Cleanup(func() {
+		process.Signal(syscall.SIGKILL)
+		<-process.Ended()
+		mount.Detach(place)
+	})
+	must(t, process.Ready(t.Context()))
+	return process
+}
+
+func TestALostLockBarsItsHolderOnAMountThatCannotSeeIt(t *testing.T) {
+	t.Parallel()
+	ownPIDs := []string{"unshare", "--pid", "--fork", "--kill-child"}
+	if exec.Command(ownPIDs[0], append(ownPIDs[1:], "true")...).Run() != nil {
+		t.Skip("it needs a PID namespace")
+	}
+	c, place := smallCluster(t), t.TempDir()
+	process := mountAt(t, c, place, "blind", ownPIDs...)
+	for round, lose := range []func(){
+		func() { c.Must("fence", "blind"); must(t, mount.Rejoin(place)) },
+		func() {
+			process.Signal(syscall.SIGKILL)
+			clustertest.Eventually(t, "the mount has died", func() bool { return unix.Statfs(place, new(unix.Statfs_t)) == unix.ENOTCONN })
+			mountAt(t, c, place, "blind", ownPIDs...)
+		},
+	} {
+		dir := filepath.Join(place, fmt.Sprint(round))
+		must(t, os.Mkdir(dir, 0o755))
+		locked := open(t, dir, "lock", os.O_CREATE|os.O_RDWR)
+		must(t, unix.Flock(int(locked.Fd()), unix.LOCK_EX))
+		lose()
+		expectBarredUntilClosed(t, dir, locked)
+	}
+}
+
+func TestStoppingAMountThatWasUnmountedLazilySparesTheOneInItsPlace(t *testing.T) {
+	t.Parallel()
+	c, place := smallCluster(t), t.TempDir()
+	old := mountAt(t, c, place, "old")
+	write(t, open(t, place, "unclosed", os.O_CREATE|os.O_WRONLY), []byte("old"))
+	if unix.Unmount(place, unix.MNT_DETACH) != nil {
+		shell(t, `fusermount3 -u -z "$1"`, place)
+	}
+	mountAt(t, c, place, "new")
+	old.Signal(syscall.SIGTERM)
+	<-old.Ended()
+	put(t, place, "frame", []byte("new"))
+	expectContent(t, c.Mount(2), "frame", []byte("new"))
+	expectContent(t, c.Mount(2), "unclosed", []byte("old"))
 }

@@ -129,10 +129,14 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	r := fs.begin(cancel, &in.InHeader)
 	var n int
 	var err error
-	if f := fs.files.get(in.Fh); in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
+	f := fs.files.get(in.Fh)
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
 		n, err = f.ReadAt(r.ctx, buffer[:in.Size], in.Offset)
 	} else {
 		n, err = fs.readPages(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
+	}
+	if err == nil {
+		err = f.MayRead(r.ctx, r.caller)
 	}
 	if err != nil {
 		return nil, r.end(err) // given any result, go-fuse may report that result's status in place of ours
@@ -212,6 +216,9 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f := fs.files.remove(in.Fh)
 	if f == nil {
 		return // a visitor's
+	}
+	if f.LeavesStalePages() {
+		fs.reopen(f.Handle)
 	}
 	fs.pages.closed(f)
 	fs.sizes.closed(f.Inode())

@@ -20,6 +20,7 @@ type filesystem struct {
 	device  *fusedev.Device
 	log     *slog.Logger
 	threads *proc.Threads
+	takers  *takers
 	files   table[*openFile]
 	dirs    table[*openDir]
 
@@ -55,11 +56,13 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 	}
 }
 
-// attach must be called before the first request is served.
-func (fs *filesystem) attach(device *fusedev.Device, config Config) {
+// attach must be called before the first request is served. Number is the device that stat(2) shows.
+func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Config) {
 	fs.mountpoint = resolve(config.Mountpoint)
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	fs.takers = newTakers(fs.mountpoint, number, fs.log)
+	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(device.Drain)
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })
 }

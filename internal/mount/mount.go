@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fusedev"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 const (
@@ -49,7 +51,12 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	if err != nil {
 		return fmt.Errorf("mounting %s: %w (is fuse3 installed, and may this user open /dev/fuse?)", config.Mountpoint, err)
 	}
-	fs.attach(device, config)
+	number, _, err := proc.Identify(config.Mountpoint)
+	if err != nil {
+		device.Close()
+		return fmt.Errorf("looking at the new mount %s: %w", config.Mountpoint, errors.Join(err, Detach(config.Mountpoint)))
+	}
+	fs.attach(device, number, config)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
 	if config.Ready != nil {
@@ -60,7 +67,12 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return err
 	case <-ctx.Done():
 	}
-	err = Detach(config.Mountpoint)
+	// After "umount -l" the place may be another mount's. If that went, writes to it would land on the local disk.
+	if there, _, unknown := proc.Identify(config.Mountpoint); unknown == nil && there == number {
+		err = Detach(config.Mountpoint)
+	} else {
+		device.Close()
+	}
 	select {
 	case <-served:
 	case <-time.After(lingerFor):

@@ -53,6 +53,8 @@ func (fs *filesystem) rejoin(r *request, into []byte) (uint32, fuse.Status) {
 	var n int
 	if err := fs.client.Rejoin(ctx); err != nil {
 		n = copy(into, err.Error())
+	} else {
+		fs.takers.forgiveUnseen()
 	}
 	return uint32(n), r.endChange(nil)
 }

@@ -45,7 +45,11 @@ func (t Thread) Groups() (groups []uint32) {
 }
 
 // Within reports whether the thread belongs to the process, or to one of its descendants.
+// Those that cannot be seen count as one process, 0.
 func (t Thread) Within(process uint32) bool {
+	if process == 0 {
+		return t == 0
+	}
 	for t != 0 {
 		status := t.read("status")
 		if field(status, "Tgid") == fmt.Sprint(process) {
