@@ -26,11 +26,16 @@ fuse:
 # The longer checks. .ci/run calls these after the tests.
 check: demo hosts model sim fuzz torture
 
-FUZZ_TIME ?= 10s
+# Each target gets a number of runs, and no less than it made in 10 s on 32 idle cores.
+# Given a time, Go before 1.27 fails at random as that time ends (golang/go#75804).
+FUZZ_RUNS ?= 400000
+FUZZ_RUNS_OF = FuzzAClientOutlastsGarbage=1500000 FuzzAServerOutlastsGarbage=900000 FuzzEveryDecoder=80000 FuzzParse=50000 \
+	FuzzJournal=200000 FuzzAMountCannotStopTheServers=1500
 fuzz:
 	@grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | while read -r package target; do \
+		runs=$$(printf '%s\n' $(FUZZ_RUNS_OF) | sed -n "s/^$$target=//p"); \
 		echo "$$package $$target"; \
-		go test "$$package" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 2s || exit 1; \
+		go test "$$package" -run '^$$' -fuzz "^$$target\$$" -fuzztime "$${runs:-$(FUZZ_RUNS)}x" -fuzzminimizetime 2s || exit 1; \
 	done
 
 model:
