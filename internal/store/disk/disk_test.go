@@ -1,16 +1,21 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/paddockfs/paddock"
 )
 
 func open(files vfs.FS) (*Disk, error) {
@@ -120,5 +125,36 @@ func TestAFileThatFindsNoRoomIsNotSynced(t *testing.T) {
 	}))
 	if err := (File{files, "file"}).Save([]byte("contents")); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) {
 		t.Fatal(err)
+	}
+}
+
+func TestAReadThatFailsIsNotTakenForDamage(t *testing.T) {
+	for _, lasts := range []time.Duration{10 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			var failing atomic.Bool
+			d, err := open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if failing.Load() && op.Kind == errorfs.OpFileReadAt {
+					return syscall.EIO
+				}
+				return nil
+			})))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer d.Close()
+			if _, _, err := work(d); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+			failing.Store(true)
+			defer failing.Store(false)
+			defer time.AfterFunc(lasts, func() { failing.Store(false) }).Stop()
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			err = d.Patrol(ctx)
+			if errors.Is(err, paddock.ErrCorrupt) || errors.Is(err, syscall.EIO) != (lasts == time.Hour) {
+				t.Errorf("with reads that fail for %v, the patrol gave %v", lasts, err)
+			}
+		})
 	}
 }

@@ -50,6 +50,10 @@ func (d *Disk) noteDamage(info pebble.DataCorruptionInfo) {
 	if d.Err() != nil {
 		time.Sleep(10 * time.Millisecond)
 	}
+	if isEnvironment(info.Details) {
+		d.Fail(fmt.Errorf("reading %s: %w", info.Path, info.Details))
+		return
+	}
 	d.Fail(fmt.Errorf("%s: %w: %v", info.Path, paddock.ErrCorrupt, info.Details))
 }
 
@@ -73,7 +77,7 @@ func (d *Disk) stateOptions(cache *pebble.Cache) *pebble.Options {
 	return o
 }
 
-// isEnvironment reports whether a failure to open says nothing about the files' contents.
+// isEnvironment reports whether a failure to open or read says nothing about the files' contents.
 func isEnvironment(err error) bool {
 	errno, ok := errors.AsType[syscall.Errno](err)
 	return ok && !errors.Is(errno, fs.ErrNotExist)

@@ -21,6 +21,9 @@ const (
 
 // Patrol reads every table against its checksums, over and over, until ctx ends or it finds damage.
 // Nothing else reads most of a follower's tables, and damage must be found while the other replicas are sound.
+//
+// A read that fails is not damage: it may strike every server at once, and pass. If it lasts, Patrol
+// fails with an error that is not paddock.ErrCorrupt, so the server stops and leaves its disk as it is.
 func (d *Disk) Patrol(ctx context.Context) error {
 	for {
 		if err := d.State.patrol(ctx, stateDir); err != nil {
@@ -41,7 +44,16 @@ func (db *Database) patrol(ctx context.Context, dir string) error {
 		if !wait.For(ctx, time.Duration(table.Size)*(time.Second/patrolBytesPerSecond)) {
 			return nil
 		}
-		if err := db.verify(ctx, db.disk.path(dir, fmt.Sprint(table.BackingSSTNum, ".sst"))); err != nil {
+		path := db.disk.path(dir, fmt.Sprint(table.BackingSSTNum, ".sst"))
+		err := db.verify(ctx, path)
+		if isEnvironment(err) {
+			db.disk.config.Log.Warn("a table could not be read, and will be tried once more", "error", err)
+			if !wait.For(ctx, patrolRest) {
+				return nil
+			}
+			err = db.verify(ctx, path)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -63,6 +75,9 @@ func (db *Database) verify(ctx context.Context, path string) error {
 		err = errors.Join(table.ValidateBlockChecksums(), table.Close())
 	} else {
 		readable.Close()
+	}
+	if isEnvironment(err) {
+		return fmt.Errorf("reading %s: %w", path, err)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w: %v", path, paddock.ErrCorrupt, err)

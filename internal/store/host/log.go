@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -144,7 +145,8 @@ func (l *raftLog) read(from, to, maxBytes uint64) (entries []*pb.Entry, _ error)
 	for index, size := from, uint64(0); index < to && size <= maxBytes; index++ {
 		var e entry
 		if !iter.Valid() || decode(bytes.Clone(iter.Value()), &e) != nil || e.Index != index {
-			return nil, errors.Join(fmt.Errorf("entry %d of a log is missing: %w", index, paddock.ErrCorrupt), iter.Error())
+			// A read that failed shows no damage. Pebble has failed the disk already if a checksum was wrong.
+			return nil, cmp.Or(iter.Error(), fmt.Errorf("entry %d of a log is missing: %w", index, paddock.ErrCorrupt))
 		}
 		entries, size = append(entries, e.unpack()), size+uint64(len(e.Data))
 		iter.Next()
