@@ -177,6 +177,9 @@ func (c *console) signRevocation(name string, keepNewest bool) (none credential.
 	if err != nil {
 		return none, fmt.Errorf("%w; \"paddock credential list\" has the names", err)
 	}
+	if newest.Name != name {
+		return none, fmt.Errorf("%s is a credential of %q, and is revoked under that name", c.config.CredentialPath(name), newest.Name)
+	}
 	before := time.Now()
 	if keepNewest {
 		before = newest.Issued

@@ -228,3 +228,14 @@ func TestStatusIsHonestWhileServersArePaused(t *testing.T) {
 		t.Errorf("with no majority, got %+v", result)
 	}
 }
+
+func TestStatusCallsNoBlockServerCaughtUpUnlessTheLeaderHasSaidSo(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "0")
+	c.Kill("meta1", "meta2")
+	var status clustertest.Status
+	must(t, json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status))
+	if !strings.Contains(fmt.Sprint(status.CatchingUp), "block1 block2 block3") {
+		t.Errorf("with no leader, only %v are catching up", status.CatchingUp)
+	}
+}

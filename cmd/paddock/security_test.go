@@ -252,3 +252,13 @@ func TestARunawayNodeCostsOthersNoLeaseAndNoError(t *testing.T) {
 		t.Errorf("the mounts were %v, and are now %v", before.Mounts, after.Mounts)
 	}
 }
+
+func TestARevocationByTheNameOfARenamedFileIsRefused(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "0")
+	c.Must("credential", "issue", "stolen")
+	must(t, os.Rename(c.CredentialPath("stolen"), c.CredentialPath("aside")))
+	if result := c.Run("credential", "revoke", "aside"); result.Code == 0 || !strings.Contains(result.Stderr, `"stolen"`) {
+		t.Errorf("got %+v", result)
+	}
+}

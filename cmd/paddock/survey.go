@@ -116,6 +116,12 @@ func (c *console) survey(ctx context.Context) *status {
 			s.CatchingUp = append(s.CatchingUp, server.Name)
 		}
 	}
+	if leaderErr != nil && len(blocks) == 0 {
+		// Only the leader knows what a block server lacks, and operators pull disks once this list is empty.
+		for _, server := range c.config.Block {
+			s.CatchingUp = append(s.CatchingUp, server.Name)
+		}
+	}
 	c.diagnose(s, leaderErr)
 	return s
 }
