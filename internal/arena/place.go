@@ -58,6 +58,7 @@ type site struct {
 func (t *term) findSite(avoid []string) (site, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	avoid = t.withNeighbours(avoid)
 	arena, servers := t.takeSpare(avoid)
 	if arena == 0 {
 		servers = t.choose(t.Copies, avoid, member.writable)
@@ -81,6 +82,34 @@ func (t *term) findSite(avoid []string) (site, error) {
 		s.servers = append(s.servers, *m)
 	}
 	return s, nil
+}
+
+// withNeighbours adds the rest of each failure domain in which the writer avoids several servers, if enough others are left.
+// A writer that cannot reach a host would otherwise have to wait for each of its disks in turn.
+func (t *term) withNeighbours(avoid []string) []string {
+	if len(avoid) < 2 {
+		return avoid
+	}
+	avoided := map[string]int{}
+	for _, m := range t.members {
+		if slices.Contains(avoid, m.record.Addr) {
+			avoided[m.record.Domain]++
+		}
+	}
+	wider, left := slices.Clone(avoid), map[string]bool{}
+	for _, m := range t.members {
+		switch {
+		case slices.Contains(avoid, m.record.Addr):
+		case avoided[m.record.Domain] > 1:
+			wider = append(wider, m.record.Addr)
+		case m.writable():
+			left[m.record.Domain] = true
+		}
+	}
+	if len(left) < t.Copies {
+		return avoid
+	}
+	return wider
 }
 
 func (t *term) takeSpare(avoid []string) (paddock.ArenaID, []*member) {

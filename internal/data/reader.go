@@ -23,6 +23,7 @@ const (
 	// readPatience is how long one copy gets before the next is asked. It doubles with each round.
 	readPatience     = 300 * time.Millisecond
 	placementsCached = 1 << 14
+	roundsRemembered = 1 << 10
 )
 
 // A Reader reads extents. It trusts no block server and no placement: bytes
@@ -31,15 +32,24 @@ type Reader struct {
 	router     *route.Router
 	pool       *wire.Pool
 	placements *lru.Cache[paddock.ArenaID, []string]
+	// rounds has the pieces that one copy lacked while another was silent, and how far each has got. Their
+	// readers look up the extent and come back, and a slow copy must then be given longer than the last time.
+	rounds *lru.Cache[position, int]
 
 	mu       sync.Mutex
 	suspects suspects
 }
 
+type position struct {
+	arena  paddock.ArenaID
+	offset uint64
+}
+
 // NewReader returns a reader.
 func NewReader(router *route.Router, pool *wire.Pool) *Reader {
 	placements, _ := lru.New[paddock.ArenaID, []string](placementsCached) // fails only for a size below 1
-	return &Reader{router: router, pool: pool, placements: placements, suspects: suspects{}}
+	rounds, _ := lru.New[position, int](roundsRemembered)
+	return &Reader{router: router, pool: pool, placements: placements, rounds: rounds, suspects: suspects{}}
 }
 
 // Learn takes hints of where arenas are. It keeps what it already knows, which may be fresher.
@@ -99,13 +109,20 @@ func (r *Reader) fetch(ctx context.Context, part schema.Piece) (*block.ReadReply
 			return bytes, nil
 		}
 	}
-	for round := 1; ; round++ {
+	at := position{part.Arena, part.Offset}
+	earlier, _ := r.rounds.Peek(at)
+	for round := earlier + 1; ; round++ {
 		placement, err := route.Call(ctx, r.router, paddock.Control, api.Locate, &api.LocateRequest{Arena: part.Arena})
 		if err != nil {
 			return nil, err
 		}
 		r.placements.Add(part.Arena, placement.Addrs)
 		bytes, err := r.fetchFromAny(ctx, placement.Addrs, part, readPatience<<min(round, 5))
+		if errors.Is(err, paddock.ErrUnavailable) {
+			r.rounds.Add(at, round)
+		} else {
+			r.rounds.Remove(at)
+		}
 		if (errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)) && placement.Unsettled {
 			return nil, errors.Join(err, paddock.ErrUnavailable)
 		}

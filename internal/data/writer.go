@@ -31,8 +31,9 @@ const (
 	// A copy that takes this long, or several times what is usual, is taken for failed.
 	minPatience    = 700 * time.Millisecond
 	patienceFactor = 5
-	// maxFullArenas is how many arenas may refuse a piece for lack of space before the caller hears of it.
-	maxFullArenas = 3
+	// maxFullArenas is how often a piece may be refused for lack of space by servers that have failed it before, until
+	// the caller hears of it. The leader gives a writer such servers only if it has no others.
+	maxFullArenas = 2
 )
 
 // A Writer stores pieces for one epoch.
@@ -82,6 +83,7 @@ func (w *Writer) Close() {
 // copy has synced them. The caller says where the write belongs, and must Settle it.
 func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 	sums := schema.Sums(bytes)
+	var culprits []string
 	for failures, full := 0, 0; ; failures++ {
 		t, offset, patience, err := w.reserve(ctx, len(bytes))
 		if err != nil {
@@ -101,14 +103,29 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 		if errors.Is(err, paddock.ErrBadToken) {
 			culprit = "" // it is well: it has restarted, or we are fenced
 		}
+		w.suspectAgain(culprits)
 		w.abandon(t, len(bytes), culprit)
-		if errors.Is(err, syscall.ENOSPC) {
-			if full++; full == maxFullArenas {
-				return api.Write{}, err
-			}
-		} else if failures > 1 {
+		isFull := errors.Is(err, syscall.ENOSPC)
+		if culprit != "" && !slices.Contains(culprits, culprit) {
+			culprits = append(culprits, culprit)
+		} else if isFull {
+			full++
+		}
+		if full == maxFullArenas {
+			return api.Write{}, err
+		}
+		if !isFull && failures > 1 {
 			wait.For(ctx, retryPause)
 		}
+	}
+}
+
+// suspectAgain keeps a piece from going back to the servers that have failed it, however long its later tries took.
+func (w *Writer) suspectAgain(addrs []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, addr := range addrs {
+		w.suspects.add(addr)
 	}
 }
 
