@@ -92,7 +92,11 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.ready, Log: m.log})
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()
-	if closeErr := c.Close(farewell); closeErr != nil {
+	closeErr := c.Close(farewell)
+	if errors.Is(closeErr, client.ErrUnpublished) {
+		return errors.Join(err, closeErr)
+	}
+	if closeErr != nil {
 		m.log.Warn("could not take leave of the servers; they will fence this mount when its lease ends", "err", closeErr)
 	}
 	return err

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/paddockfs/paddock"
@@ -42,6 +43,9 @@ const (
 )
 
 var errClosed = fmt.Errorf("the client is closed: %w", paddock.ErrFenced)
+
+// ErrUnpublished means that the client was closed with writes that it could not publish.
+var ErrUnpublished = errors.New("writes to files that were still open may be lost")
 
 // A Config says who the client is, and where its servers are.
 type Config struct {
@@ -76,6 +80,8 @@ type Client struct {
 	metrics *metrics
 
 	deserted sync.Map // has each *draft with deserted pieces as a key
+	losses   losses
+	heard    uint64 // of losses, by Sync
 
 	writeBuffers *buffers
 	squashRoot   atomic.Bool
@@ -125,18 +131,36 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	return c, nil
 }
 
+// Sync is syncfs(2). It publishes every write that has returned, and fails if any has been dropped since the last Sync.
+func (c *Client) Sync(ctx context.Context) error {
+	err := c.flushAll(ctx)
+	return cmp.Or(c.losses.reportAny(&c.heard), err)
+}
+
+// flushAll flushes the files side by side, so that one which waits does not use up the time of the rest.
+func (c *Client) flushAll(ctx context.Context) error {
+	var flushes errgroup.Group
+	for _, f := range c.files.all() {
+		if f.dirty() {
+			flushes.Go(func() error { return f.flush(ctx) })
+		}
+	}
+	return flushes.Wait()
+}
+
 // Close publishes what open files still hold, and gives back the epoch with all that it held.
+// If anything but a fence keeps it from publishing, its error includes ErrUnpublished.
 func (c *Client) Close(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience)
 	defer cancel()
-	var errs []error
-	for _, f := range c.files.all() {
-		errs = append(errs, f.flush(ctx))
+	err := c.flushAll(ctx)
+	if err != nil && !errors.Is(err, paddock.ErrFenced) {
+		err = fmt.Errorf("%w: %w", ErrUnpublished, err)
 	}
 	c.stop()
 	defer c.pool.Close()
 	c.cache.Close(ctx)
-	return errors.Join(append(errs, c.life.lease.Leave(ctx))...)
+	return errors.Join(err, c.life.lease.Leave(ctx))
 }
 
 // Abandon stops the client as a crash would. It tells the servers nothing.

@@ -26,6 +26,7 @@ type draft struct {
 
 	// The rest is guarded by file.mu.
 	err       error
+	loss      *loss // nil unless its failure dropped something
 	pieces    []*piece
 	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
@@ -37,6 +38,8 @@ type draft struct {
 	copying    bool   // the latest of them is not all in pieces yet
 	call       *Call  // that may not be over
 	callOffset uint64 // where its next part would start
+	callBytes  int    // that have arrived since it began
+	cutShort   bool   // see dropCall
 	cutPieces  int    // pieces[:cutPieces] are whole calls
 	cutParts   uint64 // parts, as of that cut
 	cutWanted  bool
@@ -81,6 +84,7 @@ func (d *draft) fail(cause error) {
 		d.file.draft = nil
 	}
 	if len(d.pieces) > 0 {
+		d.loss = c.losses.add(d.file.inode, d.err, d.desertedPieces == len(d.pieces))
 		c.metrics.lostDrafts.Inc()
 		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)
 	}
@@ -115,6 +119,13 @@ func (d *draft) forget(n int) {
 		d.timer.Stop()
 		d.timer = nil
 	}
+}
+
+// told notes that an application has had the draft's error, if it has one.
+func (d *draft) told() {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	d.file.client.losses.tell(d.loss)
 }
 
 func (d *draft) dirty() bool {

@@ -108,6 +108,12 @@ func (f *file) flush(ctx context.Context) error {
 	return d.flush(ctx)
 }
 
+func (f *file) dirty() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.draft != nil && len(f.draft.pieces) > 0
+}
+
 // dropDraft forgets the unpublished writes of an epoch that has ended.
 func (f *file) dropDraft(cause error) {
 	f.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -29,6 +30,8 @@ type Handle struct {
 	opener Caller
 	flags  int
 	ahead  readAhead
+	heard  uint64      // of the mount's losses, whose mutex guards it
+	wrote  atomic.Bool // or truncated
 }
 
 // Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,
@@ -123,7 +126,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 }
 
 func newHandle(f *file, under *life, who Caller, flags int) *Handle {
-	h := &Handle{file: f, opener: who, flags: flags}
+	h := &Handle{file: f, opener: who, flags: flags, heard: f.client.losses.count()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.heldUnder = under
@@ -189,9 +192,13 @@ func (h *Handle) WritePart(ctx context.Context, part Part) error {
 	case part.Mapped && h.file.hasStaleMapper():
 		return h.draft.abandon(errStaleMapping)
 	}
+	h.wrote.Store(true)
 	err := h.draft.write(ctx, part)
 	if err != nil {
 		h.draft.awaitWithdrawal()
+	}
+	if err != nil && !part.Mapped {
+		h.draft.told()
 	}
 	return err
 }
@@ -206,9 +213,10 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	if h.draft == nil {
 		return api.Attr{}, syscall.EBADF
 	}
-	if err := h.Sync(ctx); err != nil {
+	if err := h.publish(ctx); err != nil {
 		return api.Attr{}, err
 	}
+	h.wrote.Store(true)
 	c := h.file.client
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
@@ -216,20 +224,32 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 }
 
 // Sync is fsync(2). It publishes every write to the file, through any handle of this mount, that has returned.
+//
+// It also fails, once, if such writes have been dropped since the handle was opened. So it does if they were
+// dropped before that with nobody to tell, unless the handle has written, and so started from what was published.
 func (h *Handle) Sync(ctx context.Context) error {
+	err := h.publish(ctx)
+	return cmp.Or(err, h.file.client.losses.report(h.Inode(), &h.heard, !h.wrote.Load()))
+}
+
+func (h *Handle) publish(ctx context.Context) error {
 	if h.draft == nil {
 		return h.file.flush(ctx)
 	}
-	return h.draft.flush(ctx)
+	err := h.draft.flush(ctx)
+	if err != nil {
+		h.draft.told()
+	}
+	return err
 }
 
-// Flush is Sync if the handle can write, and otherwise does nothing. It is what close(2) does, so
+// Flush publishes if the handle can write, and otherwise does nothing. It is what close(2) does, so
 // if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
 	if h.draft == nil {
 		return nil
 	}
-	err := h.Sync(ctx)
+	err := h.publish(ctx)
 	if err != nil {
 		h.draft.desert()
 	}

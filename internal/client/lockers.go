@@ -27,6 +27,7 @@ type locker struct {
 	file   *file
 	life   *life
 	since  time.Time              // when it first asked for a lock
+	heard  uint64                 // of the mount's losses, whose mutex guards it
 	handle atomic.Pointer[Handle] // the last that it locked through
 
 	// turn holds a value while a change is under way, and guards retired.
@@ -182,7 +183,8 @@ func (ls *lockers) enrol(h *Handle, under *life, lock schema.Lock) *locker {
 	i := slices.IndexFunc(list, func(l *locker) bool { return l.key == key })
 	if i < 0 {
 		ls.last++
-		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, since: time.Now(), turn: make(chan struct{}, 1)})
+		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, since: time.Now(),
+			heard: h.file.client.losses.count(), turn: make(chan struct{}, 1)})
 	}
 	ls.byInode[h.Inode()] = list
 	list[i].handle.Store(h)

@@ -110,10 +110,12 @@ func (h *Handle) testLock(ctx context.Context, lock schema.Lock, wait bool) (*sc
 }
 
 // Unlock publishes this mount's writes to the file, and then takes the lock's bytes
-// out of its owner's locks. It fails if a fence had taken them away already.
+// out of its owner's locks. It fails if a fence had taken them away already. It also fails,
+// though it unlocks, if writes to the file have been dropped, which the next holder will not see.
 func (h *Handle) Unlock(ctx context.Context, lock schema.Lock) error {
 	if l := h.file.client.lockers.find(h, lock); l != nil {
-		return l.unlock(ctx, lock)
+		err := l.unlock(ctx, lock)
+		return cmp.Or(err, h.file.client.losses.report(h.Inode(), &l.heard, false))
 	}
 	return nil
 }

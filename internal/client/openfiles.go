@@ -42,6 +42,7 @@ func (o *openFiles) release(f *file) {
 	defer o.mu.Unlock()
 	if f.uses--; f.uses == 0 {
 		delete(o.byInode, f.inode)
+		f.client.losses.closed(f.inode)
 	}
 }
 

@@ -18,8 +18,6 @@ const (
 	maxCallPause = 50 * time.Millisecond
 )
 
-var errCutShort = errors.New("the mount ended in the middle of a write")
-
 // flush returns once every call that had returned is published.
 func (d *draft) flush(ctx context.Context) error {
 	d.file.mu.Lock()
@@ -82,8 +80,10 @@ func (d *draft) awaitCut() error {
 		case done:
 			return nil
 		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0):
-			if returned = open; open.CutShort != nil && open.CutShort() {
-				return d.abandon(errCutShort)
+			if !open.isCutShort() {
+				returned = open
+			} else if err := d.dropCall(open); err != nil {
+				return err
 			}
 		case !wait.For(ctx, pause) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)

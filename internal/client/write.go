@@ -129,6 +129,13 @@ func (d *draft) beginPart(part *Part) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
+	if d.cutShort {
+		return errCutShort
+	}
+	if d.call == nil {
+		d.callBytes = 0
+	}
+	d.callBytes += len(part.Data)
 	d.parts++
 	d.copying = true
 	if !part.Mapped {

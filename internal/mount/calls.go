@@ -79,24 +79,26 @@ type syncedCall struct {
 	mu     sync.Mutex
 	thread proc.Thread
 	serial uint64
-	left   uint64 // of its bytes
+	write  proc.VectoredWrite
+	done   uint64 // of its bytes; 0 between calls
 }
 
-// endsWith goes by the call's buffers, and if it cannot see them, by the part's length.
+// endsWith is false only if another part is seen to follow. In doubt, a call is published in parts, and not left unsynced.
 func (s *syncedCall) endsWith(part *client.Part, writer proc.Thread) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	length := uint64(len(part.Data))
 	if part.Call == nil {
-		s.left = 0
+		s.done = 0
 		return true
 	}
-	if s.left == 0 || s.thread != writer || s.serial != part.Call.Serial {
-		s.thread, s.serial, s.left = writer, part.Call.Serial, writer.VectoredBytes()
+	if s.done == 0 || s.thread != writer || s.serial != part.Call.Serial {
+		s.thread, s.serial, s.write, s.done = writer, part.Call.Serial, writer.VectoredWrite(), 0
 	}
-	if s.left == 0 {
-		return length < maxPartBytes
+	length := uint64(len(part.Data))
+	s.done += length
+	if s.write.GoesOn(s.done, part.Offset+length) {
+		return false
 	}
-	s.left -= min(length, s.left)
-	return s.left == 0
+	s.done = 0
+	return true
 }

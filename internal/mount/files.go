@@ -146,6 +146,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 
 func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
+	r.ctx.savesWrites = true
 	f := fs.files.get(in.Fh)
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
 	if !part.Mapped {
@@ -175,6 +176,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
 func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	r.ctx.savesWrites = true
 	if in.Pid != 0 {
 		fs.client.Between(r.inode, in.Pid)
 	}

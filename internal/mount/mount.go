@@ -67,6 +67,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return err
 	case <-ctx.Done():
 	}
+	c.NoteReturnedCalls()
 	// After "umount -l" the place may be another mount's. If that went, writes to it would land on the local disk.
 	if there, _, unknown := proc.Identify(config.Mountpoint); unknown == nil && there == number {
 		err = Detach(config.Mountpoint)

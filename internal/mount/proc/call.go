@@ -3,9 +3,7 @@ package proc
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -104,24 +102,60 @@ func (c Call) IsWrite() bool {
 		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_IO_SUBMIT}, c.Number)
 }
 
-// VectoredBytes returns the length of the pwritev2(2) that the thread waits in, or 0 if there is none to be seen.
-func (t Thread) VectoredBytes() (total uint64) {
-	const maxBuffers, maxCallBytes = 1024, math.MaxInt32 &^ 4095 // the kernel's own limits
+// A VectoredWrite is a pwritev2(2) that a thread waits in.
+type VectoredWrite struct {
+	thread  Thread
+	buffers []struct{ Address, Length uint64 }
+}
+
+// VectoredWrite returns one with no buffers if there is none to be seen.
+func (t Thread) VectoredWrite() VectoredWrite {
+	const maxBuffers = 1024 // the kernel's own limit
 	call, _ := t.AwaitBlocked()
 	if call.Number != unix.SYS_PWRITEV2 {
-		return 0
+		return VectoredWrite{}
 	}
-	memory, err := os.Open(t.path("mem"))
-	if err != nil {
-		return 0
-	}
-	defer memory.Close()
 	buffers := make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))
-	if binary.Read(io.NewSectionReader(memory, int64(call.Args[1]), int64(binary.Size(buffers))), binary.NativeEndian, buffers) != nil {
+	encoded := make([]byte, binary.Size(buffers))
+	if !t.readMemory(call.Args[1], encoded) {
+		return VectoredWrite{}
+	}
+	binary.Decode(encoded, binary.NativeEndian, buffers) // fails only if it is given too few bytes
+	return VectoredWrite{t, buffers}
+}
+
+// GoesOn reports whether the call is seen to have another byte, after done of them have brought it to that offset in the file.
+// The kernel ends it early at memory that cannot be read, and at the caller's limit on the size of files.
+func (w VectoredWrite) GoesOn(done, offset uint64) bool {
+	const maxCallBytes = math.MaxInt32 &^ 4095
+	if done >= maxCallBytes {
+		return false
+	}
+	for _, buffer := range w.buffers {
+		if done < buffer.Length {
+			return offset < w.thread.maxFileBytes() && w.thread.readMemory(buffer.Address+done, make([]byte, 1))
+		}
+		done -= buffer.Length
+	}
+	return false
+}
+
+// maxFileBytes returns 0 if the limit cannot be read.
+func (t Thread) maxFileBytes() uint64 {
+	var limit unix.Rlimit
+	if unix.Prlimit(int(t), unix.RLIMIT_FSIZE, nil, &limit) != nil {
 		return 0
 	}
-	for _, buffer := range buffers {
-		total += buffer.Length
+	return min(limit.Cur, math.MaxInt64)
+}
+
+// readMemory fails for pages that the thread could not read itself, where /proc/PID/mem would not.
+func (t Thread) readMemory(address uint64, into []byte) bool {
+	if len(into) == 0 {
+		return true
 	}
-	return min(total, maxCallBytes)
+	local := unix.Iovec{Base: &into[0]}
+	local.SetLen(len(into))
+	n, err := unix.ProcessVMReadv(int(t), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(into)}}, 0)
+	return err == nil && n == len(into)
 }

@@ -76,11 +76,27 @@ func signalSet(signals ...unix.Signal) (set uint64) {
 // ToldToStop reports whether a signal is pending that will kill the thread, or that asks it to finish.
 func (t Thread) ToldToStop() bool {
 	status := t.read("status")
-	set := func(name string) uint64 {
-		bits, _ := strconv.ParseUint(field(status, name), 16, 64)
-		return bits
-	}
-	harmless := signalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
-	handled := set("SigCgt") &^ signalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM)
-	return (set("SigPnd")|set("ShdPnd"))&^(set("SigBlk")|set("SigIgn")|handled|harmless) != 0
+	handled := signalsIn(status, "SigCgt") &^ signalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM)
+	return (signalsIn(status, "SigPnd")|signalsIn(status, "ShdPnd"))&^(unheeded(status)|handled) != 0
+}
+
+// EndsUnasked reports whether the thread is being ended by its own process, as by exit(3) or execve(2).
+//
+// The kernel does that with a SIGKILL for each other thread. A signal that kills the
+// process leaves the same, but it also stays among those that are pending for the process as a whole.
+func (t Thread) EndsUnasked() bool {
+	status := t.read("status")
+	fatal := signalsIn(status, "ShdPnd") &^ (unheeded(status) | signalsIn(status, "SigCgt"))
+	return signalsIn(status, "SigPnd")&signalSet(unix.SIGKILL) != 0 && fatal == 0
+}
+
+var harmless = signalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+
+func unheeded(status []byte) uint64 {
+	return signalsIn(status, "SigBlk") | signalsIn(status, "SigIgn") | harmless
+}
+
+func signalsIn(status []byte, name string) uint64 {
+	bits, _ := strconv.ParseUint(field(status, name), 16, 64)
+	return bits
 }
