@@ -56,6 +56,9 @@ var (
 
 // Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
 type Pieces interface {
+	// Published reports whether some file has these bytes of an arena, with these checksums.
+	Published(ctx context.Context, part schema.Piece) (bool, error)
+
 	// Rescue mends the pieces on the servers at some addresses from the copy at another.
 	// It fails if that copy may yet be needed for a piece that is not published.
 	Rescue(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string, from string) error

@@ -39,6 +39,7 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 		return nil, err
 	}
 	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run, late: late}
+	a.squashed = wire.PeerOf(ctx).SquashRoot
 	if a.id.Withdraw {
 		a.refusal, a.late = api.ErrWithdrawn, false
 	}
@@ -80,6 +81,8 @@ type attempt[Reply any] struct {
 	caller api.Caller
 	run    rule[Reply]
 	late   bool
+	// squashed says that the credential may not act as root.
+	squashed bool
 	// refusal, once set, is stored in place of running the rule.
 	refusal syscall.Errno
 
@@ -95,7 +98,7 @@ func (a *attempt[Reply]) transact(tx store.Tx) error {
 	if standing.Fenced {
 		return paddock.ErrFenced
 	}
-	call := &namespace.Call{Tx: tx, Caller: a.caller, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
+	call := &namespace.Call{Tx: tx, Caller: a.caller, Squashed: a.squashed, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
 	key := schema.ReceiptKey(a.home, a.id.Epoch, a.id.Slot)
 	switch a.receipt = schema.Get[schema.Receipt](tx, key); {
 	case a.receipt == nil || a.receipt.Sequence < a.id.Sequence:

@@ -53,6 +53,8 @@ var ErrUnfinished = errors.New("more steps remain")
 type Call struct {
 	Tx     store.Tx
 	Caller api.Caller
+	// Squashed says that the call came with a credential that may not act as root.
+	Squashed bool
 	// Now is the time that changes are stamped with.
 	Now int64
 	// SealedThrough comes from the caller's Standing, read in this transaction.
