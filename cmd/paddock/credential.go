@@ -192,9 +192,9 @@ func (c *console) signRevocation(name string, keepNewest bool) (none credential.
 
 // announce tells every server that can be reached. It is enough that a metadata server hears, and then it says done.
 func (c *console) announce(ctx context.Context, revocation credential.Revocation, done string) error {
+	servers := c.survey(ctx).Servers // which has those that were added, and lacks those that were removed
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	servers := c.config.Servers()
 	errs := make([]error, len(servers))
 	var group sync.WaitGroup
 	for i, server := range servers {
@@ -208,7 +208,7 @@ func (c *console) announce(ctx context.Context, revocation credential.Revocation
 	for i, server := range servers {
 		if errs[i] != nil {
 			missed = append(missed, server.Name)
-		} else if i < len(c.config.Meta) {
+		} else if server.Role == cluster.RoleMeta {
 			heard = true
 		}
 	}

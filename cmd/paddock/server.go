@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/traffic"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -68,17 +69,32 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	}
 	defer listener.Close()
 	s.loadRevocations()
-	s.network.Save = s.saveRevocations
+	s.network.Save, s.network.Discover = s.saveRevocations, metaServersOf
+	// A metadata server must answer its peers and its operator whoever is down, and it can change no file without them.
+	s.network.Wary = role == cluster.RoleBlock
+	partners := s.config.MetaAddrs()
+	if role == cluster.RoleMeta && !slices.Contains(partners, self.Addr) {
+		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone
+	}
 	tuneServer()
 	err = work(self, &boundNetwork{Network: s.network, Listener: listener, serving: sync.OnceFunc(func() {
 		s.log.Info("serving", "addr", self.Addr, "data", s.data)
 		s.ready()
-		go s.network.Keep(ctx, s.config.MetaAddrs(), serverComparePeriod)
+		go s.network.Keep(ctx, partners, serverComparePeriod)
 	})})
 	if errors.Is(err, context.Canceled) {
 		return nil
 	}
 	return err
+}
+
+// metaServersOf asks a metadata server for the addresses of all, those that were added among them.
+func metaServersOf(ctx context.Context, server *wire.Client) ([]string, error) {
+	view, err := route.GetMap.Call(ctx, server, &wire.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return view.Servers, nil
 }
 
 func (s *server) describe(role string) (cluster.Server, error) {

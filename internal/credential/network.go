@@ -30,6 +30,10 @@ type Network struct {
 	Log *slog.Logger
 	// Save, if it is set before use, keeps the revocations whenever they change.
 	Save func(*Revocations) error
+	// Discover, if it is set before use, asks a server which others Keep should compare with. It is for servers.
+	Discover func(context.Context, *wire.Client) ([]string, error)
+	// Wary, if it is set before use, admits no caller until a server has said what is revoked.
+	Wary bool
 
 	path       string
 	own        atomic.Pointer[Credential]
@@ -38,6 +42,9 @@ type Network struct {
 	refusals   atomic.Uint64
 	complaints rate.Sometimes
 	learning   sync.Mutex // keeps saves in order
+	// informed ends when Compare has first learnt what a server knows.
+	informed context.Context
+	inform   context.CancelFunc
 
 	mu      sync.Mutex
 	open    map[*conn]bool
@@ -55,6 +62,7 @@ func NewNetwork(path string) (*Network, error) {
 		Log: slog.New(slog.DiscardHandler), path: path, door: newDoor(), complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		open: map[*conn]bool{}, revoked: map[string]Revocation{},
 	}
+	n.informed, n.inform = context.WithCancel(context.Background())
 	n.own.Store(own)
 	return n, nil
 }
@@ -123,6 +131,9 @@ func (n *Network) Identify(ctx context.Context, accepted net.Conn) (wire.Peer, e
 	err := c.HandshakeContext(ctx)
 	if err == nil {
 		err = n.door.admit(c)
+	}
+	if err == nil {
+		err = n.awaitRevocations(ctx)
 	}
 	if err == nil {
 		err = n.track(c)

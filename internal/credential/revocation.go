@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -96,7 +97,11 @@ func (n *Network) Compare(ctx context.Context, server *wire.Client) error {
 	if err != nil {
 		return err
 	}
-	if err := n.Learn(theirs.List); err != nil {
+	// The only other failure is to save them, and they hold all the same.
+	if err = n.Learn(theirs.List); !errors.Is(err, paddock.ErrDenied) {
+		n.inform()
+	}
+	if err != nil {
 		return err
 	}
 	if ours := n.Revocations(); ours.Digest != theirs.Digest {

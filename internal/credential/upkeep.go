@@ -2,6 +2,8 @@ package credential
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -17,34 +20,83 @@ const (
 	// WarningPeriod is how long before a credential expires that its holder starts to say so.
 	WarningPeriod  = 30 * 24 * time.Hour
 	compareTimeout = 2 * time.Second
+
+	hurriedPeriod = 100 * time.Millisecond
+	hurryFor      = 5 * time.Second
+	shutPatience  = 500 * time.Millisecond
 )
 
-// Keep runs until ctx ends. Once in each period it compares revocations with the
-// servers, hangs up on peers whose credentials have expired, and warns if its own soon will.
+// Keep runs until ctx ends. Once in each period it compares revocations with the servers, and with those
+// that they name. It also hangs up on peers whose credentials have expired, and warns if its own soon will.
 func (n *Network) Keep(ctx context.Context, servers []string, period time.Duration) {
 	daily := rate.Sometimes{Interval: 24 * time.Hour}
+	known, began := servers, time.Now()
 	for ctx.Err() == nil {
-		n.compareAll(ctx, servers)
+		named, answers := n.compareAll(ctx, known)
+		unheard := answers < len(known)
+		if answers > 0 {
+			known = slices.Compact(slices.Sorted(slices.Values(slices.Concat(servers, named))))
+			unheard = answers < len(known)
+		}
 		n.hangUpOnLapsed()
 		if own := n.Credential(); time.Until(own.Expires) < WarningPeriod {
 			daily.Do(func() {
 				n.Log.Warn("this node's credential expires soon; replace it with \"paddock credential renew\"", "file", n.path, "expires", own.Expires)
 			})
 		}
-		wait.For(ctx, period)
+		// A server that has just started may have missed a revocation, so it does not wait for the period.
+		if n.Discover != nil && (n.isShut() || unheard && time.Since(began) < hurryFor) {
+			wait.For(ctx, hurriedPeriod)
+		} else {
+			wait.For(ctx, period)
+		}
 	}
 }
 
-func (n *Network) compareAll(ctx context.Context, servers []string) {
+// compareAll returns the servers that were named, and how many answered. One that is down is asked again next time.
+func (n *Network) compareAll(ctx context.Context, servers []string) (named []string, answers int) {
 	pool := wire.NewPool(n)
 	defer pool.Close()
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
+	var mu sync.Mutex
 	var group sync.WaitGroup
 	for _, addr := range servers {
-		group.Go(func() { n.Compare(ctx, pool.To(addr)) }) // one that is down is asked again next time
+		group.Go(func() {
+			others, err := n.compareAndDiscover(ctx, pool.To(addr))
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				named, answers = append(named, others...), answers+1
+			}
+		})
 	}
 	group.Wait()
+	return named, answers
+}
+
+func (n *Network) compareAndDiscover(ctx context.Context, server *wire.Client) ([]string, error) {
+	if err := n.Compare(ctx, server); err != nil || n.Discover == nil {
+		return nil, err
+	}
+	return n.Discover(ctx, server)
+}
+
+// isShut reports whether callers are kept out because no server has yet said what is revoked.
+func (n *Network) isShut() bool { return n.Wary && n.informed.Err() == nil }
+
+// awaitRevocations holds a caller while the network is shut, for long enough that a start goes unnoticed.
+func (n *Network) awaitRevocations(ctx context.Context) error {
+	if !n.isShut() {
+		return nil
+	}
+	select {
+	case <-n.informed.Done():
+		return nil
+	case <-time.After(shutPatience):
+	case <-ctx.Done():
+	}
+	return fmt.Errorf("no metadata server has yet said which credentials are revoked: %w", paddock.ErrBusy)
 }
 
 // Register adds the network's metrics.

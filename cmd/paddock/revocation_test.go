@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// startExtraMeta starts a metadata server that the description does not list, as the runbook says.
+func startExtraMeta(t *testing.T, c *clustertest.Cluster, name string) cluster.Node {
+	t.Helper()
+	c.Must("credential", "issue", "--role", "server", name)
+	addrs, err := cluster.FreeAddrs(1)
+	must(t, err)
+	n := cluster.Node{Name: name, Addr: addrs[0], Data: c.DataPath(name),
+		Pidfile: filepath.Join(c.Dir(), "run", name+".pid"), Log: filepath.Join(c.Dir(), "logs", name+".log")}
+	n.Argv = []string{clustertest.Program(t), "meta", "--dir", c.Dir(), "--name", name, "--addr", n.Addr, "--metrics", "off", "--pidfile", n.Pidfile}
+	must(t, cluster.StartAll(t.Context(), []cluster.Node{n}))
+	return n
+}
+
+func answers[Reply any](t *testing.T, c *clustertest.Cluster, holder, addr string, method wire.Method[wire.Empty, Reply]) bool {
+	t.Helper()
+	network, err := credential.NewNetwork(c.CredentialPath(holder))
+	must(t, err)
+	client := wire.NewClient(network, addr)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err = method.Call(ctx, client, &wire.Empty{})
+	return err == nil
+}
+
+func TestARevocationReachesServersThatWereAdded(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--mounts", "0")
+	told, down := startExtraMeta(t, c, "meta2"), startExtraMeta(t, c, "meta3")
+	c.Must("meta", "add", told.Name, told.Addr)
+	c.Must("meta", "add", down.Name, down.Addr)
+	c.Must("credential", "issue", "stolen")
+	must(t, down.Kill())
+	c.Must("credential", "revoke", "stolen")
+	if answers(t, c, "stolen", told.Addr, route.GetMap) {
+		t.Error("an added server was not told")
+	}
+	c.Kill("meta1")
+	must(t, cluster.StartAll(t.Context(), []cluster.Node{down}))
+	clustertest.Eventually(t, "one added server has heard from the other", func() bool {
+		_, err := os.Stat(filepath.Join(down.Data, "revocations"))
+		return err == nil
+	})
+}
+
+func TestABlockServerThatMissedARevocationAdmitsNobodyUntilItHasHeard(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--mounts", "0")
+	c.Must("credential", "issue", "--role", "admin", "stolen")
+	c.Kill("block1")
+	c.Must("credential", "revoke", "stolen")
+	c.Kill("meta1")
+	c.Restart("block1")
+	addr := c.Node("block1").Addr
+	if answers(t, c, "stolen", addr, block.Describe) {
+		t.Error("the revoked credential was admitted while no metadata server was up")
+	}
+	c.Restart("meta1")
+	clustertest.Eventually(t, "others are admitted", func() bool { return answers(t, c, cluster.AdminName, addr, block.Describe) })
+	if answers(t, c, "stolen", addr, block.Describe) {
+		t.Error("the revoked credential was admitted")
+	}
+}
