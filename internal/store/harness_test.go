@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -46,6 +47,7 @@ type cluster struct {
 // A server is a name and a disk, and perhaps a store running on them.
 type server struct {
 	name string
+	addr string // if it is not the name
 	fs   *vfs.MemFS
 	// onSync, if set, runs before each sync of the log while the store runs, and may fail it.
 	// Pebble makes other syncs under a mutex, where a sleep would stop virtual time.
@@ -184,7 +186,7 @@ func (c *cluster) tryStart(s *server) (err error) {
 	if c.prepare != nil {
 		c.prepare(s, l.Store)
 	}
-	listener, err := l.node.Listen(s.name)
+	listener, err := l.node.Listen(cmp.Or(s.addr, s.name))
 	c.must(err)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	s.life.Store(l)

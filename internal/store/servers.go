@@ -68,7 +68,8 @@ func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*ho
 			return err
 		}
 		newest := stored
-		if heard.Version > stored.Version {
+		// Founders' addresses change with no new version.
+		if heard.Version > stored.Version || heard.Version == stored.Version && !slices.Equal(heard.Servers, stored.Servers) {
 			newest = heard
 		}
 		base := newest.Leaped(host.Generation(l.term.Number))

@@ -15,6 +15,7 @@ import (
 //
 //	m                              the mark that the witnesses know this disk by
 //	r                              the newest roster
+//	a                              the founders' addresses, as described when it was saved
 //	s partition                    the ID of this server's replica
 //	l partition replica e index    an entry
 //	l partition replica h          its term, vote and commit index
@@ -24,6 +25,8 @@ import (
 var (
 	markKey   = []byte{'m'}
 	rosterKey = []byte{'r'}
+
+	describedKey = []byte{'a'}
 )
 
 func numbered(p paddock.Partition, prefix ...byte) []byte {

@@ -103,16 +103,12 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 	for p := range n.slots {
 		n.slots[p].claimedAt, n.slots[p].receiving = longAgo, make(chan struct{}, 1)
 	}
-	var saved Roster
-	if err := load(d.Log, rosterKey, &saved); err != nil {
+	roster, err := n.loadRoster()
+	if err != nil {
 		return nil, err
 	}
 	n.peers.Store(new([]*peer))
-	if saved.Version > 0 {
-		n.useRoster(&saved)
-	} else {
-		n.useRoster(h.Founding)
-	}
+	n.useRoster(roster)
 	return n, nil
 }
 

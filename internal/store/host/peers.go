@@ -118,11 +118,7 @@ func (n *node) adopt(roster *Roster) {
 	n.useRoster(roster)
 	n.rosterChanged.Ring()
 	// If two saves pass each other, the peers will bring the newer roster back.
-	n.work(func() error {
-		batch := n.disk.Log.NewBatch()
-		batch.Set(rosterKey, encode(roster), nil)
-		return n.disk.Log.Commit(batch, pebble.Sync)
-	})
+	n.work(func() error { return n.saveRoster(roster, pebble.Sync) })
 }
 
 func (n *node) useRoster(roster *Roster) {

@@ -1,0 +1,45 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A saved roster has the founders' addresses, and so has the description that a server is started with. If they
+// differ, either may be the newer: the network was renumbered, or a founder was removed and added again elsewhere.
+// So the description is saved beside the roster, and counts only where it has changed since.
+
+// loadRoster returns the saved roster with the founders that have since moved, or the founding one if none was saved.
+func (n *node) loadRoster() (*Roster, error) {
+	var saved, described Roster
+	if err := load(n.disk.Log, rosterKey, &saved); err != nil || saved.Version == 0 {
+		return n.Founding, err
+	}
+	if err := load(n.disk.Log, describedKey, &described); err != nil || slices.Equal(described.Servers, n.Founding.Servers) {
+		return &saved, err
+	}
+	moved := slices.Clone(saved.Servers)
+	for i, was := range described.Servers[:min(len(described.Servers), len(n.Founding.Servers), len(moved))] {
+		if moved[i].Addr == was.Addr && !moved[i].Removed {
+			moved[i].Addr = n.Founding.Servers[i].Addr
+		}
+	}
+	// A founder's address may be pointed at another server, so that mounts can find the filesystem.
+	for i, server := range moved {
+		isShared := func(other Server) bool {
+			return other.Name != server.Name && other.Addr == server.Addr && !other.Removed
+		}
+		if !slices.ContainsFunc(moved, isShared) {
+			saved.Servers[i] = server
+		}
+	}
+	return &saved, n.saveRoster(&saved, pebble.NoSync)
+}
+
+func (n *node) saveRoster(roster *Roster, options *pebble.WriteOptions) error {
+	batch := n.disk.Log.NewBatch()
+	batch.Set(rosterKey, encode(roster), nil)
+	batch.Set(describedKey, encode(&Roster{Servers: n.Founding.Servers}), nil)
+	return n.disk.Log.Commit(batch, options)
+}
