@@ -63,23 +63,25 @@ func newMetaOrder(action store.ServerAction, done string, command *cobra.Command
 			return metaResult{Name: change.Name, State: done}, nil
 		} else if detach {
 			return metaResult{Name: change.Name, State: "being " + done}, nil
-		} else if err := c.awaitMoves(ctx); err != nil {
-			return metaResult{}, fmt.Errorf("stopped waiting (%w), but the order stands; see \"paddock status\"", err)
 		}
-		return metaResult{Name: change.Name, State: done}, nil
+		return metaResult{Name: change.Name, State: done}, c.awaitChange(ctx, change)
 	})
 }
 
-func (c *console) awaitMoves(ctx context.Context) error {
+// awaitChange returns nil once the server is as the change asked, and no replica has yet to move.
+func (c *console) awaitChange(ctx context.Context, change *store.ServerChange) error {
 	for said := ""; ; {
 		time.Sleep(drainProgressPause)
 		status, err := callControl(ctx, c, store.GetStatus, &wire.Empty{})
-		if err != nil || status.Moves == 0 {
+		if err != nil {
+			return fmt.Errorf("stopped waiting (%w), but the order stands; see \"paddock status\"", err)
+		}
+		if done, err := outcomeOf(change, status); done || err != nil {
 			return err
 		}
 		progress := fmt.Sprintf("%d replicas to move", status.Moves)
 		for _, m := range status.Members {
-			if m.CatchingUp && !m.Up {
+			if (m.CatchingUp || m.Name == change.Name) && !m.Up {
 				progress += "; " + m.Name + " is not up"
 			}
 		}
@@ -88,6 +90,22 @@ func (c *console) awaitMoves(ctx context.Context) error {
 			said = progress
 		}
 	}
+}
+
+// outcomeOf fails if the change has been undone, by another operator or because the server never answered.
+func outcomeOf(change *store.ServerChange, status *store.Status) (done bool, _ error) {
+	at := slices.IndexFunc(status.Members, func(m store.MemberStatus) bool { return m.Name == change.Name })
+	switch draining := at < 0 || status.Members[at].Draining; {
+	case change.Action == store.DrainServer && !draining:
+		return false, fmt.Errorf("%s is not drained: somebody has put it back in service", change.Name)
+	case change.Action == store.DrainServer:
+		return status.Moves == 0, nil
+	case draining:
+		return false, fmt.Errorf("%s is not added: somebody has drained it", change.Name)
+	case status.Members[at].Lost:
+		return false, fmt.Errorf("%s does not answer at %s, and has no replicas; start it, or run \"paddock meta remove %[1]s\"", change.Name, change.Addr)
+	}
+	return status.Moves == 0 && status.Members[at].Up, nil
 }
 
 func newMetaVouchCommand() *cobra.Command {

@@ -89,6 +89,9 @@ func runTorture(ctx context.Context, target *target, config torture.Config) (_ *
 	if err != nil {
 		return nil, err
 	}
+	if err := config.Cluster.CheckNodesAreHere(); err != nil {
+		return nil, fmt.Errorf("%w; if this is a copy, make it its own with \"paddock up\" first", err)
+	}
 	unlock, err := cluster.LockDir(config.Cluster.Dir())
 	if err != nil {
 		return nil, err

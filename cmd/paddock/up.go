@@ -129,6 +129,9 @@ func (u *up) describe(path string) (config *cluster.Config, isNew bool, err erro
 
 // adopt reconciles the flags with a filesystem that exists.
 func (u *up) adopt(config *cluster.Config) error {
+	if err := config.CheckServersAreHere(); err != nil {
+		return fmt.Errorf("%w; \"paddock up\" would start a double of it, so start each server on its own host", err)
+	}
 	for _, fixed := range []struct {
 		flag       string
 		given, has int
@@ -176,7 +179,7 @@ func (u *up) plan(config *cluster.Config) (missing []cluster.Node, err error) {
 		}
 	}
 	missing = cluster.Stopped(config.Nodes)
-	unwanted := slices.DeleteFunc(config.Residents(), func(resident cluster.Node) bool {
+	unwanted := slices.DeleteFunc(cluster.WithRole(config.Residents(), cluster.RoleMount), func(resident cluster.Node) bool {
 		return slices.ContainsFunc(config.Nodes, func(n cluster.Node) bool { return n.Name == resident.Name })
 	})
 	if len(missing) == 0 || len(cluster.Stopped(unwanted)) < len(unwanted) {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -102,11 +104,54 @@ func (c *Config) Residents() (nodes []Node) {
 			nodes = append(nodes, c.place(RoleMeta, name))
 		case slices.ContainsFunc(c.Block, named):
 			nodes = append(nodes, c.place(RoleBlock, name))
+		case wasServer(c.path("run", name+".pid")):
+			nodes = append(nodes, c.place(RoleMeta, name)) // either kind of server is stopped alike
 		default:
 			nodes = append(nodes, c.place(RoleMount, name))
 		}
 	}
 	return nodes
+}
+
+// CheckNodesAreHere fails if any node's files are outside the cluster's directory. A copy of a
+// directory has the original's paths until Plan is called, and its links still lead where they did.
+func (c *Config) CheckNodesAreHere() error {
+	dir, err := filepath.EvalSymlinks(c.Dir())
+	if err != nil {
+		return err
+	}
+	for _, n := range c.Nodes {
+		for _, path := range []string{filepath.Dir(n.Pidfile), n.Data} {
+			if actual := resolve(path); path != "" && !strings.HasPrefix(actual, dir+"/") {
+				return fmt.Errorf("%s uses %s, which is outside %s", n.Name, actual, c.Dir())
+			}
+		}
+	}
+	return nil
+}
+
+// resolve follows the links in as much of the path as exists.
+func resolve(path string) string {
+	if actual, err := filepath.EvalSymlinks(path); err == nil {
+		return actual
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolve(parent), filepath.Base(path))
+	}
+	return path
+}
+
+// CheckServersAreHere fails if any server's address is another machine's.
+func (c *Config) CheckServersAreHere() error {
+	for _, s := range c.Servers() {
+		host, _, _ := net.SplitHostPort(s.Addr)
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+		if err != nil {
+			return fmt.Errorf("%s is at %s, which is not on this machine", s.Name, s.Addr)
+		}
+		listener.Close()
+	}
+	return nil
 }
 
 // PlanProfiling has every node serve pprof, and finds the mounts addresses for it.

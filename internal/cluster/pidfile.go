@@ -32,11 +32,28 @@ func ClaimPidfile(path, mountpoint string) error {
 		syscall.Close(lock)
 		return fmt.Errorf("it is already running, as process %d; stop that first", holder(path))
 	}
+	if err := noteKind(lock, mountpoint); err != nil {
+		return fmt.Errorf("cannot write %s: %w", path+lockSuffix, err)
+	}
 	draft := path + ".new"
 	if err := os.WriteFile(draft, fmt.Appendln(nil, os.Getpid()), 0o644); err != nil {
 		return err
 	}
 	return os.Rename(draft, path)
+}
+
+// noteKind leaves a server's lock file one byte long, and a mount's empty. That needs no room on the disk.
+func noteKind(lock int, mountpoint string) error {
+	if mountpoint != "" {
+		return syscall.Ftruncate(lock, 0)
+	}
+	return syscall.Ftruncate(lock, 1)
+}
+
+// wasServer reports whether the last process to claim the pidfile was a server.
+func wasServer(path string) bool {
+	info, err := os.Stat(path + lockSuffix)
+	return err == nil && info.Size() > 0
 }
 
 // holder returns the other process that has claimed the pidfile, or 0.

@@ -3,6 +3,7 @@ package populate
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -88,7 +89,7 @@ func (g *gardener) plant() error {
 	standing, dir := namespace.StandingOf(g.tx, p, g.Epoch), schema.Get[schema.Inode](g.tx, schema.InodeKey(g.Dir))
 	switch {
 	case g.tx.Get(schema.EntryKey(g.Dir, g.Shot.name())) != nil:
-		return nil
+		return g.checkPlanted()
 	case standing.Fenced:
 		return paddock.ErrFenced
 	case g.Token <= standing.SealedThrough:
@@ -104,6 +105,29 @@ func (g *gardener) plant() error {
 	return nil
 }
 
+// checkPlanted fails if a shot that exists lacks the last file that is wanted, as after a load of fewer.
+func (g *gardener) checkPlanted() error {
+	last := g.Shot.Files - 1
+	path, rest := make([]string, len(levels)), last/framesPerLayer
+	for i, names := range slices.Backward(levels) {
+		path[i], rest = names[rest%len(names)], rest/len(names)
+	}
+	path = slices.Concat([]string{g.Shot.name()}, path, []string{frameName(path[len(path)-1], last%framesPerLayer)})
+	dir := g.Dir
+	for _, name := range path {
+		entry := schema.Get[schema.Entry](g.tx, schema.EntryKey(dir, name))
+		if entry == nil {
+			return fmt.Errorf("an earlier load left %s with fewer files; remove /%s, or ask for as many as then: %w", path[0], top, syscall.EEXIST)
+		}
+		dir = entry.Inode
+	}
+	return nil
+}
+
+func frameName(layer string, frame int) string {
+	return layer + "." + strconv.Itoa(firstFrame+frame) + ".exr"
+}
+
 func (g *gardener) node(parent paddock.Inode, name string, record schema.Inode) paddock.Inode {
 	id := g.next
 	g.next++
@@ -117,7 +141,7 @@ func (g *gardener) directory(parent paddock.Inode, name string, below [][]string
 	id := g.node(parent, name, schema.Inode{Mode: directoryMode, Size: namespace.DirectoryBytes})
 	if len(below) == 0 {
 		for frame := 0; frame < framesPerLayer && g.files < g.Shot.Files; frame++ {
-			g.file(id, name+"."+strconv.Itoa(firstFrame+frame)+".exr")
+			g.file(id, frameName(name, frame))
 		}
 		return
 	}
