@@ -70,6 +70,8 @@ type RenewRequest struct {
 	// Roll repeats the last reply's. Open was listed after that reply arrived.
 	Roll uint64
 	Open []paddock.Inode
+	// Nonce is that of the join, or zero from an older release.
+	Nonce uint64
 }
 
 // A RenewReply carries a number that dates the next report.

@@ -159,7 +159,7 @@ func lend(tx store.Tx, o *order) error {
 		return errStale
 	}
 	id, record := occupy(tx, o.site)
-	o.token = paddock.Token(schema.LastToken.Next(tx, paddock.Control, 1))
+	o.token = nextToken(tx, time.Now())
 	o.tenure = schema.Tenure{Arena: id, Start: record.Sealed}
 	record.Owner, record.Token = o.epoch, o.token
 	schema.Put(tx, schema.ArenaKey(id), record)

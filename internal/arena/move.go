@@ -153,11 +153,15 @@ func (p *pass) relist(id paddock.ArenaID, version uint64, change func(store.Tx, 
 	return record, err
 }
 
+// merge takes no copy's word for what is dead. That is left to a sweep, which asks the files.
 func (p *pass) merge(into member, request *block.MergeRequest) error {
 	ctx, cancel := context.WithTimeout(p.ctx, mergeTimeout)
 	defer cancel()
+	request.BuryNothing = true
 	reply, err := block.Merge.Call(ctx, p.client(into), request)
-	if err != nil || reply.CopiedBytes > 0 {
+	if err == nil && reply.Unburied || errors.Is(err, syscall.ENOSPC) || errors.Is(err, paddock.ErrCorrupt) {
+		err = errors.Join(err, p.requestSweep(request.Arena))
+	} else if err != nil || reply.CopiedBytes > 0 {
 		err = errors.Join(err, p.sweepIfGone(request.Arena))
 	}
 	if err != nil {
@@ -166,10 +170,19 @@ func (p *pass) merge(into member, request *block.MergeRequest) error {
 	return nil
 }
 
+func (p *pass) requestSweep(id paddock.ArenaID) error {
+	return p.update(p.term.ctx, func(tx store.Tx) error {
+		tx.Add(schema.SweepKey(id), 1)
+		return nil
+	})
+}
+
 // sweepIfGone follows a merge, which may have brought back a copy of an arena that was dropped meanwhile.
+// If the arena has yet to be made, the copy is from a history that was lost, and its number is skipped.
 func (p *pass) sweepIfGone(id paddock.ArenaID) error {
 	return p.update(p.term.ctx, func(tx store.Tx) error {
 		if getArena(tx, id) == nil {
+			skipThrough(tx, int64(min(id, schema.MaxNumber)))
 			tx.Add(schema.SweepKey(id), 1)
 		}
 		return nil

@@ -1122,9 +1122,10 @@ func (z *MendRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z MergeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.CopiedBytes)
+	o = msgp.AppendBool(o, z.Unburied)
 	return
 }
 
@@ -1145,6 +1146,14 @@ func (z *MergeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unburied, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unburied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1159,15 +1168,15 @@ func (z *MergeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z MergeReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arena")
@@ -1183,6 +1192,7 @@ func (z *MergeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sources {
 		o = msgp.AppendString(o, z.Sources[za0001])
 	}
+	o = msgp.AppendBool(o, z.BuryNothing)
 	return
 }
 
@@ -1244,6 +1254,14 @@ func (z *MergeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BuryNothing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BuryNothing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1262,6 +1280,7 @@ func (z *MergeRequest) Msgsize() (s int) {
 	for za0001 := range z.Sources {
 		s += msgp.StringPrefixSize + len(z.Sources[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -98,7 +98,7 @@ func askToJoin(ctx context.Context, router *route.Router, join *api.JoinRequest)
 // Confirm asks the servers whether the epoch stands. If its fence has begun, the lease ends.
 func (l *Lease) Confirm(ctx context.Context) error {
 	// With no Roll, this does not count as a report of open files.
-	reply, err := route.Call(ctx, l.router, paddock.Control, api.Renew, &api.RenewRequest{Epoch: l.Epoch()})
+	reply, err := route.Call(ctx, l.router, paddock.Control, api.Renew, &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce})
 	if err == nil && reply.Ending {
 		err = fmt.Errorf("epoch %d: %w", l.Epoch(), paddock.ErrFenced)
 	}
@@ -153,7 +153,7 @@ func (l *Lease) keepAlive() {
 	defer close(l.stopped)
 	ticker := time.NewTicker(l.granted.Lease / renewalsPerLease)
 	defer ticker.Stop()
-	request := &api.RenewRequest{Epoch: l.Epoch()}
+	request := &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce}
 	var roll uint64
 	var rolledAt time.Time
 	var soon <-chan time.Time

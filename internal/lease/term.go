@@ -39,6 +39,7 @@ type term struct {
 // A tenant is an epoch whose fence is not yet recorded.
 type tenant struct {
 	name, holder string
+	nonce        uint64
 	silentTicks  int
 	noted        uint8  // the SilentQuarters that are in its record, or on their way there
 	roll         uint64 // of the report that listed open
@@ -95,7 +96,7 @@ func (t *term) catchUp(ctx context.Context) error {
 		if e <= t.newest || record.State == schema.Fenced {
 			continue
 		}
-		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, fenced: make(chan struct{}),
+		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, fenced: make(chan struct{}),
 			silentTicks: int(min(record.SilentQuarters, mostQuarters)) * ticksPerQuarter, noted: record.SilentQuarters}
 		if record.State == schema.Fencing {
 			t.end(e, record.Reason)
@@ -161,6 +162,10 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	tenant, err := t.find(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
+	}
+	if request.Nonce != 0 && request.Nonce != tenant.nonce {
+		// The store has been put back to a copy from before the caller joined.
+		return nil, fmt.Errorf("epoch %d has been given to another: %w", request.Epoch, paddock.ErrFenced)
 	}
 	if err := checkHolder(ctx, request.Epoch, tenant.holder); err != nil {
 		return nil, err
