@@ -22,10 +22,15 @@ and it may be queued in the kernel behind another's. So a rejoin first waits for
 until those calls have ended. It counts rounds in which every request was answered, and not time (`fusedev/drain.go`). That needs
 no process ids, so it also works for a mount in its own PID namespace. A wait for a lock ends at the fence.
 
+A fixed thousand rounds was too few: with 800 renames queued for one directory over a slow link, 427 crossed the fence
+(`cases/queued-calls-cross-no-fence`). So each caller that is refused earns more rounds. FUSE gives no exact sign that a call has ended,
+and [posix.md](../docs/posix.md#writing) says what is still assumed.
+
 ## Test
 
 `TestAHeldMountReadsAndRefusesEveryChange`, `TestACallFromBeforeAFenceFailsHoweverSoonTheMountRejoins`, `TestAFenceEndsAWaitForALock`,
-`TestAFencedMountIsShownAsHeldUntilItRejoinsOrIsReleased`, `TestARepeatedRejoinDoesNotStepOverAFence` and `model/rejoin.pml`.
+`TestAFencedMountIsShownAsHeldUntilItRejoinsOrIsReleased`, `TestADrainOutlastsALongQueueForOneDirectory`,
+`TestCallThatWasWalkingItsPathAtTheFenceChangesNothing`, `TestARepeatedRejoinDoesNotStepOverAFence` and `model/rejoin.pml`.
 The judge of the simulation and the torture now gives a change the fence of the epoch in which it began.
 
 ## Cost

@@ -68,6 +68,7 @@ type Device struct {
 	workers sync.WaitGroup
 
 	calls, reads, uncounted tally // see Drain
+	draining                atomic.Pointer[progress]
 }
 
 // A request is a frame from the kernel.
@@ -211,6 +212,9 @@ func (d *Device) answer(r request, reply []byte) {
 	}
 	if n == 0 {
 		return // it wants no reply
+	}
+	if p := d.draining.Load(); p != nil && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status == -int32(syscall.EROFS) {
+		p.noteRefusal(r.header().Pid)
 	}
 	// This fails only if the request was withdrawn or the mount is gone.
 	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })

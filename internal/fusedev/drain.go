@@ -12,9 +12,13 @@ import (
 
 const (
 	drainPause = 2 * time.Millisecond
-	// Drain ends after drainRounds, of which one that finds the mount idle counts for idleWorth.
+	// Drain ends after drainRounds, or after idleRounds that found the mount idle.
 	drainRounds = 1024
-	idleWorth   = 4
+	idleRounds  = 256
+	// A refusal earns roundsPerRefusal more, which is more than one call needs while it holds its directory.
+	// That is granted maxRefusals times, so that a storm of new calls cannot keep a mount out for ever.
+	roundsPerRefusal = 8
+	maxRefusals      = 4096
 	// Reads count only in the first rounds, or a stream would make each round slow.
 	// The only read that a change waits for is that of the page which has its arguments.
 	roundsWithReads = 16
@@ -76,25 +80,58 @@ func (d *Device) tallyOf(r request) *tally {
 // A system call is a chain of requests, and nothing marks its first or its last. It may not have made any
 // yet, if it waits in the kernel for a lock whose holder waits for us. But whatever it waits for, it gets a step
 // further whenever we answer all that we have been asked, and leave the callers a moment to ask again.
-// That is a round, and a thousand of them see the longest path walked and a long queue for a directory served.
+// That is a round, and a thousand of them see the longest path walked. A queue for one directory may take
+// longer, but it shows: one caller after another is refused with EROFS, and each earns the rest more rounds.
 // While nobody waits for us at all, the calls need only a processor, so fewer will do.
 //
 // It counts rounds and not time, so it holds however slow the servers are, and if this process is paused.
+// It would miss a caller that got no processor at all, between two requests, in half a second of idleness.
 func (d *Device) Drain(ctx context.Context) error {
-	for done, rounds := 0, 0; done < drainRounds; rounds++ {
+	p := &progress{refused: map[uint32]bool{}}
+	d.draining.Store(p)
+	defer d.draining.Store(nil)
+	for rounds := 0; ; rounds++ {
 		tallies := []*tally{&d.calls}
 		if rounds < roundsWithReads {
 			tallies = append(tallies, &d.reads)
 		}
 		idle, err := d.awaitRound(ctx, tallies)
-		if err != nil {
+		if err != nil || p.endRound(idle) {
 			return err
 		}
-		if done++; idle {
-			done += idleWorth - 1
-		}
 	}
-	return nil
+}
+
+// A progress is how far a drain has come.
+type progress struct {
+	mu                       sync.Mutex
+	rounds, idle, extensions int
+	// refused has the threads whose old call has certainly ended.
+	refused map[uint32]bool
+	queue   bool // this round has refused another
+}
+
+// noteRefusal takes each caller that the mount cannot see, whose thread is 0, for a new one.
+func (p *progress) noteRefusal(thread uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.refused[thread] {
+		p.refused[thread], p.queue = thread != 0, true
+	}
+}
+
+func (p *progress) endRound(idle bool) (drained bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rounds++
+	if idle {
+		p.idle++
+	}
+	if p.queue && p.extensions < maxRefusals {
+		p.extensions++
+	}
+	p.queue = false
+	return p.idle >= idleRounds || p.rounds >= drainRounds+p.extensions*roundsPerRefusal
 }
 
 // awaitRound waits for the answers to the requests that are in hand, or that the kernel has in its queue.
