@@ -14,12 +14,12 @@ Compaction changes files that no user has touched, and ran while a replica could
 
 ## Fix
 
-Background compaction waits while any metadata server is down or catching up. A repack, which an operator asks for, does not. A salvage from a backup still loses what was moved since the backup.
+Background compaction waits while any metadata server is down or catching up. An independent test of that found `ENOSPC` on a nearly empty filesystem beside one dead metadata server, so it waits only while more room is free than is used, and over 4 GiB. A repack, which an operator asks for, does not. A salvage from a backup still loses what was moved since the backup.
 
 ## Test
 
-`TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown` in `internal/sim`.
+`TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown` and `TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort` in `internal/sim`. Cases: `compacted-files-survive-a-salvage`, `room-returns-beside-a-dead-metadata-server`.
 
 ## Cost
 
-Scattered space does not come back until that server has returned or been replaced. Whole dead pieces are discarded as before.
+Scattered space does not come back until that server has returned or been replaced, or room is short. From then on a salvage from that server can still lose moved files. Whole dead pieces are discarded as before.

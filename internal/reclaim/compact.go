@@ -35,6 +35,8 @@ const (
 	maxCandidates = 1 << 16
 	// The compactor rests this many times as long as a move took.
 	moveRest = 2
+	// Less free room than ampleBytes is short however little is used, since dead bytes count as neither.
+	ampleBytes = 4 << 30
 )
 
 // WorthCompacting reports whether the arena has no writer, and is mostly dead in a way that discards
@@ -187,9 +189,15 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 
 // awaitReplicas holds up background compaction while a metadata server lacks something that it should hold.
 // That server's copy may be all that a salvage has left, and would then place old files where their bytes no longer are.
+// It does not wait once room is short, since a server may stay down for long, and writers must not run out.
 func (c *compactor) awaitReplicas(ctx context.Context) {
-	for !c.eager && !c.store.IsWhole(ctx) && wait.For(ctx, time.Second) {
+	for !c.eager && !c.store.IsWhole(ctx) && !c.roomIsShort(ctx) && wait.For(ctx, time.Second) {
 	}
+}
+
+func (c *compactor) roomIsShort(ctx context.Context) bool {
+	space, err := route.Call(ctx, c.store.Router(), paddock.Control, api.Space, &wire.Empty{})
+	return err == nil && space.CapacityBytes-space.UsedBytes < max(space.UsedBytes, ampleBytes)
 }
 
 // oneLoad returns as many of the pieces as fit in one write, and how many rows that used.

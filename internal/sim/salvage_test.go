@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"testing"
@@ -189,6 +190,34 @@ func TestCountersThatWereDamagedGiveOutNoEpochOrArenaTwice(t *testing.T) {
 			t.Fatalf("epoch %d follows %d", e, last)
 		}
 		c.expectText(m, "old", "old")
+	})
+}
+
+func TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block = 2
+	Run(t, shape, func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		c.Must(c.Mounts[1].WriteFile("large", bytes.Repeat([]byte("pixel"), 8<<20)))
+		_, piece := c.extentOf(m, "old")
+		for _, b := range c.Blocks {
+			b.Disk().SetCapacity(b.Disk().Allocated() + 24<<20)
+		}
+		defer c.Metas[2].Kill()()
+		c.unmountAll()
+		c.Tamper(paddock.Control, func(tx store.Tx) { // a small arena that is retired is worth compacting
+			record := schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena))
+			record.Owner = 0
+			arena.Retire(tx, piece.Arena, record)
+			schema.Put(tx, schema.ArenaKey(piece.Arena), record)
+		})
+		c.remountAll()
+		c.Await("the file is moved", time.Minute, func() bool {
+			_, now := c.extentOf(m, "old")
+			return now.Arena != piece.Arena
+		})
 	})
 }
 
