@@ -60,6 +60,9 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	if err := s.start(s.name); err != nil {
 		return err
 	}
+	for _, listed := range s.config.Servers() {
+		s.network.Site = append(s.network.Site, listed.Addr)
+	}
 	if own := s.network.Credential(); own.Role != paddock.RoleServer || own.Name != s.name {
 		return fmt.Errorf("the credential is for the %s %q; make this server's with \"paddock credential issue --role server %s\"", credential.RoleName(own.Role), own.Name, s.name)
 	}

@@ -27,8 +27,12 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 	c := &conn{socket: &socket{Conn: rawio.Socket(tcp)}, network: n}
 	// A label travels as the name of an application protocol, which costs no round trip. Servers accept none, and so any.
 	var label string
+	var protocols []string
+	if accepted == paddock.RoleServer { // we are the caller
+		protocols = n.protocols()
+	}
 	c.Conn = side(c.socket, &tls.Config{
-		NextProtos:                  n.protocols(),
+		NextProtos:                  protocols,
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -50,7 +54,11 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 			if err != nil {
 				return refusal(err.Error())
 			}
-			c.peer.Label = label
+			if c.peer.Role != paddock.RoleServer {
+				c.peer.Label = label
+			} else if isElsewhere(label, n.Site) {
+				return refusal(fmt.Sprintf("the cluster.json of %q has no address in common with ours, so it belongs to a copy of this filesystem", c.peer.Name))
+			}
 			return nil
 		},
 	})
@@ -58,6 +66,9 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 }
 
 func (n *Network) protocols() []string {
+	if len(n.Site) > 0 {
+		return []string{describeSite(n.Site)}
+	}
 	if n.Label == "" {
 		return nil
 	}

@@ -26,6 +26,8 @@ type Network struct {
 	ConnectTo map[string]string
 	// Label, if it is set before use, is passed to the servers that are dialled.
 	Label string
+	// Site, if it is set before use, has the addresses in a server's description of its cluster. See site.go.
+	Site []string
 	// Log, if it is set before use, hears of refused callers and of credentials that are near their end.
 	Log *slog.Logger
 	// Save, if it is set before use, keeps the revocations whenever they change.
