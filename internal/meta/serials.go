@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"math/bits"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/namespace"
@@ -40,7 +41,8 @@ func (s *serials) take(ctx context.Context, p paddock.Partition) (paddock.Inode,
 	case <-ctx.Done():
 		return 0, paddock.ErrUnavailable
 	}
-	if block.next == block.end {
+	step := serialStep(p)
+	if block.next >= block.end {
 		var first uint64
 		err := s.db.Update(ctx, p, func(tx store.Tx) error {
 			first = namespace.ReserveSerials(tx, p, serialsPerBlock)
@@ -49,8 +51,15 @@ func (s *serials) take(ctx context.Context, p paddock.Partition) (paddock.Inode,
 		if err != nil {
 			return 0, err
 		}
-		block = serialBlock{first, first + serialsPerBlock}
+		block = serialBlock{(first + step - 1) / step * step, first + serialsPerBlock}
 	}
-	block.next++
-	return paddock.MakeInode(p, block.next-1), nil
+	block.next += step
+	return paddock.MakeInode(p, block.next-step), nil
+}
+
+// serialStep keeps to the inode numbers that a double holds exactly. JavaScript has no other numbers,
+// and its archivers would take neighbours for links to one file. It is 1 in the first 32 partitions.
+func serialStep(p paddock.Partition) uint64 {
+	const exactBits = 53
+	return 1 << max(bits.Len64(uint64(paddock.MakeInode(p, 0)))-exactBits, 0)
 }

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -23,10 +24,14 @@ const (
 
 // ReserveSerials sets aside count inode serials in p, and returns the first.
 func ReserveSerials(tx store.Tx, p paddock.Partition, count int64) uint64 {
-	last := max(schema.LastSerial.Read(tx, p), int64(paddock.Root.Serial()), serialAt(time.Now()))
+	last := max(schema.LastSerial.Read(tx, p), int64(paddock.Root.Serial()), serialAt(time.Now())+headStart(p))
 	schema.LastSerial.Set(tx, p, last+count)
 	return uint64(last + 1)
 }
+
+// headStart sets the partitions' serials far apart in their low 32 bits, which are all that some archives keep of an inode number.
+// Those take two files with the same number for links to one.
+func headStart(p paddock.Partition) int64 { return int64(bits.Reverse32(uint32(p))) }
 
 // LeapSerials skips every serial that p can have given out in a history that it has lost.
 func LeapSerials(tx store.Tx, p paddock.Partition) { ReserveSerials(tx, p, salvagedSerials) }
