@@ -100,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
 	}
 	var registering sync.WaitGroup
-	registering.Go(func() { s.register(ctx, config) })
+	registering.Go(func() { s.stayRegistered(ctx, config) })
 	if config.Prepare != nil {
 		config.Prepare(w)
 	}
@@ -142,8 +142,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 }
 
 // register tells the control partition that the server exists. From then on its leader does the asking.
-func (s *server) register(ctx context.Context, config Config) {
-	router := route.New(s.peers, config.Meta)
+func (s *server) register(ctx context.Context, config Config, router *route.Router) {
 	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name), Disk: s.volume.diskID}
 	for {
 		attempt, cancel := context.WithTimeout(ctx, registerPause)
