@@ -240,6 +240,8 @@ type Scrub struct {
 type ScrubCursor struct {
 	Part uint8
 	From uint64
+	// Offset is how far into the file From its data has been read.
+	Offset uint64
 }
 
 // A ScrubPass sums up one pass, or as much of it as is done.

@@ -1347,10 +1347,11 @@ func (z *Scrub) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
 	for za0001 := range z.Cursors {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint8(o, z.Cursors[za0001].Part)
 		o = msgp.AppendUint64(o, z.Cursors[za0001].From)
+		o = msgp.AppendUint64(o, z.Cursors[za0001].Offset)
 	}
 	return
 }
@@ -1443,6 +1444,14 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Cursors[za0001].Offset, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0001, "Offset")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1469,17 +1478,18 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Scrub) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (11 + msgp.Uint8Size + msgp.Uint64Size))
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z ScrubCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, z.Part)
 	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint64(o, z.Offset)
 	return
 }
 
@@ -1508,6 +1518,14 @@ func (z *ScrubCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1522,7 +1540,7 @@ func (z *ScrubCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ScrubCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
