@@ -88,10 +88,16 @@ type RenewReply struct {
 type HeldRequest struct {
 	Epoch paddock.Epoch
 	Name  string
+	// Roll and Open are as in a RenewRequest, since a held mount goes on reading.
+	Roll uint64
+	Open []paddock.Inode
 }
 
 // A HeldReply says whether an administrator has released the mount.
-type HeldReply struct{ Released bool }
+type HeldReply struct {
+	Released bool
+	Roll     uint64
+}
 
 // A ReleaseRequest names fenced epochs. Naming the mounts would let a late request undo their next fence.
 type ReleaseRequest struct{ Epochs []paddock.Epoch }

@@ -385,9 +385,10 @@ func (z *FenceRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z HeldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Released)
+	o = msgp.AppendUint64(o, z.Roll)
 	return
 }
 
@@ -408,6 +409,14 @@ func (z *HeldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Roll, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -422,21 +431,30 @@ func (z *HeldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z HeldReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *HeldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
 	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendUint64(o, z.Roll)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+	for za0001 := range z.Open {
+		o, err = z.Open[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Open", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -465,6 +483,39 @@ func (z *HeldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Roll, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Open")
+			return
+		}
+		if zb0002 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Open) >= int(zb0002) {
+			z.Open = (z.Open)[:zb0002]
+		} else {
+			z.Open = make([]paddock.Inode, zb0002)
+		}
+		for za0001 := range z.Open {
+			bts, err = z.Open[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Open", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -479,7 +530,10 @@ func (z *HeldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeldRequest) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name)
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Open {
+		s += z.Open[za0001].Msgsize()
+	}
 	return
 }
 

@@ -31,6 +31,9 @@ type heldMount struct {
 	name     string
 	released bool
 	heardAt  time.Time
+	// roll and open are its latest report of open files, as a tenant's are.
+	roll uint64
+	open []paddock.Inode
 }
 
 // A heldKey has the credential, so that one cannot speak for another's mount.
@@ -55,7 +58,8 @@ func (t *term) noteHeld(ctx context.Context, request *api.HeldRequest) (*api.Hel
 	}
 	released := m.released && !m.isSilent()
 	m.released, m.heardAt = false, time.Now()
-	return &api.HeldReply{Released: released}, nil
+	m.roll, m.open = request.Roll, request.Open
+	return &api.HeldReply{Released: released, Roll: t.roll}, nil
 }
 
 func (t *term) release(_ context.Context, request *api.ReleaseRequest) (*wire.Empty, error) {

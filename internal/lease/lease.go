@@ -109,10 +109,22 @@ func (l *Lease) Confirm(ctx context.Context) error {
 // administrator releases it. It reports false if ctx ends first.
 func (l *Lease) AwaitRelease(ctx context.Context) bool {
 	request := &api.HeldRequest{Epoch: l.Epoch(), Name: l.request.Name}
+	var roll uint64
+	var rolledAt time.Time
 	for {
+		complete := true
+		if l.request.Open != nil {
+			request.Open, complete = l.request.Open(rolledAt)
+		}
+		if complete {
+			request.Roll = roll
+		}
 		reply, err := route.Call(ctx, l.router, paddock.Control, api.Held, request)
 		if err == nil && reply.Released {
 			return true
+		}
+		if err == nil {
+			roll, rolledAt = reply.Roll, time.Now()
 		}
 		if !wait.For(ctx, min(l.granted.Lease/renewalsPerLease, longestHeldPause)) {
 			return false

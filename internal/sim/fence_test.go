@@ -394,3 +394,23 @@ func TestWithoutAMajorityCallsWaitAndFailAndThenCarryOn(t *testing.T) {
 		c.expect(b, "frame")
 	})
 }
+
+func TestAHeldMountKeepsTheFilesThatItHasOpen(t *testing.T) {
+	shape := Usual()
+	shape.Hold = true
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		c.publish(b, "texture")
+		reader, err := a.Open("texture", os.O_RDONLY)
+		c.Must(err)
+		c.Must(c.Fence(a.Client().Epoch()))
+		c.Await("the mount is held", time.Minute, a.Client().Held)
+		time.Sleep(time.Second)
+		c.Must(b.Unlink("texture"))
+		time.Sleep(time.Minute)
+		got := make([]byte, len(contentOf("texture")))
+		if n, err := reader.Read(got, 0); err != nil || !bytes.Equal(got, contentOf("texture")) {
+			c.Errorf("reading gave %d bytes, %v", n, err)
+		}
+		c.Must(reader.Close())
+	})
+}
