@@ -79,6 +79,9 @@ func (r *Reader) Bytes(ctx context.Context, extent schema.Extent, from uint64, l
 	if !ok || from < extent.Start {
 		return nil, fmt.Errorf("extent at %d passes its piece: %w", extent.Start, paddock.ErrCorrupt)
 	}
+	if extent.Piece.Offset >= block.ArenaBytes || part.End() > block.ArenaBytes {
+		return nil, fmt.Errorf("extent at %d passes its arena: %w", extent.Start, paddock.ErrCorrupt)
+	}
 	bytes, err := r.fetch(ctx, part)
 	if err != nil {
 		return nil, err

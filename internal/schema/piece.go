@@ -1,10 +1,12 @@
 package schema
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -58,3 +60,11 @@ func (p *Piece) Covering(start, end uint64) (part Piece, ok bool) {
 		Sums:   p.Sums[first:last],
 	}, true
 }
+
+// SignedDead returns the record to store under k for a piece that is known to be unused.
+func SignedDead(k store.Key, length uint32) *Dead {
+	return &Dead{Length: length, Signature: 1<<31 | crc32.Checksum(binary.BigEndian.AppendUint32([]byte(k), length), castagnoli)}
+}
+
+// IsSigned reports whether SignedDead made the record, for that key.
+func (d *Dead) IsSigned(k store.Key) bool { return *d == *SignedDead(k, d.Length) }

@@ -104,7 +104,12 @@ type Owner struct {
 }
 
 // A Dead replaces the Owner of a piece when its last extent goes.
-type Dead struct{ Length uint32 }
+type Dead struct {
+	Length uint32
+	// Signature is a checksum of the key and the length, and says that the Owner and the
+	// extents agreed that the piece was unused. Without it the row only suggests a sweep.
+	Signature uint32
+}
 
 // A Standing is what one partition holds against an epoch. With no record, it holds nothing.
 type Standing struct {

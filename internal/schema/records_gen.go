@@ -269,9 +269,10 @@ func (z *BlockServer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Dead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Length)
+	o = msgp.AppendUint32(o, z.Signature)
 	return
 }
 
@@ -292,6 +293,14 @@ func (z *Dead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Signature, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -306,7 +315,7 @@ func (z *Dead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Dead) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
