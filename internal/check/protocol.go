@@ -177,6 +177,8 @@ type mendReply struct {
 	// Blocked says that the finding must wait for another repair. If neither is set, it no longer held.
 	Mended, Blocked bool
 	FreedBytes      uint64
+	// Risky says that the finding's file may not be as it was written.
+	Risky bool
 }
 
 // A ScrubRequest changes the settings that it has.

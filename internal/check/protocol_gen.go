@@ -469,13 +469,14 @@ func (z Subject) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z mendReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *mendReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Mended)
 	o = msgp.AppendBool(o, z.Blocked)
 	o = msgp.AppendUint64(o, z.FreedBytes)
+	o = msgp.AppendBool(o, z.Risky)
 	return
 }
 
@@ -512,6 +513,14 @@ func (z *mendReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Risky, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Risky")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -525,8 +534,8 @@ func (z *mendReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z mendReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+func (z *mendReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

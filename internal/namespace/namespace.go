@@ -114,7 +114,10 @@ func loadFile(tx store.Tx, id paddock.Inode) (node, error) {
 	return file, syscall.EINVAL
 }
 
-func (n node) save(tx store.Tx) { schema.Put(tx, schema.InodeKey(n.id), n.Inode) }
+func (n node) save(tx store.Tx) {
+	n.SizeCopy = n.Size + 1
+	schema.Put(tx, schema.InodeKey(n.id), n.Inode)
+}
 
 func (n node) kind() uint32 { return n.Mode & syscall.S_IFMT }
 

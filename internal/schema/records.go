@@ -31,6 +31,8 @@ type Inode struct {
 	Xattrs uint32
 	// Freeing says that an inode with no Links has lost some of its extents, and is about to go.
 	Freeing bool
+	// SizeCopy is Size plus one, or zero if it was not recorded. Nothing else can tell a damaged size from a hole at the end.
+	SizeCopy uint64
 }
 
 // IsDir reports whether the inode is a directory.

@@ -597,8 +597,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -623,6 +623,7 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Xattrs)
 	o = msgp.AppendBool(o, z.Freeing)
+	o = msgp.AppendUint64(o, z.SizeCopy)
 	return
 }
 
@@ -790,6 +791,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SizeCopy, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SizeCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -808,7 +817,7 @@ func (z *Inode) Msgsize() (s int) {
 	for za0001 := range z.Links {
 		s += 1 + z.Links[za0001].Dir.Msgsize() + msgp.StringPrefixSize + len(z.Links[za0001].Name)
 	}
-	s += msgp.Uint32Size + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
