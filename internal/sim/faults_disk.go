@@ -95,6 +95,10 @@ func (x *strike) amnesia() {
 	restartC := c.Kill()
 	time.Sleep(2 * time.Second)
 	x.load.Hurry()
+	if x.random.IntN(2) == 0 {
+		x.waitSteps(40)
+		goBack = b.BackUp() // it will lack only its last moments
+	}
 	x.waitSteps(40)
 	restartA, restartB := a.Kill(), b.Kill()
 	goBack()

@@ -55,7 +55,7 @@ type server struct {
 	usage  atomic.Pointer[vfs.DiskUsage]
 	life   atomic.Pointer[life]
 
-	ledgerFails atomic.Bool
+	ledgerFails, ledgerStalls atomic.Bool
 	// joined is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
 	joined atomic.Bool
 }
@@ -127,6 +127,9 @@ func (s *server) MaybeError(op errorfs.Op) error {
 	}
 	if s.ledgerFails.Load() && strings.Contains(op.Path, "witness") && op.Kind == errorfs.OpFileSync {
 		return syscall.EIO
+	}
+	for s.ledgerStalls.Load() && strings.Contains(op.Path, "witness") {
+		time.Sleep(100 * time.Millisecond)
 	}
 	running := s.life.Load() != nil
 	if hook := s.onSync.Load(); hook != nil && running && strings.HasSuffix(op.Path, ".log") && op.Kind == errorfs.OpFileSyncData {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/wait"
@@ -27,10 +28,11 @@ const (
 //
 // A Panel is for one goroutine.
 type Panel struct {
-	pool   *wire.Pool
-	name   string
-	blocks []string
-	known  testimony
+	pool    *wire.Pool
+	name    string
+	blocks  []string
+	known   testimony
+	missing atomic.Pointer[[]string]
 	// Peers are the addresses of the metadata servers that have seats. They may change
 	// between calls, a few at a time, since every call tells them all every mark.
 	Peers []string
@@ -61,6 +63,14 @@ func (p *Panel) Record(ctx context.Context, mark uint64) error {
 	return p.consult(ctx, p.isQuorum, 0)
 }
 
+// Missing returns the addresses of the witnesses that the call under way has not heard from. Any goroutine may call it.
+func (p *Panel) Missing() []string {
+	if missing := p.missing.Load(); missing != nil {
+		return *missing
+	}
+	return nil
+}
+
 type answer struct {
 	addr string
 	said *testimony // nil if the call failed
@@ -80,7 +90,9 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	}
 	answered := map[string]bool{} // false for those that have only failed
 	var enough <-chan time.Time
+	defer p.missing.Store(nil)
 	for !isQuorum(answered) || len(answered) < len(everyone) {
+		p.missing.Store(new(slices.DeleteFunc(slices.Clone(everyone), func(addr string) bool { return answered[addr] })))
 		if enough == nil && isQuorum(answered) {
 			enough = time.After(linger)
 		}
@@ -113,18 +125,11 @@ func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers 
 }
 
 func (p *Panel) isQuorum(answered map[string]bool) bool {
-	count := func(addrs []string) (n int) {
-		for _, addr := range addrs {
-			if answered[addr] {
-				n++
-			}
-		}
-		return n
-	}
-	seats, filled := len(p.Peers), count(p.Peers)
+	has := func(addr string) bool { return answered[addr] }
+	seats, filled := len(p.Peers), count(p.Peers, has)
 	if len(p.blocks) > 0 {
 		seats++
-		if 2*count(p.blocks) > len(p.blocks) {
+		if 2*count(p.blocks, has) > len(p.blocks) {
 			filled++
 		}
 	}

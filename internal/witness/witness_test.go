@@ -101,3 +101,23 @@ func TestOneWitnessThatRemembersOutweighsAQuorumWithDamagedLedgers(t *testing.T)
 		return nil
 	})
 }
+
+func TestAMarkThatARecorderHadRecordedIsKnownToEveryQuorum(t *testing.T) {
+	for _, blocks := range [][]string{nil, blocks[:1], blocks[:2], blocks} {
+		for _, peers := range [][]string{peers, {"meta2", "meta3", "meta4"}} {
+			panel, everyone := &Panel{Peers: peers, blocks: blocks}, subsets(slices.Concat(peers, blocks))
+			for _, recorders := range everyone {
+				recorded := func(addr string) bool { return slices.Contains(recorders, addr) }
+				for _, askers := range everyone {
+					answered := map[string]bool{}
+					for _, addr := range askers {
+						answered[addr] = true
+					}
+					if isHalf(peers, blocks, recorded) && panel.isQuorum(answered) && !slices.ContainsFunc(askers, recorded) {
+						t.Errorf("%v recorded a mark that %v do not know", recorders, askers)
+					}
+				}
+			}
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -80,6 +81,10 @@ func (g *group) changeMembers(e *pb.Entry) {
 	g.write(logWrite{hard: g.log.hard})
 	if g.term != nil {
 		g.term.setVoters(g.otherVoters())
+	}
+	if g.raw.BasicStatus().RaftState == raft.StateLeader {
+		// This sends a heartbeat. Until the followers hear of the commit they count a replica that may be switched off at any moment.
+		g.raw.Tick()
 	}
 }
 

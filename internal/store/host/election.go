@@ -68,6 +68,7 @@ func (g *group) tick() {
 		g.considerStanding()
 		return
 	}
+	g.watchFollowers()
 	// The occasional heartbeat finds a follower that has lost what it acknowledged.
 	due := (g.node.now+tick(g.partition))%(second/2) == 0
 	if due {

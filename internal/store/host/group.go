@@ -29,6 +29,10 @@ type group struct {
 	// lastQueued is the last index of the log once the unsynced writes are done.
 	lastQueued uint64
 	unsynced   int
+	// ownAck is how far a leader has synced its own entries, and ownAckGiven how much of that Raft has been told. See attest.go.
+	ownAck, ownAckGiven position
+	syncedAtLastTick    uint64
+	timingFollowers     bool
 
 	applyJobs       *mailbox[applyJob]
 	unappliedBytes  int
@@ -194,6 +198,10 @@ func (g *group) noteRole(ready raft.Ready) (voted bool) {
 			g.endTerm()
 			g.heardLeader()
 		}
+		if g.leading {
+			g.syncedAtLastTick = 0
+			g.watchFollowers() // the first entry need not wait for a tick
+		}
 	}
 	return voted
 }
@@ -235,15 +243,22 @@ func (g *group) synced(w logWrite) {
 
 func (g *group) respond(responses []*pb.Message) {
 	for _, m := range responses {
-		if m.GetTo() == g.id {
-			g.step(m)
-			continue
+		if !g.holdBack(m) {
+			g.pass(m)
 		}
-		if m.GetType() == pb.MsgPreVoteResp {
-			g.tellCommit(m)
-		}
-		g.node.send(g.partition, m)
 	}
+}
+
+// pass gives a response to the replica that it is for.
+func (g *group) pass(m *pb.Message) {
+	if m.GetTo() == g.id {
+		g.step(m)
+		return
+	}
+	if m.GetType() == pb.MsgPreVoteResp {
+		g.tellCommit(m)
+	}
+	g.node.send(g.partition, m)
 }
 
 func (g *group) applied(through position, responses []*pb.Message) {

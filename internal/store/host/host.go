@@ -13,7 +13,7 @@
 //	a read        confirm.go
 //	an election   peers.go, election.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
-//	an old disk   mark.go, empty.go, wary.go, salvage.go, lastcopy.go
+//	an old disk   mark.go, empty.go, attest.go, wary.go, salvage.go, lastcopy.go
 package host
 
 import (

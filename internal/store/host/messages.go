@@ -11,7 +11,7 @@ import (
 //
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:16777216
-//msgp:vartuple envelope message entry report claim probe question chunk chunkReceipt endings position progress membership Roster Server
+//msgp:vartuple envelope message entry report holding claim probe question chunk chunkReceipt endings position progress membership Roster Server
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
 //msgp:replace pb.EntryType with:int32
@@ -54,6 +54,15 @@ type envelope struct {
 	Report   *report
 	// Roster is there only if the receiver may lack it.
 	Roster *Roster
+	// Attested is news of how far the sender's replicas have attested.
+	Attested []holding
+}
+
+// A holding says where a replica's log ends.
+type holding struct {
+	Partition paddock.Partition
+	Replica   uint64
+	End       position
 }
 
 // A message is a Raft message.
@@ -87,6 +96,8 @@ type report struct {
 	Full, Unwell bool
 	// Ends has the last entry of each replica in Held, or zero while that is not known.
 	Ends []position
+	// Attests is true of every program that knows attest.go. WantsAttestations means that one of the server's leaders is short of followers.
+	Attests, WantsAttestations bool
 }
 
 // A claim says that a replica leads its partition.

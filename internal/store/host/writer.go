@@ -32,8 +32,15 @@ func (n *node) writeLogs(ctx context.Context) {
 		for _, w := range writes {
 			scratch = w.addTo(batch, scratch)
 		}
+		mark := n.mark.Load()
+		if mark != 0 {
+			batch.Set(markKey, encode(numbers{mark + 1}), nil)
+		}
 		if n.disk.Log.Commit(batch, pebble.Sync) != nil {
 			return
+		}
+		if mark != 0 {
+			n.mark.Store(mark + 1)
 		}
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		n.written.Ring()

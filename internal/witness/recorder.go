@@ -1,0 +1,107 @@
+package witness
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// callTimeout bounds a call whose witness may have forgotten it.
+const callTimeout = 10 * time.Second
+
+// A Recorder has witnesses record the marks that a running server's acknowledgements wait for.
+//
+// It differs from a Panel in two ways. It needs only half of the seats, and half of the block servers
+// for theirs, since any half meets the majority that a start asks. And it keeps at most one call open
+// to each witness, because marks may come far faster than the slowest witness can sync them.
+//
+// A Recorder is for one goroutine.
+type Recorder struct {
+	pool   *wire.Pool
+	name   string
+	blocks []string
+
+	// has is the highest mark that each witness has recorded, by address.
+	has     map[string]uint64
+	calling map[string]bool
+	answers chan answer
+	calls   sync.WaitGroup
+	life    context.Context
+	end     context.CancelFunc
+}
+
+// NewRecorder returns a recorder for the named server, given the addresses of the block servers.
+func NewRecorder(pool *wire.Pool, name string, blocks []string) *Recorder {
+	r := &Recorder{pool: pool, name: name, blocks: blocks, has: map[string]uint64{}, calling: map[string]bool{}, answers: make(chan answer)}
+	r.life, r.end = context.WithCancel(context.Background())
+	return r
+}
+
+// Close ends the calls that are still open.
+func (r *Recorder) Close() {
+	r.end()
+	r.calls.Wait()
+}
+
+// Record returns nothing once enough witnesses have the mark, which must be on this server's disk already.
+// If ctx ends first, it returns the addresses of those that lack it. Peers are as in a Panel.
+func (r *Recorder) Record(ctx context.Context, mark uint64, peers []string) (missing []string) {
+	has := func(addr string) bool { return r.has[addr] >= mark }
+	for !isHalf(peers, r.blocks, has) {
+		missing = slices.DeleteFunc(slices.Concat(peers, r.blocks), has)
+		for _, addr := range missing {
+			if !r.calling[addr] {
+				r.calling[addr] = true
+				r.calls.Go(func() { r.call(addr, mark) })
+			}
+		}
+		select {
+		case a := <-r.answers:
+			r.calling[a.addr] = false
+			if a.said != nil {
+				r.has[a.addr] = a.said.Marks[r.name]
+			}
+		case <-ctx.Done():
+			return missing
+		}
+	}
+	return nil
+}
+
+func (r *Recorder) call(addr string, mark uint64) {
+	ctx, cancel := context.WithTimeout(r.life, callTimeout)
+	defer cancel()
+	said, err := exchange.Call(ctx, r.pool.To(addr), &testimony{map[string]uint64{r.name: mark}})
+	if err != nil {
+		wait.For(r.life, retryPause)
+	}
+	select {
+	case r.answers <- answer{addr, said}:
+	case <-r.life.Done():
+	}
+}
+
+// isHalf reports whether the witnesses that have a mark include one of every quorum of a Panel.
+func isHalf(peers, blocks []string, has func(addr string) bool) bool {
+	seats, filled := len(peers), count(peers, has)
+	if len(blocks) > 0 {
+		seats++
+		if 2*count(blocks, has) >= len(blocks) {
+			filled++
+		}
+	}
+	return 2*filled >= seats
+}
+
+func count(addrs []string, counts func(addr string) bool) (n int) {
+	for _, addr := range addrs {
+		if counts(addr) {
+			n++
+		}
+	}
+	return n
+}
