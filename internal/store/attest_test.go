@@ -137,3 +137,26 @@ func TestChangesThatWaitForWitnessesNameThemAndGoOnIfVouchedFor(t *testing.T) {
 		c.put(key(0, "k"), "v")
 	})
 }
+
+// The copy costs no change, but it is no replica to rely on: whoever waited for health may now stop another server.
+func TestACopyThatTheWitnessesMissIsCatchingUpUntilItHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	for pause := time.Duration(0); pause < 500*time.Millisecond; pause += 100 * time.Millisecond {
+		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+			c.boot()
+			leader := c.leader(0)
+			b, third := c.except(leader)[0], c.except(leader)[1]
+			time.Sleep(pause)
+			older := c.copyJustAfterAMark(b)
+			c.must(leader.store().Update(t.Context(), 0, put(key(0, "k"), "new")))
+			time.Sleep(100 * time.Millisecond)
+			c.crash(b)
+			b.fs = older
+			c.start(b)
+			c.awaitHealth()
+			c.crash(third)
+			time.Sleep(time.Second)
+			c.expect(key(0, "k"), "new")
+		})
+	}
+}

@@ -63,6 +63,10 @@ func (n *node) status() *Status {
 				lacking[server] = true // there is no knowing what it will come back with
 			}
 		}
+		// Only a leader's heartbeat can show that a replica which has just started lacks its last moments.
+		if g := n.slots[p].group; g != nil && !g.vetted && slices.Contains(place, n.self) {
+			lacking[n.self] = true
+		}
 		status.Moves += max(missing, len(last.Members.Voters)-len(place))
 		for _, replica := range last.Lagging {
 			lacking[serverOf(replica)] = true
