@@ -11,6 +11,7 @@
 //
 // The handles on an inode share one file (file.go). It has windows on the extent map, which
 // reads go by (read.go), and a draft, in which written bytes wait until they are published (draft.go).
+// It also knows which of the kernel's pages are stale (pages.go).
 // Drafts and locks belong to one epoch, and a fence ends them all (life.go).
 package client
 
@@ -75,6 +76,7 @@ type Client struct {
 	cache   *cache.Cache // nil if there is none
 	habits  *habits
 	files   *openFiles
+	closed  closedFiles
 	lockers *lockers
 	takers  Takers // may be nil
 	metrics *metrics
@@ -110,6 +112,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		pool:         wire.NewPool(config.Network),
 		habits:       newHabits(),
 		files:        newOpenFiles(),
+		closed:       newClosedFiles(),
 		lockers:      &lockers{byInode: map[paddock.Inode][]*locker{}},
 		writeBuffers: newBuffers(config.BufferBytes / 4 * 3),
 		aheadRoom:    semaphore.NewWeighted(config.BufferBytes / 4),

@@ -111,10 +111,7 @@ func (d *draft) abandon(cause error) error {
 func (d *draft) forget(n int) {
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
 	d.forgetDeserted(n)
-	d.end, d.length = 0, 0
-	for _, p := range d.pieces {
-		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)
-	}
+	d.layOut()
 	if len(d.pieces) == 0 && d.timer != nil {
 		d.timer.Stop()
 		d.timer = nil
@@ -126,6 +123,17 @@ func (d *draft) told() {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.file.client.losses.tell(d.loss)
+}
+
+// layOut puts the appended pieces where they would land if they were published now. It needs file.mu.
+func (d *draft) layOut() {
+	d.end, d.length = 0, 0
+	for _, p := range d.pieces {
+		if p.appended {
+			p.start = max(d.file.attr.Size, d.end)
+		}
+		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)
+	}
 }
 
 func (d *draft) dirty() bool {

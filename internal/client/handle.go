@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/access"
@@ -45,11 +46,12 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 			return nil, err
 		}
 	}
-	f := c.files.hold(c, inode)
+	f, asked := c.files.hold(c, inode), time.Now()
 	if err := f.open(ctx, under, who, Wants(flags)); err != nil {
 		c.files.release(f)
 		return nil, err
 	}
+	f.checked(asked)
 	h := newHandle(f, under, who, flags)
 	if flags&syscall.O_TRUNC != 0 {
 		if _, err := h.Truncate(ctx, 0); err != nil {
@@ -152,14 +154,6 @@ func (h *Handle) LastAttr() api.Attr {
 	return h.file.visible()
 }
 
-// Pristine reports whether all that has been read of the file was published, as
-// it is unless this mount has had the file open for writing at the same time.
-func (h *Handle) Pristine() bool {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	return !h.file.written
-}
-
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.
 func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
 	if err := h.err(); err != nil {
@@ -187,7 +181,8 @@ func (h *Handle) WritePart(ctx context.Context, part Part) error {
 	switch {
 	case h.draft == nil:
 		return syscall.EBADF
-	case part.Offset > math.MaxInt64-uint64(len(part.Data)):
+	case part.Offset > math.MaxInt64-uint64(len(part.Data)),
+		part.Append && h.LastAttr().Size > math.MaxInt64-uint64(len(part.Data)):
 		return syscall.EFBIG
 	case part.Mapped && h.file.hasStaleMapper():
 		return h.draft.abandon(errStaleMapping)

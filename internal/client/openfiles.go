@@ -38,6 +38,7 @@ func (o *openFiles) hold(c *Client, inode paddock.Inode) *file {
 }
 
 func (o *openFiles) release(f *file) {
+	f.client.noteClosed(f)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if f.uses--; f.uses == 0 {

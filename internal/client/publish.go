@@ -79,7 +79,7 @@ func (d *draft) awaitCut() error {
 		switch {
 		case done:
 			return nil
-		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0):
+		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0 && d.file.pageReads.Load() > 0):
 			if !open.isCutShort() {
 				returned = open
 			} else if err := d.dropCall(open); err != nil {
@@ -140,7 +140,7 @@ func (d *draft) publishCut() error {
 		return d.err
 	}
 	under.writer.Settle(request.Writes...)
-	f.learn(attr)
+	f.learnOwn(attr, request.Writes)
 	before := d.length
 	d.forget(len(request.Writes))
 	f.client.metrics.publishedBytes.Add(float64(before - d.length))

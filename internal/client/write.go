@@ -33,6 +33,8 @@ type Part struct {
 	Call *Call
 	// Mapped marks pages of a memory map. They belong to no call, and may come in the middle of one.
 	Mapped bool
+	// Cached marks a write(2) that the kernel has also put in its pages.
+	Cached bool
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -41,7 +43,7 @@ type Call struct {
 	Thread uint32
 	Serial uint64
 	// Returned reports whether the call is known to be over. It may be slow.
-	// awaited says that a read of the file is waiting for the call, which may in turn be waiting for the read.
+	// awaited says that a read of the file's pages is waiting for the call, which may in turn be waiting for the read.
 	Returned func(awaited bool) bool
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
@@ -62,10 +64,15 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	if err := d.dropPrivileges(ctx, &part); err != nil {
 		return err
 	}
-	if err := d.beginPart(&part); err != nil {
-		return err
+	for _, part := range d.file.unspoilt(part) {
+		if err := d.beginPart(&part); err != nil {
+			return err
+		}
+		if err := d.endPart(&part, d.copyIn(ctx, part)); err != nil {
+			return err
+		}
 	}
-	return d.endPart(&part, d.copyIn(ctx, part))
+	return nil
 }
 
 // endCallBefore ends the open call unless part may belong to it. It reports
@@ -155,6 +162,7 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
+	d.file.pages.wrote(part)
 	if !part.Mapped {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
 	}

@@ -35,11 +35,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
 	if f := fs.files.get(in.Fh()); f != nil {
-		answer.Attr, err = f.Attr(r.ctx)
+		answer.Attr, err = fs.statOpen(&r, f)
 		if err == nil {
 			err = f.MayRead(r.ctx, r.caller) // the read may find its pages, and ask us nothing more
 		}
-		fs.tell(&answer.Attr)
 	} else {
 		answer, err = fs.stat(&r)
 	}
@@ -59,6 +58,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 // The kernel also asks in order to check a permission, and for some calls it then holds a lock that the
 // wait may need (see visitors). Those calls show no size, so they get the one that is held back.
 func (fs *filesystem) stat(r *request) (client.Answer, error) {
+	// A publication gives the file new times. Git notes those that it sees between its last write and its close.
+	if fs.client.Writes(r.inode) && fs.sizes.of(r.inode).writer == r.thread() {
+		fs.client.Publish(r.ctx, r.inode)
+	}
 	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return answer, err
@@ -85,6 +88,23 @@ func (fs *filesystem) stat(r *request) (client.Answer, error) {
 	}
 }
 
+// statOpen is stat for a read of pages or a seek to the end. A seek holds the file's
+// lock, and a write may follow it, so an error is better than a size that is held back.
+func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
+	if f.direct {
+		attr, err = fs.client.GetAttr(r.ctx, r.inode)
+	} else {
+		attr, err = f.Attr(r.ctx)
+	}
+	if err != nil {
+		return attr, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, lockedPatience)
+	defer cancel()
+	return attr, fs.readySize(ctx, attr)
+}
+
+// readySize returns once the kernel holds neither a size nor pages that are older than the attributes.
 func (fs *filesystem) readySize(ctx context.Context, attr api.Attr) error {
 	if err := fs.awaitSize(ctx, attr); err != nil {
 		return err
@@ -103,6 +123,8 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
+	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode
+		return r.end(err)
 	}
 	var attr api.Attr
 	var err error

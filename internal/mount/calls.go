@@ -68,13 +68,13 @@ func (fs *filesystem) returned(writer proc.Thread, count uint64, short bool, sil
 
 // heldUpByRead reports whether the writer has sent its last part, and cannot return.
 // A direct write ends by dropping the cached pages that it covers, and for that it
-// sleeps until no READ has one locked. Waiting for us is a lighter kind of sleep.
+// sleeps until no READ has one locked. With a signal pending, waiting for us is as deep a sleep.
 func heldUpByRead(writer proc.Thread, short bool, silence time.Duration) bool {
-	return (short || silence > uncountedSilence) && writer.Uninterruptible()
+	return (short || silence > uncountedSilence) && writer.Uninterruptible() && !writer.AwaitsAnswer()
 }
 
 // A syncedCall finds the last part of a direct write that must be published before it returns, which
-// is too soon for the count to tell. Only pwritev2(2), aio and io_uring can ask for that, with RWF_DSYNC.
+// is too soon for the count to tell. That is an append with O_DSYNC, or any write with RWF_DSYNC.
 type syncedCall struct {
 	mu     sync.Mutex
 	thread proc.Thread

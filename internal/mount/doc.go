@@ -8,13 +8,13 @@
 //
 // The other files work around the kernel, which takes itself for the only one that changes
 // the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.
-// Pages are there for speed, and the rest so that programs get right answers.
 //
 // # A request does not say who wants it, or what for
 //
 // Package proc reads that in /proc, for these and for several below.
 //
 //	calls.go     where a write(2) ends, so that it is published whole
+//	appends.go   whether it is an append
 //	signals.go   whether an interrupt is meant to stop the caller
 //
 // # The kernel decides things from the names that it holds
@@ -27,7 +27,8 @@
 //
 // # The kernel keeps pages and sizes that another mount has made stale
 //
-//	pages.go     whether an open may keep the file's pages
+//	pages.go     only maps and splices use pages, and stale ones are dropped before anything is answered
+//	targets.go   a read into a memory map is not lost when that map's pages are dropped
 //	growth.go    a greater size is held back until no page is padded short of it
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours
 //	ends.go      a read of pages waits until the kernel knows where the file ends

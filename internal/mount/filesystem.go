@@ -3,6 +3,7 @@ package mount
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -31,14 +32,16 @@ type filesystem struct {
 	linked  linked
 
 	// What it believes of pages and sizes.
-	pages    *pages
 	growth   growth
 	sizes    *sizes
 	visitors visitors
 
 	mountpoint string // absolute, and through no symbolic link
+	number     uint64 // of its device
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
+	// stopping says that nothing more may be lent to the kernel, since nobody would recall it.
+	stopping atomic.Bool
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
@@ -51,14 +54,13 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		trails:        newTrails(),
 		retries:       newRetries(),
 		linked:        newLinked(),
-		pages:         newPages(),
 		sizes:         newSizes(),
 	}
 }
 
 // attach must be called before the first request is served. Number is the device that stat(2) shows.
 func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Config) {
-	fs.mountpoint = resolve(config.Mountpoint)
+	fs.mountpoint, fs.number = resolve(config.Mountpoint), number
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	fs.takers = newTakers(fs.mountpoint, number, fs.log)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
@@ -23,7 +24,8 @@ const (
 	// maxBackground bounds the kernel's read-ahead and write-back requests.
 	maxBackground = 64
 	// lingerFor is how long Run waits for the kernel to let go of a mount that it has detached.
-	lingerFor = time.Second
+	// A file that is still open would be answered from the kernel's attributes, so those must have lapsed by then.
+	lingerFor = cache.LongestLoan
 )
 
 // A Config says where to mount, and how.
@@ -57,6 +59,9 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return fmt.Errorf("looking at the new mount %s: %w", config.Mountpoint, errors.Join(err, Detach(config.Mountpoint)))
 	}
 	fs.attach(device, number, config)
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go fs.watch(watching)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
 	if config.Ready != nil {
@@ -67,6 +72,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return err
 	case <-ctx.Done():
 	}
+	fs.stopping.Store(true)
 	c.NoteReturnedCalls()
 	// After "umount -l" the place may be another mount's. If that went, writes to it would land on the local disk.
 	if there, _, unknown := proc.Identify(config.Mountpoint); unknown == nil && there == number {
@@ -91,9 +97,10 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 		MaxBackground:      maxBackground,
 		EnableLocks:        true,
 		DisableReadDirPlus: true,
+		// CAP_ATOMIC_O_TRUNC is left out: the kernel holds back the pages of memory maps only for a truncation of its own.
 		// The servers clear setuid bits, which spares each write a request for security.capability.
 		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2 |
-			fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		Logger: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		Debug:  log.Enabled(context.Background(), LevelTrace),
 		PanicHandler: func(cause any) fuse.Status {

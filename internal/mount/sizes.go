@@ -148,12 +148,12 @@ func (s *sizes) of(inode paddock.Inode) (told toldSize) {
 	return told
 }
 
-// tell readies attributes for a reply, and reports whether it had to hold their size back.
+// tell readies attributes for a reply, and reports whether the kernel is left with an older size or older pages.
 func (fs *filesystem) tell(attr *api.Attr) (heldBack bool) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
 		return false
 	}
-	heldBack = fs.holdBackSize(attr) != nil
+	heldBack = fs.holdBackSize(attr) != nil || fs.hasStalePages(attr.Inode)
 	fs.sizes.told(attr)
 	return heldBack
 }

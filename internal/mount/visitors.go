@@ -64,6 +64,8 @@ func (fs *filesystem) statVisited(v visit, out *fuse.Attr) fuse.Status {
 
 // reopen gives the kernel the handle's attributes, and returns once it has dropped the file's pages.
 func (fs *filesystem) reopen(handle *client.Handle) {
+	loaded := handle.Pages().Loaded
+	defer handle.PagesDropped(loaded)
 	err := fs.visit(func() (api.Attr, error) { return handle.LastAttr(), nil }, func(path string) error {
 		fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err != nil {
@@ -72,8 +74,8 @@ func (fs *filesystem) reopen(handle *client.Handle) {
 		return unix.Close(fd)
 	})
 	if err != nil {
-		fs.log.Warn("a file's pages could not be dropped", "inode", handle.Inode(), "error", err)
-		fs.device.ForgetAttributes(uint64(handle.Inode())) // the next read drops them
+		fs.log.Warn("a file could not be opened through the mount point", "inode", handle.Inode(), "error", err)
+		fs.device.DropPages(uint64(handle.Inode()))
 	}
 }
 

@@ -65,6 +65,7 @@ func (t Thread) IsIn(number int) bool {
 
 // Calls that amd64 still has, and newer architectures only in their *at forms.
 const (
+	sysOpen      = 2
 	sysRename    = 82
 	sysLink      = 86
 	sysUtime     = 132
@@ -79,6 +80,8 @@ func (c Call) modern() Call {
 	case c.Number == unix.SYS_RENAMEAT:
 		return Call{unix.SYS_RENAMEAT2, [6]uint64{a[0], a[1], a[2], a[3]}}
 	case runtime.GOARCH != "amd64":
+	case c.Number == sysOpen:
+		return Call{unix.SYS_OPENAT, [6]uint64{cwd, a[0], a[1], a[2]}}
 	case c.Number == sysRename:
 		return Call{unix.SYS_RENAMEAT2, [6]uint64{cwd, a[0], cwd, a[1]}}
 	case c.Number == sysLink:
@@ -102,7 +105,16 @@ func (c Call) IsWrite() bool {
 		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_IO_SUBMIT}, c.Number)
 }
 
-// A VectoredWrite is a pwritev2(2) that a thread waits in.
+// WriteFlags returns the flags of a pwritev2(2), and 0 for any other call.
+func (c Call) WriteFlags() uint64 {
+	const sysPwritev2i386 = 379 // which no call of amd64 has
+	if c.Number == unix.SYS_PWRITEV2 || runtime.GOARCH == "amd64" && c.Number == sysPwritev2i386 {
+		return c.Args[5]
+	}
+	return 0
+}
+
+// A VectoredWrite is a write(2), or one of its positional and vectored forms, that a thread waits in.
 type VectoredWrite struct {
 	thread  Thread
 	buffers []struct{ Address, Length uint64 }
@@ -112,7 +124,11 @@ type VectoredWrite struct {
 func (t Thread) VectoredWrite() VectoredWrite {
 	const maxBuffers = 1024 // the kernel's own limit
 	call, _ := t.AwaitBlocked()
-	if call.Number != unix.SYS_PWRITEV2 {
+	switch call.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return VectoredWrite{t, []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}}
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+	default:
 		return VectoredWrite{}
 	}
 	buffers := make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))

@@ -66,6 +66,12 @@ func (t Thread) Uninterruptible() bool {
 	return strings.HasPrefix(field(t.read("status"), "State"), "D")
 }
 
+// AwaitsAnswer reports whether the thread is seen to sleep until a FUSE request of its own is answered.
+func (t Thread) AwaitsAnswer() bool {
+	where := string(t.read("wchan"))
+	return strings.HasPrefix(where, "request_wait_answer") || where == "0" && !t.Uninterruptible() // it has just been answered
+}
+
 func signalSet(signals ...unix.Signal) (set uint64) {
 	for _, signal := range signals {
 		set |= 1 << (signal - 1)
