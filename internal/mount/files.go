@@ -148,6 +148,10 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	if sync {
 		part.Call = nil
 	}
+	// After a forced unmount the caller has moved on, so what /proc has just shown may be of its next call.
+	if !part.Mapped && fs.device.Severed() {
+		return 0, r.endChange(syscall.ENOTCONN)
+	}
 	err := f.WritePart(r.ctx, part)
 	if err == nil && !part.Mapped {
 		fs.extended(r.inode, in.Offset+uint64(len(data)), f.direct)
