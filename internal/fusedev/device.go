@@ -30,9 +30,13 @@ import (
 const (
 	opLookup      = 1
 	opGetAttr     = 3
+	opReadLink    = 5
+	opOpen        = 14
 	opRead        = 15
 	opGetXattr    = 22
 	opListXattr   = 23
+	opFlush       = 25
+	opOpenDir     = 27
 	opReadDir     = 28
 	opIoctl       = 39
 	opReadDirPlus = 44
@@ -67,15 +71,15 @@ type Device struct {
 	idle    atomic.Int32
 	workers sync.WaitGroup
 
-	calls, reads, uncounted tally // see Drain
-	draining                atomic.Pointer[progress]
+	inHand   inHand
+	draining atomic.Pointer[drain] // nil unless Drain is running
 }
 
 // A request is a frame from the kernel.
 type request struct {
 	frame    []byte
 	borrowed *large // what frame lies in, if it is large
-	round    uint64 // of its tally, when it was read
+	serial   uint64 // its number in inHand
 }
 
 func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
@@ -166,7 +170,7 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 
 // dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
 func (d *Device) dispatch(r request) {
-	r.round = d.tallyOf(r).begin()
+	r.serial = d.inHand.add(r.header())
 	select {
 	case d.work <- r:
 	default:
@@ -178,9 +182,8 @@ func (d *Device) dispatch(r request) {
 func (d *Device) answerFrom(r request) {
 	scratch := make([]byte, smallBytes)
 	for more := true; more; {
-		tally := d.tallyOf(r)
 		d.answer(r, scratch)
-		tally.end(r.round)
+		d.inHand.remove(r.serial)
 		if more = d.idle.Add(1) <= maxIdleWorkers; more {
 			r, more = <-d.work
 		}
@@ -213,8 +216,8 @@ func (d *Device) answer(r request, reply []byte) {
 	if n == 0 {
 		return // it wants no reply
 	}
-	if p := d.draining.Load(); p != nil && (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status == -int32(syscall.EROFS) {
-		p.noteRefusal(r.header().Pid)
+	if dr := d.draining.Load(); dr != nil {
+		dr.note(r.header(), syscall.Errno(-(*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status))
 	}
 	// This fails only if the request was withdrawn or the mount is gone.
 	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })

@@ -3,151 +3,173 @@ package fusedev
 import (
 	"context"
 	"sync"
+	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
-	drainPause = 2 * time.Millisecond
-	// Drain ends after drainRounds, or after idleRounds that found the mount idle.
-	drainRounds = 1024
-	idleRounds  = 256
-	// A refusal earns roundsPerRefusal more, which is more than one call needs while it holds its directory.
-	// That is granted maxRefusals times, so that a storm of new calls cannot keep a mount out for ever.
-	roundsPerRefusal = 8
-	maxRefusals      = 4096
-	// Reads count only in the first rounds, or a stream would make each round slow.
-	// The only read that a change waits for is that of the page which has its arguments.
-	roundsWithReads = 16
+	roundPause = 2 * time.Millisecond
+	// Paths have been walked after walkRounds, or after idleRounds in which nobody was walking.
+	walkRounds = 512
+	idleRounds = 256
+	// What is left of a path behind a queue gets fewer. A program with many threads makes it seem that there is one queue after another.
+	laterWalkRounds = 64
+	// One round in wholeRoundEvery waits for every request, since any may hold a lock that a walker needs.
+	wholeRoundEvery = 64
+	// quietRounds is more than one call needs from getting its directory's lock to being refused.
+	quietRounds = 12
+	// After maxRefusals they are no longer taken for a queue, so that a storm of new calls cannot keep a mount out for ever.
+	maxRefusals = 4096
 )
 
-// A tally counts the requests that have been read and not answered.
-type tally struct {
-	mu    sync.Mutex
-	round uint64
-	// current were read in this round, and earlier before it.
-	current, earlier int
-	answered         uint64
-}
-
-func (t *tally) begin() (round uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.current++
-	return t.round
-}
-
-func (t *tally) end(round uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.answered++
-	if round == t.round {
-		t.current--
-	} else {
-		t.earlier--
-	}
-}
-
-func (t *tally) nextRound() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.round++
-	t.current, t.earlier = 0, t.earlier+t.current
-}
-
-func (t *tally) read() (current, earlier int, answered uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.current, t.earlier, t.answered
-}
-
-// tallyOf returns where a request is counted. Whoever asks for a drain does so with a GETXATTR, which no change waits for.
-func (d *Device) tallyOf(r request) *tally {
-	switch r.header().Opcode {
-	case opRead:
-		return &d.reads
-	case opGetXattr:
-		return &d.uncounted
-	}
-	return &d.calls
-}
-
-// Drain returns once the system calls that were under way on the mount have ended. Only one may run at a time.
+// Drain returns once the system calls that were under way on the mount have ended, provided that
+// every change is being refused with EROFS. Only one may run at a time.
 //
 // A system call is a chain of requests, and nothing marks its first or its last. It may not have made any
-// yet, if it waits in the kernel for a lock whose holder waits for us. But whatever it waits for, it gets a step
-// further whenever we answer all that we have been asked, and leave the callers a moment to ask again.
-// That is a round, and a thousand of them see the longest path walked. A queue for one directory may take
-// longer, but it shows: one caller after another is refused with EROFS, and each earns the rest more rounds.
-// While nobody waits for us at all, the calls need only a processor, so fewer will do.
+// yet, if it waits in the kernel for a lock whose holder waits for us. But it gets a step further whenever
+// we answer what we have been asked, and leave the callers a moment to ask again. That is a round.
+// Drain counts rounds and not time, so it holds however slow the servers are, and if this process is paused.
 //
-// It counts rounds and not time, so it holds however slow the servers are, and if this process is paused.
-// It would miss a caller that got no processor at all, between two requests, in half a second of idleness.
-func (d *Device) Drain(ctx context.Context) error {
-	p := &progress{refused: map[uint32]bool{}}
-	d.draining.Store(p)
+//  1. Enough rounds pass for the longest path to be walked. They wait only for steps along a path, and not
+//     for those of a thread that is known to have ended a call. Otherwise a busy mount would take minutes.
+//  2. Calls may now be queued for their directory. That shows, as one new caller after another is refused.
+//     Rounds go on until that has stopped. If there was a queue, some may have been walking behind it, so it starts again.
+//
+// It would miss a caller that got no processor at all, between two requests, for half a second.
+func (d *Device) Drain(ctx context.Context, isDir func(node uint64) bool) error {
+	dr := &drain{isDir: isDir, ended: map[uint32]bool{}, refused: map[uint32]bool{}}
+	d.draining.Store(dr)
 	defer d.draining.Store(nil)
-	for rounds := 0; ; rounds++ {
-		tallies := []*tally{&d.calls}
-		if rounds < roundsWithReads {
-			tallies = append(tallies, &d.reads)
-		}
-		idle, err := d.awaitRound(ctx, tallies)
-		if err != nil || p.endRound(idle) {
+	return dr.run(func(counts func(*fuse.InHeader) bool) (bool, error) { return d.awaitRound(ctx, counts) })
+}
+
+// A round waits for the answers to the requests that count, and reports whether it found a moment with none.
+type round func(counts func(*fuse.InHeader) bool) (idle bool, err error)
+
+type drain struct {
+	isDir func(node uint64) bool
+
+	mu sync.Mutex
+	// The old call of these threads has certainly ended. Neither has 0, which is any caller that the mount cannot see.
+	ended, refused map[uint32]bool
+	refusals       int // of callers that had not been refused before
+}
+
+func (dr *drain) run(await round) error {
+	for rounds := walkRounds; ; rounds = laterWalkRounds {
+		if err := dr.awaitWalks(await, rounds); err != nil {
 			return err
 		}
-	}
-}
-
-// A progress is how far a drain has come.
-type progress struct {
-	mu                       sync.Mutex
-	rounds, idle, extensions int
-	// refused has the threads whose old call has certainly ended.
-	refused map[uint32]bool
-	queue   bool // this round has refused another
-}
-
-// noteRefusal takes each caller that the mount cannot see, whose thread is 0, for a new one.
-func (p *progress) noteRefusal(thread uint32) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.refused[thread] {
-		p.refused[thread], p.queue = thread != 0, true
-	}
-}
-
-func (p *progress) endRound(idle bool) (drained bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.rounds++
-	if idle {
-		p.idle++
-	}
-	if p.queue && p.extensions < maxRefusals {
-		p.extensions++
-	}
-	p.queue = false
-	return p.idle >= idleRounds || p.rounds >= drainRounds+p.extensions*roundsPerRefusal
-}
-
-// awaitRound waits for the answers to the requests that are in hand, or that the kernel has in its queue.
-func (d *Device) awaitRound(ctx context.Context, tallies []*tally) (idle bool, err error) {
-	for _, t := range tallies {
-		t.nextRound()
-	}
-	_, _, before := d.calls.read()
-	for wait.For(ctx, drainPause) {
-		idle, over := !d.queued(), true
-		for _, t := range tallies {
-			current, earlier, _ := t.read()
-			idle, over = idle && current+earlier == 0, over && earlier == 0
+		before := dr.newRefusals()
+		for quiet, last := 0, before; quiet < quietRounds; quiet++ {
+			if _, err := await(mayHoldUp); err != nil {
+				return err
+			}
+			if now := dr.newRefusals(); now != last {
+				quiet, last = -1, now
+			}
 		}
-		if _, _, answered := d.calls.read(); idle || over && answered != before {
-			return idle, nil
+		if dr.newRefusals() == before {
+			return nil
+		}
+	}
+}
+
+func (dr *drain) awaitWalks(await round, most int) error {
+	for rounds, idles := 0, 0; rounds < most && idles < idleRounds; rounds++ {
+		counts := dr.isWalking
+		if rounds%wholeRoundEvery == 0 {
+			counts = mayHoldUp
+		}
+		idle, err := await(counts)
+		if err != nil {
+			return err
+		}
+		if idle {
+			idles++
+		}
+	}
+	return nil
+}
+
+// mayHoldUp leaves out only GETXATTR, which holds no lock, and is how a drain is asked for.
+func mayHoldUp(h *fuse.InHeader) bool { return h.Opcode != opGetXattr }
+
+func (dr *drain) isWalking(h *fuse.InHeader) bool {
+	step := h.Opcode == opLookup || h.Opcode == opReadLink || h.Opcode == opGetAttr && dr.isDir(h.NodeId)
+	dr.mu.Lock()
+	defer dr.mu.Unlock()
+	return step && !dr.ended[h.Pid]
+}
+
+// note is told of every answer.
+func (dr *drain) note(h *fuse.InHeader, errno syscall.Errno) {
+	dr.mu.Lock()
+	defer dr.mu.Unlock()
+	if errno == syscall.EROFS && !dr.refused[h.Pid] {
+		dr.refused[h.Pid], dr.refusals = h.Pid != 0, min(dr.refusals+1, maxRefusals)
+	}
+	if last := h.Opcode == opOpen || h.Opcode == opOpenDir || h.Opcode == opFlush; last || errno == syscall.EROFS {
+		// ESTALE has the kernel start the same call again.
+		dr.ended[h.Pid] = dr.ended[h.Pid] || h.Pid != 0 && errno != syscall.ESTALE
+	}
+}
+
+func (dr *drain) newRefusals() int {
+	dr.mu.Lock()
+	defer dr.mu.Unlock()
+	return dr.refusals
+}
+
+// inHand has the requests that have been read and not answered, numbered in the order of reading.
+type inHand struct {
+	mu       sync.Mutex
+	last     uint64
+	requests map[uint64]fuse.InHeader
+}
+
+func (in *inHand) add(h *fuse.InHeader) (serial uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.requests == nil {
+		in.requests = map[uint64]fuse.InHeader{}
+	}
+	in.last++
+	in.requests[in.last] = *h
+	return in.last
+}
+
+func (in *inHand) remove(serial uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	delete(in.requests, serial)
+}
+
+// oldest returns the first request that counts, or 0, and the last that was read.
+func (in *inHand) oldest(counts func(*fuse.InHeader) bool) (oldest, last uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for serial, h := range in.requests {
+		if (oldest == 0 || serial < oldest) && counts(&h) {
+			oldest = serial
+		}
+	}
+	return oldest, in.last
+}
+
+// awaitRound is a round. One in which we have not even read from the kernel's queue is not over.
+func (d *Device) awaitRound(ctx context.Context, counts func(*fuse.InHeader) bool) (idle bool, err error) {
+	_, upTo := d.inHand.oldest(counts)
+	for wait.For(ctx, roundPause) {
+		queued := d.queued()
+		oldest, last := d.inHand.oldest(counts)
+		if (oldest == 0 || oldest > upTo) && (!queued || last > upTo) {
+			return oldest == 0 && !queued, nil
 		}
 	}
 	return false, ctx.Err()

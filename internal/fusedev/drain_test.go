@@ -1,30 +1,70 @@
 package fusedev
 
-import "testing"
+import (
+	"syscall"
+	"testing"
 
-// roundsToDrain plays a mount that is never idle, and whose every fifth round refuses the thread that next gives, if any.
-func roundsToDrain(next func(call uint32) (thread uint32, any bool)) (rounds int) {
-	p := &progress{refused: map[uint32]bool{}}
-	for rounds = 1; !p.endRound(false); rounds++ {
-		if thread, any := next(uint32(rounds / 5)); any && rounds%5 == 0 {
-			p.noteRefusal(thread)
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// play drains a mount that always has the request in hand. Before each round, step may note answers.
+// It returns how many rounds there were, and how many of them waited for that request.
+func play(inHand fuse.InHeader, step func(dr *drain, round int)) (rounds, waited int) {
+	dr := &drain{isDir: func(node uint64) bool { return node == fuse.FUSE_ROOT_ID }, ended: map[uint32]bool{}, refused: map[uint32]bool{}}
+	dr.run(func(counts func(*fuse.InHeader) bool) (idle bool, err error) {
+		step(dr, rounds)
+		rounds++
+		if !counts(&inHand) {
+			return true, nil
 		}
-	}
-	return rounds
+		waited++
+		return false, nil
+	})
+	return rounds, waited
+}
+
+func from(thread int, opcode uint32) fuse.InHeader {
+	return fuse.InHeader{Opcode: opcode, Caller: fuse.Caller{Pid: uint32(thread)}}
 }
 
 func TestADrainOutlastsALongQueueForOneDirectory(t *testing.T) {
-	const queued = 4000
-	seen := roundsToDrain(func(call uint32) (uint32, bool) { return call, call <= queued })
-	unseen := roundsToDrain(func(call uint32) (uint32, bool) { return 0, call <= queued })
-	if min(seen, unseen) <= 5*queued {
-		t.Errorf("it ended after %d rounds, or %d if the callers cannot be seen; the queue takes %d", seen, unseen, 5*queued)
+	const queued, roundsEach = 4000, 5
+	for _, seen := range []int{0, 1} {
+		rounds, _ := play(from(0, opLookup), func(dr *drain, round int) {
+			if round%roundsEach == 0 && round <= queued*roundsEach {
+				dr.note(new(from(seen*round, 0)), syscall.EROFS)
+			}
+		})
+		if rounds <= queued*roundsEach {
+			t.Errorf("it ended after %d rounds, and the queue takes %d", rounds, queued*roundsEach)
+		}
 	}
 }
 
 func TestCallersThatKeepTryingDoNotKeepAMountOut(t *testing.T) {
-	if rounds := roundsToDrain(func(call uint32) (uint32, bool) { return 1 + call%8, true }); rounds > 2*drainRounds {
+	rounds, _ := play(from(0, opLookup), func(dr *drain, round int) { dr.note(new(from(1+round%8, 0)), syscall.EROFS) })
+	if rounds > 2*walkRounds {
 		t.Errorf("eight threads made it take %d rounds", rounds)
 	}
-	roundsToDrain(func(uint32) (uint32, bool) { return 0, true }) // it must end
+	play(from(0, opLookup), func(dr *drain, _ int) { dr.note(new(from(0, 0)), syscall.EROFS) }) // it must end
+}
+
+func TestADrainSeldomWaitsForWhatIsNoPartOfAnOldCall(t *testing.T) {
+	const opener, walker = 1, 2
+	for request, isOld := range map[fuse.InHeader]bool{
+		from(walker, opLookup):  true,
+		from(0, opLookup):       true,
+		from(opener, opLookup):  false,
+		from(walker, opRead):    false,
+		from(walker, opGetAttr): false, // of a file, which may wait a second for its size
+	} {
+		_, waited := play(request, func(dr *drain, _ int) {
+			dr.note(new(from(opener, opOpen)), 0)
+			dr.note(new(from(walker, opOpen)), syscall.ESTALE)
+			dr.note(new(from(0, opOpen)), 0)
+		})
+		if isOld && waited < walkRounds || !isOld && (waited < quietRounds || waited > 2*quietRounds) {
+			t.Errorf("%d rounds waited for operation %d of thread %d", waited, request.Opcode, request.Pid)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -65,7 +66,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	fs.takers = newTakers(fs.mountpoint, number, fs.log)
 	fs.client.SetTakers(fs.takers)
-	fs.client.OnRejoin(device.Drain)
+	fs.client.OnRejoin(func(ctx context.Context) error { return device.Drain(ctx, isDir) })
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })
 }
 
