@@ -130,8 +130,7 @@ func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) err
 	if err != nil {
 		return err
 	}
-	if errors.Join(checkRanges(fetched.Ranges), checkRanges(fetched.Unreadable)) != nil || TotalLength(fetched.Ranges) != uint64(len(fetched.Data)) ||
-		!slices.Equal(fetched.Sums, schema.Sums(fetched.Data)) {
+	if !fetched.intact() {
 		return fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
 	for _, r := range fetched.Unreadable {
@@ -142,6 +141,11 @@ func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) err
 	}
 	s.metrics.mergedBytes.Add(float64(len(fetched.Data)))
 	return s.volume.restore(from.arena, from.version, fetched.Ranges, fetched.Data)
+}
+
+func (f *FetchReply) intact() bool {
+	return errors.Join(checkRanges(f.Ranges), checkRanges(f.Unreadable)) == nil &&
+		TotalLength(f.Ranges) == uint64(len(f.Data)) && slices.Equal(f.Sums, schema.Sums(f.Data))
 }
 
 func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, error) {

@@ -203,7 +203,7 @@ func (s *server) read(_ context.Context, request *ReadRequest) (*ReadReply, erro
 
 func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
 	if err := s.volume.measureFree(); err != nil {
-		return nil, err
+		return nil, s.volume.fail(err) // this is how an idle server learns that its file is gone
 	}
 	d := s.volume.describe()
 	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
