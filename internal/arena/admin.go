@@ -34,27 +34,30 @@ func (t *term) sumSpace(fleet []member) *api.SpaceReply {
 
 // status probes afresh, so that a server which has just restarted is never shown as whole.
 func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
+	impatient := time.After(answerTimeout)
 	t.probeAll(ctx)
 	if err := t.reload(ctx); err != nil {
 		return nil, err
 	}
+	scanned := t.healer.awaitFirstScan(impatient)
 	fleet := t.fleet()
 	space := t.sumSpace(fleet)
 	status := &Status{Copies: t.Copies, UsedBytes: space.UsedBytes, CapacityBytes: space.CapacityBytes}
 	for _, m := range fleet {
+		m.doubted = m.doubted || !scanned
 		status.Servers = append(status.Servers, m.status())
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	status.AtRiskArenas, status.HealedArenas, status.PendingArenas = t.healer.atRisk, t.healer.healed, t.healer.pending
-	status.HeldUp = t.healer.heldUp
+	status.HeldUp, status.UnsoundArenas = t.healer.heldUp, t.healer.unsound
 	return status, nil
 }
 
 func (m member) status() ServerStatus {
 	s := ServerStatus{
 		Name: m.name, Addr: m.record.Addr, Domain: m.record.Domain, State: m.record.State.String(), Up: m.up,
-		CatchingUp: m.catchingUp(), Drained: m.record.State != schema.Active && m.empty,
+		CatchingUp: m.catchingUp(), Drained: m.drained(),
 		UsedBytes: m.said.UsedBytes, CapacityBytes: m.capacity(), Tenures: m.said.Tenures,
 	}
 	if !m.up {

@@ -76,7 +76,7 @@ func (t *term) reload(ctx context.Context) error {
 			t.spawn(func() { t.probeLoop(name, m.probeWanted) })
 		}
 		if record.Orders != m.record.Orders {
-			m.empty = false
+			m.empty, m.tidied = false, false
 			t.healer.restart()
 		}
 		wasBehind := m.behind()
@@ -166,6 +166,9 @@ func (t *term) notice(before member, m *member, whyDown error) {
 	if m.up != before.up || first {
 		m.empty, m.turns = false, m.turns+1
 		t.healer.wanted.Ring()
+	}
+	if m.said.Boot != before.said.Boot {
+		m.tidied, m.firstToken = false, 0
 	}
 	if m.lost() != before.lost() || m.said.Boot != before.said.Boot {
 		t.healer.restart()

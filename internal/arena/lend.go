@@ -79,6 +79,11 @@ func (t *term) open(ctx context.Context, o *order) error {
 	opening, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	return errors.Join(inParallel(o.site.servers, func(_ int, server member) error {
+		t.change(server.name, func(m *member) {
+			if m.firstToken == 0 && m.said.Boot == server.said.Boot {
+				m.firstToken = o.token
+			}
+		})
 		_, err := block.Open.Call(opening, t.client(server), &block.OpenRequest{
 			Boot: server.said.Boot, Arena: o.tenure.Arena, Token: o.token, Holder: wire.PeerOf(ctx).Name, Start: o.tenure.Start,
 		})

@@ -13,8 +13,6 @@ package arena
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -46,24 +44,6 @@ const (
 // Holders refuses a caller whose credential did not take the epoch.
 type Holders interface {
 	Check(context.Context, paddock.Epoch) error
-}
-
-// These are how Pieces says what a check has to wait for.
-var (
-	ErrUnsealed        = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
-	ErrSilentPartition = fmt.Errorf("a check needs every partition: %w", paddock.ErrUnavailable)
-)
-
-// Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
-type Pieces interface {
-	// Published reports whether some file has these bytes of an arena, with these checksums.
-	Published(ctx context.Context, part schema.Piece) (bool, error)
-
-	// Rescue mends the pieces on the servers at some addresses from the copy at another.
-	// It fails if that copy may yet be needed for a piece that is not published.
-	Rescue(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string, from string) error
-	// Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
-	Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error
 }
 
 // Config is what a Manager needs.
@@ -148,7 +128,7 @@ type term struct {
 func (m *Manager) lead(ctx context.Context) {
 	t := &term{
 		Manager: m, ctx: ctx, orders: make(chan *order), reloading: make(chan struct{}, 1),
-		healer:  healer{wanted: wait.NewBell()},
+		healer:  healer{wanted: wait.NewBell(), scanned: make(chan struct{})},
 		random:  rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members: map[string]*member{}, settling: map[paddock.Epoch]bool{},
 	}

@@ -36,6 +36,8 @@ type Status struct {
 	PendingArenas int `json:"pending_arenas"`
 	// HeldUp says why the last try at healing left something undone.
 	HeldUp string `json:"held_up,omitempty"`
+	// UnsoundArenas are those of the pending that have a piece with no sound copy. Waiting does nothing for them.
+	UnsoundArenas int `json:"unsound_arenas,omitempty"`
 }
 
 // A ServerStatus describes one block server.
@@ -49,7 +51,7 @@ type ServerStatus struct {
 	DownFor time.Duration `json:"down_for_ns"`
 	// CatchingUp says that it may lack something that it should hold, if only its share of the data.
 	CatchingUp bool `json:"catching_up"`
-	// Drained says that it is not active, and that no arena lists it.
+	// Drained says that it is not active, that no arena lists it, and that its copies have been checked and dropped.
 	Drained       bool   `json:"drained"`
 	UsedBytes     uint64 `json:"used_bytes"`
 	CapacityBytes uint64 `json:"capacity_bytes"`

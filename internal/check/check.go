@@ -14,7 +14,7 @@
 // three: Fsck, which is alone and may repair anything; ScrubOnce; and the scrubber,
 // which goes slowly, remembers where it was, and like ScrubOnce mends only what is safe.
 //
-// The healer, too, needs the files' checksums before it gives up a copy. A Rescuer checks for it (rescue.go, prove.go).
+// The healer, too, needs the files' checksums before it calls a copy whole or gives one up. A Rescuer checks for it (rescue.go, prove.go).
 package check
 
 import (

@@ -135,6 +135,7 @@ func (w *Writer) sealTenures() {
 		select {
 		case <-w.maySeal:
 		case wanted = <-w.lease.SealRequests():
+			sealed = min(sealed, wanted-1) // servers that were restored from a backup may have forgotten a seal
 		case <-aging.C:
 		case <-w.ctx.Done():
 			return

@@ -190,11 +190,17 @@ type Arena struct {
 	Sealed uint64
 	// Version starts at 1, and rises whenever Copies changes.
 	Version uint64
-	// Leaving, if set, is the one of Copies that will go once the last of them has been filled.
+	// Leaving, if set, is the one of Copies that will go once the last of them has been filled. It may be NoServer.
 	Leaving string
-	// Missed names the servers that were lost when a copy was filled, and may still have the only sound copy of a piece.
+	// Missed names the servers that were lost when a copy was filled, or have been taken off Copies, and may still have the only sound copy of a piece.
 	Missed []string
+	// Unproved names those of Copies that are new and have yet to be checked against the files' checksums,
+	// or whose last check did not hold. It is the eighth field, which a release that knows seven ignores and drops.
+	Unproved []string
 }
+
+// NoServer is what an arena has for Leaving while it is given one more copy.
+const NoServer = "(no server)"
 
 // A Tenure is an epoch's right to append to an arena, from Start, under the token in its key.
 type Tenure struct {

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o = msgp.AppendString(o, z.Copies[za0001])
@@ -36,6 +36,10 @@ func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missed)))
 	for za0002 := range z.Missed {
 		o = msgp.AppendString(o, z.Missed[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unproved)))
+	for za0003 := range z.Unproved {
+		o = msgp.AppendString(o, z.Unproved[za0003])
 	}
 	return
 }
@@ -139,6 +143,31 @@ func (z *Arena) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unproved")
+			return
+		}
+		if zb0004 > z0b4f9ce8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unproved) >= int(zb0004) {
+			z.Unproved = (z.Unproved)[:zb0004]
+		} else {
+			z.Unproved = make([]string, zb0004)
+		}
+		for za0003 := range z.Unproved {
+			z.Unproved[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unproved", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -160,6 +189,10 @@ func (z *Arena) Msgsize() (s int) {
 	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Leaving) + msgp.ArrayHeaderSize
 	for za0002 := range z.Missed {
 		s += msgp.StringPrefixSize + len(z.Missed[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Unproved {
+		s += msgp.StringPrefixSize + len(z.Unproved[za0003])
 	}
 	return
 }
