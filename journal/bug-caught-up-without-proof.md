@@ -17,11 +17,13 @@ Catching up compared ranges, and never bytes, and asked the peers what should be
 ## Fix
 
 A restarted server's arenas are proved before it has caught up: all listed copies are checked against the files' checksums, and mended from each other (`arena/proof.go`).
-If a piece is sound nowhere, the arena's record says so, and its servers stay in `catching_up` until it is found or given up. We looked for a way to skip the
+If a piece is sound nowhere, the arena's record says so, and its servers stay in `catching_up` until it is found or given up. A proof may need a seal, so a writer now seals again when it is
+asked repeatedly, as it is by servers that were restored from a backup. We looked for a way to skip the
 reading after a plain restart, and found none: nothing on a device shows that it is not a partial copy.
 
 ## Test
 
+`TestServerThatHasDiscardedWhatAFileOwnsIsNotCalledCaughtUp`, `TestWriterSealsAgainWhatARestoreHasForgotten`,
 `TestServerHasNotCaughtUpUntilItsBytesAreRight`, `TestTwoEmptyDisksDoNotCatchUpFromEachOther` and `TestOnlyCopyThatReturnsEmptyIsNotCalledCaughtUpUntilItsFilesAreGivenUp` in `internal/sim/proof_test.go`.
 
 ## Cost

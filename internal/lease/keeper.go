@@ -85,7 +85,7 @@ func (k *Keeper) Lead(ctx context.Context) {
 	t.run()
 }
 
-// AskToSeal puts a request in the epoch's next renewals. A new leader forgets it, so ask for as long as it matters.
+// AskToSeal puts a request in the epoch's next renewal. It may be lost, so ask for as long as it matters.
 func (k *Keeper) AskToSeal(e paddock.Epoch, through paddock.Token) {
 	t := k.term.Load()
 	if t == nil {

@@ -156,7 +156,7 @@ func (l *Lease) Now() time.Time {
 // Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
 func (l *Lease) Context() context.Context { return l.ctx }
 
-// SealRequests gives the token up to which the servers want this epoch's tenures sealed. Each renewal repeats it.
+// SealRequests gives the token up to which the servers want this epoch's tenures sealed. They repeat it for as long as they need it.
 func (l *Lease) SealRequests() <-chan paddock.Token { return l.seals }
 
 // keepAlive renews the lease. A reply with a new roll means that deleted space is

@@ -176,7 +176,9 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	if tenant.roll <= request.Roll && request.Roll <= t.roll {
 		tenant.roll, tenant.open = request.Roll, request.Open
 	}
-	return &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending}, nil
+	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending}
+	tenant.sealThrough = 0
+	return reply, nil
 }
 
 // await waits for done, as long as both the caller and the term last.
