@@ -23,4 +23,4 @@ There is one proof for all of these. It needs every listed copy to answer and to
 
 ## Cost
 
-The proof of a rebuild reads every copy, where it read one. That of a move reads one batch at a time, where it read 32.
+The proof of a rebuild reads every copy, where it read one.

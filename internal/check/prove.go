@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
@@ -12,7 +15,10 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-// Prove implements arena.Pieces. It reads one batch at a time, because mounts are using the same disks.
+// batchesAtOnce is how many a proof reads. It is few, because mounts are using the same disks.
+const batchesAtOnce = 4
+
+// Prove implements arena.Pieces.
 func (r *Rescuer) Prove(ctx context.Context, proof arena.Proof) error {
 	// A proof that fails is tried again every few seconds until an operator acts, so it begins where it failed.
 	if k, failed := r.unsound.Get(proof.Arena); failed && proof.Retry {
@@ -26,20 +32,9 @@ func (r *Rescuer) Prove(ctx context.Context, proof arena.Proof) error {
 	if unsealed != nil && !errors.Is(unsealed, arena.ErrUnsealed) {
 		return unsealed
 	}
-	batches, err := r.ownersIn(ctx, proof.Arena)
-	if err != nil {
-		return err
-	}
-	var published []block.Range
-	var unsound error
-	for _, owners := range batches {
-		ranges, err := r.provePieces(ctx, proof, owners)
-		if errors.Is(err, arena.ErrUnmendable) {
-			unsound = err
-		} else if err != nil {
-			return err
-		}
-		published = append(published, ranges...)
+	published, unsound := r.provePublished(ctx, proof)
+	if unsound != nil && !errors.Is(unsound, arena.ErrUnmendable) {
+		return unsound
 	}
 	unpublished := reclaim.Without(written, reclaim.Joined(published))
 	if unsealed != nil || proof.Away && len(unpublished) > 0 {
@@ -49,6 +44,37 @@ func (r *Rescuer) Prove(ctx context.Context, proof arena.Proof) error {
 		return err
 	}
 	return unsound
+}
+
+// provePublished is provePieces for the whole arena.
+func (r *Rescuer) provePublished(ctx context.Context, proof arena.Proof) (published []block.Range, unsound error) {
+	batches, err := r.ownersIn(ctx, proof.Arena)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if proof.Stray != "" {
+		group.SetLimit(viewsAtOnce) // a move waits for this one
+	} else {
+		group.SetLimit(batchesAtOnce)
+	}
+	var mu sync.Mutex
+	for _, owners := range batches {
+		group.Go(func() error {
+			ranges, err := r.provePieces(ctx, proof, owners)
+			mu.Lock()
+			defer mu.Unlock()
+			published = append(published, ranges...)
+			if errors.Is(err, arena.ErrUnmendable) {
+				unsound, err = err, nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return published, unsound
 }
 
 // writtenUnderTenure returns ranges that include all that the arena's owner, if it has one, could publish, and the
