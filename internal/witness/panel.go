@@ -2,7 +2,6 @@ package witness
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,7 +39,7 @@ type Panel struct {
 
 // NewPanel returns the panel of the named server, given the addresses of the block servers.
 func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
-	return &Panel{pool: pool, name: name, blocks: blocks, known: testimony{map[string]uint64{}}}
+	return &Panel{pool: pool, name: name, blocks: blocks, known: testimony{Marks: map[string]uint64{}}}
 }
 
 // Ask returns once a quorum has said what it knows.
@@ -83,7 +82,7 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	told, answers := &testimony{maps.Clone(p.known.Marks)}, make(chan answer)
+	told, answers := p.known.clone(), make(chan answer)
 	everyone := slices.Concat(p.Peers, p.blocks)
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })

@@ -75,7 +75,7 @@ func (r *Recorder) Record(ctx context.Context, mark uint64, peers []string) (mis
 func (r *Recorder) call(addr string, mark uint64) {
 	ctx, cancel := context.WithTimeout(r.life, callTimeout)
 	defer cancel()
-	said, err := exchange.Call(ctx, r.pool.To(addr), &testimony{map[string]uint64{r.name: mark}})
+	said, err := exchange.Call(ctx, r.pool.To(addr), &testimony{Marks: map[string]uint64{r.name: mark}})
 	if err != nil {
 		wait.For(r.life, retryPause)
 	}

@@ -14,28 +14,46 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
+	"slices"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:limit maps:65536
+//msgp:limit maps:65536 arrays:65536
+//msgp:tuple gap
 //msgp:ignore Ledger witness
 
 // testimony is the highest known mark of each metadata server, by name.
-type testimony struct{ Marks map[string]uint64 }
+type testimony struct {
+	Marks map[string]uint64
+	// Gaps is never changed in place. An older program passes over it.
+	Gaps []gap
+}
+
+// A gap is the marks between two that a server skipped at a start. See gaps.go.
+type gap struct {
+	Server        string
+	After, Before uint64
+}
+
+func (t *testimony) clone() *testimony { return &testimony{maps.Clone(t.Marks), t.Gaps} }
 
 // exchange tells a witness some marks, and returns all that it has durably recorded.
 // Callers pass on every mark that they know, so a witness that lost its own disk soon knows them again.
 var exchange = wire.Method[testimony, testimony]{ID: 800, Name: "witness.Exchange", Roles: paddock.RoleServer}
 
-// absorb raises t's marks to other's, and reports whether any rose.
+// absorb raises t's marks to other's, adds its gaps, and reports whether that changed anything.
 func (t *testimony) absorb(other *testimony) (rose bool) {
 	for name, mark := range other.Marks {
 		if mark > t.Marks[name] {
 			t.Marks[name], rose = mark, true
 		}
+	}
+	if len(other.Gaps) > 0 && !slices.Equal(other.Gaps, t.Gaps) {
+		merged := mergeGaps(t.Gaps, other.Gaps)
+		t.Gaps, rose = merged, rose || !slices.Equal(merged, t.Gaps)
 	}
 	return rose
 }
@@ -75,7 +93,7 @@ func (w *witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 		return nil, ctx.Err()
 	}
 	defer func() { w.known <- known }()
-	if next := (&testimony{maps.Clone(known.Marks)}); next.absorb(told) {
+	if next := known.clone(); next.absorb(told) {
 		if err := w.ledger.Save(encode(next)); err != nil {
 			return nil, err
 		}
@@ -90,7 +108,7 @@ func encode(t *testimony) []byte {
 }
 
 func decode(saved []byte) *testimony {
-	t := &testimony{map[string]uint64{}}
+	t := &testimony{Marks: map[string]uint64{}}
 	if end := len(saved) - crc32.Size; end > 0 && crc32.ChecksumIEEE(saved[:end]) == binary.BigEndian.Uint32(saved[end:]) {
 		t.UnmarshalMsg(saved[:end])
 	}

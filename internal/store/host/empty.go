@@ -24,12 +24,12 @@ const (
 	currentDisk diskKind = iota
 	// A foundingDisk is the first of a founder.
 	foundingDisk
-	// A replacementDisk is empty or old, and the server has run on another.
+	// A replacementDisk is empty or old, and the server has run on another; or it has a history that the others have abandoned.
 	replacementDisk
 )
 
 // judgeDisk asks the witnesses about a disk with that mark. If ctx ends, it goes by those that have answered.
-func (n *node) judgeDisk(ctx context.Context, mark uint64) diskKind {
+func (n *node) judgeDisk(ctx context.Context, mark uint64, heard []byte) diskKind {
 	unanswered := n.consult(ctx, n.panel.Ask)
 	isNew := mark == 0 && !n.HasJoined && !n.behind && unanswered == nil
 	if isNew && n.panel.Highest() == 0 && n.Founding.idOf(n.Name) != 0 {
@@ -39,6 +39,9 @@ func (n *node) judgeDisk(ctx context.Context, mark uint64) diskKind {
 	}
 	switch {
 	case n.panel.Highest() > mark || n.behind || mark == 0 && !isNew:
+		return replacementDisk
+	case n.panel.IsAbandoned(heard):
+		n.Log.Error("the other metadata servers were put back to a time before this disk's, and have carried on from there, so what only this disk has is given up")
 		return replacementDisk
 	case isNew:
 		return foundingDisk

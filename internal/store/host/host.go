@@ -82,6 +82,8 @@ type Host struct {
 	metrics     *metrics
 	node        atomic.Pointer[node]
 	salvaging   atomic.Bool
+	// heard is the ledger as this process found it.
+	heard []byte
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -101,7 +103,11 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		return nil, err
 	}
 	files := config.Disk.FS
-	if err = witness.Serve(config.Server, ledger{disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}, h}); err == nil {
+	own := ledger{disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}, h}
+	if h.heard, err = own.Load(); err == nil {
+		err = witness.Serve(config.Server, own)
+	}
+	if err == nil {
 		err = h.openNode(ctx, false)
 	}
 	if errors.Is(err, paddock.ErrCorrupt) {

@@ -14,6 +14,7 @@ import (
 // The keys of the log database:
 //
 //	m                              the mark that the witnesses know this disk by
+//	w                              this server's own ledger as a witness, as it was before a start that is not yet judged
 //	r                              the newest roster
 //	a                              the founders' addresses, as described when it was saved
 //	s partition                    the ID of this server's replica
@@ -27,6 +28,7 @@ var (
 	rosterKey = []byte{'r'}
 
 	describedKey = []byte{'a'}
+	heardKey     = []byte{'w'}
 )
 
 func numbered(p paddock.Partition, prefix ...byte) []byte {

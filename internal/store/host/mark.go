@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 const (
@@ -63,8 +64,13 @@ func (n *node) takeOath() error {
 	if err != nil {
 		return err
 	}
+	heard, err := n.keepHeard()
+	if err != nil {
+		return err
+	}
 	batch := n.disk.Log.NewBatch()
-	kind := n.judgeDisk(ctx, mark)
+	batch.Delete(heardKey, nil)
+	kind := n.judgeDisk(ctx, mark, heard)
 	if n.ctx.Err() != nil {
 		return n.ctx.Err()
 	}
@@ -76,8 +82,12 @@ func (n *node) takeOath() error {
 			return err
 		}
 	}
+	found := mark
 	if mark, err = n.raiseMark(batch, max(mark, n.panel.Highest())); err != nil {
 		return err
+	}
+	if kind == currentDisk {
+		n.panel.Skip(found, mark)
 	}
 	n.mark.Store(mark)
 	// This fails only if the operator has vouched, or the node has stopped.
@@ -94,6 +104,16 @@ func (n *node) takeOath() error {
 	n.post(func() { n.standingBy, n.announce = false, true })
 	close(n.marked)
 	return err
+}
+
+// keepHeard returns what this server had heard of the others when it last took part. The others overwrite
+// its ledger as soon as it starts, so a copy is kept until a start has judged the disk by it.
+func (n *node) keepHeard() ([]byte, error) {
+	kept, err := disk.Get(n.disk.Log, heardKey)
+	if err != nil || len(kept) > 0 || len(n.heard) == 0 {
+		return kept, err
+	}
+	return n.heard, n.disk.Log.Set(heardKey, n.heard, pebble.Sync)
 }
 
 // consult begins again whenever the roster changes. An old or empty disk may name
