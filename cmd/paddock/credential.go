@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -193,6 +194,11 @@ func (c *console) signRevocation(name string, keepNewest bool) (none credential.
 // announce tells every server that can be reached. It is enough that a metadata server hears, and then it says done.
 func (c *console) announce(ctx context.Context, revocation credential.Revocation, done string) error {
 	servers := c.survey(ctx).Servers // which has those that were added, and lacks those that were removed
+	if !slices.ContainsFunc(servers, func(s serverStatus) bool { return s.Role == cluster.RoleBlock }) {
+		for _, listed := range c.config.Block { // only a leader can list them, and there is none
+			servers = append(servers, serverStatus{Name: listed.Name, Role: cluster.RoleBlock, Addr: listed.Addr})
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	errs := make([]error, len(servers))

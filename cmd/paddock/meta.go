@@ -3,6 +3,7 @@ package main
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,12 +33,14 @@ func newMetaCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
 			return s.run(ctx, cluster.RoleMeta, func(self cluster.Server, network wire.Network) error {
+				peers := newPeerFile(s.data)
+				s.network.Discover, s.network.Addr = peers.discover, self.Addr
 				config := meta.Config{
 					Name: self.Name, Addr: self.Addr, Filesystem: s.config.Filesystem,
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
-					HasJoined: s.config.HasJoined(self.Name), Joined: s.noteJoined,
+					HasJoined: s.config.HasJoined(self.Name), Joined: s.noteJoined, Peers: slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
 				}
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})

@@ -26,7 +26,7 @@ type conn struct {
 func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role) *conn {
 	c := &conn{socket: &socket{Conn: rawio.Socket(tcp)}, network: n}
 	// A label travels as the name of an application protocol, which costs no round trip. Servers accept none, and so any.
-	var label string
+	var label, addr string
 	var protocols []string
 	if accepted == paddock.RoleServer { // we are the caller
 		protocols = n.protocols()
@@ -37,7 +37,7 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			label = cmp.Or(hello.SupportedProtos...)
+			label, addr = cmp.Or(hello.SupportedProtos...), addrAmong(hello.SupportedProtos)
 			return &n.Credential().pair, nil
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },
@@ -58,6 +58,8 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 				c.peer.Label = label
 			} else if isElsewhere(label, n.Site) {
 				return refusal(fmt.Sprintf("the cluster.json of %q has no address in common with ours, so it belongs to a copy of this filesystem", c.peer.Name))
+			} else {
+				n.noteCaller(addr)
 			}
 			return nil
 		},
@@ -66,6 +68,9 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 }
 
 func (n *Network) protocols() []string {
+	if len(n.Site) > 0 && n.Addr != "" && len(addrPrefix+n.Addr) <= math.MaxUint8 {
+		return []string{describeSite(n.Site), addrPrefix + n.Addr}
+	}
 	if len(n.Site) > 0 {
 		return []string{describeSite(n.Site)}
 	}

@@ -28,6 +28,8 @@ type Network struct {
 	Label string
 	// Site, if it is set before use, has the addresses in a server's description of its cluster. See site.go.
 	Site []string
+	// Addr, if it is set before use, tells the servers that are dialled where this one answers Exchange. It goes with Site.
+	Addr string
 	// Log, if it is set before use, hears of refused callers and of credentials that are near their end.
 	Log *slog.Logger
 	// Save, if it is set before use, keeps the revocations whenever they change.
@@ -52,6 +54,8 @@ type Network struct {
 	open    map[*conn]bool
 	revoked map[string]Revocation
 	digest  uint64 // the sum of their times
+	// caller is the address of the last server that called while the network was shut.
+	caller string
 }
 
 // NewNetwork returns a network that shows the credential in the file at path.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 	daily := rate.Sometimes{Interval: 24 * time.Hour}
 	known, began := servers, time.Now()
 	for ctx.Err() == nil {
+		known = n.withCaller(known)
 		named, answers := n.compareAll(ctx, known)
 		unheard := answers < len(known)
 		if answers > 0 {
@@ -84,6 +86,36 @@ func (n *Network) compareAndDiscover(ctx context.Context, server *wire.Client) (
 
 // isShut reports whether callers are kept out because no server has yet said what is revoked.
 func (n *Network) isShut() bool { return n.Wary && n.informed.Err() == nil }
+
+// addrPrefix marks the protocol name in which a metadata server gives its address to those that it calls.
+// A shut network calls that back, since it may know only of founders, and they may all be gone.
+const addrPrefix = "addr1:"
+
+func addrAmong(protocols []string) string {
+	for _, protocol := range protocols {
+		if addr, ok := strings.CutPrefix(protocol, addrPrefix); ok {
+			return addr
+		}
+	}
+	return ""
+}
+
+func (n *Network) noteCaller(addr string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if addr != "" && n.isShut() {
+		n.caller = addr
+	}
+}
+
+func (n *Network) withCaller(known []string) []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.caller == "" || !n.isShut() || slices.Contains(known, n.caller) {
+		return known
+	}
+	return append(slices.Clone(known), n.caller)
+}
 
 // awaitRevocations holds a caller while the network is shut, for long enough that a start goes unnoticed.
 func (n *Network) awaitRevocations(ctx context.Context) error {

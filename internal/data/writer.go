@@ -83,7 +83,7 @@ func (w *Writer) Close() {
 // copy has synced them. The caller says where the write belongs, and must Settle it.
 func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 	sums := schema.Sums(bytes)
-	var culprits []string
+	var culprits, avoided []string
 	for failures, full := 0, 0; ; failures++ {
 		t, offset, patience, err := w.reserve(ctx, len(bytes))
 		if err != nil {
@@ -103,7 +103,11 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 		if errors.Is(err, paddock.ErrBadToken) {
 			culprit = "" // it is well: it has restarted, or we are fenced
 		}
-		w.suspectAgain(culprits)
+		if culprit != "" && slices.Contains(avoided, culprit) {
+			avoided = nil // the leader has no others, so those that failed longer ago get another chance
+		}
+		avoided = append(avoided, culprit)
+		w.suspectAgain(avoided)
 		w.abandon(t, len(bytes), culprit)
 		isFull := errors.Is(err, syscall.ENOSPC)
 		if culprit != "" && !slices.Contains(culprits, culprit) {
@@ -125,7 +129,9 @@ func (w *Writer) suspectAgain(addrs []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, addr := range addrs {
-		w.suspects.add(addr)
+		if addr != "" {
+			w.suspects.add(addr)
+		}
 	}
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
 	BlockServers []string
+	// Peers are as in store.Config.
+	Peers []string
 	// HasJoined and Joined keep an empty directory from founding a second filesystem. See store.Config.
 	HasJoined bool
 	Joined    func()
@@ -78,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
-		HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged,
+		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged,
 	})
 	if err != nil {
 		return err

@@ -21,3 +21,19 @@ func TestWriterDoesNotGoBackToServersThatItCannotReach(t *testing.T) {
 		c.publish(a, "frame")
 	})
 }
+
+// The server that is out of reach has by far the most room, so the leader picks it of any two that are avoided.
+func TestWriterGoesBackToAServerThatFailedLongAgoIfThereIsNoOther(t *testing.T) {
+	shape := Usual()
+	shape.Patience = time.Minute
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		for _, small := range c.Blocks[1:] {
+			small.Disk().SetCapacity(64 << 20)
+		}
+		defer c.Net.Partition([]string{a.Name}, Names(c.Blocks[:1]))()
+		time.Sleep(3 * time.Second)
+		c.publish(a, "first")
+		time.AfterFunc(2*time.Second, c.Blocks[1].Pause())
+		c.publish(a, "second")
+	})
+}

@@ -48,7 +48,8 @@ type Config struct {
 	Founding *Roster
 	// BlockServers are the addresses of those that share a seat on the panel of witnesses.
 	BlockServers []string
-	// HasJoined and Joined are as in store.Config.
+	// Peers, HasJoined and Joined are as in store.Config.
+	Peers     []string
 	HasJoined bool
 	Joined    func()
 

@@ -19,7 +19,7 @@ const (
 // awaitOtherCopies reports true once other servers have shown a copy of every partition, or false if ctx ends first.
 // Until then a damaged store may be the last of its partitions, and most of it is likely to be sound.
 func (h *Host) awaitOtherCopies(ctx context.Context, damage error) bool {
-	addrs := h.Founding.addrsExcept(h.Name)
+	addrs := slices.Concat(h.Founding.addrsExcept(h.Name), h.Peers)
 	if n := h.node.Load(); n != nil {
 		addrs = n.roster.addrsExcept(h.Name)
 	}
