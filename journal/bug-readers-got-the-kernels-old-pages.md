@@ -32,5 +32,6 @@ and answered a read or a seek at once, with the old size, while it made ready fo
 
 - No node keeps a file's bytes for `read`: each call goes to the mount, and to a block server unless it was read ahead. Each open, and each private map, drops the mapped pages.
   On a saturated machine a second reading of a 64 MiB file ran at about 170 MB/s, where it ran at 700 to 1,100. The first was no slower.
+  There the main job, on two mounts, made about 65 files a second where it made 87, in two runs of a few seconds.
 - A file that stays open for reading costs a call every 0.4 s unless its attributes are cached, and 500 a second at most for a mount.
 - A seek to the end can wait 0.5 s, and fails with `EIO` if the pages cannot be dropped within 10 s.

@@ -275,3 +275,26 @@ func TestAStoppedMountLeavesTheKernelNoAttributes(t *testing.T) {
 		t.Fatal("the kernel still answers fstat, and nobody would tell it of a change")
 	}
 }
+
+func TestManyStatsOfAFileThatIsBeingResizedTakeFewThreads(t *testing.T) {
+	const callers = 400
+	c := clustertest.Start(t, "--meta", "1", "--mounts", "1")
+	f, threads := open(t, c.Mount(1), "f", os.O_CREATE|os.O_RDWR), fmt.Sprintf("/proc/%d/task", c.Node("mount1").Pid())
+	fd := int(f.Fd())
+	var done atomic.Bool
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer done.Store(true)
+	for range callers {
+		group.Go(func() {
+			for !done.Load() && syscall.Fstat(fd, new(syscall.Stat_t)) == nil {
+			}
+		})
+	}
+	for size := range int64(20) {
+		must(t, f.Truncate(size))
+		if running, _ := os.ReadDir(threads); len(running) > callers/2 {
+			t.Fatalf("the mount has %d threads for %d callers", len(running), callers)
+		}
+	}
+}
