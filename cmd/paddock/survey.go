@@ -47,6 +47,8 @@ type status struct {
 	HealedArenas  int `json:"healed_arenas"`
 	PendingArenas int `json:"pending_arenas"`
 	heldUp        string
+	// fleet is the leader's account of the block servers, if it gave one.
+	fleet *arena.Status
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }
@@ -148,6 +150,7 @@ func (c *console) blockServers(ctx context.Context, s *status) (servers []server
 	if err != nil {
 		return nil, err
 	}
+	s.fleet = fleet
 	s.UsedBytes, s.CapacityBytes, s.AtRiskArenas = fleet.UsedBytes, fleet.CapacityBytes, fleet.AtRiskArenas
 	s.HealedArenas, s.PendingArenas, s.heldUp = fleet.HealedArenas, fleet.PendingArenas, fleet.HeldUp
 	for _, b := range fleet.Servers {
@@ -293,6 +296,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 			report("%s is catching up. Wait for it before you stop another server.", server.Name)
 		}
 	}
+	s.Problems = slices.Concat(s.Problems, blockDomainProblems(s.fleet), metaDomainProblems(c.config, s))
 	if s.AtRiskArenas > 0 {
 		report("%s short of a copy. That heals by itself; stop no other block server meanwhile.", english.Plural(s.AtRiskArenas, "arena is", "arenas are"))
 	}

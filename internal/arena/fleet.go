@@ -67,6 +67,7 @@ func (t *term) reload(ctx context.Context) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.hostsShared = t.resolveDomains(records)
 	maps.DeleteFunc(t.members, func(name string, _ *member) bool { _, kept := records[name]; return !kept })
 	for name, record := range records {
 		m := t.members[name]
@@ -77,6 +78,10 @@ func (t *term) reload(ctx context.Context) error {
 		}
 		if record.Orders != m.record.Orders {
 			m.empty, m.tidied = false, false
+			t.healer.restart()
+		}
+		if m.record.Domain != "" && record.Domain != m.record.Domain {
+			m.doubted = true // until a scan has judged its arenas by the new domain
 			t.healer.restart()
 		}
 		wasBehind := m.behind()

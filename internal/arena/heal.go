@@ -36,7 +36,7 @@ const (
 // So it needs no index from servers to arenas, and no stored queue. A pass:
 //
 //  1. finds the arenas that need work (plan.go);
-//  2. moves copies off servers that are lost or not active, and adds those that are lacking (move.go);
+//  2. moves copies off servers that are lost, not active or in the domain of another copy, and adds those that are lacking (move.go);
 //  3. has each server that restarted merge every arena that lists it from the other
 //     copies. Nobody asks whether its disk is its own, old or empty: the merge finds out (catchup.go);
 //  4. takes from servers the copies that arenas have missed (missed.go);

@@ -53,7 +53,9 @@ type Config struct {
 	Server  *wire.Server
 	Holders Holders
 	Copies  int
-	Pieces  Pieces // nil if there are no files
+	// TooFewHosts says that the filesystem's description has fewer failure domains than copies. See resolveDomains.
+	TooFewHosts bool
+	Pieces      Pieces // nil if there are no files
 	// AskToSeal tells an epoch, some time soon, that its tenures up to the token are wanted back. It goes with Pieces.
 	AskToSeal func(paddock.Epoch, paddock.Token)
 	// Grace is how long a block server may be down before its copies are rebuilt elsewhere. Zero means the default.
@@ -121,6 +123,8 @@ type term struct {
 	random  *rand.Rand
 	members map[string]*member
 	spares  []spare // the most lately handed on last
+	// hostsShared says that servers on one host count as different domains, for want of hosts.
+	hostsShared bool
 	// settling has the epochs that a goroutine is seeing to, and whether it must look again.
 	settling map[paddock.Epoch]bool
 }

@@ -18,7 +18,7 @@ import (
 //   - What the operator wants of it, which is the State in its record.
 type member struct {
 	name   string
-	record schema.BlockServer
+	record schema.BlockServer // as stored, but with its Domain resolved (domains.go)
 	// said is its last description, raised by the tenures that have been placed on it since.
 	said    block.Description
 	saidAt  time.Time // when that was asked for

@@ -31,7 +31,7 @@ var errNoRoom = errors.New("no block server in another failure domain has room f
 //
 // The methods below each make one step, and return the record as it then is.
 
-// relocate moves the arena's copies off every departing server, and sees that it has enough.
+// relocate moves the arena's copies off every departing server, and sees that it has enough, in different failure domains.
 func (p *pass) relocate(id paddock.ArenaID) error {
 	record, err := p.readArena(p.ctx, id)
 	for record != nil && err == nil {
@@ -40,8 +40,11 @@ func (p *pass) relocate(id paddock.ArenaID) error {
 			continue
 		}
 		leaving := schema.NoServer
+		crowded := p.crowdedCopy(record.Copies, func(name string) string { return p.member(name).record.Domain })
 		if i := slices.IndexFunc(record.Copies, func(name string) bool { return p.member(name).departing() }); i >= 0 {
 			leaving = record.Copies[i]
+		} else if crowded != "" {
+			leaving = crowded
 		} else if !p.isShort(record) {
 			break
 		}

@@ -59,8 +59,9 @@ func (p *pass) planArena(id paddock.ArenaID, record *schema.Arena, fleet map[str
 	restarted := anyCopy(func(m member) bool { return m.up && m.behind() })
 	// A name that is no server's is replaced like a lost one, if there is a copy to fill another from.
 	misnamed := anyCopy(func(m member) bool { return m.name == "" }) && anyCopy(member.whole)
+	crowded := p.crowdedCopy(record.Copies, func(name string) string { return fleet[name].record.Domain }) != ""
 	var stages []*[]task
-	if record.Leaving != "" || short || misnamed || restarted || anyCopy(member.departing) {
+	if record.Leaving != "" || short || crowded || misnamed || restarted || anyCopy(member.departing) {
 		stages = append(stages, &p.tasks)
 	}
 	if restarted {
@@ -73,7 +74,7 @@ func (p *pass) planArena(id paddock.ArenaID, record *schema.Arena, fleet map[str
 			stages = append(stages, &p.proofs)
 		}
 	}
-	atRisk = short || len(doubted) > 0 || anyCopy(func(m member) bool { return !m.whole() })
+	atRisk = short || crowded || len(doubted) > 0 || anyCopy(func(m member) bool { return !m.whole() })
 	for i, stage := range stages {
 		*stage = append(*stage, task{id, atRisk && i == len(stages)-1}) // its risk ends only once
 	}

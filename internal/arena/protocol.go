@@ -29,7 +29,7 @@ type Status struct {
 	// UsedBytes and CapacityBytes are sums over the servers.
 	UsedBytes     uint64 `json:"used_bytes"`
 	CapacityBytes uint64 `json:"capacity_bytes"`
-	// AtRiskArenas have a copy on a server that is down or has yet to catch up.
+	// AtRiskArenas have a copy on a server that is down or has yet to catch up, or have two in one failure domain.
 	AtRiskArenas int `json:"at_risk_arenas"`
 	// The healing that is under way has seen to HealedArenas, and has PendingArenas to go.
 	HealedArenas  int `json:"healed_arenas"`
@@ -38,6 +38,8 @@ type Status struct {
 	HeldUp string `json:"held_up,omitempty"`
 	// UnsoundArenas are those of the pending that have a piece with no sound copy. Waiting does nothing for them.
 	UnsoundArenas int `json:"unsound_arenas,omitempty"`
+	// HostsShared says that there are too few hosts, so that an arena may have all its copies on one.
+	HostsShared bool `json:"hosts_shared,omitempty"`
 }
 
 // A ServerStatus describes one block server.

@@ -43,7 +43,7 @@ const (
 // A Config describes one block server.
 type Config struct {
 	Name, Addr string
-	// Domain is its failure domain. Empty means one of its own.
+	// Domain is its failure domain. Empty leaves it to the leader, which goes by the host.
 	Domain     string
 	Filesystem string
 	// Meta has the addresses of metadata servers.

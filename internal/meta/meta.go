@@ -38,7 +38,9 @@ type Config struct {
 	// These are the same on every server.
 	Founders                     []store.Member
 	Partitions, Replicas, Copies int
-	Lease                        time.Duration
+	// TooFewHosts lets copies share a host. See arena.Config.
+	TooFewHosts bool
+	Lease       time.Duration
 	// RootUID and RootGID own the top directory when the filesystem is new.
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
@@ -113,7 +115,7 @@ func Run(ctx context.Context, cfg Config) error {
 func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) {
 	holders := lease.NewHolders(s)
 	var keeper *lease.Keeper
-	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, Grace: cfg.Grace,
+	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace,
 		Pieces: check.NewRescuer(s, pool), AskToSeal: func(e paddock.Epoch, through paddock.Token) { keeper.AskToSeal(e, through) },
 		Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
 	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Length: cfg.Lease, FenceArenas: arenas.Fence, Log: cfg.Log, Metrics: cfg.Metrics})

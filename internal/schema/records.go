@@ -211,7 +211,7 @@ type Tenure struct {
 // A BlockServer is a member of the data plane.
 type BlockServer struct {
 	Addr string
-	// Domain is its failure domain. Copies of an arena go to different ones.
+	// Domain is its failure domain. Copies of an arena go to different ones. The server's own name stands for none given.
 	Domain string
 	// State is what the operator wants of it, and Orders how often that has been said.
 	State  ServerState

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+// byDomain returns the names of the servers in each failure domain.
+func byDomain(servers []cluster.Server) map[string][]string {
+	domains := map[string][]string{}
+	for _, s := range servers {
+		domain := arena.DomainOf(s.Name, s.Addr, s.Domain)
+		domains[domain] = append(domains[domain], s.Name)
+	}
+	return domains
+}
+
+// checkDomains refuses a new filesystem that could not keep its copies apart.
+func checkDomains(config *cluster.Config) error {
+	if n := len(byDomain(config.Block)); n < config.Copies {
+		return fmt.Errorf("%d copies need as many failure domains, and the block servers are in %d; "+
+			"add a host, lower --copies, or give each server a @DOMAIN to accept the risk", config.Copies, n)
+	}
+	return nil
+}
+
+// layoutWarnings names the single failures that a new filesystem would not outlast.
+func layoutWarnings(config *cluster.Config) (warnings []string) {
+	if config.Copies == 1 {
+		warnings = append(warnings, "there is only one copy of each byte, so a lost disk loses files.")
+	}
+	isLocal := func(s cluster.Server) bool { return arena.IsLocal(s.Addr) }
+	if config.Copies > 1 && slices.ContainsFunc(config.Block, isLocal) {
+		warnings = append(warnings, "block servers on this machine's loopback address share one failure domain, though each is counted as its own.")
+	}
+	if domain, names := fatalDomain(config.Meta, config.Replicas); domain != "" {
+		warnings = append(warnings, fmt.Sprintf("%s share the failure domain %s, and a partition may lose its majority with it.", strings.Join(names, " and "), domain))
+	}
+	return warnings
+}
+
+// fatalDomain returns a domain that has several of the servers, and enough to cost a partition of so many replicas its majority.
+func fatalDomain(servers []cluster.Server, replicas int) (domain string, names []string) {
+	domains := byDomain(servers)
+	for _, domain := range slices.Sorted(maps.Keys(domains)) {
+		if held := min(len(domains[domain]), replicas); held > 1 && 2*held >= replicas {
+			return domain, domains[domain]
+		}
+	}
+	return "", nil
+}
+
+// blockDomainProblems says whether new data can be given its copies, and kept apart.
+func blockDomainProblems(fleet *arena.Status) (problems []string) {
+	if fleet == nil {
+		return nil
+	}
+	writable := map[string]bool{}
+	for _, s := range fleet.Servers {
+		if s.Up && s.State == schema.Active.String() && s.CapacityBytes-s.UsedBytes >= block.MinFreeBytes {
+			writable[s.Domain] = true
+		}
+	}
+	if len(writable) < fleet.Copies {
+		problems = append(problems, fmt.Sprintf("No file can be written: %d copies need as many failure domains with a block server that is up, "+
+			"in service and has room, and there are %d. Start or add a block server, undo a drain, or make room.", fleet.Copies, len(writable)))
+	}
+	if fleet.HostsShared {
+		problems = append(problems, fmt.Sprintf("The block servers are on too few hosts to keep %d copies apart, so one host may take every copy of a file with it. "+
+			"Add a block server on another host, or give each a --domain to accept that.", fleet.Copies))
+	}
+	return problems
+}
+
+// metaDomainProblems names each failure domain that would take a partition's majority with it.
+func metaDomainProblems(config *cluster.Config, s *status) (problems []string) {
+	servers := map[string]cluster.Server{}
+	for _, listed := range config.Meta {
+		servers[listed.Name] = listed
+	}
+	for _, server := range s.Servers {
+		servers[server.Name] = cluster.Server{Name: server.Name, Addr: server.Addr, Domain: servers[server.Name].Domain}
+	}
+	exposed := map[string][]int{}
+	for _, p := range s.Partitions {
+		var replicas []cluster.Server
+		for _, name := range p.Replicas {
+			replicas = append(replicas, servers[name])
+		}
+		if domain, _ := fatalDomain(replicas, len(replicas)); domain != "" {
+			exposed[domain] = append(exposed[domain], p.ID)
+		}
+	}
+	for _, domain := range slices.Sorted(maps.Keys(exposed)) {
+		problems = append(problems, fmt.Sprintf("Partitions %v would lose their majority with the failure domain %s. "+
+			"Move a metadata server out of it, or give each a domain in %s to accept that.", exposed[domain], domain, cluster.ConfigName))
+	}
+	return problems
+}
