@@ -20,13 +20,13 @@ The leader takes a server's host for its domain unless it was given one (`arena/
 Each scan and each loan judges the arena by the present domains, and the healer moves a copy that shares one.
 `init` refuses too few domains, and warns of a single copy and of metadata servers that share a domain. `status` names those, too few hosts, and too few writable domains.
 
-Replicas of metadata are still placed without regard to domains. That matters only with more metadata servers than replicas, and `status` says when it does.
+A metadata server's domain was accepted and ignored. The control partition's leader now moves replicas apart, at each roll call and with each change of servers (`store/domains.go`).
 
 ## Test
 
-`internal/arena/domains_test.go` and `cmd/paddock/domains_test.go`.
+`domains_test.go` in `internal/arena`, `internal/store`, `internal/store/host` and `cmd/paddock`.
 
 ## Cost
 
-After an upgrade, arenas that have two copies on one host are moved. With only as many hosts as copies, writes wait while a host is down.
+After an upgrade, arenas that have two copies on one host are moved, and so are such replicas. With only as many hosts as copies, writes wait while a host is down.
 A filesystem on too few hosts keeps working, but is not called well until its servers are given domains. `arena.Status` has one more optional field.

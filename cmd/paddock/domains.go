@@ -22,6 +22,15 @@ func byDomain(servers []cluster.Server) map[string][]string {
 	return domains
 }
 
+// metaDomainIn returns how to find a metadata server's failure domain. One that was added since goes by its host.
+func metaDomainIn(config *cluster.Config) func(name, addr string) string {
+	given := map[string]string{}
+	for _, s := range config.Meta {
+		given[s.Name] = s.Domain
+	}
+	return func(name, addr string) string { return arena.DomainOf(name, addr, given[name]) }
+}
+
 // checkDomains refuses a new filesystem that could not keep its copies apart.
 func checkDomains(config *cluster.Config) error {
 	if n := len(byDomain(config.Block)); n < config.Copies {
@@ -46,15 +55,20 @@ func layoutWarnings(config *cluster.Config) (warnings []string) {
 	return warnings
 }
 
-// fatalDomain returns a domain that has several of the servers, and enough to cost a partition of so many replicas its majority.
-func fatalDomain(servers []cluster.Server, replicas int) (domain string, names []string) {
-	domains := byDomain(servers)
+// fatalDomain returns the domain with the most servers, if a partition's replicas cannot be placed so that it
+// outlasts the loss of any domain. One replica in a domain is never too many, since nothing better is possible.
+func fatalDomain(servers []cluster.Server, replicas int) (largest string, names []string) {
+	domains, safePlaces := byDomain(servers), 0
 	for _, domain := range slices.Sorted(maps.Keys(domains)) {
-		if held := min(len(domains[domain]), replicas); held > 1 && 2*held >= replicas {
-			return domain, domains[domain]
+		safePlaces += min(len(domains[domain]), max(1, (replicas-1)/2))
+		if len(domains[domain]) > len(names) {
+			largest, names = domain, domains[domain]
 		}
 	}
-	return "", nil
+	if safePlaces >= replicas {
+		return "", nil
+	}
+	return largest, names
 }
 
 // blockDomainProblems says whether new data can be given its copies, and kept apart.
@@ -81,12 +95,9 @@ func blockDomainProblems(fleet *arena.Status) (problems []string) {
 
 // metaDomainProblems names each failure domain that would take a partition's majority with it.
 func metaDomainProblems(config *cluster.Config, s *status) (problems []string) {
-	servers := map[string]cluster.Server{}
-	for _, listed := range config.Meta {
-		servers[listed.Name] = listed
-	}
+	servers, domainOf := map[string]cluster.Server{}, metaDomainIn(config)
 	for _, server := range s.Servers {
-		servers[server.Name] = cluster.Server{Name: server.Name, Addr: server.Addr, Domain: servers[server.Name].Domain}
+		servers[server.Name] = cluster.Server{Name: server.Name, Addr: server.Addr, Domain: domainOf(server.Name, server.Addr)}
 	}
 	exposed := map[string][]int{}
 	for _, p := range s.Partitions {
@@ -100,7 +111,7 @@ func metaDomainProblems(config *cluster.Config, s *status) (problems []string) {
 	}
 	for _, domain := range slices.Sorted(maps.Keys(exposed)) {
 		problems = append(problems, fmt.Sprintf("Partitions %v would lose their majority with the failure domain %s. "+
-			"Move a metadata server out of it, or give each a domain in %s to accept that.", exposed[domain], domain, cluster.ConfigName))
+			"Unless replicas are moving, add a metadata server in another, or give each a domain in %s to accept that.", exposed[domain], domain, cluster.ConfigName))
 	}
 	return problems
 }

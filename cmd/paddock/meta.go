@@ -41,7 +41,7 @@ func newMetaCommand() *cobra.Command {
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
 					HasJoined: s.config.HasJoined(self.Name), Joined: s.noteJoined, Peers: slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
-					TooFewHosts: len(byDomain(s.config.Block)) < s.config.Copies,
+					TooFewHosts: len(byDomain(s.config.Block)) < s.config.Copies, DomainOf: metaDomainIn(s.config),
 				}
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})

@@ -40,7 +40,9 @@ type Config struct {
 	Partitions, Replicas, Copies int
 	// TooFewHosts lets copies share a host. See arena.Config.
 	TooFewHosts bool
-	Lease       time.Duration
+	// DomainOf is as in store.Config.
+	DomainOf func(name, addr string) string
+	Lease    time.Duration
 	// RootUID and RootGID own the top directory when the filesystem is new.
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
@@ -82,7 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
-		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged,
+		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged, DomainOf: cfg.DomainOf,
 	})
 	if err != nil {
 		return err

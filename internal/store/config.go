@@ -33,6 +33,8 @@ type Config struct {
 	// Joined, if not nil, is called at each start before the server votes. It should
 	// note, somewhere other than in Dir, that HasJoined is true from now on.
 	Joined func()
+	// DomainOf, if not nil, returns a server's failure domain. A partition's replicas are kept in different ones, if there are enough.
+	DomainOf func(name, addr string) string
 	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.
 	Grace time.Duration
 
