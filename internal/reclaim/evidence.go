@@ -81,6 +81,10 @@ func (r *reclaimer) listUsed(ctx context.Context, request *usedRequest) (*usedRe
 	if len(from) < 3 || schema.TableOf(from) != schema.Extents {
 		return nil, fmt.Errorf("malformed range of extents: %w", syscall.EINVAL)
 	}
+	// A replica that has lost a file's rows would deny the file in both maps.
+	if err := r.store.Agreed(ctx, from.Partition()); err != nil {
+		return nil, err
+	}
 	snapshot, err := r.store.Snapshot(ctx, from.Partition())
 	if err != nil {
 		return nil, err

@@ -99,7 +99,11 @@ func (g *group) apply(ctx context.Context) {
 			return
 		}
 		jobs = g.applyJobs.take(jobs)
-		if err := g.applyAll(jobs, &gathered); err != nil {
+		err := g.noticeMarker(ctx, jobs)
+		if err == nil {
+			err = g.applyAll(jobs, &gathered)
+		}
+		if err != nil {
 			g.node.disk.Fail(err)
 			return
 		}

@@ -51,6 +51,8 @@ type group struct {
 
 	stopped     bool
 	stopApplier context.CancelFunc
+	// stopComparing belongs to the applier.
+	stopComparing context.CancelFunc
 	// quiet is closed once the group has stopped and its log writes are done.
 	quiet       chan struct{}
 	applierDone chan struct{}
@@ -279,6 +281,7 @@ func (g *group) beginTerm() {
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
 	t.quorum.hedge = time.AfterFunc(hedgeDelay, func() { t.probeVoters(true) })
 	g.term, g.vetted, n.announce = t, true, true
+	t.beginComparing()
 	g.slot.term.Store(t)
 	g.oldCommit, g.recentCommit = g.log.hard.commit, g.log.hard.commit
 	n.metrics.terms.Inc()

@@ -12,6 +12,7 @@
 //	a write       term.go, group.go, writer.go, apply.go
 //	a read        confirm.go
 //	an election   peers.go, election.go
+//	a wrong row   compare.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
 //	an old disk   mark.go, empty.go, attest.go, wary.go, salvage.go, lastcopy.go
 package host
@@ -206,6 +207,9 @@ func (h *Host) handle() {
 	})
 	sendChunk.Handle(h.Server, func(ctx context.Context, c *chunk) (*chunkReceipt, error) {
 		return h.node.Load().receiveChunk(ctx, c)
+	})
+	askDigest.Handle(h.Server, func(_ context.Context, r *digestRequest) (*digest, error) {
+		return h.node.Load().lastDigest(r.Partition), nil
 	})
 	askEndings.Handle(h.Server, func(ctx context.Context, _ *wire.Empty) (*endings, error) {
 		return h.node.Load().endings(ctx)
