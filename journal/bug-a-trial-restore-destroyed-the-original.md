@@ -12,6 +12,8 @@ swept from them all that its own files lacked.
 We did not ask for equal lists, since they differ while servers are added or moved. Mounts and commands are not held to this, since they may
 know the servers by other names.
 
-**Test.** `credential`: `TestAServerOfACopyWithOtherAddressesIsRefused`. Cases: `trial-restore-spares-the-original`, `trial-restore-keeps-to-itself`.
+A second test found that a backup from an older release kept the original's addresses, and led the trial's mount there. Such a roster now moves too, if every address has changed.
+
+**Test.** `store/host`: `TestARosterThatAnOlderReleaseSavedMovesOnlyIfEveryAddressHasChanged`. `credential`: `TestAServerOfACopyWithOtherAddressesIsRefused`. Cases: `trial-restore-spares-the-original`, `trial-restore-keeps-to-itself`.
 
 **Cost.** The digests travel in the TLS handshake, as `site1:`, which older servers ignore. A cluster cannot change every one of its addresses without restarting its servers on the way.

@@ -14,11 +14,11 @@ Compaction changes files that no user has touched, and ran while a replica could
 
 ## Fix
 
-Background compaction waits while any metadata server is down or catching up. An independent test of that found `ENOSPC` on a nearly empty filesystem beside one dead metadata server, so it waits only while more room is free than is used, and over 4 GiB. A repack, which an operator asks for, does not. A salvage from a backup still loses what was moved since the backup.
+Background compaction waits while any metadata server is down or catching up. An independent test of that found `ENOSPC` on a nearly empty filesystem beside one dead metadata server, so it waits only while each server of the arena has more room free than used, and over 4 GiB. A repack, which an operator asks for, does not. A salvage from a backup still loses what was moved since the backup.
 
 ## Test
 
-`TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown` and `TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort` in `internal/sim`. Cases: `compacted-files-survive-a-salvage`, `room-returns-beside-a-dead-metadata-server`.
+`TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown` and `TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort` in `internal/sim`. Cases: `compacted-files-survive-a-salvage`, `room-returns-beside-a-dead-metadata-server`, `room-returns-on-unequal-servers`; `compacted-files-survive-a-salvage-when-half-full` still fails.
 
 ## Cost
 

@@ -22,4 +22,4 @@ A server saves the described addresses beside the roster, and at a start takes u
 
 ## Cost
 
-One more key in the log's database, which an older release ignores. A server must have started once under this release before it is renumbered.
+One more key in the log's database, which an older release ignores. A server must have started once under this release before only some of the addresses are changed.

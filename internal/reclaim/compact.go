@@ -167,7 +167,7 @@ func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaI
 func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.ArenaID, reach uint64, p paddock.Partition) error {
 	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, reach)}
 	for {
-		c.awaitReplicas(ctx)
+		c.awaitReplicas(ctx, l, id)
 		var rows []store.Pair
 		err := c.store.View(ctx, p, func(tx store.Tx) error {
 			rows = tx.Scan(rest, piecesPerMove)
@@ -190,15 +190,14 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 
 // awaitReplicas holds up background compaction while a metadata server lacks something that it should hold.
 // That server's copy may be all that a salvage has left, and would then place old files where their bytes no longer are.
-// It does not wait once room is short, since a server may stay down for long, and writers must not run out.
-func (c *compactor) awaitReplicas(ctx context.Context) {
-	for !c.eager && !c.store.IsWhole(ctx) && !c.roomIsShort(ctx) && wait.For(ctx, time.Second) {
+// It does not wait once room is short on a server of the arena, since a server may stay down for long, and writers must not run out.
+func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
+	isShort := func(server string) bool {
+		said, err := ask(ctx, c.reclaimer, l, server, block.Describe, &wire.Empty{})
+		return err == nil && said.FreeBytes < max(said.UsedBytes, ampleBytes)
 	}
-}
-
-func (c *compactor) roomIsShort(ctx context.Context) bool {
-	space, err := route.Call(ctx, c.store.Router(), paddock.Control, api.Space, &wire.Empty{})
-	return err == nil && space.CapacityBytes-space.UsedBytes < max(space.UsedBytes, ampleBytes)
+	for !c.eager && !c.store.IsWhole(ctx) && !slices.ContainsFunc(l.Arenas[id].Copies, isShort) && wait.For(ctx, time.Second) {
+	}
 }
 
 // oneLoad returns as many of the pieces as fit in one write, and how many rows that used.

@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -38,7 +39,7 @@ func (r *reclaimer) readLayout(ctx context.Context, ids ...paddock.ArenaID) (are
 type outcome struct {
 	// confirmed counts the copies that have them on disk.
 	confirmed int
-	// left describes the fullest of those copies afterwards.
+	// left describes the fullest of those copies afterwards, and of equals the one that wastes most.
 	left block.Listed
 	// freed is the most that any of their servers freed, in all the arenas of the call.
 	freed uint64
@@ -102,7 +103,7 @@ func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRan
 		outcomes[ranges.Arena] = o
 	}
 	for _, left := range reply.Copies {
-		if o, ok := outcomes[left.Arena]; ok && left.LiveBytes >= o.left.LiveBytes {
+		if o, ok := outcomes[left.Arena]; ok && cmp.Or(cmp.Compare(left.LiveBytes, o.left.LiveBytes), cmp.Compare(left.AllocatedBytes, o.left.AllocatedBytes)) >= 0 {
 			o.left = left
 			outcomes[left.Arena] = o
 		}

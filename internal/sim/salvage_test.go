@@ -202,9 +202,8 @@ func TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort(t *testing.T) {
 		c.Must(m.WriteFile("old", []byte("old")))
 		c.Must(c.Mounts[1].WriteFile("large", bytes.Repeat([]byte("pixel"), 8<<20)))
 		_, piece := c.extentOf(m, "old")
-		for _, b := range c.Blocks {
-			b.Disk().SetCapacity(b.Disk().Allocated() + 24<<20)
-		}
+		small := c.Blocks[0].Disk()
+		small.SetCapacity(small.Allocated() + 24<<20)
 		defer c.Metas[2].Kill()()
 		c.unmountAll()
 		c.Tamper(paddock.Control, func(tx store.Tx) { // a small arena that is retired is worth compacting

@@ -19,6 +19,10 @@ func (n *node) loadRoster() (*Roster, error) {
 	if err := load(n.disk.Log, describedKey, &described); err != nil || slices.Equal(described.Servers, n.Founding.Servers) {
 		return &saved, err
 	}
+	// Older releases saved no description. If none of this one's addresses was in use, it can only be the newer.
+	if len(described.Servers) == 0 && !sharesAnAddress(saved.Servers, n.Founding.Servers) {
+		described.Servers = slices.Clone(saved.Servers)
+	}
 	moved := slices.Clone(saved.Servers)
 	for i, was := range described.Servers[:min(len(described.Servers), len(n.Founding.Servers), len(moved))] {
 		if moved[i].Addr == was.Addr && !moved[i].Removed {
@@ -35,6 +39,12 @@ func (n *node) loadRoster() (*Roster, error) {
 		}
 	}
 	return &saved, n.saveRoster(&saved, pebble.NoSync)
+}
+
+func sharesAnAddress(these, those []Server) bool {
+	return slices.ContainsFunc(these, func(this Server) bool {
+		return slices.ContainsFunc(those, func(that Server) bool { return this.Addr == that.Addr })
+	})
 }
 
 func (n *node) saveRoster(roster *Roster, options *pebble.WriteOptions) error {
