@@ -136,12 +136,13 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 
 // Sync is syncfs(2). It publishes every write that has returned, and fails if any has been dropped since the last Sync.
 func (c *Client) Sync(ctx context.Context) error {
-	err := c.flushAll(ctx)
+	err := c.FlushAll(ctx)
 	return cmp.Or(c.losses.reportAny(&c.heard), err)
 }
 
-// flushAll flushes the files side by side, so that one which waits does not use up the time of the rest.
-func (c *Client) flushAll(ctx context.Context) error {
+// FlushAll publishes every write that has returned. It takes the files side by side,
+// so that one which waits does not use up the time of the rest.
+func (c *Client) FlushAll(ctx context.Context) error {
 	var flushes errgroup.Group
 	for _, f := range c.files.all() {
 		if f.dirty() {
@@ -156,7 +157,7 @@ func (c *Client) flushAll(ctx context.Context) error {
 func (c *Client) Close(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience)
 	defer cancel()
-	err := c.flushAll(ctx)
+	err := c.FlushAll(ctx)
 	if err != nil && !errors.Is(err, paddock.ErrFenced) {
 		err = fmt.Errorf("%w: %w", ErrUnpublished, err)
 	}

@@ -38,8 +38,10 @@ const (
 	opFlush       = 25
 	opOpenDir     = 27
 	opReadDir     = 28
+	opFsyncDir    = 30
 	opIoctl       = 39
 	opReadDirPlus = 44
+	opSyncFS      = 50
 )
 
 const (
@@ -59,6 +61,8 @@ type large [largeBytes]byte
 type Device struct {
 	// Overdue is how long a reply may take to reach the kernel before its timeouts are revoked.
 	Overdue time.Duration
+	// NoSyncs says why the kernel will not tell of syncfs(2) and sync(2), or is nil if it will.
+	NoSyncs error
 
 	file     *os.File
 	raw      syscall.RawConn
@@ -86,11 +90,11 @@ func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointe
 
 // Mount mounts fs, and returns once the kernel and it have agreed on a protocol. Calls wait until Serve.
 func Mount(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	fd, err := attach(mountpoint, options)
+	d := &Device{protocol: fuse.NewProtocolServer(fs, options), work: make(chan request)}
+	fd, err := d.attach(mountpoint, options)
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{protocol: fuse.NewProtocolServer(fs, options), work: make(chan request)}
 	d.larges.New = func() any { return new(large) }
 	if err := d.greet(fd); err != nil {
 		d.file.Close()
@@ -202,6 +206,9 @@ func isBulky(opcode uint32) bool {
 func (d *Device) answer(r request, reply []byte) {
 	if r.borrowed != nil {
 		defer d.larges.Put(r.borrowed)
+	}
+	if r.header().Opcode == opSyncFS {
+		r = asFsyncDir(r)
 	}
 	if isBulky(r.header().Opcode) {
 		borrowed := d.larges.Get().(*large)

@@ -58,6 +58,9 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		device.Close()
 		return fmt.Errorf("looking at the new mount %s: %w", config.Mountpoint, errors.Join(err, Detach(config.Mountpoint)))
 	}
+	if device.NoSyncs != nil && !slices.Contains(config.Options, "ro") {
+		log.Warn("the kernel will not tell this mount of sync and syncfs, so only fsync and close make sure of a write", "why", device.NoSyncs)
+	}
 	fs.attach(device, number, config)
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -147,11 +148,18 @@ func (t *taker) believes() bool {
 	return incarnation(t.device) == t.incarnation
 }
 
-// incarnation tells a mount from others that have had its device number. It is 0 once the
-// kernel has let go of the mount, and always if there is no /sys to ask.
+// incarnation tells a mount from others that have had its device number. It changes once the
+// kernel has let go of the mount, and is always 0 if there is no /sys to ask.
 func incarnation(device uint64) uint64 {
+	name := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	if unix.Major(device) != 0 {
+		// The mount has a loop device, whose sequence number moves when it is taken and when it is freed.
+		text, _ := os.ReadFile("/sys/dev/block/" + name + "/diskseq")
+		sequence, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+		return sequence
+	}
 	var stat unix.Stat_t
-	if unix.Stat(fmt.Sprintf("/sys/class/bdi/%d:%d", unix.Major(device), unix.Minor(device)), &stat) != nil {
+	if unix.Stat("/sys/class/bdi/"+name, &stat) != nil {
 		return 0
 	}
 	return stat.Ino
