@@ -16,6 +16,7 @@ began, so it was dropped whole. A call that had finished looked the same once th
 ## Fix
 
 `client/cutshort.go`. The draft counts the open call's bytes, and drops only those. If they begin within a piece, the rest of that piece is stored again.
+Once the kernel is cut off, no part may end the open call: the call has failed by then, so its own next part looks like a new call's.
 Just before it unmounts, the mount notes which calls have returned. It then publishes all files side by side, and exits with
 status 1 if anything but a fence kept it from that.
 

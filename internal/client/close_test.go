@@ -44,3 +44,17 @@ func TestASyncOfTheClientPublishesEveryFileAndReportsALossOnce(t *testing.T) {
 		}
 	})
 }
+
+// The kernel fails the call while the mount has its second part in hand, so that part is read as the next call's.
+func TestAPartThatArrivesAfterTheKernelWasCutOffDoesNotEndTheOpenCall(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h, severed := b.Context(), b.create("f", os.O_WRONLY), false
+		call := client.Call{Thread: 7, Returned: func(bool) bool { return true }, CutShort: func() bool { return severed }}
+		b.Must(h.WriteAt(ctx, []byte("whole"), 0))
+		b.Must(h.WritePart(ctx, client.Part{Data: []byte("half"), Offset: 5, Call: new(call)}))
+		severed, call.Serial = true, 1
+		_ = h.WritePart(ctx, client.Part{Data: []byte("more"), Offset: 9, Call: &call}) // nobody hears the answer
+		b.Must(b.Mounts[0].Unmount())
+		b.expectPublished("f", []byte("whole"))
+	})
+}

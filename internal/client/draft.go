@@ -39,7 +39,7 @@ type draft struct {
 	call       *Call  // that may not be over
 	callOffset uint64 // where its next part would start
 	callBytes  int    // that have arrived since it began
-	cutShort   bool   // see dropCall
+	cutShort   bool   // it takes no more parts; see dropCall
 	cutPieces  int    // pieces[:cutPieces] are whole calls
 	cutParts   uint64 // parts, as of that cut
 	cutWanted  bool

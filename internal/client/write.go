@@ -81,6 +81,11 @@ func (d *draft) endCallBefore(part *Part) (crowded bool) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	if d.call != nil && !part.Mapped && !d.mayContinue(part) {
+		if d.call.isCutShort() {
+			// The call failed while this part was in hand, which makes the part look like the next call's.
+			d.cutShort = true
+			return false
+		}
 		d.call = nil
 	}
 	crowded = d.call == nil && (len(d.pieces) >= crowdedPieces || d.overwritesMuch()) || len(d.pieces) >= overfullPieces
