@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -14,11 +15,14 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // probePause is the time between two probes of a block server. The leader asks,
 // and is not told, because what matters is whether its own calls get through.
 const probePause = 500 * time.Millisecond
+
+var errForeign = fmt.Errorf("its disk is from another founding of this filesystem: %w", syscall.EXDEV)
 
 func (t *term) member(name string) member {
 	t.mu.Lock()
@@ -107,6 +111,9 @@ func (t *term) changeServer(name string, fn func(*schema.BlockServer)) error {
 }
 
 func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*wire.Empty, error) {
+	if t.Store.Origin().Conflicts(witness.Founding(request.Origin)) {
+		return nil, errForeign
+	}
 	err := t.update(ctx, func(tx store.Tx) error {
 		record := getServer(tx, request.Name)
 		if record == nil {
@@ -150,6 +157,8 @@ func (t *term) probe(ctx context.Context, name string) {
 		return
 	case err == nil && said.Name != name:
 		err = fmt.Errorf("%s answers at its address", said.Name)
+	case err == nil && t.Store.Origin().Conflicts(witness.Founding(said.Origin)):
+		err = errForeign
 	case err == nil && said.Stalled:
 		err = fmt.Errorf("its disk is stalled: %w", paddock.ErrBusy)
 	}

@@ -17,10 +17,12 @@ const (
 )
 
 // stayRegistered registers, and does so again after each salvage of the control partition. The copy that was
-// salvaged may be older than this server, and fsck would then call the files that are here lost.
-func (s *server) stayRegistered(ctx context.Context, config Config) {
+// salvaged may be older than this server, and fsck would then call the files that are here lost. It fails only as register does.
+func (s *server) stayRegistered(ctx context.Context, config Config) error {
 	router := route.New(s.peers, config.Meta)
-	s.register(ctx, config, router)
+	if err := s.register(ctx, config, router); err != nil {
+		return err
+	}
 	// The first term that is seen may be that of a salvage since the registration, so it counts as a rise from zero.
 	for seen := uint64(0); wait.For(ctx, termPause); {
 		view, err := route.Call(ctx, router, paddock.Control, route.GetMap, &wire.Empty{})
@@ -28,8 +30,11 @@ func (s *server) stayRegistered(ctx context.Context, config Config) {
 			continue
 		}
 		if term := view.Leads[paddock.Control].Term; term > seen+salvagedTerms {
-			s.register(ctx, config, router)
+			if err := s.register(ctx, config, router); err != nil {
+				return err
+			}
 			seen = term
 		}
 	}
+	return nil
 }

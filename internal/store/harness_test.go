@@ -100,7 +100,8 @@ func (c *cluster) close() {
 func (c *cluster) startWitness() {
 	node := c.net.Node("block", paddock.RoleServer)
 	server := wire.NewServer(node)
-	c.must(witness.Serve(server, disk.File{FS: vfs.NewMem(), Path: "witness"}))
+	_, err := witness.Serve(server, disk.File{FS: vfs.NewMem(), Path: "witness"})
+	c.must(err)
 	listener, err := node.Listen("block")
 	c.must(err)
 	ctx, cancel := context.WithCancel(context.Background())

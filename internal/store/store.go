@@ -28,6 +28,7 @@ import (
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // A Store is one server's part of the store, and its way to all the rest.
@@ -92,6 +93,9 @@ func (s *Store) Run(ctx context.Context) error { return s.host.Run(ctx) }
 
 // Partitions implements DB.
 func (s *Store) Partitions() int { return s.config.Partitions }
+
+// Origin returns the founding that this server's disk belongs to, or zero.
+func (s *Store) Origin() witness.Founding { return s.host.Origin() }
 
 // Router returns a router that this server keeps up to date.
 func (s *Store) Router() *route.Router { return s.router }

@@ -35,6 +35,10 @@ type Panel struct {
 	// Peers are the addresses of the metadata servers that have seats. They may change
 	// between calls, a few at a time, since every call tells them all every mark.
 	Peers []string
+	// Own, if not nil, is this server's witness. It has no seat, but its disk says which founding the server belongs to.
+	Own *Witness
+	// Foreign, if not nil, is called with the address of a witness that belongs to another, and so counts as down.
+	Foreign func(addr string)
 }
 
 // NewPanel returns the panel of the named server, given the addresses of the block servers.
@@ -56,9 +60,17 @@ func (p *Panel) AskEveryPeer(ctx context.Context) error {
 // this server. If that is zero after Ask, the server has never run.
 func (p *Panel) Highest() uint64 { return p.known.Marks[p.name] }
 
+// Recall takes up what this server's own disk knows, and the mark that is on it, before any other witness is believed.
+func (p *Panel) Recall(ctx context.Context, mark uint64) {
+	p.known.absorb(p.Own.latest.Load())
+	p.known.Marks[p.name] = max(p.Highest(), mark)
+	p.keepFounding(ctx)
+}
+
 // Record returns once a quorum has recorded the mark, which must be on this server's disk already.
 func (p *Panel) Record(ctx context.Context, mark uint64) error {
 	p.known.Marks[p.name] = max(p.Highest(), mark)
+	p.keepFounding(ctx)
 	return p.consult(ctx, p.isQuorum, 0)
 }
 
@@ -97,9 +109,7 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 		}
 		select {
 		case a := <-answers:
-			if answered[a.addr] = a.said != nil; a.said != nil {
-				p.known.absorb(a.said)
-			}
+			answered[a.addr] = p.hear(ctx, a)
 		case <-enough:
 			return nil
 		case <-ctx.Done():
@@ -109,6 +119,23 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	return nil
 }
 
+// hear takes in an answer, and reports whether it counts.
+func (p *Panel) hear(ctx context.Context, a answer) bool {
+	if a.said == nil {
+		return false
+	}
+	if p.known.founding().Conflicts(a.said.founding()) {
+		if p.Foreign != nil {
+			p.Foreign(a.addr)
+		}
+		return false
+	}
+	p.known.absorb(a.said)
+	p.keepFounding(ctx)
+	return true
+}
+
+// call tries until the witness answers for the founding that it is told of.
 func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers chan<- answer) {
 	for ctx.Err() == nil {
 		said, err := exchange.Call(ctx, p.pool.To(addr), told)
@@ -116,7 +143,7 @@ func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers 
 		case answers <- answer{addr, said}:
 		case <-ctx.Done():
 		}
-		if err == nil {
+		if err == nil && !told.founding().Conflicts(said.founding()) {
 			return
 		}
 		wait.For(ctx, retryPause)

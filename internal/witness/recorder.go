@@ -21,6 +21,7 @@ const callTimeout = 10 * time.Second
 //
 // A Recorder is for one goroutine.
 type Recorder struct {
+	own    *Witness
 	pool   *wire.Pool
 	name   string
 	blocks []string
@@ -34,9 +35,9 @@ type Recorder struct {
 	end     context.CancelFunc
 }
 
-// NewRecorder returns a recorder for the named server, given the addresses of the block servers.
-func NewRecorder(pool *wire.Pool, name string, blocks []string) *Recorder {
-	r := &Recorder{pool: pool, name: name, blocks: blocks, has: map[string]uint64{}, calling: map[string]bool{}, answers: make(chan answer)}
+// NewRecorder returns a recorder for the named server, given its own witness and the addresses of the block servers.
+func NewRecorder(own *Witness, pool *wire.Pool, name string, blocks []string) *Recorder {
+	r := &Recorder{own: own, pool: pool, name: name, blocks: blocks, has: map[string]uint64{}, calling: map[string]bool{}, answers: make(chan answer)}
 	r.life, r.end = context.WithCancel(context.Background())
 	return r
 }
@@ -75,8 +76,11 @@ func (r *Recorder) Record(ctx context.Context, mark uint64, peers []string) (mis
 func (r *Recorder) call(addr string, mark uint64) {
 	ctx, cancel := context.WithTimeout(r.life, callTimeout)
 	defer cancel()
-	said, err := exchange.Call(ctx, r.pool.To(addr), &testimony{Marks: map[string]uint64{r.name: mark}})
-	if err != nil {
+	told := r.own.latest.Load().clone()
+	told.Marks[r.name] = mark
+	said, err := exchange.Call(ctx, r.pool.To(addr), told)
+	if err != nil || told.founding().Conflicts(said.founding()) {
+		said = nil
 		wait.For(r.life, retryPause)
 	}
 	select {

@@ -15,6 +15,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -23,7 +24,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit maps:65536 arrays:65536
 //msgp:tuple gap
-//msgp:ignore Ledger witness
+//msgp:ignore Ledger Witness
 
 // testimony is the highest known mark of each metadata server, by name.
 type testimony struct {
@@ -44,8 +45,11 @@ func (t *testimony) clone() *testimony { return &testimony{maps.Clone(t.Marks), 
 // Callers pass on every mark that they know, so a witness that lost its own disk soon knows them again.
 var exchange = wire.Method[testimony, testimony]{ID: 800, Name: "witness.Exchange", Roles: paddock.RoleServer}
 
-// absorb raises t's marks to other's, adds its gaps, and reports whether that changed anything.
+// absorb raises t's marks to other's, adds its gaps, and reports whether that changed anything. It takes nothing from another founding.
 func (t *testimony) absorb(other *testimony) (rose bool) {
+	if t.founding().Conflicts(other.founding()) {
+		return false
+	}
 	for name, mark := range other.Marks {
 		if mark > t.Marks[name] {
 			t.Marks[name], rose = mark, true
@@ -66,25 +70,29 @@ type Ledger interface {
 	Save([]byte) error
 }
 
-type witness struct {
+// A Witness is one server's memory of the marks.
+type Witness struct {
 	ledger Ledger
 	// known holds the testimony when no call has it. It is never changed in place.
 	known chan *testimony
+	// latest is the same, for those who must not wait for the disk.
+	latest atomic.Pointer[testimony]
 }
 
 // Serve makes the server a witness. A ledger that fails its checksum counts as empty.
-func Serve(server *wire.Server, ledger Ledger) error {
+func Serve(server *wire.Server, ledger Ledger) (*Witness, error) {
 	saved, err := ledger.Load()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	w := &witness{ledger, make(chan *testimony, 1)}
-	w.known <- decode(saved)
+	w := &Witness{ledger: ledger, known: make(chan *testimony, 1)}
+	w.latest.Store(decode(saved))
+	w.known <- w.latest.Load()
 	exchange.Handle(server, w.exchange)
-	return nil
+	return w, nil
 }
 
-func (w *witness) exchange(ctx context.Context, told *testimony) (*testimony, error) {
+func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, error) {
 	ctx = wire.Lasting(ctx) // the teller leaves once enough others have answered, and one more witness is still worth having
 	var known *testimony
 	select {
@@ -98,6 +106,7 @@ func (w *witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 			return nil, err
 		}
 		known = next
+		w.latest.Store(next)
 	}
 	return known, nil
 }

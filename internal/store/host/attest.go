@@ -184,7 +184,7 @@ func (n *node) considerAttesting() {
 
 // attest carries out the rounds. The mark that it reads is no older than any write that the loop had heard of.
 func (n *node) attest() {
-	recorder := witness.NewRecorder(n.Pool, n.Name, n.BlockServers)
+	recorder := witness.NewRecorder(n.panel.Own, n.Pool, n.Name, n.BlockServers)
 	defer recorder.Close()
 	for {
 		round, err := await(n.ctx, n, n.attestRounds)

@@ -79,6 +79,7 @@ type Host struct {
 	Config
 	fingerprint uint64
 	complaint   sync.Once
+	foreigners  sync.Map // the addresses that complainOfFounding has named
 	lock        io.Closer
 	panel       *witness.Panel
 	metrics     *metrics
@@ -105,9 +106,10 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		return nil, err
 	}
 	files := config.Disk.FS
+	h.panel.Foreign = h.complainOfFounding
 	own := ledger{disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}, h}
 	if h.heard, err = own.Load(); err == nil {
-		err = witness.Serve(config.Server, own)
+		h.panel.Own, err = witness.Serve(config.Server, own)
 	}
 	if err == nil {
 		err = h.openNode(ctx, false)

@@ -81,6 +81,7 @@ func (n *node) takeOath() error {
 		if err := n.standBy(mark); err != nil {
 			return err
 		}
+		n.learnFounding(ctx) // the witnesses may all have been empty when they were first asked
 	}
 	found := mark
 	if mark, err = n.raiseMark(batch, max(mark, n.panel.Highest())); err != nil {
@@ -165,7 +166,7 @@ func (n *node) complainOfWitnesses() {
 // raiseMark commits the batch with a new mark. Taking the time into account
 // makes two copies of one disk differ even if each is started just once.
 func (n *node) raiseMark(batch *pebble.Batch, above uint64) (uint64, error) {
-	mark := max(above+startLeap, uint64(time.Now().UnixNano()))
+	mark := max(above+startLeap, n.panel.MarkBase()+uint64(time.Now().UnixNano()))
 	batch.Set(markKey, encode(numbers{mark}), nil)
 	return mark, n.disk.Log.Commit(batch, pebble.Sync)
 }

@@ -57,6 +57,8 @@ type envelope struct {
 	Roster *Roster
 	// Attested is news of how far the sender's replicas have attested.
 	Attested []holding
+	// Origin is the sender's witness.Founding. An older program sends none.
+	Origin uint64
 }
 
 // A holding says where a replica's log ends.

@@ -939,8 +939,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Founding)
 	o = msgp.AppendUint16(o, uint16(z.From))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
@@ -977,6 +977,7 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Origin)
 	return
 }
 
@@ -1097,6 +1098,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1129,6 +1138,7 @@ func (z *envelope) Msgsize() (s int) {
 	for za0002 := range z.Attested {
 		s += z.Attested[za0002].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 const (
@@ -189,7 +190,7 @@ func (n *node) sendEnvelopes() {
 }
 
 func (n *node) sendEnvelope(to *peer, news *report) {
-	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold}
+	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
 	// A server that is silent may be a new one, waiting to learn who it is.
 	if news != nil && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
 		e.Roster = n.roster
@@ -234,6 +235,9 @@ func (n *node) receive(e *envelope) {
 		n.complaint.Do(func() {
 			n.Log.Error("ignoring a server that was given other founders, partitions or replicas; those must be the same everywhere, for good")
 		})
+		return
+	}
+	if n.Origin().Conflicts(witness.Founding(e.Origin)) {
 		return
 	}
 	if e.Roster != nil {
