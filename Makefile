@@ -64,8 +64,14 @@ hosts: fuse build
 
 # The scripts that have shown bugs. Many provoke a race or watch the clock, so they are not part of check.
 JOBS ?= 5
-cases: fuse build
-	JOBS=$(JOBS) cases/check bin/paddock $(CASES)
+cases: fuse build bin/paddock-previous
+	OLD=$(CURDIR)/bin/paddock-previous JOBS=$(JOBS) cases/check bin/paddock $(CASES)
+
+# The release that upgrades are tried from.
+PREVIOUS = f7c9a75
+bin/paddock-previous:
+	source=$$(mktemp -d) && git archive $(PREVIOUS) | tar -x -C $$source && \
+		CGO_ENABLED=0 go -C $$source build -trimpath -o $(CURDIR)/$@ ./cmd/paddock && rm -r $$source
 
 generate:
 	go generate ./...
