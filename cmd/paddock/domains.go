@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -72,7 +73,7 @@ func fatalDomain(servers []cluster.Server, replicas int) (largest string, names 
 }
 
 // blockDomainProblems says whether new data can be given its copies, and kept apart.
-func blockDomainProblems(fleet *arena.Status) (problems []string) {
+func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems []string) {
 	if fleet == nil {
 		return nil
 	}
@@ -86,7 +87,7 @@ func blockDomainProblems(fleet *arena.Status) (problems []string) {
 		problems = append(problems, fmt.Sprintf("No file can be written: %d copies need as many failure domains with a block server that is up, "+
 			"in service and has room, and there are %d. Start or add a block server, undo a drain, or make room.", fleet.Copies, len(writable)))
 	}
-	if fleet.HostsShared {
+	if fleet.HostsShared && !isOnOneLoopbackAddress(servers) {
 		problems = append(problems, fmt.Sprintf("The block servers are on too few hosts to keep %d copies apart, so one host may take every copy of a file with it. "+
 			"Add a block server on another host, or give each a --domain to accept that.", fleet.Copies))
 	}
@@ -95,6 +96,9 @@ func blockDomainProblems(fleet *arena.Status) (problems []string) {
 
 // metaDomainProblems names each failure domain that would take a partition's majority with it.
 func metaDomainProblems(config *cluster.Config, s *status) (problems []string) {
+	if isOnOneLoopbackAddress(s.Servers) {
+		return nil
+	}
 	servers, domainOf := map[string]cluster.Server{}, metaDomainIn(config)
 	for _, server := range s.Servers {
 		servers[server.Name] = cluster.Server{Name: server.Name, Addr: server.Addr, Domain: domainOf(server.Name, server.Addr)}
@@ -114,4 +118,17 @@ func metaDomainProblems(config *cluster.Config, s *status) (problems []string) {
 			"Unless replicas are moving, add a metadata server in another, or give each a domain in %s to accept that.", exposed[domain], domain, cluster.ConfigName))
 	}
 	return problems
+}
+
+// isOnOneLoopbackAddress reports whether the cluster is plainly meant for one machine, as a trial of a backup may be.
+func isOnOneLoopbackAddress(servers []serverStatus) bool {
+	hosts := map[netip.Addr]bool{}
+	for _, server := range servers {
+		addr, err := netip.ParseAddrPort(server.Addr)
+		if err != nil || !addr.Addr().IsLoopback() {
+			return false
+		}
+		hosts[addr.Addr()] = true
+	}
+	return len(hosts) == 1
 }

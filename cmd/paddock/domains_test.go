@@ -65,3 +65,17 @@ func TestStatusNamesAFailureDomainThatIsReliedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAClusterOnOneLoopbackAddressIsNotToldThatItHasOneHost(t *testing.T) {
+	s := &status{
+		fleet:      &arena.Status{HostsShared: true},
+		Partitions: []partitionStatus{{Leader: "meta1", Replicas: []string{"meta1", "meta2", "meta3"}}},
+		Servers: []serverStatus{
+			{Name: "meta1", Addr: "127.0.0.2:1", Up: true}, {Name: "meta2", Addr: "127.0.0.2:2", Up: true}, {Name: "meta3", Addr: "127.0.0.2:3", Up: true},
+		},
+	}
+	c := &console{config: &cluster.Config{Path: filepath.Join(t.TempDir(), cluster.ConfigName)}}
+	if c.diagnose(s, nil); len(s.Problems) > 0 {
+		t.Errorf("got %q", s.Problems)
+	}
+}
