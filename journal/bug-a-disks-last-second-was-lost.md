@@ -25,7 +25,7 @@ A leader also tells its followers at once that a change of members is committed.
 ## Test
 
 `TestACopyThatLacksOnlyTheLastCommitWaitsForTheServerThatHasIt`, `TestNoCommitIsLostWithTheLastMomentsOfAnyOneDisk` and `TestAVoteIsNotForgottenUnseen` in `store`, and the case
-`disk-lacks-last-second`. The simulation's amnesia now takes half of its copies in the last moments.
+`disk-lacks-last-second`. The simulation's mix `rollbacks` takes its copies in the last moments.
 
 ## Cost
 

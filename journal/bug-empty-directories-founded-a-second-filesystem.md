@@ -29,5 +29,5 @@ A filesystem from an older release has drawn none, and is known by its marks, wh
 
 ## Cost
 
-A new filesystem waits for all of its metadata servers, not a majority, unless an operator vouches. A server writes one file in the cluster's directory, once, and warns if it cannot.
+A new filesystem waits for all of its metadata servers, not a majority, unless an operator vouches. A founder that comes late then needs the others to be up, or to be vouched for too. A server writes one file in the cluster's directory, once, and warns if it cannot.
 The ledger has one more key, which an older server passes on like a mark. Envelopes, registrations and block servers' descriptions have one more field at their ends, which it ignores.

@@ -158,36 +158,43 @@ func TestLostMountIsFencedAndItsWritersFail(t *testing.T) {
 		"able to hear but not say": func(c *Cluster, m *Mount) func() { return c.Net.Cut(m.Name, simnet.Everyone) },
 		"able to say but not hear": func(c *Cluster, m *Mount) func() { return c.Net.Cut(simnet.Everyone, m.Name) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			shape := Usual()
-			shape.Hold = true
-			scenario(t, shape, func(c *Cluster, lost, other *Mount) {
-				f, epoch := c.beginWriting(lost, "frame"), lost.Client().Epoch()
-				waiter, err := other.Open("frame", os.O_RDONLY)
-				c.Must(errors.Join(err, f.TryLock(), f.Write(tooLate, 0)))
-				end := lose(c, lost)
-				c.Await("its lock is free", usableWithin, func() bool { return waiter.TryLock() == nil })
-				if !c.isFenced(epoch) {
-					c.Fatal("its lock went before its fence was recorded")
-				}
-				end()
-				if f.Sync() == nil || f.Write(tooLate, 0) == nil || f.Close() == nil {
-					c.Fatal("a call on the lost descriptor succeeded")
-				}
-				c.AwaitMounts()
-				time.Sleep(shape.Lease)
-				if lost.Client().Epoch() == epoch && lost.Unlink("frame") == nil {
-					c.Fatal("it made a change before it rejoined")
-				}
-				c.Must(lost.Client().Rejoin(c.Context()))
-				c.publish(lost, "again")
-				if lost.Client().Epoch() <= epoch {
-					c.Fatal("it carries on under its old epoch")
-				}
-				c.expect(other, "frame", "again")
+		for _, hold := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", hold ", hold), func(t *testing.T) {
+				shape := Usual()
+				shape.Hold = hold
+				isRestarted := name == "killed" || name == "restarted at once"
+				scenario(t, shape, func(c *Cluster, lost, other *Mount) {
+					c.expectFenceOf(lost, other, func() func() { return lose(c, lost) }, hold && !isRestarted)
+				})
 			})
-		})
+		}
 	}
+}
+
+func (c *Cluster) expectFenceOf(lost, other *Mount, lose func() (end func()), isHeld bool) {
+	f, epoch := c.beginWriting(lost, "frame"), lost.Client().Epoch()
+	waiter, err := other.Open("frame", os.O_RDONLY)
+	c.Must(errors.Join(err, f.TryLock(), f.Write(tooLate, 0)))
+	end := lose()
+	c.Await("its lock is free", usableWithin, func() bool { return waiter.TryLock() == nil })
+	if !c.isFenced(epoch) {
+		c.Fatal("its lock went before its fence was recorded")
+	}
+	end()
+	if f.Sync() == nil || f.Write(tooLate, 0) == nil || f.Close() == nil {
+		c.Fatal("a call on the lost descriptor succeeded")
+	}
+	c.AwaitMounts()
+	if isHeld {
+		time.Sleep(c.Shape.Lease)
+		if lost.Unlink("frame") == nil {
+			c.Fatal("it made a change before it rejoined")
+		}
+		c.Must(lost.Client().Rejoin(c.Context()))
+	}
+	c.Await("it has rejoined", 2*time.Second, func() bool { return lost.Client().Epoch() > epoch })
+	c.publish(lost, "again")
+	c.expect(other, "frame", "again")
 }
 
 func TestCallThatWasWalkingItsPathAtTheFenceChangesNothing(t *testing.T) {
