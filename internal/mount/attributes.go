@@ -41,6 +41,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		}
 	} else {
 		answer, err = fs.stat(&r)
+		answer.Attr, err = fs.specials.outlast(r.inode, answer.Attr, err)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.mayBeShort(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
@@ -135,6 +136,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil && request.Set&api.SetSize != 0 {
 		fs.extended(r.inode, in.Size, false)
+	}
+	if err == nil {
+		fs.specials.update(&attr)
 	}
 	fs.tell(&attr)
 	fillAttr(&out.Attr, &attr)

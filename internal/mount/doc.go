@@ -21,6 +21,7 @@
 //
 //	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
 //	trails.go    each thread's last look-ups, for twins
+//	specials.go  the last attributes of FIFOs, sockets and devices, which may be freed while in use
 //	twins.go     a second node for a file, so that only one of two racing renames succeeds
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     a spare name in a file's count, so that link(2) is not refused unasked
@@ -32,6 +33,7 @@
 //	growth.go    a greater size is held back until no page is padded short of it
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours
 //	ends.go      a read of pages waits until the kernel knows where the file ends
+//	refusals.go  the error of a refused page is kept from programs that open the file later
 //	visitors.go  our own threads open a file to drop its pages, or stat it to see its size
 //
 // # Rules for a new request

@@ -23,8 +23,10 @@ type openFile struct {
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if fs.visitors.of(&in.InHeader) != nil {
-		out.OpenFlags = fuse.FOPEN_NOFLUSH // and no handle
-		return fuse.OK
+		if in.Flags&flushingVisit == 0 {
+			out.OpenFlags = fuse.FOPEN_NOFLUSH
+		}
+		return fuse.OK // and no handle
 	}
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
@@ -33,7 +35,11 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	fs.retries.renew(r.thread())
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
-		if err = fs.readySize(r.ctx, handle.LastAttr()); err == nil {
+		err = fs.readySize(r.ctx, handle.LastAttr())
+		if err == nil {
+			err = fs.clearRefusal(r.ctx, handle)
+		}
+		if err == nil {
 			fs.opened(&r, handle, in.Flags, out)
 		} else {
 			handle.Release()
@@ -153,6 +159,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		return 0, r.endChange(syscall.ENOTCONN)
 	}
 	err := f.WritePart(r.ctx, part)
+	if err != nil && part.Mapped {
+		fs.refused.Store(r.inode, true)
+	}
 	if err == nil && !part.Mapped {
 		fs.extended(r.inode, in.Offset+uint64(len(data)), f.direct)
 		fs.sizes.written(r.inode, in.Offset+uint64(len(data)), r.thread())
@@ -165,6 +174,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
 func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if in.Fh == 0 {
+		return fuse.OK // a visitor's
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	r.ctx.savesWrites = true
 	if in.Pid != 0 {

@@ -27,15 +27,17 @@ type filesystem struct {
 	dirs    table[*openDir]
 
 	// What the kernel believes of names.
-	nodes   *nodes
-	retries retries
-	trails  trails
-	linked  linked
+	nodes    *nodes
+	retries  retries
+	trails   trails
+	linked   linked
+	specials specials
 
 	// What it believes of pages and sizes.
 	growth   growth
 	sizes    *sizes
 	visitors visitors
+	refused  sync.Map // by inode; see clearRefusal
 
 	mountpoint string // absolute, and through no symbolic link
 	number     uint64 // of its device

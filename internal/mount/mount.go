@@ -76,9 +76,12 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	case <-ctx.Done():
 	}
 	fs.stopping.Store(true)
+	if fs.isInPlace() {
+		fs.takeAllStores()
+	}
 	c.NoteReturnedCalls()
 	// After "umount -l" the place may be another mount's. If that went, writes to it would land on the local disk.
-	if there, _, unknown := proc.Identify(config.Mountpoint); unknown == nil && there == number {
+	if fs.isInPlace() {
 		err = Detach(config.Mountpoint)
 	} else {
 		device.Close()
@@ -88,6 +91,12 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	case <-time.After(lingerFor):
 	}
 	return err
+}
+
+// isInPlace reports whether the mount point still leads to this mount.
+func (fs *filesystem) isInPlace() bool {
+	there, _, err := proc.Identify(fs.mountpoint)
+	return err == nil && there == fs.number
 }
 
 func options(config Config, log *slog.Logger) *fuse.MountOptions {

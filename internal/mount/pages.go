@@ -28,6 +28,8 @@ const (
 	watchPatience = 2 * time.Second
 	// lockedPatience is the deadline of a request that holds a file's lock while it waits for a visitor.
 	lockedPatience = 10 * time.Second
+	// lastStoresPatience is how long a mount that is stopping waits for the pages of memory maps.
+	lastStoresPatience = 5 * time.Second
 )
 
 // hasStalePages reports whether the kernel may hold pages that lack a change which this mount has heard of.
@@ -82,6 +84,25 @@ func (fs *filesystem) takeStores(r *request) error {
 	ctx, cancel := context.WithTimeout(context.Background(), lockedPatience)
 	defer cancel()
 	return fs.dropPages(ctx, r.inode, allPages)
+}
+
+// takeAllStores is takeStores for a mount that is about to detach, which makes the kernel discard its dirty pages.
+func (fs *filesystem) takeAllStores() {
+	ctx, cancel := context.WithTimeout(context.Background(), lastStoresPatience)
+	defer cancel()
+	fs.growth.mu.Lock()
+	inodes := slices.Collect(maps.Keys(fs.growth.files))
+	fs.growth.mu.Unlock()
+	var all errgroup.Group
+	all.SetLimit(watchers)
+	for _, inode := range inodes {
+		if ctx.Err() == nil && fs.client.Writes(inode) {
+			all.Go(func() error { return fs.dropPages(ctx, inode, allPages) })
+		}
+	}
+	if err := all.Wait(); err != nil {
+		fs.log.Warn("stopping before the kernel has written back every memory map, so stores that were not synced may be lost")
+	}
 }
 
 // watch keeps the kernel's pages and sizes of the open files up to date, until ctx ends.
