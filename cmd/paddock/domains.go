@@ -32,6 +32,26 @@ func metaDomainIn(config *cluster.Config) func(name, addr string) string {
 	return func(name, addr string) string { return arena.DomainOf(name, addr, given[name]) }
 }
 
+// maxSpreadWitnesses is generous, since a metadata server learns of a change of domains only when it next starts.
+const maxSpreadWitnesses = 3 * maxBlockWitnesses
+
+// spreadWitnesses chooses block servers as witnesses so that the loss of one failure domain leaves half of them. It takes
+// the first that are listed, but only a few from a domain, and no more than there are elsewhere. A domain that has
+// most of the metadata servers, or every block server, has no such limit, since nothing would outlast it anyway.
+func spreadWitnesses(config *cluster.Config) (addrs []string) {
+	blocks, metas, taken := byDomain(config.Block), byDomain(config.Meta), map[string]int{}
+	for _, s := range config.Block {
+		domain := arena.DomainOf(s.Name, s.Addr, s.Domain)
+		elsewhere := len(config.Block) - len(blocks[domain])
+		isVital := elsewhere == 0 || 2*len(metas[domain]) > len(config.Meta)
+		if len(addrs) < maxSpreadWitnesses && (isVital || taken[domain] < min(maxBlockWitnesses, elsewhere)) {
+			taken[domain]++
+			addrs = append(addrs, s.Addr)
+		}
+	}
+	return addrs
+}
+
 // checkDomains refuses a new filesystem that could not keep its copies apart.
 func checkDomains(config *cluster.Config) error {
 	if n := len(byDomain(config.Block)); n < config.Copies {

@@ -15,7 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// The first few block servers are witnesses to the metadata servers' disks. More would only add syncs.
+// The first few block servers are witnesses to the metadata servers' disks. So are those that spreadWitnesses chooses.
 const maxBlockWitnesses = 5
 
 func newMetaCommand() *cobra.Command {
@@ -49,6 +49,7 @@ func newMetaCommand() *cobra.Command {
 				for _, witness := range s.config.Block[:min(len(s.config.Block), maxBlockWitnesses)] {
 					config.BlockServers = append(config.BlockServers, witness.Addr)
 				}
+				config.SpreadBlockServers = spreadWitnesses(s.config)
 				if s.metrics != nil {
 					s.metrics.MustRegister(&healthCollector{console: newConsole(s.config, s.network)})
 				}

@@ -46,7 +46,7 @@ type Config struct {
 	// RootUID and RootGID own the top directory when the filesystem is new.
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
-	BlockServers []string
+	BlockServers, SpreadBlockServers []string
 	// Peers are as in store.Config.
 	Peers []string
 	// HasJoined and Joined keep an empty directory from founding a second filesystem. See store.Config.
@@ -83,7 +83,8 @@ func Run(ctx context.Context, cfg Config) error {
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
-		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
+		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers,
+		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged, DomainOf: cfg.DomainOf,
 	})
 	if err != nil {

@@ -26,6 +26,8 @@ type Config struct {
 	Replicas   int
 	// BlockServers are the addresses of some block servers, to be witnesses beside the founders.
 	BlockServers []string
+	// SpreadBlockServers, if any, are a second choice of them, which no one failure domain has most of.
+	SpreadBlockServers []string
 	// Peers are addresses that other servers have had. They are asked for copies if the store is too damaged to name them.
 	Peers []string
 	// HasJoined says that this server has been part of the filesystem, so an empty directory must not found another.

@@ -97,16 +97,18 @@ func (c *cluster) close() {
 	time.Sleep(time.Minute) // for connections to time out
 }
 
-func (c *cluster) startWitness() {
-	node := c.net.Node("block", paddock.RoleServer)
+func (c *cluster) startWitness() { c.stopWitness = c.startWitnessAt("block") }
+
+func (c *cluster) startWitnessAt(addr string) (stop func()) {
+	node := c.net.Node(addr, paddock.RoleServer)
 	server := wire.NewServer(node)
 	_, err := witness.Serve(server, disk.File{FS: vfs.NewMem(), Path: "witness"})
 	c.must(err)
-	listener, err := node.Listen("block")
+	listener, err := node.Listen(addr)
 	c.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	go server.Serve(ctx, listener)
-	c.stopWitness = func() { node.Kill(); cancel() }
+	return func() { node.Kill(); cancel() }
 }
 
 func (c *cluster) must(err error) {

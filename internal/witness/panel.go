@@ -25,16 +25,21 @@ const (
 // two quorums have a witness in common. Of three metadata servers, either two
 // can start with the help of the block servers, and all three without it.
 //
+// The seats may be drawn in more than one way, and a quorum is then a majority in each of them.
+//
 // A Panel is for one goroutine.
 type Panel struct {
 	pool    *wire.Pool
 	name    string
 	blocks  []string
+	spread  []string
 	known   testimony
 	missing atomic.Pointer[[]string]
 	// Peers are the addresses of the metadata servers that have seats. They may change
 	// between calls, a few at a time, since every call tells them all every mark.
 	Peers []string
+	// OtherPeers are the other seatings that a Recorder may have used since the disk was written.
+	OtherPeers [][]string
 	// Own, if not nil, is this server's witness. It has no seat, but its disk says which founding the server belongs to.
 	Own *Witness
 	// Foreign, if not nil, is called with the address of a witness that belongs to another, and so counts as down.
@@ -45,6 +50,9 @@ type Panel struct {
 func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
 	return &Panel{pool: pool, name: name, blocks: blocks, known: testimony{Marks: map[string]uint64{}}}
 }
+
+// AlsoSeat names a second choice of block servers, which a Recorder may use instead of the first.
+func (p *Panel) AlsoSeat(blocks []string) { p.spread = blocks }
 
 // Ask returns once a quorum has said what it knows.
 func (p *Panel) Ask(ctx context.Context) error { return p.consult(ctx, p.isQuorum, grace) }
@@ -95,7 +103,7 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	told, answers := p.known.clone(), make(chan answer)
-	everyone := slices.Concat(p.Peers, p.blocks)
+	everyone := union(p.Peers, slices.Concat(p.OtherPeers...), p.blocks, p.spread)
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })
 	}
@@ -152,10 +160,19 @@ func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers 
 
 func (p *Panel) isQuorum(answered map[string]bool) bool {
 	has := func(addr string) bool { return answered[addr] }
-	seats, filled := len(p.Peers), count(p.Peers, has)
-	if len(p.blocks) > 0 {
+	for _, peers := range append([][]string{p.Peers}, p.OtherPeers...) {
+		if !isMajority(peers, p.blocks, has) || len(p.spread) > 0 && !isMajority(peers, p.spread, has) {
+			return false
+		}
+	}
+	return true
+}
+
+func isMajority(peers, blocks []string, has func(addr string) bool) bool {
+	seats, filled := len(peers), count(peers, has)
+	if len(blocks) > 0 {
 		seats++
-		if 2*count(p.blocks, has) > len(p.blocks) {
+		if 2*count(blocks, has) > len(blocks) {
 			filled++
 		}
 	}

@@ -25,6 +25,7 @@ type Recorder struct {
 	pool   *wire.Pool
 	name   string
 	blocks []string
+	spread []string
 
 	// has is the highest mark that each witness has recorded, by address.
 	has     map[string]uint64
@@ -42,6 +43,9 @@ func NewRecorder(own *Witness, pool *wire.Pool, name string, blocks []string) *R
 	return r
 }
 
+// AlsoSeat names a second choice of block servers, as in the Panel. Half of either fills their seat.
+func (r *Recorder) AlsoSeat(blocks []string) { r.spread = blocks }
+
 // Close ends the calls that are still open.
 func (r *Recorder) Close() {
 	r.end()
@@ -49,11 +53,12 @@ func (r *Recorder) Close() {
 }
 
 // Record returns nothing once enough witnesses have the mark, which must be on this server's disk already.
-// If ctx ends first, it returns the addresses of those that lack it. Peers are as in a Panel.
-func (r *Recorder) Record(ctx context.Context, mark uint64, peers []string) (missing []string) {
+// If ctx ends first, it returns the addresses of those that lack it. Half of any one seating of peers is enough,
+// so the Panel of a start that lacks the mark must have them all.
+func (r *Recorder) Record(ctx context.Context, mark uint64, seatings ...[]string) (missing []string) {
 	has := func(addr string) bool { return r.has[addr] >= mark }
-	for !isHalf(peers, r.blocks, has) {
-		missing = slices.DeleteFunc(slices.Concat(peers, r.blocks), has)
+	for !r.isEnough(seatings, has) {
+		missing = slices.DeleteFunc(union(slices.Concat(seatings...), r.blocks, r.spread), has)
 		for _, addr := range missing {
 			if !r.calling[addr] {
 				r.calling[addr] = true
@@ -71,6 +76,12 @@ func (r *Recorder) Record(ctx context.Context, mark uint64, peers []string) (mis
 		}
 	}
 	return nil
+}
+
+func (r *Recorder) isEnough(seatings [][]string, has func(addr string) bool) bool {
+	return slices.ContainsFunc(seatings, func(peers []string) bool {
+		return isHalf(peers, r.blocks, has) || len(r.spread) > 0 && isHalf(peers, r.spread, has)
+	})
 }
 
 func (r *Recorder) call(addr string, mark uint64) {
@@ -99,6 +110,15 @@ func isHalf(peers, blocks []string, has func(addr string) bool) bool {
 		}
 	}
 	return 2*filled >= seats
+}
+
+func union(lists ...[]string) (all []string) {
+	for _, addr := range slices.Concat(lists...) {
+		if !slices.Contains(all, addr) {
+			all = append(all, addr)
+		}
+	}
+	return all
 }
 
 func count(addrs []string, counts func(addr string) bool) (n int) {

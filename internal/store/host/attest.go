@@ -184,7 +184,7 @@ func (n *node) considerAttesting() {
 
 // attest carries out the rounds. The mark that it reads is no older than any write that the loop had heard of.
 func (n *node) attest() {
-	recorder := witness.NewRecorder(n.panel.Own, n.Pool, n.Name, n.BlockServers)
+	recorder := n.newRecorder()
 	defer recorder.Close()
 	for {
 		round, err := await(n.ctx, n, n.attestRounds)
@@ -203,7 +203,7 @@ func (n *node) recordOrBeVouchedFor(recorder *witness.Recorder, mark uint64) {
 	defer n.awaited.Store(nil)
 	for n.ctx.Err() == nil && !n.waived.Load() {
 		ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
-		missing := recorder.Record(ctx, mark, *n.witnesses.Load())
+		missing := recorder.Record(ctx, mark, n.seatings()...)
 		cancel()
 		if len(missing) == 0 || n.ctx.Err() != nil {
 			return

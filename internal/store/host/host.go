@@ -49,6 +49,8 @@ type Config struct {
 	Founding *Roster
 	// BlockServers are the addresses of those that share a seat on the panel of witnesses.
 	BlockServers []string
+	// SpreadBlockServers, if any, are a second choice for that seat.
+	SpreadBlockServers []string
 	// Peers, HasJoined and Joined are as in store.Config.
 	Peers     []string
 	HasJoined bool
@@ -98,6 +100,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	founding := config.Founding.describe()
 	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), metrics: newMetrics(config.Metrics)}
 	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
+	h.panel.AlsoSeat(config.SpreadBlockServers)
 	err := h.givenRoom(ctx, func() (err error) {
 		h.lock, err = disk.Claim(config.Disk, disk.Stamp{Filesystem: config.Filesystem, Server: config.Name, Founding: founding})
 		return err

@@ -42,7 +42,7 @@ func (n *node) keepMark() error {
 			return nil
 		}
 		round, cancel := context.WithTimeout(n.ctx, markInterval)
-		n.panel.Peers, remind = *n.witnesses.Load(), time.After(reminderInterval)
+		n.panel.Peers, remind = n.witnessesWithout(nil), time.After(reminderInterval)
 		if n.panel.Record(round, n.mark.Load()) != nil {
 			remind = time.After(0)
 		} else {
@@ -68,9 +68,15 @@ func (n *node) takeOath() error {
 	if err != nil {
 		return err
 	}
+	if n.excusedBefore, err = n.loadExcused(); err != nil {
+		return err
+	}
 	batch := n.disk.Log.NewBatch()
 	batch.Delete(heardKey, nil)
+	batch.Delete(excusedKey(0), nil)
+	batch.Delete(excusedKey(1), nil)
 	kind := n.judgeDisk(ctx, mark, heard)
+	n.excusedBefore, n.panel.OtherPeers = nil, nil
 	if n.ctx.Err() != nil {
 		return n.ctx.Err()
 	}
@@ -122,7 +128,10 @@ func (n *node) keepHeard() ([]byte, error) {
 func (n *node) consult(ctx context.Context, call func(context.Context) error) error {
 	for {
 		round, cancel := context.WithCancel(ctx)
-		n.panel.Peers = *n.witnesses.Load()
+		n.panel.Peers, n.panel.OtherPeers = n.witnessesWithout(nil), nil
+		for _, excused := range n.excusedBefore {
+			n.panel.OtherPeers = append(n.panel.OtherPeers, n.witnessesWithout(excused))
+		}
 		watched := make(chan struct{})
 		go func() {
 			defer close(watched)

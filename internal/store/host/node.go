@@ -58,16 +58,16 @@ type node struct {
 	awaited      atomic.Pointer[[]string]
 	// waived means that an operator has vouched, and the witnesses have not answered since.
 	waived atomic.Bool
+	seats
 	// written is rung when the log has grown.
 	written wait.Bell
 	// sending admits the snapshots that may be streamed at once.
 	sending chan struct{}
 
-	slots     []slot
-	peers     atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
-	routes    atomic.Pointer[route.Map]
-	witnesses atomic.Pointer[[]string]
-	full      atomic.Bool
+	slots  []slot
+	peers  atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
+	routes atomic.Pointer[route.Map]
+	full   atomic.Bool
 
 	// The rest belongs to the loop.
 
@@ -101,6 +101,7 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions), replace: wait.NewBell(), marked: make(chan struct{}),
 	}
+	n.reseat, n.raises = wait.NewBell(), make(chan chan uint64)
 	n.attestRounds, n.attested = make(chan attestRound, 1), make([]holding, partitions)
 	// Replica IDs come from here, so it must differ between starts with the same seed.
 	n.random = rand.New(rand.NewPCG(h.Seed^xxhash.Sum64String(h.Name), uint64(time.Now().UnixNano())))
@@ -128,6 +129,7 @@ func (n *node) run(ctx context.Context) error {
 	n.workers.Go(func() { n.writeLogs(ctx) })
 	n.work(n.keepMark)
 	n.workers.Go(n.attest)
+	n.work(n.keepSeats)
 	n.work(n.watchSpace)
 	n.work(func() error { return n.disk.Patrol(ctx) })
 	n.loop()

@@ -139,8 +139,8 @@ func (n *node) useRoster(roster *Roster) {
 		}
 	}
 	n.peers.Store(&peers)
-	others := roster.addrsExcept(n.Name)
-	n.witnesses.Store(new(others[:min(len(others), witnessSeats)]))
+	n.seated.Store(roster)
+	n.reseat.Ring()
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && g.term != nil {
 			g.term.setVoters(g.otherVoters())

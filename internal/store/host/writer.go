@@ -25,6 +25,15 @@ func (n *node) writeLogs(ctx context.Context) {
 		var writes []logWrite
 		select {
 		case writes = <-n.syncs:
+		case raised := <-n.raises:
+			mark := n.mark.Load() + 1
+			if n.disk.Log.Set(markKey, encode(numbers{mark}), pebble.Sync) != nil {
+				return
+			}
+			n.mark.Store(mark)
+			n.written.Ring()
+			raised <- mark
+			continue
 		case <-ctx.Done():
 			return
 		}
