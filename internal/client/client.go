@@ -81,9 +81,11 @@ type Client struct {
 	takers  Takers // may be nil
 	metrics *metrics
 
-	deserted sync.Map // has each *draft with deserted pieces as a key
-	losses   losses
-	heard    uint64 // of losses, by Sync
+	// deserted has each *draft with deserted pieces, and the number of its latest desertion.
+	deserted   sync.Map
+	desertions atomic.Uint64
+	losses     losses
+	heard      uint64 // of losses, by Sync
 
 	writeBuffers *buffers
 	squashRoot   atomic.Bool

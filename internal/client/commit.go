@@ -98,7 +98,7 @@ func (d *draft) desert() {
 	f := d.file
 	f.mu.Lock()
 	if d.desertedPieces = len(d.pieces); d.desertedPieces > 0 {
-		f.client.deserted.Store(d, nil)
+		f.client.deserted.Store(d, f.client.desertions.Add(1))
 	}
 	if d.pin == nil && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.appended }) {
 		d.pin = new(f.attr.Version)
@@ -137,9 +137,12 @@ func (d *draft) awaitWithdrawal() {
 	}
 }
 
-// awaitDeserted returns once every draft that is deserted has been published or has failed, or ctx has ended.
-func (c *Client) awaitDeserted(ctx context.Context) {
-	for d := range c.deserted.Range {
-		_ = d.(*draft).flush(ctx) // a failure is for its own handles
+// awaitDeserted returns once every draft that was deserted after that many
+// desertions has been published or has failed, or ctx has ended.
+func (c *Client) awaitDeserted(ctx context.Context, after uint64) {
+	for d, desertion := range c.deserted.Range {
+		if desertion.(uint64) > after {
+			_ = d.(*draft).flush(ctx) // a failure is for its own handles
+		}
 	}
 }

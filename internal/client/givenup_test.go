@@ -160,6 +160,19 @@ func TestALockIsNotHandedOnWhileItsHoldersWritesMayStillLand(t *testing.T) {
 	})
 }
 
+func TestALockIsHandedOnPastWritesThatWereGivenUpBeforeItWasTaken(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, lock, data := b.Context(), b.create("lock", os.O_RDWR), b.create("f", os.O_WRONLY)
+		b.Must(errors.Join(lock.TryLock(ctx, exclusive), lock.Unlock(ctx, exclusive), data.WriteAt(ctx, []byte("new"), 0)))
+		defer b.cutOffBlocks()()
+		b.killed(data.Close)
+		soon, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		b.Must(errors.Join(lock.TryLock(soon, exclusive), lock.Unlock(soon, exclusive)))
+		b.Must(b.openThere("lock").TryLock(ctx, exclusive))
+	})
+}
+
 // lockers runs many tasks, each on a file of its own, through one stall of their link. All their calls then arrive together.
 // It returns how many of the files another mount can lock afterwards.
 func (b bench) lockers(before, during func(*client.Handle)) (free, all int) {

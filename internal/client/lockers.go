@@ -29,6 +29,8 @@ type locker struct {
 	since  time.Time              // when it first asked for a lock
 	heard  uint64                 // of the mount's losses, whose mutex guards it
 	handle atomic.Pointer[Handle] // the last that it locked through
+	// desertions is the mount's count of those when the locker last held nothing. No earlier one was under its locks.
+	desertions atomic.Uint64
 
 	// turn holds a value while a change is under way, and guards retired.
 	turn    chan struct{}
@@ -69,6 +71,9 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
 			return syscall.EBADF
 		}
 		held := l.holding.get()
+		if len(held) == 0 {
+			l.desertions.Store(l.file.client.desertions.Load())
+		}
 		l.hold(l.holding.with(lock))
 		err := l.send(ctx, lock, false)
 		if _, refused := errors.AsType[syscall.Errno](err); refused || err != nil && l.life.ended() != nil {
@@ -100,7 +105,7 @@ func (l *locker) awaitGivenUp(ctx context.Context) error {
 	}
 	ctx, cancel := l.file.client.patiently(ctx)
 	defer cancel()
-	l.file.client.awaitDeserted(ctx)
+	l.file.client.awaitDeserted(ctx, l.desertions.Load())
 	if ctx.Err() != nil {
 		return gaveUp(ctx)
 	}
