@@ -25,6 +25,10 @@ const (
 	quietRounds = 12
 	// After maxRefusals they are no longer taken for a queue, so that a storm of new calls cannot keep a mount out for ever.
 	maxRefusals = 4096
+	// Nor are they once they have left maxSlack idle rounds between them, beyond handoverRounds each.
+	// A queue leaves us idle only while its next caller waits for a processor. A task that retries sleeps.
+	maxSlack       = 1024
+	handoverRounds = 2
 )
 
 // Drain returns once the system calls that were under way on the mount have ended, provided that
@@ -39,6 +43,7 @@ const (
 //     for those of a thread that is known to have ended a call. Otherwise a busy mount would take minutes.
 //  2. Calls may now be queued for their directory. That shows, as one new caller after another is refused.
 //     Rounds go on until that has stopped. If there was a queue, some may have been walking behind it, so it starts again.
+//     A task that keeps trying looks the same if each try is a new process, or is unseen. The pauses tell them apart.
 //
 // It would miss a caller that got no processor at all, between two requests, for half a second.
 func (d *Device) Drain(ctx context.Context, isDir func(node uint64) bool) error {
@@ -58,9 +63,11 @@ type drain struct {
 	// The old call of these threads has certainly ended. Neither has 0, which is any caller that the mount cannot see.
 	ended, refused map[uint32]bool
 	refusals       int // of callers that had not been refused before
+	slack          int // see maxSlack
 }
 
 func (dr *drain) run(await round) error {
+	await = dr.countingSlack(await)
 	for rounds := walkRounds; ; rounds = laterWalkRounds {
 		if err := dr.awaitWalks(await, rounds); err != nil {
 			return err
@@ -112,11 +119,32 @@ func (dr *drain) note(h *fuse.InHeader, errno syscall.Errno) {
 	dr.mu.Lock()
 	defer dr.mu.Unlock()
 	if errno == syscall.EROFS && !dr.refused[h.Pid] {
-		dr.refused[h.Pid], dr.refusals = h.Pid != 0, min(dr.refusals+1, maxRefusals)
+		if dr.slack < maxSlack {
+			dr.refusals = min(dr.refusals+1, maxRefusals)
+		}
+		dr.refused[h.Pid], dr.slack = h.Pid != 0, max(dr.slack-handoverRounds, 0)
 	}
 	if last := h.Opcode == opOpen || h.Opcode == opOpenDir || h.Opcode == opFlush; last || errno == syscall.EROFS {
 		// ESTALE has the kernel start the same call again.
 		dr.ended[h.Pid] = dr.ended[h.Pid] || h.Pid != 0 && errno != syscall.ESTALE
+	}
+}
+
+// countingSlack adds to the slack for each idle round, unless it passed over a request that could hold up a queue.
+func (dr *drain) countingSlack(await round) round {
+	return func(counts func(*fuse.InHeader) bool) (bool, error) {
+		passedOver := false
+		idle, err := await(func(h *fuse.InHeader) bool {
+			counted := counts(h)
+			passedOver = passedOver || !counted && mayHoldUp(h)
+			return counted
+		})
+		dr.mu.Lock()
+		defer dr.mu.Unlock()
+		if idle && !passedOver {
+			dr.slack++
+		}
+		return idle, err
 	}
 }
 

@@ -49,6 +49,36 @@ func TestCallersThatKeepTryingDoNotKeepAMountOut(t *testing.T) {
 	play(from(0, opLookup), func(dr *drain, _ int) { dr.note(new(from(0, 0)), syscall.EROFS) }) // it must end
 }
 
+// playIdle drains a mount that is idle but for a new caller's refusal in the chosen rounds, and returns how many there were.
+func playIdle(seen int, refuses func(round int) bool) (rounds int) {
+	rounds, _ = play(from(0, opGetXattr), func(dr *drain, round int) {
+		if refuses(round) {
+			dr.note(new(from(seen*round, 0)), syscall.EROFS)
+		}
+	})
+	return rounds
+}
+
+func TestATaskThatSleepsBetweenItsTriesIsNotTakenForAQueue(t *testing.T) {
+	for _, seen := range []int{0, 1} {
+		for pause := 4; pause <= 2*quietRounds; pause++ {
+			if rounds := playIdle(seen, func(round int) bool { return round%pause == 0 }); rounds > 3000 {
+				t.Errorf("a try in every %d rounds made it take %d", pause, rounds)
+			}
+		}
+	}
+}
+
+func TestADrainOutlastsAQueueWhoseCallersWaitForAProcessor(t *testing.T) {
+	const last = 2 * 4000
+	for _, seen := range []int{0, 1} {
+		// Each takes two rounds on average, and one in ten takes eleven.
+		if rounds := playIdle(seen, func(round int) bool { return round%20 < 10 && round <= last }); rounds <= last {
+			t.Errorf("it ended after %d rounds, and the queue takes %d", rounds, last)
+		}
+	}
+}
+
 func TestADrainSeldomWaitsForWhatIsNoPartOfAnOldCall(t *testing.T) {
 	const opener, walker = 1, 2
 	for request, isOld := range map[fuse.InHeader]bool{
