@@ -23,6 +23,8 @@ type Pages struct {
 	Stale uint64
 	// Those up to Doubted may lack a write that went past them. Recent kernels drop such pages by themselves.
 	Doubted uint64
+	// Those up to Missed may lack a synced write that went through them. They must be dropped before its call returns.
+	Missed uint64
 	// Those up to Dropped are gone.
 	Dropped uint64
 }
@@ -32,6 +34,9 @@ type Pages struct {
 // A write that bypasses the pages races with a memory map. The kernel drops the page and then sends the
 // write, and in between a store can load the page again. It is later written back whole, with the bytes
 // that the write replaced. So the ranges that were written since a page was loaded are left out of its write-back.
+//
+// A write through the pages has the same race. The kernel copies it into a page and unlocks that before it
+// sends the write, so an open can drop the page and a store load it again. See wroteThrough.
 type pageLog struct {
 	Pages
 	// tracked has the pages that were loaded once the file had been opened for writing, by index. That open dropped all others.
@@ -40,6 +45,7 @@ type pageLog struct {
 
 type trackedPage struct {
 	load      uint64
+	read      bool // its latest load was a read, and not a write through it
 	overtaken []stretch
 }
 
@@ -65,7 +71,7 @@ func without(ranges []stretch, hole stretch) (left []stretch) {
 }
 
 // load notes that the kernel is about to have the present bytes of the range in its pages.
-func (l *pageLog) load(r stretch, track bool) {
+func (l *pageLog) load(r stretch, read, track bool) {
 	l.Loaded++
 	if !track {
 		return
@@ -74,7 +80,7 @@ func (l *pageLog) load(r stretch, track bool) {
 		l.tracked = map[uint64]*trackedPage{}
 	}
 	for index, part := range r.pages {
-		page := &trackedPage{load: l.Loaded}
+		page := &trackedPage{load: l.Loaded, read: read}
 		if earlier := l.tracked[index]; earlier != nil {
 			page.overtaken = without(earlier.overtaken, part)
 		}
@@ -89,7 +95,7 @@ func (l *pageLog) load(r stretch, track bool) {
 func (l *pageLog) wrote(part *Part) {
 	switch {
 	case part.Cached:
-		l.load(part.stretch(), true)
+		l.wroteThrough(part)
 	case part.Mapped || part.Append:
 	default:
 		for index, r := range part.stretch().pages {
@@ -97,6 +103,25 @@ func (l *pageLog) wrote(part *Part) {
 				page.overtaken, l.Doubted = append(without(page.overtaken, r), r), l.Loaded
 			}
 		}
+	}
+}
+
+// wroteThrough notes a part that the kernel has put in its pages.
+//
+// A page that has been read since the last such write may have been read after the kernel's copy, and lack it.
+// If it has the copy after all, later stores to that range would be left out of its write-back. So
+// the range counts as overtaken only if a sync follows, in which the page can be dropped.
+func (l *pageLog) wroteThrough(part *Part) {
+	missed := map[uint64]stretch{}
+	for index, r := range part.stretch().pages {
+		if page := l.tracked[index]; page != nil && page.read && part.Synced {
+			missed[index] = r
+		}
+	}
+	l.load(part.stretch(), false, true)
+	for index, r := range missed {
+		page := l.tracked[index]
+		page.overtaken, l.Doubted, l.Missed = append(page.overtaken, r), l.Loaded, l.Loaded
 	}
 }
 
@@ -131,7 +156,7 @@ func (h *Handle) ReadPages(ctx context.Context, into []byte, offset uint64) (int
 		return 0, err
 	}
 	f.mu.Lock()
-	f.pages.load(stretch{offset, offset + uint64(len(into))}, f.written)
+	f.pages.load(stretch{offset, offset + uint64(len(into))}, true, f.written)
 	f.mu.Unlock()
 	f.pageReads.Add(1)
 	defer f.pageReads.Add(-1)

@@ -35,6 +35,8 @@ type Part struct {
 	Mapped bool
 	// Cached marks a write(2) that the kernel has also put in its pages.
 	Cached bool
+	// Synced marks a write(2) whose descriptor has O_DSYNC. If it is Cached, a sync follows before it returns.
+	Synced bool
 }
 
 // A Call is a write(2) of which more may be coming.

@@ -194,6 +194,26 @@ func TestAMappingFromBeforeAFenceIsNotWrittenBackThroughALaterOne(t *testing.T) 
 	expectContent(t, there, "index", []byte("third"))
 }
 
+func TestASyncedWriteFromBeforeAFenceIsNotWrittenBackThroughALaterMapping(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	here, there := c.Mount(1), c.Mount(2)
+	put(t, there, "index", []byte("........"))
+	old := open(t, here, "index", os.O_WRONLY|unix.O_DSYNC)
+	c.Must("fence", "mount1")
+	c.Rejoin(1)
+	pages, _ := mapShared(t, open(t, here, "index", os.O_RDWR))
+	copy(pages, "new")
+	if _, err := old.WriteAt([]byte("old"), 4); err == nil {
+		t.Error("the fenced task was told that its write is safe")
+	}
+	want := "........"
+	if store(pages, "new") {
+		want = "new....."
+	}
+	expectContent(t, there, "index", []byte(want))
+}
+
 func TestAProcessThatHasLostItsLockIsNotShownTheNextHoldersBytes(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t, "--lease", "10m") // so that no renewal tells the mount of its fence

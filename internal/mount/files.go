@@ -92,7 +92,9 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	mode := flags & syscall.O_ACCMODE
 	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY}
 	cached := f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, flags) || mode == syscall.O_RDONLY && fs.readsThroughPages(r, handle)
-	if !cached {
+	if cached {
+		handle.WritesThroughPages()
+	} else {
 		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
 	}
 	// A reader's close has nothing to do, unless it is to drop its process's locks.
@@ -140,6 +142,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 			return 0, r.endChange(err)
 		}
 		part.Cached = !f.direct && in.Flags&syscall.O_DIRECT == 0
+		part.Synced = in.Flags&syscall.O_DSYNC != 0
 		part.Call = fs.callOf(proc.Thread(in.Pid), len(data), f.direct)
 	}
 	if part.Cached {
@@ -150,7 +153,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		part.Call.CutShort = fs.device.Severed
 	}
 	// No FSYNC follows a direct write.
-	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && f.synced.endsWith(&part, proc.Thread(in.Pid))
+	sync := f.direct && part.Synced && f.synced.endsWith(&part, proc.Thread(in.Pid))
 	if sync {
 		part.Call = nil
 	}
@@ -189,7 +192,11 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	return r.endChange(fs.files.get(in.Fh).Sync(r.ctx))
+	err := fs.files.get(in.Fh).Sync(r.ctx)
+	if err == nil {
+		err = fs.dropMissedPages(&r)
+	}
+	return r.endChange(err)
 }
 
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

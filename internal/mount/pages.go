@@ -43,6 +43,7 @@ func (fs *filesystem) hasStalePages(inode paddock.Inode) (stale bool) {
 
 func stalePages(p client.Pages) uint64    { return p.Stale }
 func doubtfulPages(p client.Pages) uint64 { return max(p.Stale, p.Doubted) }
+func missedPages(p client.Pages) uint64   { return p.Missed }
 func allPages(p client.Pages) uint64      { return p.Loaded }
 
 // dropPages returns once the kernel has written back and dropped the pages of every load
@@ -74,6 +75,13 @@ func (fs *filesystem) readDirect(ctx context.Context, handle *client.Handle, int
 		return 0, err
 	}
 	return n, fs.dropPages(ctx, handle.Inode(), stalePages)
+}
+
+// dropMissedPages ends a synced write through the pages, which may have been read again without it. The caller holds the file's lock.
+func (fs *filesystem) dropMissedPages(r *request) error {
+	ctx, cancel := context.WithTimeout(context.Background(), lockedPatience)
+	defer cancel()
+	return fs.dropPages(ctx, r.inode, missedPages)
 }
 
 // takeStores has the kernel hand over what has been stored to the file's memory maps. The caller holds the file's lock.

@@ -46,6 +46,7 @@ func TestCachedPages(t *testing.T) {
 		"growth waits for stalled readers":   growthWaitsForStalledReaders,
 		"an open sees growth beside readers": openSeesGrowthBesideReaders,
 		"a kept mtime hides no overwrite":    keptMtimeHidesNoOverwrite,
+		"a store follows a synced write":     storeFollowsSyncedWrite,
 		"a lock refreshes a map":             lockRefreshesMap,
 		"so does growth after a truncation":  growthAfterATruncationWaitsForStalledReaders,
 		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
@@ -156,6 +157,18 @@ func keptMtimeHidesNoOverwrite(t *testing.T, here, there string) {
 	if reader.ReadAt(got, 0); string(got) != "new" || paged != "new" {
 		t.Fatalf("after a stat, the reader gets %q, and from the pages %q", got, paged)
 	}
+}
+
+func storeFollowsSyncedWrite(t *testing.T, here, there string) {
+	put(t, here, "f", []byte("....."))
+	writer := open(t, here, "f", os.O_WRONLY|unix.O_DSYNC)
+	pages, _ := mapShared(t, open(t, here, "f", os.O_RDWR))
+	copy(pages, "first")
+	write(t, writer, []byte("write"))
+	if !store(pages, "map") {
+		t.Fatal("the store failed")
+	}
+	expectContent(t, there, "f", []byte("mapte"))
 }
 
 func lockRefreshesMap(t *testing.T, here, there string) {
