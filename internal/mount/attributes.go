@@ -24,9 +24,15 @@ const (
 	freeInodes = 1 << 40
 	// slowStat is how long a stat waits for its size before the mount looks at what its caller is doing.
 	slowStat = 20 * time.Millisecond
+	// unseenPatience is how long a stat waits for a publication if its caller may not be the writer.
+	unseenPatience = time.Second
 )
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if in.NodeId == lobbyNode {
+		out.Attr = lobbyAttr()
+		return fuse.OK
+	}
 	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
 		return fs.statVisited(v, &out.Attr)
 	}
@@ -57,12 +63,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 // stat returns attributes once the kernel can be trusted with their size.
 //
 // The kernel also asks in order to check a permission, and for some calls it then holds a lock that the
-// wait may need (see visitors). Those calls show no size, so they get the one that is held back.
+// wait may need (see route). Those calls show no size, so they get the one that is held back.
 func (fs *filesystem) stat(r *request) (client.Answer, error) {
-	// A publication gives the file new times. Git notes those that it sees between its last write and its close.
-	if fs.client.Writes(r.inode) && fs.sizes.of(r.inode).writer == r.thread() {
-		fs.client.Publish(r.ctx, r.inode)
-	}
+	fs.publishForWriter(r)
 	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return answer, err
@@ -87,6 +90,23 @@ func (fs *filesystem) stat(r *request) (client.Answer, error) {
 			return answer, paddock.ErrUnavailable
 		}
 	}
+}
+
+// publishForWriter publishes a file if the thread that asks about it made its latest write.
+// A publication gives the file new times. Git notes those that it sees between its last write and its close.
+//
+// Callers that the mount cannot see all look alike, and a bystander must not have to wait for the block servers.
+func (fs *filesystem) publishForWriter(r *request) {
+	if !fs.client.Writes(r.inode) || fs.sizes.of(r.inode).writer != r.thread() {
+		return
+	}
+	if r.thread() != 0 {
+		fs.client.Publish(r.ctx, r.inode)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, unseenPatience)
+	defer cancel()
+	fs.client.Publish(ctx, r.inode)
 }
 
 // statOpen is stat for a read of pages or a seek to the end. A seek holds the file's

@@ -67,7 +67,7 @@ func (fs *filesystem) insist(handle *client.Handle, writer proc.Thread, willDo f
 	taken := make(chan bool, maxPeeks)
 	for try := range maxPeeks {
 		go func() {
-			held, err := fs.peek(func() (api.Attr, error) { return handle.LastAttr(), nil })
+			held, err := fs.peek(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil })
 			taken <- err != nil || willDo(held.Size)
 		}()
 		select {

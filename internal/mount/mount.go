@@ -67,6 +67,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	go fs.watch(watching)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
+	fs.findLobby()
 	if config.Ready != nil {
 		config.Ready()
 	}

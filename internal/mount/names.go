@@ -15,7 +15,7 @@ import (
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if v := fs.visitors.of(in); v != nil {
-		return fs.lookUpVisited(v, out)
+		return fs.lookUpVisited(v, in.NodeId, out)
 	}
 	r, at := fs.begin(cancel, in), place{in.NodeId, name}
 	var answer client.Answer

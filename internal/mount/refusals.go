@@ -23,8 +23,8 @@ func (fs *filesystem) clearRefusal(ctx context.Context, handle *client.Handle) e
 	}
 	visited := make(chan error, 1)
 	go func() {
-		visited <- fs.visit(func() (api.Attr, error) { return handle.LastAttr(), nil }, func(path string) error {
-			fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|flushingVisit, 0)
+		visited <- fs.visit(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil }, func(open route) error {
+			fd, err := open(unix.O_RDONLY | flushingVisit)
 			if err != nil {
 				return err
 			}

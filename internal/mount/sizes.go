@@ -199,8 +199,8 @@ func (fs *filesystem) offerNewer(ctx context.Context, attr *api.Attr) (taken boo
 	if fs.sizes.of(attr.Inode).reaches(attr.Size) {
 		return true, nil // an earlier look has seen to it
 	}
-	var latest atomic.Pointer[api.Attr] // set by whichever goroutine serves the visitor's look-up
-	held, err := fs.peek(func() (api.Attr, error) {
+	var latest atomic.Pointer[api.Attr] // set by whichever goroutine serves the visitor's request
+	held, err := fs.peek(attr.Inode, func() (api.Attr, error) {
 		offered, err := fs.client.GetAttr(ctx, attr.Inode)
 		latest.Store(&offered)
 		return offered, err
