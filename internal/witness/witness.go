@@ -15,6 +15,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/paddockfs/paddock"
@@ -77,6 +78,11 @@ type Witness struct {
 	known chan *testimony
 	// latest is the same, for those who must not wait for the disk.
 	latest atomic.Pointer[testimony]
+
+	mu sync.Mutex
+	// news is what the waiting calls have brought. One save takes it all, since a queue of
+	// saves would grow without end on a disk that is slower than the marks come.
+	news []*testimony
 }
 
 // Serve makes the server a witness. A ledger that fails its checksum counts as empty.
@@ -94,6 +100,8 @@ func Serve(server *wire.Server, ledger Ledger) (*Witness, error) {
 
 func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, error) {
 	ctx = wire.Lasting(ctx) // the teller leaves once enough others have answered, and one more witness is still worth having
+	w.addNews(told)
+	defer w.dropNews(told)
 	var known *testimony
 	select {
 	case known = <-w.known:
@@ -102,6 +110,7 @@ func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 	}
 	defer func() { w.known <- known }()
 	if next := known.clone(); next.absorb(told) {
+		w.shareNews(next)
 		if err := w.ledger.Save(encode(next)); err != nil {
 			return nil, err
 		}
@@ -109,6 +118,27 @@ func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 		w.latest.Store(next)
 	}
 	return known, nil
+}
+
+func (w *Witness) addNews(told *testimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.news = append(w.news, told)
+}
+
+func (w *Witness) dropNews(told *testimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.news = slices.DeleteFunc(w.news, func(t *testimony) bool { return t == told })
+}
+
+// shareNews adds to next what the waiting calls have brought, so that they find it saved.
+func (w *Witness) shareNews(next *testimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, told := range w.news {
+		next.absorb(told)
+	}
 }
 
 func encode(t *testimony) []byte {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,4 +121,33 @@ func TestAMarkThatARecorderHadRecordedIsKnownToEveryQuorum(t *testing.T) {
 			}
 		}
 	}
+}
+
+type slowLedger struct{ memoryLedger }
+
+func (l *slowLedger) Save(saved []byte) error {
+	time.Sleep(time.Second)
+	return l.memoryLedger.Save(saved)
+}
+
+func TestCallsThatWaitForASlowLedgerShareOneSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := new(slowLedger)
+		w, _ := Serve(wire.NewServer(simnet.New().Node("block1", paddock.RoleServer)), ledger)
+		var calls sync.WaitGroup
+		for mark := range uint64(50) {
+			calls.Go(func() {
+				began := time.Now()
+				said, err := w.exchange(t.Context(), &testimony{Marks: map[string]uint64{"meta1": mark + 1}})
+				if took := time.Since(began); err != nil || took < time.Second || took > 2*time.Second || said.Marks["meta1"] <= mark {
+					t.Errorf("mark %d took %v and gave %v, %v", mark+1, took, said, err)
+				}
+			})
+			time.Sleep(70 * time.Millisecond)
+		}
+		calls.Wait()
+		if saved := decode(ledger.memoryLedger).Marks["meta1"]; saved != 50 {
+			t.Errorf("the ledger has mark %d", saved)
+		}
+	})
 }

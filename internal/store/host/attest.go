@@ -69,7 +69,7 @@ func (g *group) holdBack(m *pb.Message) bool {
 	case m.GetType() == pb.MsgAppResp && m.GetTo() == g.id:
 		g.ownAck = position{m.GetIndex(), m.GetTerm()}
 		return true
-	case m.GetType() == pb.MsgVoteResp && !m.GetReject() && g.needsAttesting():
+	case isVote(m) && g.needsAttesting():
 		g.node.heldVotes = append(g.node.heldVotes, heldVote{g, m})
 		return true
 	}

@@ -115,7 +115,8 @@ func (g *group) receive(m *message) {
 	case pb.MsgHeartbeatResp:
 		g.asked = true
 	case pb.MsgVote, pb.MsgPreVote:
-		if g.owesHeartbeat = true; m.Type == pb.MsgPreVote && !g.mayElect(position{m.Index, m.LogTerm}) {
+		g.owesHeartbeat = true
+		if m.Type == pb.MsgPreVote && (g.votesUnderWay > 0 || !g.mayElect(position{m.Index, m.LogTerm})) {
 			return
 		}
 	case pb.MsgPreVoteResp:
@@ -201,7 +202,7 @@ func (g *group) noteRole(ready raft.Ready) (voted bool) {
 			g.heardLeader()
 		}
 		if g.leading {
-			g.syncedAtLastTick = 0
+			g.syncedAtLastTick, g.notBefore = 0, 0
 			g.watchFollowers() // the first entry need not wait for a tick
 		}
 	}
@@ -211,6 +212,11 @@ func (g *group) noteRole(ready raft.Ready) (voted bool) {
 // queueWrite writes nothing for a commit index alone: that goes along with the next entries.
 func (g *group) queueWrite(m *pb.Message, voted bool) {
 	w := logWrite{entries: m.GetEntries(), responses: m.GetResponses()}
+	for _, response := range w.responses {
+		if isVote(response) {
+			g.votesUnderWay, g.votedAt = g.votesUnderWay+1, g.node.now
+		}
+	}
 	if len(w.entries) > 0 || voted {
 		w.hard = g.log.hard
 	} else if g.unsynced == 0 || len(w.responses) == 0 {
@@ -253,6 +259,9 @@ func (g *group) respond(responses []*pb.Message) {
 
 // pass gives a response to the replica that it is for.
 func (g *group) pass(m *pb.Message) {
+	if isVote(m) {
+		g.finishVote(m)
+	}
 	if m.GetTo() == g.id {
 		g.step(m)
 		return
