@@ -28,6 +28,8 @@ check: demo hosts model sim fuzz torture
 
 # Each target gets a number of runs, and no less than it made in 10 s on 32 idle cores.
 # Given a time, Go before 1.27 fails at random as that time ends (golang/go#75804).
+# Each starts from its seeds, since a cached corpus can slow the fuzzer a hundredfold. On a slow machine an interrupt ends it, without that race.
+FUZZ_LIMIT ?= 2m
 FUZZ_RUNS ?= 400000
 FUZZ_RUNS_OF = FuzzAClientOutlastsGarbage=1500000 FuzzAServerOutlastsGarbage=900000 FuzzEveryDecoder=80000 FuzzParse=50000 \
 	FuzzJournal=200000 FuzzAMountCannotStopTheServers=1500
@@ -35,7 +37,9 @@ fuzz:
 	@grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | while read -r package target; do \
 		runs=$$(printf '%s\n' $(FUZZ_RUNS_OF) | sed -n "s/^$$target=//p"); \
 		echo "$$package $$target"; \
-		go test "$$package" -run '^$$' -fuzz "^$$target\$$" -fuzztime "$${runs:-$(FUZZ_RUNS)}x" -fuzzminimizetime 2s || exit 1; \
+		go test "$$package" -c -fuzz . -o bin/fuzz.test && rm -rf out/fuzz && \
+		(cd "$$package" && timeout --foreground --signal INT --preserve-status $(FUZZ_LIMIT) $(CURDIR)/bin/fuzz.test -test.run '^$$' \
+			-test.fuzz "^$$target\$$" -test.fuzztime "$${runs:-$(FUZZ_RUNS)}x" -test.fuzzminimizetime 2s -test.fuzzcachedir $(CURDIR)/out/fuzz) || exit 1; \
 	done
 
 model:

@@ -21,6 +21,9 @@ the workers' context does, and takes it for an error. We did not reproduce it. I
 | `FuzzParse` | 42,659 | 50,000 |
 | `FuzzAMountCannotStopTheServers` | 1,364 | 1,500 |
 
+A count alone has no bound in time, and from a cached corpus one target made 350 runs a second in place of 40,000, at `f7c9a75` too. So each starts from
+its seeds, and is interrupted after two minutes, twelve times what it had before. An interrupt does not meet the race.
+
 **Test.** None of its own: the fault is in the tool.
 
 **Cost.** `make fuzz` takes longer on a small machine.
