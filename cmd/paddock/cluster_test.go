@@ -183,3 +183,13 @@ func TestFenceReturnsOnceRecordedAndTheMountCarriesOn(t *testing.T) {
 		t.Errorf("it went from epoch %d to %d", epoch, next)
 	}
 }
+
+func TestTheListsOfAWellClusterAreEmptyAndNotNull(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "0")
+	clustertest.Eventually(t, "both lists are empty", func() bool {
+		var status map[string]json.RawMessage
+		c.JSON(&status, "status")
+		return string(status["problems"]) == "[]" && string(status["catching_up"]) == "[]"
+	})
+}

@@ -36,7 +36,7 @@ func metaDomainIn(config *cluster.Config) func(name, addr string) string {
 const maxSpreadWitnesses = 3 * maxBlockWitnesses
 
 // spreadWitnesses chooses block servers as witnesses so that the loss of one failure domain leaves half of them. It takes
-// the first that are listed, but only a few from a domain, and no more than there are elsewhere. A domain that has
+// the first that are listed, but only a few from a domain, and fewer than there are elsewhere, or as many if there are two. A domain that has
 // most of the metadata servers, or every block server, has no such limit, since nothing would outlast it anyway.
 func spreadWitnesses(config *cluster.Config) (addrs []string) {
 	blocks, metas, taken := byDomain(config.Block), byDomain(config.Meta), map[string]int{}
@@ -44,7 +44,11 @@ func spreadWitnesses(config *cluster.Config) (addrs []string) {
 		domain := arena.DomainOf(s.Name, s.Addr, s.Domain)
 		elsewhere := len(config.Block) - len(blocks[domain])
 		isVital := elsewhere == 0 || 2*len(metas[domain]) > len(config.Meta)
-		if len(addrs) < maxSpreadWitnesses && (isVital || taken[domain] < min(maxBlockWitnesses, elsewhere)) {
+		most := elsewhere
+		if len(blocks) > 2 {
+			most-- // a start needs more than half
+		}
+		if len(addrs) < maxSpreadWitnesses && (isVital || taken[domain] < min(maxBlockWitnesses, most)) {
 			taken[domain]++
 			addrs = append(addrs, s.Addr)
 		}

@@ -296,7 +296,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 			report("%s is catching up. Wait for it before you stop another server.", server.Name)
 		}
 	}
-	s.Problems = slices.Concat(s.Problems, blockDomainProblems(s.fleet, s.Servers), metaDomainProblems(c.config, s))
+	s.Problems = append(s.Problems, slices.Concat(blockDomainProblems(s.fleet, s.Servers), metaDomainProblems(c.config, s))...)
 	if s.AtRiskArenas > 0 {
 		report("%s short of a copy. That heals by itself; stop no other block server meanwhile.", english.Plural(s.AtRiskArenas, "arena is", "arenas are"))
 	}
