@@ -84,6 +84,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A writer went back and forth between servers that it could not reach](bug-a-writer-went-back-to-unreachable-servers.md)
 - [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bug-abandoned-calls-filled-connections.md)
 - [An append's guessed size outlasted a truncation](bug-an-appends-guessed-size-lasted.md)
+- [Another user's long synced appends were torn](bug-another-users-synced-appends-were-torn.md)
 - [Calls deadlocked on the top directory's lock](bug-calls-deadlocked-on-the-top-directory.md)
 - [A server was called caught up when its bytes were wrong or absent](bug-caught-up-without-proof.md)
 - [Changes waited for the wrong witnesses](bug-changes-waited-for-the-wrong-witnesses.md)

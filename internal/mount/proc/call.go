@@ -156,13 +156,15 @@ func (w VectoredWrite) GoesOn(done, offset uint64) bool {
 	return false
 }
 
-// maxFileBytes returns 0 if the limit cannot be read.
+// maxFileBytes returns 0 if the limit cannot be read. prlimit(2) would need CAP_SYS_RESOURCE for another user's thread.
 func (t Thread) maxFileBytes() uint64 {
-	var limit unix.Rlimit
-	if unix.Prlimit(int(t), unix.RLIMIT_FSIZE, nil, &limit) != nil {
-		return 0
+	_, rest, _ := strings.Cut(string(t.read("limits")), "Max file size")
+	soft, _, _ := strings.Cut(strings.TrimSpace(rest), " ")
+	if soft == "unlimited" {
+		return math.MaxInt64
 	}
-	return min(limit.Cur, math.MaxInt64)
+	limit, _ := strconv.ParseUint(soft, 10, 64)
+	return min(limit, math.MaxInt64)
 }
 
 // readMemory fails for pages that the thread could not read itself, where /proc/PID/mem would not.
