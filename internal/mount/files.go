@@ -192,9 +192,13 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	err := fs.files.get(in.Fh).Sync(r.ctx)
+	f := fs.files.get(in.Fh)
+	err := f.Sync(r.ctx)
 	if err == nil {
 		err = fs.dropMissedPages(&r)
+	}
+	if err == nil {
+		f.PagesSettled()
 	}
 	return r.endChange(err)
 }
