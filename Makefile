@@ -9,8 +9,10 @@ demo: fuse build
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
 # Those on virtual time run twice, since the race detector keeps them to one thread: see internal/bubble.
+# The tortures go first, by themselves: under the race detector each of the five keeps a dozen cores busy.
 test: fuse lint
-	go test -race -count=1 -timeout 15m ./...
+	go test -race -count=1 -timeout 15m ./internal/torture
+	go test -race -count=1 -timeout 15m $$(go list ./... | grep -v '/internal/torture$$')
 	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
 
 lint:

@@ -74,8 +74,8 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A slow copy was never waited for while the other lacked the bytes](bug-a-slow-sound-copy-was-never-waited-for.md)
 - [A metadata server that restarted waited for a lost rack](bug-a-start-waited-for-a-lost-rack.md)
 - [A stat missed its own mount's write](bug-a-stat-missed-its-own-mounts-write.md)
-- [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md)
 - [A stopped mount left attributes in the kernel](bug-a-stopped-mount-left-attributes-in-the-kernel.md)
+- [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md)
 - [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
 - [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
 - [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md)
