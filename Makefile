@@ -9,10 +9,8 @@ demo: fuse build
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
 # Those on virtual time run twice, since the race detector keeps them to one thread: see internal/bubble.
-# The tortures go first, by themselves: under the race detector each of the five keeps a dozen cores busy.
 test: fuse lint
-	go test -race -count=1 -timeout 15m ./internal/torture
-	go test -race -count=1 -timeout 15m $$(go list ./... | grep -v '/internal/torture$$')
+	go test -race -count=1 -timeout 15m ./...
 	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
 
 lint:
@@ -40,7 +38,7 @@ fuzz:
 		runs=$$(printf '%s\n' $(FUZZ_RUNS_OF) | sed -n "s/^$$target=//p"); \
 		echo "$$package $$target"; \
 		go test "$$package" -c -fuzz . -o bin/fuzz.test && rm -rf out/fuzz && \
-		(cd "$$package" && timeout --foreground --signal INT --preserve-status $(FUZZ_LIMIT) $(CURDIR)/bin/fuzz.test -test.run '^$$' \
+		(cd "$$package" && timeout --foreground --signal INT --preserve-status $(FUZZ_LIMIT) $(CURDIR)/bin/fuzz.test -test.paniconexit0 -test.run '^$$' \
 			-test.fuzz "^$$target\$$" -test.fuzztime "$${runs:-$(FUZZ_RUNS)}x" -test.fuzzminimizetime 2s -test.fuzzcachedir $(CURDIR)/out/fuzz) || exit 1; \
 	done
 

@@ -28,3 +28,9 @@ In a page that is still suspected, a store made before the `write` returns loses
 ## Cost
 
 Images of up to 1,024 pages (4 MiB) for each file that is open for writing and read through the kernel's pages.
+
+## After a reading
+
+A write-back could be cut at every fourth byte, which would have stalled the file for minutes. A range with eight runs or more is now left out whole
+(`TestAPageOfSmallNumbersIsNotCutAtEach`), so a store over such a write, before it returns, can still be lost. So can one in a page that a direct write has
+overtaken. This fix has been read by someone else, and not attacked on a real mount.

@@ -13,23 +13,22 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestDamagedReplicaIsRebuiltFromTheOthers`, 4% of runs | [A restarted server seemed well too soon.](bug-restarted-server-seemed-well-before-its-log-was-checked.md) | Fixed in `ab30fd9`. |
 | Two tortures in `make test` at `4b05b96`, and one by hand, at a load of 300 on 32 cores | The main job took 136 and 177 s to make its inputs, and was killed. On a quieter machine that took 2.8 s, and 2.3 at `f7c9a75`. | Nothing. We take it for starvation, and have not proved that. |
 | The same two at `2034c30`, at a load of 100 | No leader was elected, and changes waited for slow witnesses. | That matches the slow elections fixed in `bedfac1`. |
-| The same two at `eb273d4`, at a load of 100 | Both had been judged and had a clean fsck, and were killed at the 270 s that a command gets. Under the race detector one torture keeps 14 cores busy, and takes over 100 s on an idle machine, at `f7c9a75` too. The fixes add work for its disks. | `make test` runs the tortures before the other packages, and not beside them. No limit, load or seed changed, but they meet less load from outside. The system was not made faster. |
+| The same two at `eb273d4`, with other clusters running and a load of 100 | Both had been judged and had a clean fsck, and were killed half a minute later, at the 270 s that a command gets. Under the race detector one torture keeps 14 cores busy, and two take over 100 s on an idle machine, at `f7c9a75` too. The fixes add work for its disks. A hang after the fsck is not excluded. | Nothing: **the system was not made faster, and these two can fail on a busy machine.** By themselves the five took 139 s. Running them apart was tried, and undone when a second reader found it less strict. |
 | Torture seed 635540526, at a load of 270 | A mount took 24 s to rejoin. | The drain was shortened in `3480a0c`. The seed has held since, which does not prove the cause. |
 | The case `trial-restore-spares-the-original`, once | Its copy did not come up in 30 s, on a busy machine and before `bedfac1`. | Nothing. The cause is not known. |
 
 ## Changed
 
-Someone who had not written them read all of these. Where that reader found one weaker, it was restored as suggested, and the restoring was not read again.
+Someone who had not written them read all of these. Where that reader found one weaker, it was restored as suggested, and read again. What is still looser is said here.
 
 | Test | Change |
 |---|---|
 | Every test that fences a mount | It rejoins, or mounts with `--on-fence resume`. The seeded schedules, the torture and the audit therefore never run a held mount. |
-| `TestLostMountIsFencedAndItsWritersFail` | It runs both held and resuming. A resuming mount now has 2 s to rejoin, and refuses changes meanwhile. |
+| `TestLostMountIsFencedAndItsWritersFail` | It runs both held and resuming. **It is looser**: a mount now has 2 s to rejoin, where it had to take a change at once. |
 | The sabotage of the epoch check and of the metadata's sync | The named scenario has the old patch. The seeded schedules also lose a new safeguard, which would hide the lack of the first. |
-| Tests of the page cache | They load pages by `sendfile`, since reads no longer do. |
+| Tests of the page cache | They load pages by `sendfile`, since reads no longer do. `logCanBeReadAsItIsAppended` **is looser**: it sends only the log's first 64 KiB, and compares only what it reads. |
 | `TestFoundersMayStartInAnyOrder…` | Founding waits for every founder. The old order needs an operator to vouch, and has a test of its own. |
 | `TestRepairCanBeKilledAfterAnyStep` | It required that a file with another's bytes was not listed, which was wrong. It now allows either, **so it is looser**: a killed repair can leave that file unlisted, which is an open bug. |
 | `TestSoundCopyIsNotDropped…`, `loseACommitUnseen` | Their set-ups are now refused or noticed, so they store the same state by hand. |
-| `make test` | See above. This came after the reading. |
-| `make fuzz` | Counts in place of a time. The limit of two minutes came after the reading. |
+| `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |

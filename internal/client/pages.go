@@ -13,6 +13,9 @@ import (
 // maxPagesTracked bounds the memory for one file's pages. Beyond it they are in doubt, and so are soon dropped.
 const maxPagesTracked = 1 << 20
 
+// maxRunsPerRange bounds the parts into which a write-back is cut. A range that has more is left out whole.
+const maxRunsPerRange = 8
+
 // maxPagesImaged is how many tracked pages a file may have before further ones go without an image.
 const maxPagesImaged = 1024
 
@@ -83,7 +86,13 @@ func (i *pageImage) unchanged(part *Part, r stretch) (runs []stretch) {
 	start := r.start
 	for n, b := range part.at(r) {
 		if at := r.start + uint64(n); b != before[n] {
-			runs, start = append(runs, stretch{start, at}), at+1
+			if start < at {
+				runs = append(runs, stretch{start, at})
+			}
+			start = at + 1
+		}
+		if len(runs) >= maxRunsPerRange {
+			return []stretch{r}
 		}
 	}
 	return slices.DeleteFunc(append(runs, stretch{start, r.end}), stretch.isEmpty)
