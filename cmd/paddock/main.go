@@ -39,8 +39,6 @@ func newRootCommand() *cobra.Command {
 		newTopCommand(),
 		newInfoCommand(),
 		newFenceCommand(),
-		newRejoinCommand(),
-		newReleaseCommand(),
 		newFsckCommand(),
 		newScrubCommand(),
 	)

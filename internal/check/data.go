@@ -25,28 +25,17 @@ func (x *examination) data(ctx context.Context) error {
 		return err
 	}
 	defer snapshot.Close()
-	span := schema.Extents.Between(x.Partition, x.From, x.To)
-	if x.Offset > 0 {
-		span.From = schema.ExtentKey(paddock.Inode(x.From), x.Offset)
-	}
-	rows := snapshot.Iterate(span)
+	rows := snapshot.Iterate(schema.Extents.Between(x.Partition, x.From, x.To))
 	var batch []schema.Piece
 	for last, verified := paddock.Inode(x.From), int64(0); err == nil && rows.Next(); x.reply.Examined++ {
 		k := rows.Key()
-		var e schema.Extent
-		decoded := decodeExtent(k, rows.Value(), &e)
-		enough := x.reply.Examined >= int64(x.Limit) || len(x.reply.Findings) >= maxSuspects
-		if enough && inodeOf(k) > last {
+		if inodeOf(k) > last && (x.reply.Examined >= int64(x.Limit) || len(x.reply.Findings) >= maxSuspects) {
 			x.reply.Next = uint64(inodeOf(k))
 			break
 		}
-		// A large file takes longer to read than a slice may last.
-		if enough && x.Divisible && decoded && inodeOf(k) == last && last.Partition() == x.Partition {
-			x.reply.Next, x.reply.NextOffset = uint64(last), schema.Number[uint64](k, 1)
-			break
-		}
 		last = max(last, inodeOf(k))
-		if x.Share > 1 && uint64(last)%x.Share != x.Turn || !decoded || len(batch) > 0 && e.Piece.Equal(&batch[len(batch)-1]) {
+		var e schema.Extent
+		if x.Share > 1 && uint64(last)%x.Share != x.Turn || !decodeExtent(k, rows.Value(), &e) || len(batch) > 0 && e.Piece.Equal(&batch[len(batch)-1]) {
 			continue
 		}
 		batch = append(batch, e.Piece)

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"strings"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -40,7 +38,6 @@ func (c *Client) SetXattr(ctx context.Context, who Caller, request api.SetXattrR
 	if !access.StoredXattr(request.Name) {
 		return syscall.EOPNOTSUPP
 	}
-	request.Name, request.Value = strings.Clone(request.Name), bytes.Clone(request.Value) // see changeUnder
 	_, err := c.seen(change(ctx, c, who, request.Inode.Partition(), api.SetXattr, &request))
 	return err
 }

@@ -140,15 +140,10 @@ func (v *Verdict) deadline(c *Call) (Time, bool) {
 		v.broke(Whole, "%v %s: %s: %s", c.Began, c.Mount, c.Subject, c.Garbled)
 		return 0, false
 	}
-	// A change that began before a fence takes effect before it or never, however soon the mount rejoins.
-	fenced := never
-	if c.needsEpoch() {
-		fenced = v.record.nextFence(c.Mount, c.Began)
-	}
 	if !c.isEdit() && !c.Unknown {
-		return min(c.Ended, fenced), true
+		return c.Ended, true
 	}
-	fenced = min(fenced, v.record.fencedBy(c.Mount, c.Tied))
+	fenced := v.record.fencedBy(c.Mount, c.Tied)
 	if c.Unknown {
 		return fenced, c.Began < fenced
 	}

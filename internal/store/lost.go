@@ -26,7 +26,6 @@ func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
 		if err != nil {
 			continue
 		}
-		s.separateReplicas(ctx, status)
 		for _, m := range status.Members {
 			if m.Up != m.Lost || m.Draining {
 				delete(misjudgedFor, m.Name)
@@ -49,7 +48,7 @@ func (s *Store) setLost(ctx context.Context, name string, lost bool, status *Sta
 		}
 		server := r.Servers[at]
 		server.Lost = lost
-		return s.rosterWith(r, server)
+		return r.With(server)
 	})
 	if err == nil && lost {
 		s.config.Log.Warn("a metadata server is lost, so its replicas will be rebuilt on the others", "server", name, "after", s.config.Grace)
