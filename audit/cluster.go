@@ -49,7 +49,7 @@ func (c *cluster) command(argv ...string) {
 // create makes the filesystem, and then runs each node as a child.
 func (c *cluster) create() {
 	c.command("ip", "link", "set", "lo", "up")
-	c.command(c.paddock, "up", "--dir", c.dir, "--detach")
+	c.command(c.paddock, "up", "--dir", c.dir, "--detach", "--on-fence", "resume")
 	c.command(c.paddock, "down", "--dir", c.dir)
 	description, err := os.ReadFile(filepath.Join(c.dir, "cluster.json"))
 	c.check(err)

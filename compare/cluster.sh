@@ -8,7 +8,7 @@ fi
 ip link set lo up
 dir=$PADDOCK_DIR paddock=${PADDOCK:-$(dirname "$(realpath "$0")")/../bin/paddock}
 
-up() { local said; said=$("$paddock" up --detach "$@" 2>&1) || { tail -3 <<<"$said" >&2 && exit 1; }; }
+up() { local said; said=$("$paddock" up --detach --on-fence resume "$@" 2>&1) || { tail -3 <<<"$said" >&2 && exit 1; }; }
 
 mounts() { seq -s, -f "$dir/mnt/mount%g" "$@"; }
 

@@ -18,11 +18,16 @@ A server that a quorum of witnesses had not heard of took itself for a founder. 
 A server notes outside its data, in `joined/NAME`, that it has run, and never founds after that. One without the note founds only when every other founder has answered.
 The units wait for the data's mount.
 
+Each founding also draws an identity, which every disk keeps in its witness's ledger. Should the notes be missing too, servers of different foundings take no mark, entry or order from each other.
+A filesystem from an older release has drawn none, and is known by its marks, which are smaller than any drawn identity.
+
 ## Test
 
 `TestAMajorityOfEmptyDirectoriesFoundsNoFilesystem` and `TestServersThatHaveRunFoundNothingThoughEveryDirectoryIsEmpty` in `store`,
-`TestServersThatAllStartBeforeTheirDisksAreMountedLoseNothing` in `cmd/paddock`, and the case `empty-disks-found-no-filesystem`.
+`TestServersThatAllStartBeforeTheirDisksAreMountedLoseNothing` in `cmd/paddock`, `TestASecondFoundingOverwritesNoDiskOfTheFirst` in `store`,
+`TestABlockServerTakesNoOrdersFromASecondFounding` in `cmd/paddock`, and the case `empty-disks-found-no-filesystem`.
 
 ## Cost
 
-A new filesystem waits for all of its metadata servers, not a majority, unless an operator vouches. A server writes one file in the cluster's directory, once, and warns if it cannot.
+A new filesystem waits for all of its metadata servers, not a majority, unless an operator vouches. A founder that comes late then needs the others to be up, or to be vouched for too. A server writes one file in the cluster's directory, once, and warns if it cannot.
+The ledger has one more key, which an older server passes on like a mark. Envelopes, registrations and block servers' descriptions have one more field at their ends, which it ignores.

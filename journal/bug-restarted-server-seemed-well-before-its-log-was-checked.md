@@ -18,7 +18,7 @@ A server counts itself as catching up until a leader's heartbeat has checked eac
 
 ## Test
 
-The one that found it. A test that forces it is among [the fixes that are held back](held-back.md).
+`TestACopyThatTheWitnessesMissIsCatchingUpUntilItHasBeenReplaced` in `store`.
 
 ## Cost
 

@@ -14,6 +14,7 @@ by which a user could make the kernel keep an old mode.
 
 The kernel now asks for attributes while it holds locks: in `link`, `setxattr` and `utimensat`. A `stat` of a growing file waits for a thread
 that needs the root's lock, so that would deadlock. Those callers are answered without the wait, and it ends with `--patience` for any that `/proc` does not show.
+That thread has since been given [a way that needs no lock](bug-calls-deadlocked-on-the-top-directory.md).
 
 **Test.** `mount`: `TestTheKernelChecksWhatItDoesNotAskAbout`, `TestSetuidAndDevicesCountOnlyIfAskedFor`. Cases: `cleared-setuid-stays-cleared`, `device-needs-permission`,
 `inotify-needs-permission`, `execute-only-is-not-read`, `dot-dot-needs-search`, `sticky-holds-under-overlay`, `barred-group-is-refused-own-pid-ns`, `ring-has-its-callers-groups`.

@@ -1,7 +1,5 @@
 # Fault tests that failed or were changed since `f7c9a75`
 
-Much of this concerns [the fixes that are held back](held-back.md), and links to their entries lead nowhere until they return.
-
 An earlier body of work on these bugs failed CI twice and was lost, with its logs. Its second failure (status 2 after 461 s, naming no test) cannot be explained
 now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixes were written again, and its test under Linux 6.1 does not exist here.
 

@@ -175,7 +175,7 @@ func (l *load) open(ctx context.Context) (mounts []bench.Mount, release func(), 
 		return nil, nil, err
 	}
 	defer console.close()
-	config := client.Config{Name: fmt.Sprintf("bench%d.%d", l.Seed, l.Copy), Meta: console.config.MetaAddrs(), Network: console.network, Log: newLogger()}
+	config := client.Config{Name: fmt.Sprintf("bench%d.%d", l.Seed, l.Copy), Meta: console.config.MetaAddrs(), Network: console.network, Resume: true, Log: newLogger()}
 	return bench.StartClients(ctx, config, l.clients)
 }
 

@@ -43,7 +43,7 @@ device, which must be blank the first time. To add a server, issue it a credenti
 		},
 	}
 	s.addFlags(command, "keep file data in this directory or block device, at `PATH`")
-	command.Flags().StringVar(&domain, "domain", "", "its failure domain, such as a rack; copies go to different ones")
+	command.Flags().StringVar(&domain, "domain", "", "its failure domain, such as a rack (default its host); copies go to different ones")
 	command.Flags().Var(&capacity, "capacity", "hold no more than this (default all of the disk)")
 	command.Flags().Var(&rebuildRate, "rebuild-rate", "how much to copy from other servers each second, when catching up")
 	command.AddCommand(newBlockDrainCommand(), newBlockRemoveCommand())

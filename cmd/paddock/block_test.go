@@ -82,3 +82,19 @@ func TestStatusSaysWhatHoldsUpHealing(t *testing.T) {
 		return strings.Contains(c.Must("status"), "block1 cannot catch up while block2 is down")
 	})
 }
+
+func TestADrainThatIsUndoneFails(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "3")
+	writeFrames(t, c, "frame")
+	c.Kill("block1") // so that its drain cannot end
+	drained := make(chan clustertest.Result, 1)
+	go func() { drained <- c.Run("block", "drain", "block1") }()
+	clustertest.Eventually(t, "it is draining", func() bool {
+		return strings.Contains(strings.ReplaceAll(c.Must("status", "--json"), " ", ""), `"draining":true`)
+	})
+	c.Must("block", "drain", "--undo", "block1")
+	if result := <-drained; result.Code == 0 || !strings.Contains(result.Stderr, "still needed") {
+		t.Fatalf("the drain gave %+v", result)
+	}
+}

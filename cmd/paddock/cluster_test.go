@@ -168,7 +168,7 @@ func TestUpInTheForegroundTakesTheClusterDownWhenInterrupted(t *testing.T) {
 
 func TestFenceReturnsOnceRecordedAndTheMountCarriesOn(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--lease", "1m")
+	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--lease", "1m", "--on-fence", "resume")
 	epoch := c.Status().Live("mount1")
 	c.Pause("mount1")
 	c.Must("fence", "mount1")
@@ -182,4 +182,14 @@ func TestFenceReturnsOnceRecordedAndTheMountCarriesOn(t *testing.T) {
 	if next := c.Status().Live("mount1"); next <= epoch {
 		t.Errorf("it went from epoch %d to %d", epoch, next)
 	}
+}
+
+func TestTheListsOfAWellClusterAreEmptyAndNotNull(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "0")
+	clustertest.Eventually(t, "both lists are empty", func() bool {
+		var status map[string]json.RawMessage
+		c.JSON(&status, "status")
+		return string(status["problems"]) == "[]" && string(status["catching_up"]) == "[]"
+	})
 }

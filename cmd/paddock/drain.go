@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,6 +26,8 @@ const (
 	orderTimeout       = 30 * time.Second
 	drainProgressPause = time.Second
 )
+
+var errUndone = errors.New("was put back in service before it was empty, so its disk is still needed")
 
 func newBlockDrainCommand() *cobra.Command {
 	var order blockOrder
@@ -96,7 +99,10 @@ func (o *blockOrder) run(ctx context.Context, request *arena.SetStateRequest) er
 		State string `json:"state"`
 	}{request.Name, request.State.String()}
 	if !o.detach && request.State != schema.Active {
-		if result.State, err = console.awaitDrain(ctx, request); err != nil {
+		result.State, err = console.awaitDrain(ctx, request)
+		if errors.Is(err, errUndone) {
+			return fmt.Errorf("%s %w", request.Name, err)
+		} else if err != nil {
 			return fmt.Errorf("stopped waiting (%w), but the order stands; see \"paddock status\"", err)
 		}
 	}
@@ -115,7 +121,7 @@ func (c *console) awaitDrain(ctx context.Context, order *arena.SetStateRequest) 
 		case i < 0:
 			return "removed", nil
 		case status.Servers[i].State == schema.Active.String():
-			return "active again", nil
+			return "", errUndone
 		case status.Servers[i].Drained && order.State == schema.Draining:
 			return "drained", nil
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,4 +60,31 @@ func TestAServerThatCannotSpeakForItselfIsCatchingUp(t *testing.T) {
 			t.Errorf("%s: catching up is %v", name, got)
 		}
 	}
+}
+
+func TestABlockServerTakesNoOrdersFromASecondFounding(t *testing.T) {
+	t.Parallel()
+	c := startWithFile(t)
+	metas, blocks := []string{"meta1", "meta2", "meta3"}, []string{"block1", "block2"}
+	c.Kill(slices.Concat(metas, blocks, []string{"mount1"})...)
+	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
+	for _, name := range metas {
+		must(t, os.Rename(c.Node(name).Data, c.Node(name).Data+".unmounted"))
+	}
+	c.Restart(metas...)
+	clustertest.Eventually(t, "the second filesystem has a leader", func() bool { return c.Run("status").Code == 0 })
+	for _, name := range blocks {
+		_, err := c.Node(name).Start()
+		must(t, err)
+		clustertest.Eventually(t, name+" gives up", func() bool {
+			return strings.Contains(c.Log(name), "so mount the right disks") && c.Node(name).Pid() == 0
+		})
+	}
+	c.Kill(metas...)
+	for _, name := range metas {
+		must(t, os.RemoveAll(c.Node(name).Data))
+		must(t, os.Rename(c.Node(name).Data+".unmounted", c.Node(name).Data))
+	}
+	c.Restart(slices.Concat(metas, blocks, []string{"mount1"})...)
+	wantFile(t, c.Mount(1, "shot", "frame"), "pixels")
 }

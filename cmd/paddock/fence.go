@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,7 +27,8 @@ func newFenceCommand() *cobra.Command {
 		Short: "Cut a mount off, without waiting for its lease to end",
 		Long: `Fence ends the named mount's present epoch, and returns once the fence is recorded. From then on
 nothing that the mount had under way can take effect. A mount that is still alive loses what it
-had not published, takes a new epoch and carries on. To keep a node out, revoke its credential.
+had not published, and refuses every change until "paddock rejoin" or "paddock release", unless it
+runs with --on-fence resume. To keep out a node that you do not trust, revoke its credential.
 A mount that was given no name is called HOST:MOUNTPOINT, and HOST alone names all of those.`,
 		Example: "  paddock fence --dir /etc/paddock render042",
 		Args:    cobra.ExactArgs(1),
@@ -62,7 +62,7 @@ func (c *console) fence(ctx context.Context, name string) (latest mountStatus, e
 	if err != nil {
 		return latest, err
 	}
-	mounts = slices.DeleteFunc(mounts, func(m mountStatus) bool { return m.Name != name && !strings.HasPrefix(m.Name, name+":/") })
+	mounts = slices.DeleteFunc(mounts, func(m mountStatus) bool { return !m.isCalled(name) })
 	if len(mounts) == 0 {
 		return latest, fmt.Errorf("no mount called %q has had an epoch lately; \"paddock status --mounts\" lists the names", name)
 	}
@@ -86,7 +86,7 @@ func (c *console) mounts(ctx context.Context) ([]mountStatus, error) {
 	}
 	for _, e := range reply.Epochs {
 		if e.Purpose == schema.ForMount {
-			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Reason})
+			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Reason, e.Held})
 		}
 	}
 	return mounts, nil

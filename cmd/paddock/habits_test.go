@@ -30,7 +30,7 @@ func TestTheMountHelperLeavesAUsableMountThatEndsWhenUnmounted(t *testing.T) {
 			t.Errorf("%s gave %v: %s", options, err, output)
 		}
 	}
-	if output, err := run("ro,patience=1m"); err != nil {
+	if output, err := run("ro,patience=1m,on_fence=resume"); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	wantFile(t, filepath.Join(mountpoint, "frame"), "pixels")

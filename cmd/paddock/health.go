@@ -13,7 +13,7 @@ import (
 const scrapePatience = time.Second
 
 var (
-	mountsMetric     = prometheus.NewDesc("paddock_cluster_mounts", "Epochs of mounts that are live, or being fenced.", []string{"state"}, nil)
+	mountsMetric     = prometheus.NewDesc("paddock_cluster_mounts", "Epochs of mounts that are live, being fenced, or held.", []string{"state"}, nil)
 	leaderlessMetric = prometheus.NewDesc("paddock_cluster_leaderless_partitions", "Partitions that have no leader.", nil, nil)
 	atRiskMetric     = prometheus.NewDesc("paddock_cluster_at_risk_arenas", "Arenas that are short of a copy.", nil, nil)
 	upMetric         = prometheus.NewDesc("paddock_cluster_server_up", "Whether a server answers.", []string{"server"}, nil)
@@ -63,5 +63,6 @@ func (h *healthCollector) Collect(metrics chan<- prometheus.Metric) {
 		gauge(atRiskMetric, s.AtRiskArenas)
 		gauge(mountsMetric, s.count(stateLive), stateLive)
 		gauge(mountsMetric, s.count(stateFencing), stateFencing)
+		gauge(mountsMetric, len(s.held()), "held")
 	}
 }

@@ -21,11 +21,12 @@ func newInitCommand() *cobra.Command {
 		meta, block []string
 	)
 	command := &cobra.Command{
-		Use:   "init --dir DIR --meta [NAME=]HOST:PORT,... --block [NAME=]HOST:PORT[@DOMAIN],...",
+		Use:   "init --dir DIR --meta [NAME=]HOST:PORT[@DOMAIN],... --block [NAME=]HOST:PORT[@DOMAIN],...",
 		Short: "Describe a new filesystem's servers, and make its credentials",
 		Long: `Init writes DIR/cluster.json, a certificate authority, and a credential for each server, for
 mounts and for administrators. Give every host cluster.json and its own credential, and keep
-the authority to yourself. Copies of data go to different DOMAINs, such as racks.`,
+the authority to yourself. Copies of data go to different DOMAINs, such as racks. A server's
+domain is its HOST unless it is given one.`,
 		Example: `  paddock init --dir farm --meta m1:7400,m2:7400,m3:7400 --block b1:7410,b2:7410,b3:7410
   paddock init --dir farm --meta solo=m1:7400 --block b1:7410@rack1,b2:7410@rack1,b3:7410@rack2`,
 		Args: cobra.NoArgs,
@@ -37,10 +38,16 @@ the authority to yourself. Copies of data go to different DOMAINs, such as racks
 			if err := shape.apply(config); err != nil {
 				return err
 			}
+			if err := checkDomains(config); err != nil {
+				return usageError{err}
+			}
 			if err := cluster.Init(config); err != nil {
 				return err
 			}
 			describeNextSteps(config)
+			for _, warning := range layoutWarnings(config) {
+				fmt.Fprintln(os.Stderr, "\nWarning:", warning)
+			}
 			return nil
 		},
 	}

@@ -39,6 +39,8 @@ func newRootCommand() *cobra.Command {
 		newTopCommand(),
 		newInfoCommand(),
 		newFenceCommand(),
+		newRejoinCommand(),
+		newReleaseCommand(),
 		newFsckCommand(),
 		newScrubCommand(),
 	)

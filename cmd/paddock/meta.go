@@ -15,7 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// The first few block servers are witnesses to the metadata servers' disks. More would only add syncs.
+// The first few block servers are witnesses to the metadata servers' disks. So are those that spreadWitnesses chooses.
 const maxBlockWitnesses = 5
 
 func newMetaCommand() *cobra.Command {
@@ -41,6 +41,7 @@ func newMetaCommand() *cobra.Command {
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
 					HasJoined: s.config.HasJoined(self.Name), Joined: s.noteJoined, Peers: slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
+					TooFewHosts: len(byDomain(s.config.Block)) < s.config.Copies, DomainOf: metaDomainIn(s.config),
 				}
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})
@@ -48,6 +49,7 @@ func newMetaCommand() *cobra.Command {
 				for _, witness := range s.config.Block[:min(len(s.config.Block), maxBlockWitnesses)] {
 					config.BlockServers = append(config.BlockServers, witness.Addr)
 				}
+				config.SpreadBlockServers = spreadWitnesses(s.config)
 				if s.metrics != nil {
 					s.metrics.MustRegister(&healthCollector{console: newConsole(s.config, s.network)})
 				}

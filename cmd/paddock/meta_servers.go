@@ -114,7 +114,10 @@ func newMetaVouchCommand() *cobra.Command {
 		Short: "Tell a metadata server that is waiting for witnesses to trust its disk",
 		Long: `A metadata server that starts asks other servers whether its disk is up to date, and waits until enough
 of them answer. If too many are gone for good, vouch for it, but only if its disk is the very one that
-it last ran on. Vouching for an older copy can lose changes that were confirmed.`,
+it last ran on. Vouching for an older copy can lose changes that were confirmed.
+
+While a metadata server is down, changes wait for witnesses too. A server that is vouched for goes on
+without them until they answer, and a copy of its disk from that time may later pass for the disk itself.`,
 		Example: "  paddock meta vouch --dir /etc/paddock meta1",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *console, args []string) (metaResult, error) {

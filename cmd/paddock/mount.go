@@ -40,6 +40,7 @@ type mounter struct {
 	source         string
 	options        []string
 	noCache        bool
+	onFence        onFence
 }
 
 func newMountCommand() *cobra.Command {
@@ -64,6 +65,7 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.BoolVar(&m.noCache, "no-cache", false, "ask a server at every call, so that no answer rests on the rate of a clock")
 	flags.StringVar(&m.source, "source", "", "what the mount table shows as the device")
 	flags.MarkHidden("source")
+	m.onFence.addFlag(command)
 	m.addFlags(command)
 	return command
 }
@@ -90,7 +92,11 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.ready, Log: m.log})
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()
-	if closeErr := c.Close(farewell); closeErr != nil {
+	closeErr := c.Close(farewell)
+	if errors.Is(closeErr, client.ErrUnpublished) {
+		return errors.Join(err, closeErr)
+	}
+	if closeErr != nil {
 		m.log.Warn("could not take leave of the servers; they will fence this mount when its lease ends", "err", closeErr)
 	}
 	return err
@@ -132,7 +138,7 @@ func (m *mounter) join(ctx context.Context) (*client.Client, error) {
 	}
 	c, err := client.Start(ctx, client.Config{
 		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.memory) / bufferShare,
-		NoCache: m.noCache, Log: m.log, Metrics: m.metrics,
+		NoCache: m.noCache, Resume: m.onFence == resume, Log: m.log, Metrics: m.metrics,
 	})
 	switch {
 	case errors.Is(err, paddock.ErrOffline):

@@ -51,11 +51,18 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 }
 
 func (s *status) describe(w io.Writer, allMounts bool) {
-	if len(s.Problems) == 0 {
+	// A farm takes nodes back all day, so a held mount must not hold up whoever waits for the servers.
+	held := s.held()
+	if len(s.Problems) == 0 && len(held) == 0 {
 		fmt.Fprintln(w, "All is well.")
+	} else if len(s.Problems) == 0 {
+		fmt.Fprintln(w, "All is well with the servers, but not with every mount.")
 	}
 	for _, problem := range s.Problems {
 		fmt.Fprintln(w, "!", problem)
+	}
+	if len(held) > 0 {
+		fmt.Fprintf(w, "! Fenced, and refusing changes: %s. End their old tasks, and then run \"paddock rejoin\" there, or \"paddock release\".\n", someOf(namesOf(held)))
 	}
 	fmt.Fprintln(w)
 	table := newTable(w, "SERVER\tADDRESS\tSTATE\t")
@@ -67,12 +74,15 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		return
 	}
 	fmt.Fprintf(w, "\nSpace:  %s of %s used\n", humanize.IBytes(s.UsedBytes), humanize.IBytes(s.CapacityBytes))
-	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d fenced lately\n", s.count(stateLive), s.count(stateFencing), s.count(stateFenced))
-	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != stateFencing })
+	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d held, %d fenced lately\n", s.count(stateLive), s.count(stateFencing), len(held), s.count(stateFenced))
+	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != stateFencing && !m.Held })
 	if len(shown) > 0 {
 		fmt.Fprintln(w)
 		table = newTable(w, "MOUNT\tEPOCH\tSTATE\tREASON")
 		for _, m := range shown {
+			if m.Held {
+				m.State += " and held"
+			}
 			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", printable(m.Name), m.Epoch, m.State, m.Reason)
 		}
 		table.Flush()

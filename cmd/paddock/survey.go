@@ -47,6 +47,8 @@ type status struct {
 	HealedArenas  int `json:"healed_arenas"`
 	PendingArenas int `json:"pending_arenas"`
 	heldUp        string
+	// fleet is the leader's account of the block servers, if it gave one.
+	fleet *arena.Status
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }
@@ -63,6 +65,8 @@ type mountStatus struct {
 	Epoch  paddock.Epoch `json:"epoch"`
 	State  string        `json:"state"`
 	Reason string        `json:"reason,omitempty"`
+	// Held is true of a fenced epoch whose mount still runs, and refuses changes until it rejoins.
+	Held bool `json:"held,omitempty"`
 }
 
 type serverStatus struct {
@@ -75,6 +79,9 @@ type serverStatus struct {
 	Full       bool   `json:"full"`
 	// Lost is true of a metadata server that was down for so long that its replicas were given to others.
 	Lost bool `json:"lost,omitempty"`
+	// Awaits names the witnesses that keep a metadata server's start, or its changes, waiting.
+	Awaits     []string `json:"awaits,omitempty"`
+	standingBy bool
 	// Only block servers have these.
 	UsedBytes     uint64 `json:"used_bytes,omitempty"`
 	CapacityBytes uint64 `json:"capacity_bytes,omitempty"`
@@ -143,6 +150,7 @@ func (c *console) blockServers(ctx context.Context, s *status) (servers []server
 	if err != nil {
 		return nil, err
 	}
+	s.fleet = fleet
 	s.UsedBytes, s.CapacityBytes, s.AtRiskArenas = fleet.UsedBytes, fleet.CapacityBytes, fleet.AtRiskArenas
 	s.HealedArenas, s.PendingArenas, s.heldUp = fleet.HealedArenas, fleet.PendingArenas, fleet.HeldUp
 	for _, b := range fleet.Servers {
@@ -191,9 +199,22 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
+			server.Awaits, server.standingBy = c.namesAt(own.Awaits), own.StandingBy
 		}
 		s.Servers = append(s.Servers, server)
 	}
+}
+
+// namesAt returns the names of the servers at those addresses, as far as the description has them.
+func (c *console) namesAt(addrs []string) (names []string) {
+	servers := c.config.Servers()
+	for _, addr := range addrs {
+		if i := slices.IndexFunc(servers, func(s cluster.Server) bool { return s.Addr == addr }); i >= 0 {
+			addr = servers[i].Name
+		}
+		names = append(names, addr)
+	}
+	return names
 }
 
 // ownWord returns what a server's view says of that server. The others may still go by what its last process told them.
@@ -267,10 +288,15 @@ func (c *console) diagnose(s *status, leaderErr error) {
 			report("%s does not answer at %s. Start it, or look at its log and its network.", server.Name, server.Addr)
 		case server.Full:
 			report("%s is nearly out of disk. Give it more room, or delete files.", server.Name)
+		case len(server.Awaits) > 0:
+			report("%s waits for its witnesses %s. Start them or, if they are gone for good, see \"paddock meta vouch --help\".", server.Name, english.OxfordWordSeries(server.Awaits, "and"))
+		case server.standingBy:
+			report("%s has an empty or old disk, and is refilled once every partition has a leader. If its own disk is not mounted, stop it and mount that.", server.Name)
 		case server.CatchingUp:
 			report("%s is catching up. Wait for it before you stop another server.", server.Name)
 		}
 	}
+	s.Problems = append(s.Problems, slices.Concat(blockDomainProblems(s.fleet, s.Servers), metaDomainProblems(c.config, s))...)
 	if s.AtRiskArenas > 0 {
 		report("%s short of a copy. That heals by itself; stop no other block server meanwhile.", english.Plural(s.AtRiskArenas, "arena is", "arenas are"))
 	}

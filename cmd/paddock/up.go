@@ -27,6 +27,7 @@ type up struct {
 	shape               shapeFlags
 	meta, block, mounts int
 	detach, pprof       bool
+	onFence             onFence
 	changed             func(flag string) bool
 }
 
@@ -51,6 +52,7 @@ logs in DIR/logs. A node that dies is not restarted; running up again starts tho
 	flags.IntVar(&u.block, "block", 3, "how many block servers")
 	flags.IntVar(&u.mounts, "mounts", 4, "how many mounts; a cluster that was up before keeps its number")
 	u.shape.addFlags(command, 4)
+	u.onFence.addFlag(command)
 	flags.BoolVar(&u.detach, "detach", false, "return once every mount is usable, and leave the cluster running")
 	flags.BoolVar(&u.pprof, "pprof", false, "serve /debug/pprof beside every node's metrics")
 	return command
@@ -147,6 +149,9 @@ func (u *up) adopt(config *cluster.Config) error {
 	if !u.changed("mounts") && len(config.Nodes) > 0 {
 		u.mounts = len(cluster.WithRole(config.Nodes, cluster.RoleMount))
 	}
+	if !u.changed("on-fence") && config.MountsResume() {
+		u.onFence = resume
+	}
 	if u.changed("lease") {
 		config.Lease.Duration = u.shape.lease
 	}
@@ -164,6 +169,9 @@ func (u *up) plan(config *cluster.Config) (missing []cluster.Node, err error) {
 	}
 	if err := config.Plan(program, u.mounts); err != nil {
 		return nil, err
+	}
+	if u.onFence == resume {
+		config.PlanResuming()
 	}
 	if u.pprof {
 		if err := config.PlanProfiling(); err != nil {

@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: 'A fence has not been recorded for two minutes, so what its mount held stays held.'
           action: 'A fence needs every partition. Run "paddock status".'
+      - alert: PaddockMountsAreHeld
+        expr: min(paddock_cluster_mounts{state="held"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Fenced mounts have been refusing changes for ten minutes.'
+          action: '"paddock status" names them. End the tasks that they had, and then run "paddock release".'
       - alert: PaddockLeasesAreRunningOut
         expr: sum(increase(paddock_fences_total{reason="its lease ran out"}[10m])) > 20
         labels: {severity: warning}

@@ -152,6 +152,12 @@ func SquashRoot(c api.Caller) api.Caller {
 	return c
 }
 
+// WriteSquashed says whether a mount whose root is squashed may change a file's bytes. Servers keep nothing
+// of an open, and the mount may claim to be any other user, so it is refused just what root alone could have opened.
+func WriteSquashed(a *api.Attr) error {
+	return allow(a.UID != root || a.Mode&syscall.S_IWOTH != 0 || a.GID != root && a.Mode&syscall.S_IWGRP != 0, syscall.EACCES)
+}
+
 // withoutPrivileges clears the bits that would run a program as someone else.
 // Setgid without group execution does not yet, so a member of the group leaves it.
 func withoutPrivileges(a *api.Attr, c *api.Caller) (uint32, error) {

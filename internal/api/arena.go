@@ -22,6 +22,7 @@ var (
 	// Space says how full the block servers are.
 	Space = wire.Method[wire.Empty, SpaceReply]{ID: 503, Name: "Space", Roles: paddock.AnyRole}
 	// ReportDamage has every copy of a piece checked, and the bad ones mended from a good one.
+	// It fails with ErrGone unless a file has the piece, with the same checksums.
 	ReportDamage = wire.Method[DamageReport, wire.Empty]{ID: 504, Name: "ReportDamage", Roles: paddock.AnyRole}
 )
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -12,7 +13,7 @@ import (
 //msgp:limit arrays:65536
 //msgp:vartuple CallID Caller Change Attr LookupRequest InodeRequest OpenRequest ExtentsRequest ExtentsReply
 //msgp:vartuple ListRequest ListReply Listed MakeRequest MakeReply LinkRequest RemoveRequest RenameRequest Affected
-//msgp:vartuple SetAttrRequest PublishRequest Write AllocateRequest
+//msgp:vartuple SetAttrRequest PublishRequest Write AllocateRequest ClockReply
 
 // Each of these calls goes to the leader of the partition of the first inode in
 // its request. A vanished inode gives ESTALE, and a missing name ENOENT.
@@ -32,6 +33,9 @@ var (
 	Allocate = fileMethod[AllocateRequest, Attr](426, "Allocate")
 )
 
+// Clock asks any metadata server for its own time. See CallID.SentAt.
+var Clock = fileMethod[wire.Empty, ClockReply](470, "Clock")
+
 func fileMethod[Request, Reply any](id uint16, name string) wire.Method[Request, Reply] {
 	return wire.Method[Request, Reply]{ID: id, Name: name, Roles: paddock.AnyRole}
 }
@@ -45,7 +49,32 @@ type CallID struct {
 	// Retry is set once an attempt has gone unanswered. That attempt may still
 	// arrive, so from then on even a refusal must be recorded.
 	Retry bool
+	// Withdraw asks for no change. The answer is the call's receipt if it has one, and otherwise
+	// ErrWithdrawn, which is then its receipt. A server that predates the field makes the call instead.
+	Withdraw bool
+	// SentAt is when this attempt left, by the server's clock as the sender knows it, and Transit is how long
+	// it may take to arrive. Both are in nanoseconds. An attempt without a Transit is never late.
+	SentAt, Transit int64
 }
+
+// ClockTolerance is how far ahead of a server's clock a SentAt may be.
+const ClockTolerance = 100 * time.Millisecond
+
+// IsLate reports whether an attempt that arrives now may have been given up by its sender.
+func (id *CallID) IsLate(now time.Time) bool {
+	age := now.UnixNano() - id.SentAt
+	return id.Transit != 0 && (age > id.Transit || age < -int64(ClockTolerance))
+}
+
+const (
+	// ErrWithdrawn answers a call that was withdrawn before it had finished.
+	ErrWithdrawn = syscall.ECANCELED
+	// ErrLate comes with paddock.ErrBusy. The attempt was late and did nothing, so another may follow.
+	ErrLate = syscall.ETIME
+)
+
+// A ClockReply has a server's time, in nanoseconds since 1970.
+type ClockReply struct{ Time int64 }
 
 // MaxSlots bounds the changes that one epoch has under way in one partition, and so its receipts there.
 const MaxSlots = 128
@@ -227,6 +256,8 @@ type PublishRequest struct {
 	Writes []Write
 	// IfVersion, unless it is zero, is the version that the file must be at.
 	IfVersion uint64
+	// IfUnwritten says that the file must be at version zero.
+	IfUnwritten bool
 }
 
 // A publication that is refused for these reasons has changed nothing.

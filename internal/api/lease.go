@@ -13,10 +13,11 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
 //msgp:vartuple JoinRequest JoinReply RenewRequest RenewReply LeaveRequest FenceRequest FenceReply EpochsReply EpochStatus CensusRequest CensusReply
+//msgp:vartuple HeldRequest HeldReply ReleaseRequest
 
 // These calls go to the leader of the control partition. All are safe to repeat.
 var (
-	// Join takes a new epoch, and revokes any earlier one of the same name.
+	// Join takes a new epoch, and revokes any earlier one of the same name. A mount gets it once that fence is recorded.
 	Join = wire.Method[JoinRequest, JoinReply]{ID: 300, Name: "Join", Roles: paddock.AnyRole}
 	// Renew extends a lease, or fails with ErrFenced.
 	Renew = wire.Method[RenewRequest, RenewReply]{ID: 301, Name: "Renew", Roles: paddock.AnyRole}
@@ -29,13 +30,25 @@ var (
 	// Census says which inodes are open anywhere. It returns once every epoch has
 	// either reported what it holds, later than this call began, or been fenced.
 	Census = wire.Method[CensusRequest, CensusReply]{ID: 305, Name: "Census", Roles: paddock.RoleAdmin | paddock.RoleServer}
+	// Held says that the mount of a fenced epoch still runs, and asks whether it may rejoin.
+	Held = wire.Method[HeldRequest, HeldReply]{ID: 310, Name: "Held", Roles: paddock.AnyRole}
+	// Release lets held mounts rejoin. It lasts only while they keep calling Held, and the leader stays.
+	Release = wire.Method[ReleaseRequest, wire.Empty]{ID: 311, Name: "Release", Roles: paddock.RoleAdmin}
 )
+
+// JoinVersion 1 added Displaces, Follows and InTheWay. A server of version 0 ignores them.
+const JoinVersion = 1
 
 // A JoinRequest asks for an epoch.
 type JoinRequest struct {
 	Name    string
 	Nonce   uint64
 	Purpose schema.Purpose
+	Version uint8
+	// Displaces is the only live epoch that a mount's request may end, so that a request which arrives late ends none.
+	Displaces paddock.Epoch
+	// Follows is the last epoch of a mount that is rejoining. It gets EBUSY if another mount has taken its name.
+	Follows paddock.Epoch
 }
 
 // A JoinReply grants one.
@@ -47,6 +60,8 @@ type JoinReply struct {
 	SquashRoot bool
 	// Time is the server's, in nanoseconds since 1970.
 	Time int64
+	// InTheWay, if set, is a live epoch that the request did not name. Nothing was granted.
+	InTheWay paddock.Epoch
 }
 
 // A RenewRequest keeps an epoch alive, and reports what it holds open.
@@ -55,6 +70,8 @@ type RenewRequest struct {
 	// Roll repeats the last reply's. Open was listed after that reply arrived.
 	Roll uint64
 	Open []paddock.Inode
+	// Nonce is that of the join, or zero from an older release.
+	Nonce uint64
 }
 
 // A RenewReply carries a number that dates the next report.
@@ -63,7 +80,27 @@ type RenewReply struct {
 	Time int64 // as in JoinReply
 	// SealThrough asks for the tenures up to this token to be sealed as soon as they can be.
 	SealThrough paddock.Token
+	// Ending says that the epoch's fence has begun.
+	Ending bool
 }
+
+// A HeldRequest has the mount's name, since the record of its epoch is not kept for long.
+type HeldRequest struct {
+	Epoch paddock.Epoch
+	Name  string
+	// Roll and Open are as in a RenewRequest, since a held mount goes on reading.
+	Roll uint64
+	Open []paddock.Inode
+}
+
+// A HeldReply says whether an administrator has released the mount.
+type HeldReply struct {
+	Released bool
+	Roll     uint64
+}
+
+// A ReleaseRequest names fenced epochs. Naming the mounts would let a late request undo their next fence.
+type ReleaseRequest struct{ Epochs []paddock.Epoch }
 
 // A LeaveRequest gives an epoch back.
 type LeaveRequest struct{ Epoch paddock.Epoch }
@@ -84,6 +121,8 @@ type EpochStatus struct {
 	Purpose schema.Purpose
 	State   string // live, fencing or fenced
 	Reason  string
+	// Held says that the epoch is fenced, and that its mount still runs and has not rejoined.
+	Held bool
 }
 
 // A CensusRequest asks about one partition's inodes.

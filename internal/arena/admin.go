@@ -2,6 +2,7 @@ package arena
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"syscall"
@@ -13,6 +14,8 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
 )
+
+var errWritesWouldStop = fmt.Errorf("start or add a block server first: %w", syscall.EINVAL)
 
 func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
 	return t.sumSpace(t.fleet()), nil
@@ -34,27 +37,31 @@ func (t *term) sumSpace(fleet []member) *api.SpaceReply {
 
 // status probes afresh, so that a server which has just restarted is never shown as whole.
 func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
+	impatient := time.After(answerTimeout)
 	t.probeAll(ctx)
 	if err := t.reload(ctx); err != nil {
 		return nil, err
 	}
+	scanned := t.healer.awaitFirstScan(impatient)
 	fleet := t.fleet()
 	space := t.sumSpace(fleet)
 	status := &Status{Copies: t.Copies, UsedBytes: space.UsedBytes, CapacityBytes: space.CapacityBytes}
 	for _, m := range fleet {
+		m.doubted = m.doubted || !scanned
 		status.Servers = append(status.Servers, m.status())
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	status.AtRiskArenas, status.HealedArenas, status.PendingArenas = t.healer.atRisk, t.healer.healed, t.healer.pending
-	status.HeldUp = t.healer.heldUp
+	status.HostsShared = t.hostsShared
+	status.HeldUp, status.UnsoundArenas = t.healer.heldUp, t.healer.unsound
 	return status, nil
 }
 
 func (m member) status() ServerStatus {
 	s := ServerStatus{
 		Name: m.name, Addr: m.record.Addr, Domain: m.record.Domain, State: m.record.State.String(), Up: m.up,
-		CatchingUp: m.catchingUp(), Drained: m.record.State != schema.Active && m.empty,
+		CatchingUp: m.catchingUp(), Drained: m.drained(),
 		UsedBytes: m.said.UsedBytes, CapacityBytes: m.capacity(), Tenures: m.said.Tenures,
 	}
 	if !m.up {
@@ -63,32 +70,55 @@ func (m member) status() ServerStatus {
 	return s
 }
 
-func (t *term) setState(ctx context.Context, request *SetStateRequest) (*wire.Empty, error) {
-	err := t.update(ctx, func(tx store.Tx) error {
-		record := getServer(tx, request.Name)
-		if record == nil {
-			return fmt.Errorf("there is no block server named %s: %w", request.Name, syscall.ENOENT)
+// setState asks the servers several times before it refuses, since a busy one may miss a probe.
+func (t *term) setState(ctx context.Context, request *SetStateRequest) (_ *wire.Empty, err error) {
+	const tries = 4
+	for range tries {
+		t.probeAll(ctx)
+		err = t.storeState(ctx, request)
+		if !errors.Is(err, errWritesWouldStop) {
+			break
 		}
-		if left := activeDomains(tx, request.Name); request.State != schema.Active && left < t.Copies {
-			return fmt.Errorf("%d copies need as many failure domains, and only %d would be left; add a block server first: %w", t.Copies, left, syscall.EINVAL)
-		}
-		record.Owed = request.State == schema.Active && (record.Owed || record.State != schema.Active)
-		record.State, record.Orders = request.State, record.Orders+1
-		schema.Put(tx, schema.BlockServerKey(request.Name), record)
-		return nil
-	})
+	}
 	if err != nil {
 		return nil, err
 	}
 	return nil, t.reload(ctx)
 }
 
-func activeDomains(tx store.Tx, except string) int {
-	domains := map[string]bool{}
-	for _, row := range tx.Scan(schema.BlockServers.In(paddock.Control), math.MaxInt32) {
-		if record := schema.BlockServerIn(row.Value); record.State == schema.Active && record.Addr != "" && schema.BlockServerName(row.Key) != except {
-			domains[record.Domain] = true
+func (t *term) storeState(ctx context.Context, request *SetStateRequest) error {
+	return t.update(ctx, func(tx store.Tx) error {
+		record := getServer(tx, request.Name)
+		if record == nil {
+			return fmt.Errorf("there is no block server named %s: %w", request.Name, syscall.ENOENT)
 		}
+		if request.State != schema.Active {
+			if err := t.mayRetire(tx, request.Name); err != nil {
+				return err
+			}
+		}
+		record.Owed = request.State == schema.Active && (record.Owed || record.State != schema.Active)
+		record.State, record.Orders = request.State, record.Orders+1
+		schema.Put(tx, schema.BlockServerKey(request.Name), record)
+		return nil
+	})
+}
+
+// mayRetire fails if too few failure domains would be left without the server.
+// One that is down or out of service already takes no writes, so it may go even while others are down.
+func (t *term) mayRetire(tx store.Tx, name string) error {
+	left := map[string]schema.BlockServer{}
+	for _, row := range tx.Scan(schema.BlockServers.In(paddock.Control), math.MaxInt32) {
+		left[schema.BlockServerName(row.Key)] = *schema.BlockServerIn(row.Value)
 	}
-	return len(domains)
+	inService := left[name].State == schema.Active && t.member(name).up
+	delete(left, name)
+	t.resolveDomains(left)
+	if n := countDomains(left, func(string) bool { return true }); n < t.Copies {
+		return fmt.Errorf("%d copies need as many failure domains, and only %d would be left; add a block server first: %w", t.Copies, n, syscall.EINVAL)
+	}
+	if n := countDomains(left, func(other string) bool { return t.member(other).writable() }); inService && n < t.Copies {
+		return fmt.Errorf("%d copies need as many failure domains that are up and have room, and only %d would be left; %w", t.Copies, n, errWritesWouldStop)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -11,10 +12,36 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-// A mergedCopy is an arena on which one run of a server has caught up.
-type mergedCopy struct {
+// errPutOff says that an arena is left for the next pass, which is no failure.
+var errPutOff = errors.New("it is put off")
+
+// A runCopy is the copy of an arena that one run of a server has.
+type runCopy struct {
 	boot  uint64
 	arena paddock.ArenaID
+}
+
+// A step says how far a runCopy has caught up.
+type step int
+
+const (
+	merged step = 1 + iota
+	checked
+)
+
+func (p *pass) stepOf(m member, id paddock.ArenaID) step {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.healer.progress[runCopy{m.said.Boot, id}]
+}
+
+func (p *pass) noteStep(m member, id paddock.ArenaID, reached step) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.healer.progress == nil {
+		p.healer.progress = map[runCopy]step{}
+	}
+	p.healer.progress[runCopy{m.said.Boot, id}] = reached
 }
 
 // catchUp has each of the arena's servers that is behind merge from all the others.
@@ -28,20 +55,14 @@ func (p *pass) catchUp(id paddock.ArenaID) error {
 		}
 		if err != nil {
 			errs = append(errs, err)
-			p.mu.Lock()
-			p.unmerged[m.name] = true
-			p.mu.Unlock()
+			p.noteUnmerged(m)
 		}
 	}
 	return errors.Join(errs...)
 }
 
 func (p *pass) catchUpCopy(m member, id paddock.ArenaID, record *schema.Arena) error {
-	key := mergedCopy{m.said.Boot, id}
-	p.mu.Lock()
-	done := p.healer.merged[key]
-	p.mu.Unlock()
-	if done {
+	if p.stepOf(m, id) >= merged {
 		return nil
 	}
 	var sources []string
@@ -55,13 +76,52 @@ func (p *pass) catchUpCopy(m member, id paddock.ArenaID, record *schema.Arena) e
 	if err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Token: record.Token, Sources: sources}); err != nil {
 		return err
 	}
+	p.noteStep(m, id, merged)
+	return nil
+}
+
+// checkAll proves the arenas of the servers that have restarted. Nothing else shows that a disk is as its server left it.
+func (p *pass) checkAll() error {
+	restarted := slices.DeleteFunc(slices.Clone(p.began), func(m member) bool { return !m.up || !m.behind() })
+	deadline := time.Now().Add(max(checkTime, scanRest*p.scanTime))
+	prove := untilSilence(p.check)
+	return p.workOn(len(restarted), p.checks, func(id paddock.ArenaID) error {
+		waiting := slices.DeleteFunc(slices.Clone(restarted), func(m member) bool { return p.stepOf(m, id) != merged })
+		if len(waiting) == 0 && slices.ContainsFunc(restarted, func(m member) bool { return p.stepOf(m, id) == checked }) {
+			return nil
+		}
+		err := errPutOff
+		if len(waiting) > 0 && time.Now().Before(deadline) { // none waits if the merge failed
+			err = prove(id)
+		}
+		for _, m := range waiting {
+			if err == nil {
+				p.noteStep(m, id, checked)
+			} else {
+				p.noteUnmerged(m)
+			}
+		}
+		return err
+	})
+}
+
+// check counts an arena as seen to even if it is left unproved. Its record then says so, which
+// keeps its servers shown as catching up, and yet lets readers and the scrubber name a loss.
+func (p *pass) check(id paddock.ArenaID) error {
+	record, err := p.readArena(p.ctx, id)
+	if err == nil && record != nil {
+		err = p.prove(id, record, Proof{})
+	}
+	if leavesUnproved(err) {
+		return nil
+	}
+	return err
+}
+
+func (p *pass) noteUnmerged(m member) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.healer.merged == nil {
-		p.healer.merged = map[mergedCopy]bool{}
-	}
-	p.healer.merged[key] = true
-	return nil
+	p.unmerged[m.name] = true
 }
 
 // conclude records what the pass has done for one server.
@@ -69,7 +129,7 @@ func (p *pass) conclude(m member) error {
 	if p.ctx.Err() != nil || p.unmerged[m.name] {
 		return p.ctx.Err()
 	}
-	if m.up && (m.behind() || m.record.State != schema.Active || !m.tidied) {
+	if m.up && (m.behind() || m.record.State != schema.Active || !m.tidied || p.routine) {
 		err := p.dismissStrays(m)
 		p.change(m.name, func(m *member) { m.tidied = err == nil })
 		if err == nil && m.behind() {

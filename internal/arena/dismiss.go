@@ -15,9 +15,15 @@ import (
 // dismiss drops a copy that the record does not list. It first offers it to the listed
 // ones, so that no step of healing can destroy the last copy of anything.
 func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) error {
-	if err := p.offer(stray, id, record); err != nil {
+	// Even if a piece is sound nowhere, this copy has now been read, and has nothing more to give.
+	if err := p.offer(stray, id, record, Proof{}); err != nil && !errors.Is(err, ErrUnmendable) {
 		return err
 	}
+	return p.drop(stray, id, record)
+}
+
+// drop may follow only an offer.
+func (p *pass) drop(stray member, id paddock.ArenaID, record *schema.Arena) error {
 	// The Drop names the server's boot, which must have been learnt before the record was last read.
 	if now, err := p.readArena(p.ctx, id); err != nil || now != nil && now.Version != record.Version {
 		return errors.Join(errStale, err)
@@ -42,9 +48,8 @@ func (p *pass) leapVersion(id paddock.ArenaID, version uint64) error {
 	return err
 }
 
-// offer gives the listed copies whatever only the server has.
-func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena) error {
-	var addrs []string
+// offer gives the listed copies whatever only the server has, and proves them.
+func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena, proof Proof) error {
 	for _, name := range without(record.Copies, from.name) {
 		m := p.member(name)
 		if !m.up {
@@ -53,13 +58,10 @@ func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena) erro
 		if err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}}); err != nil {
 			return err
 		}
-		addrs = append(addrs, m.record.Addr)
-	}
-	if p.Pieces == nil {
-		return nil
 	}
 	// A merge copies rot as faithfully as data, and replaces none that it finds in place.
-	return p.check(record, func() error { return p.Pieces.Rescue(p.ctx, id, record, addrs, from.record.Addr) })
+	proof.Stray = from.record.Addr
+	return p.prove(id, record, proof)
 }
 
 // dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.
@@ -68,6 +70,8 @@ func (p *pass) dismissStrays(m member) error {
 	err := p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
 		if record == nil {
 			first = cmp.Or(first, p.sweepIfGone(listed.Arena))
+		} else if !slices.Contains(record.Copies, m.name) && p.isShort(record) {
+			first = cmp.Or(first, fmt.Errorf("arena %d has too few copies to give one up", listed.Arena))
 		} else if !slices.Contains(record.Copies, m.name) {
 			first = cmp.Or(first, p.dismiss(m, listed.Arena, record))
 		}

@@ -51,6 +51,8 @@ type farm struct {
 	stops  map[string]func()
 	// pieces has what was confirmed.
 	pieces []schema.Piece
+	// tooFewHosts applies from the metadata server's next start.
+	tooFewHosts bool
 }
 
 func inFarm(t *testing.T, servers, copies int, test func(*farm)) {
@@ -92,7 +94,7 @@ func (f *farm) startMeta() {
 		Partitions: partitions, Replicas: 1, Pool: pool, Server: server, FS: f.metaFS, Dir: "data", Log: quiet,
 	})
 	f.expect(err, nil)
-	f.store, f.arenas = s, arena.New(arena.Config{Store: s, Pool: pool, Server: server, Holders: lease.NewHolders(s), Copies: f.copies, Grace: grace})
+	f.store, f.arenas = s, arena.New(arena.Config{Store: s, Pool: pool, Server: server, Holders: lease.NewHolders(s), Copies: f.copies, TooFewHosts: f.tooFewHosts, Grace: grace})
 	keeper := lease.NewKeeper(lease.Config{DB: s, Server: server, Length: time.Minute, FenceArenas: f.arenas.Fence, Log: quiet})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {

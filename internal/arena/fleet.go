@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -14,11 +15,14 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // probePause is the time between two probes of a block server. The leader asks,
 // and is not told, because what matters is whether its own calls get through.
 const probePause = 500 * time.Millisecond
+
+var errForeign = fmt.Errorf("its disk is from another founding of this filesystem: %w", syscall.EXDEV)
 
 func (t *term) member(name string) member {
 	t.mu.Lock()
@@ -67,6 +71,7 @@ func (t *term) reload(ctx context.Context) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.hostsShared = t.resolveDomains(records)
 	maps.DeleteFunc(t.members, func(name string, _ *member) bool { _, kept := records[name]; return !kept })
 	for name, record := range records {
 		m := t.members[name]
@@ -76,7 +81,11 @@ func (t *term) reload(ctx context.Context) error {
 			t.spawn(func() { t.probeLoop(name, m.probeWanted) })
 		}
 		if record.Orders != m.record.Orders {
-			m.empty = false
+			m.empty, m.tidied = false, false
+			t.healer.restart()
+		}
+		if m.record.Domain != "" && record.Domain != m.record.Domain {
+			m.doubted = true // until a scan has judged its arenas by the new domain
 			t.healer.restart()
 		}
 		wasBehind := m.behind()
@@ -102,6 +111,9 @@ func (t *term) changeServer(name string, fn func(*schema.BlockServer)) error {
 }
 
 func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*wire.Empty, error) {
+	if t.Store.Origin().Conflicts(witness.Founding(request.Origin)) {
+		return nil, errForeign
+	}
 	err := t.update(ctx, func(tx store.Tx) error {
 		record := getServer(tx, request.Name)
 		if record == nil {
@@ -145,6 +157,8 @@ func (t *term) probe(ctx context.Context, name string) {
 		return
 	case err == nil && said.Name != name:
 		err = fmt.Errorf("%s answers at its address", said.Name)
+	case err == nil && t.Store.Origin().Conflicts(witness.Founding(said.Origin)):
+		err = errForeign
 	case err == nil && said.Stalled:
 		err = fmt.Errorf("its disk is stalled: %w", paddock.ErrBusy)
 	}
@@ -166,6 +180,9 @@ func (t *term) notice(before member, m *member, whyDown error) {
 	if m.up != before.up || first {
 		m.empty, m.turns = false, m.turns+1
 		t.healer.wanted.Ring()
+	}
+	if m.said.Boot != before.said.Boot {
+		m.tidied, m.firstToken = false, 0
 	}
 	if m.lost() != before.lost() || m.said.Boot != before.said.Boot {
 		t.healer.restart()

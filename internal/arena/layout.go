@@ -41,9 +41,15 @@ func (l Layout) FullCopies(id paddock.ArenaID) []string {
 		return nil
 	case record == nil:
 		return slices.Sorted(maps.Keys(l.Addrs))
-	case record.Leaving != "" && len(record.Copies) > 1:
-		return record.Copies[:len(record.Copies)-1]
 	default:
-		return record.Copies
+		return filled(record)
 	}
+}
+
+// filled returns the record's copies, but for one that is still being filled.
+func filled(record *schema.Arena) []string {
+	if record.Leaving != "" && len(record.Copies) > 1 {
+		return record.Copies[:len(record.Copies)-1]
+	}
+	return record.Copies
 }

@@ -79,6 +79,11 @@ func (t *term) open(ctx context.Context, o *order) error {
 	opening, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	return errors.Join(inParallel(o.site.servers, func(_ int, server member) error {
+		t.change(server.name, func(m *member) {
+			if m.firstToken == 0 && m.said.Boot == server.said.Boot {
+				m.firstToken = o.token
+			}
+		})
 		_, err := block.Open.Call(opening, t.client(server), &block.OpenRequest{
 			Boot: server.said.Boot, Arena: o.tenure.Arena, Token: o.token, Holder: wire.PeerOf(ctx).Name, Start: o.tenure.Start,
 		})
@@ -159,7 +164,7 @@ func lend(tx store.Tx, o *order) error {
 		return errStale
 	}
 	id, record := occupy(tx, o.site)
-	o.token = paddock.Token(schema.LastToken.Next(tx, paddock.Control, 1))
+	o.token = nextToken(tx, time.Now())
 	o.tenure = schema.Tenure{Arena: id, Start: record.Sealed}
 	record.Owner, record.Token = o.epoch, o.token
 	schema.Put(tx, schema.ArenaKey(id), record)

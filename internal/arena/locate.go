@@ -19,6 +19,8 @@ const (
 	hintLifetime = 30 * time.Second
 	// hintTimeout keeps an election in the control partition from holding up opens in the others.
 	hintTimeout = 100 * time.Millisecond
+	// mendPatience bounds the work on one report of damage.
+	mendPatience = 30 * time.Second
 )
 
 type hint struct {
@@ -150,8 +152,20 @@ func findTenure(tx store.Tx, id tenureID) (schema.Tenure, error) {
 	return schema.Tenure{}, fmt.Errorf("epoch %d does not hold token %d: %w", id.epoch, id.token, paddock.ErrBadToken)
 }
 
-// mend takes the reporter's word for nothing: each server checks its own copy.
+// mend takes the reporter's word for nothing. Checksums decide which copy overwrites
+// which, so they count only if a file has them, and then each server checks its own copy.
 func (t *term) mend(ctx context.Context, report *api.DamageReport) (*wire.Empty, error) {
+	ctx, cancel := context.WithTimeout(wire.Lasting(ctx), mendPatience) // a reader waits only briefly
+	defer cancel()
+	if t.Pieces != nil {
+		published, err := t.Pieces.Published(ctx, report.Piece)
+		if err != nil {
+			return nil, err
+		}
+		if !published {
+			return nil, fmt.Errorf("no file has that piece, with those checksums: %w", paddock.ErrGone)
+		}
+	}
 	placement, err := t.placementOf(ctx, report.Piece.Arena)
 	if err != nil {
 		return nil, err

@@ -13,8 +13,6 @@ package arena
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -48,21 +46,6 @@ type Holders interface {
 	Check(context.Context, paddock.Epoch) error
 }
 
-// These are how Pieces says what a check has to wait for.
-var (
-	ErrUnsealed        = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
-	ErrSilentPartition = fmt.Errorf("a check needs every partition: %w", paddock.ErrUnavailable)
-)
-
-// Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
-type Pieces interface {
-	// Rescue mends the pieces on the servers at some addresses from the copy at another.
-	// It fails if that copy may yet be needed for a piece that is not published.
-	Rescue(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string, from string) error
-	// Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
-	Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error
-}
-
 // Config is what a Manager needs.
 type Config struct {
 	Store   *store.Store
@@ -70,7 +53,9 @@ type Config struct {
 	Server  *wire.Server
 	Holders Holders
 	Copies  int
-	Pieces  Pieces // nil if there are no files
+	// TooFewHosts says that the filesystem's description has fewer failure domains than copies. See resolveDomains.
+	TooFewHosts bool
+	Pieces      Pieces // nil if there are no files
 	// AskToSeal tells an epoch, some time soon, that its tenures up to the token are wanted back. It goes with Pieces.
 	AskToSeal func(paddock.Epoch, paddock.Token)
 	// Grace is how long a block server may be down before its copies are rebuilt elsewhere. Zero means the default.
@@ -138,6 +123,8 @@ type term struct {
 	random  *rand.Rand
 	members map[string]*member
 	spares  []spare // the most lately handed on last
+	// hostsShared says that servers on one host count as different domains, for want of hosts.
+	hostsShared bool
 	// settling has the epochs that a goroutine is seeing to, and whether it must look again.
 	settling map[paddock.Epoch]bool
 }
@@ -145,7 +132,7 @@ type term struct {
 func (m *Manager) lead(ctx context.Context) {
 	t := &term{
 		Manager: m, ctx: ctx, orders: make(chan *order), reloading: make(chan struct{}, 1),
-		healer:  healer{wanted: wait.NewBell()},
+		healer:  healer{wanted: wait.NewBell(), scanned: make(chan struct{})},
 		random:  rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members: map[string]*member{}, settling: map[paddock.Epoch]bool{},
 	}

@@ -3,6 +3,7 @@ package arena
 import (
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -17,7 +18,7 @@ import (
 //   - What the operator wants of it, which is the State in its record.
 type member struct {
 	name   string
-	record schema.BlockServer
+	record schema.BlockServer // as stored, but with its Domain resolved (domains.go)
 	// said is its last description, raised by the tenures that have been placed on it since.
 	said    block.Description
 	saidAt  time.Time // when that was asked for
@@ -26,11 +27,15 @@ type member struct {
 	overdue bool // it has been down for longer than the grace
 	// turns counts the times that it has gone down or come up.
 	turns int
+	// firstToken is the first that this term has lent on its present run, or 0. No later one was open on an earlier run.
+	firstToken paddock.Token
 	// filling is how many copies it is being given now.
 	filling int
 	// empty says that no arena lists it or has missed it, and that none will while it stays as it is.
 	empty bool
-	// tidied says that its stray copies have been dismissed in this term. The last leader may have died in the middle of a move.
+	// doubted says that some arena has missed it, has it for unproved, or lists it among too few.
+	doubted bool
+	// tidied says that its stray copies have been dismissed in this term, since its last restart and its last order. The last leader may have died in the middle of a move.
 	tidied bool
 
 	probeWanted wait.Bell
@@ -50,7 +55,12 @@ func (m member) whole() bool { return m.up && !m.behind() }
 
 // catchingUp reports whether the server may lack something, if only its share of the data.
 func (m member) catchingUp() bool {
-	return !m.whole() && !m.empty || m.filling > 0 || m.available() && m.record.Owed
+	return !m.whole() && !m.empty || m.doubted || m.filling > 0 || m.available() && m.record.Owed
+}
+
+// drained reports whether the server is out of service, and has no copy that is needed.
+func (m member) drained() bool {
+	return m.record.State != schema.Active && m.empty && (m.tidied || m.lost())
 }
 
 // departing reports whether the server's copies should be elsewhere.

@@ -24,11 +24,14 @@ var errNoRoom = errors.New("no block server in another failure domain has room f
 //  1. The new server is listed, last, and the old is marked as leaving. From here on
 //     discards reach the new copy too, so none falls between it and its source.
 //  2. The new server merges from the others, which ends any tenure.
-//  3. The old server is taken off the list. Only then is it told to drop its copy (dismiss.go).
+//  3. The old server is taken off the list and noted as missed, and the new as unproved.
+//     Only after a proof is the old one told to drop its copy (missed.go, dismiss.go).
+//
+// An arena that has too few copies is given one more by a move from schema.NoServer.
 //
 // The methods below each make one step, and return the record as it then is.
 
-// relocate moves the arena's copies off every departing server.
+// relocate moves the arena's copies off every departing server, and sees that it has enough, in different failure domains.
 func (p *pass) relocate(id paddock.ArenaID) error {
 	record, err := p.readArena(p.ctx, id)
 	for record != nil && err == nil {
@@ -36,13 +39,31 @@ func (p *pass) relocate(id paddock.ArenaID) error {
 			record, err = p.finishMove(id, record)
 			continue
 		}
-		leaving := slices.IndexFunc(record.Copies, func(name string) bool { return p.member(name).departing() })
-		if leaving < 0 {
+		leaving := schema.NoServer
+		crowded := p.crowdedCopy(record.Copies, func(name string) string { return p.member(name).record.Domain })
+		if i := slices.IndexFunc(record.Copies, func(name string) bool { return p.member(name).departing() }); i >= 0 {
+			leaving = record.Copies[i]
+		} else if crowded != "" {
+			leaving = crowded
+		} else if !p.isShort(record) {
 			break
 		}
-		record, err = p.beginMove(id, record, record.Copies[leaving], func(member) bool { return true })
+		record, err = p.beginMove(id, record, leaving, func(member) bool { return true })
 	}
 	return err
+}
+
+// isShort reports whether the arena lists fewer servers than it should have copies.
+func (m *Manager) isShort(record *schema.Arena) bool { return len(distinct(record.Copies)) < m.Copies }
+
+// distinct returns the names in the same order, each once. Only a damaged record repeats one.
+func distinct(names []string) (once []string) {
+	for _, name := range names {
+		if !slices.Contains(once, name) {
+			once = append(once, name)
+		}
+	}
+	return once
 }
 
 // beginMove picks a server that passes the test to take over from leaving.
@@ -66,7 +87,7 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 		if !allActive(tx, chosen[0].name) {
 			return errStale
 		}
-		record.Copies, record.Leaving = append(record.Copies, chosen[0].name), leaving
+		record.Copies, record.Leaving = append(distinct(record.Copies), chosen[0].name), leaving
 		return nil
 	})
 }
@@ -75,6 +96,7 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 func (p *pass) finishMove(id paddock.ArenaID, record *schema.Arena) (*schema.Arena, error) {
 	last := len(record.Copies) - 1
 	joining, unlisted := p.member(record.Copies[last]), record.Leaving
+	p.doubt(joining.name)
 	var full error
 	if joining.departing() {
 		unlisted = joining.name
@@ -83,13 +105,17 @@ func (p *pass) finishMove(id paddock.ArenaID, record *schema.Arena) (*schema.Are
 	} else if err != nil {
 		return nil, err
 	}
+	old := p.member(unlisted)
 	record, err := p.relist(id, record.Version, func(_ store.Tx, record *schema.Arena) error {
 		record.Copies, record.Leaving = without(record.Copies, unlisted), ""
+		record.Unproved = without(withAll(record.Unproved, []string{joining.name}), unlisted)
+		if old.record.State != schema.Abandoned {
+			record.Missed = withAll(record.Missed, []string{unlisted})
+		}
 		return nil
 	})
-	if m := p.member(unlisted); err == nil && record != nil && !m.lost() && p.dismiss(m, id, record) != nil {
-		// Catching up includes dismissing strays.
-		err = errors.Join(errStale, p.changeServer(unlisted, func(s *schema.BlockServer) { s.Boot = 0 }))
+	if err == nil && record != nil && old.up && slices.Contains(record.Missed, unlisted) {
+		err = p.makeUpFor(old, id, record)
 	}
 	return record, errors.Join(err, full)
 }
@@ -97,9 +123,7 @@ func (p *pass) finishMove(id paddock.ArenaID, record *schema.Arena) (*schema.Are
 func (p *pass) fill(joining member, id paddock.ArenaID, record *schema.Arena) error {
 	sources, missed, err := p.sources(without(record.Copies, joining.name), record.Leaving)
 	if err == nil && len(missed) > 0 {
-		err = p.changeMissed(id, record.Version, func(names []string) []string {
-			return slices.Compact(slices.Sorted(slices.Values(append(names, missed...))))
-		})
+		err = p.amend(id, record.Version, func(stored *schema.Arena) { stored.Missed = withAll(stored.Missed, missed) })
 	}
 	if err != nil {
 		return err
@@ -153,11 +177,15 @@ func (p *pass) relist(id paddock.ArenaID, version uint64, change func(store.Tx, 
 	return record, err
 }
 
+// merge takes no copy's word for what is dead. That is left to a sweep, which asks the files.
 func (p *pass) merge(into member, request *block.MergeRequest) error {
 	ctx, cancel := context.WithTimeout(p.ctx, mergeTimeout)
 	defer cancel()
+	request.BuryNothing = true
 	reply, err := block.Merge.Call(ctx, p.client(into), request)
-	if err != nil || reply.CopiedBytes > 0 {
+	if err == nil && reply.Unburied || errors.Is(err, syscall.ENOSPC) || errors.Is(err, paddock.ErrCorrupt) {
+		err = errors.Join(err, p.requestSweep(request.Arena))
+	} else if err != nil || reply.CopiedBytes > 0 {
 		err = errors.Join(err, p.sweepIfGone(request.Arena))
 	}
 	if err != nil {
@@ -166,10 +194,19 @@ func (p *pass) merge(into member, request *block.MergeRequest) error {
 	return nil
 }
 
+func (p *pass) requestSweep(id paddock.ArenaID) error {
+	return p.update(p.term.ctx, func(tx store.Tx) error {
+		tx.Add(schema.SweepKey(id), 1)
+		return nil
+	})
+}
+
 // sweepIfGone follows a merge, which may have brought back a copy of an arena that was dropped meanwhile.
+// If the arena has yet to be made, the copy is from a history that was lost, and its number is skipped.
 func (p *pass) sweepIfGone(id paddock.ArenaID) error {
 	return p.update(p.term.ctx, func(tx store.Tx) error {
 		if getArena(tx, id) == nil {
+			skipThrough(tx, int64(min(id, schema.MaxNumber)))
 			tx.Add(schema.SweepKey(id), 1)
 		}
 		return nil

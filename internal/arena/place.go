@@ -117,8 +117,9 @@ func (t *term) takeSpare(avoid []string) (paddock.ArenaID, []*member) {
 		m := t.members[name]
 		return m == nil || !m.writable() || slices.Contains(avoid, m.record.Addr)
 	}
+	domainOf := func(name string) string { return t.members[name].record.Domain }
 	for i, s := range slices.Backward(t.spares) {
-		if len(s.copies) == t.Copies && !slices.ContainsFunc(s.copies, unfit) {
+		if len(s.copies) == t.Copies && !slices.ContainsFunc(s.copies, unfit) && t.crowdedCopy(s.copies, domainOf) == "" {
 			t.spares = slices.Delete(t.spares, i, i+1)
 			servers := make([]*member, len(s.copies))
 			for i, name := range s.copies {

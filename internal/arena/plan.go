@@ -42,22 +42,41 @@ func (p *pass) plan() error {
 }
 
 func (p *pass) planArena(id paddock.ArenaID, record *schema.Arena, fleet map[string]member) (atRisk bool) {
-	needed := record.Leaving != ""
-	for i, name := range append(record.Copies, record.Missed...) {
+	doubted := slices.Concat(record.Missed, record.Unproved)
+	short := p.isShort(record)
+	if short {
+		doubted = append(doubted, record.Copies...)
+	}
+	for _, name := range doubted {
+		p.doubted[name] = true
+	}
+	for _, name := range slices.Concat(record.Copies, record.Missed) {
 		p.listed[name]++
-		if m, known := fleet[name]; known {
-			atRisk = atRisk || !m.whole()
-			needed = needed || i < len(record.Copies) && (m.departing() || m.up && m.behind())
+	}
+	anyCopy := func(test func(member) bool) bool {
+		return slices.ContainsFunc(record.Copies, func(name string) bool { return test(fleet[name]) })
+	}
+	restarted := anyCopy(func(m member) bool { return m.up && m.behind() })
+	// A name that is no server's is replaced like a lost one, if there is a copy to fill another from.
+	misnamed := anyCopy(func(m member) bool { return m.name == "" }) && anyCopy(member.whole)
+	crowded := p.crowdedCopy(record.Copies, func(name string) string { return fleet[name].record.Domain }) != ""
+	var stages []*[]task
+	if record.Leaving != "" || short || crowded || misnamed || restarted || anyCopy(member.departing) {
+		stages = append(stages, &p.tasks)
+	}
+	if restarted {
+		stages = append(stages, &p.checks)
+	}
+	if len(record.Missed)+len(record.Unproved) > 0 && record.Leaving == "" {
+		if slices.ContainsFunc(record.Missed, func(name string) bool { return fleet[name].up }) {
+			stages = append(stages, &p.offers)
+		} else {
+			stages = append(stages, &p.proofs)
 		}
 	}
-	missing := len(record.Missed) > 0 && record.Leaving == ""
-	if needed {
-		p.tasks = append(p.tasks, task{id, atRisk && !missing}) // its risk ends only once
-	}
-	if missing && slices.ContainsFunc(record.Missed, func(name string) bool { return fleet[name].up }) {
-		p.offers = append(p.offers, task{id, atRisk})
-	} else if missing {
-		p.proofs = append(p.proofs, task{id, atRisk})
+	atRisk = short || crowded || len(doubted) > 0 || anyCopy(func(m member) bool { return !m.whole() })
+	for i, stage := range stages {
+		*stage = append(*stage, task{id, atRisk && i == len(stages)-1}) // its risk ends only once
 	}
 	return atRisk
 }
@@ -73,12 +92,13 @@ func (p *pass) planDamaged(id paddock.ArenaID) (atRisk bool) {
 	return atRisk
 }
 
-func (p *pass) planned() int { return len(p.tasks) + len(p.offers) + len(p.proofs) }
+func (p *pass) planned() int { return len(p.tasks) + len(p.checks) + len(p.offers) + len(p.proofs) }
 
 func (p *pass) publishPlan(atRisk int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.healer.atRisk, p.healer.healed, p.healer.pending = atRisk, 0, p.planned()
+	p.healer.unsound = 0
 	if p.damaged != nil {
 		p.healer.pending++
 	}
@@ -86,5 +106,13 @@ func (p *pass) publishPlan(atRisk int) {
 		if m := p.members[then.name]; m != nil && m.passedOverSince(then) {
 			m.empty = p.listed[m.name] == 0
 		}
+	}
+	for name, m := range p.members {
+		m.doubted = p.doubted[name]
+	}
+	select {
+	case <-p.healer.scanned:
+	default:
+		close(p.healer.scanned)
 	}
 }

@@ -29,13 +29,17 @@ type Status struct {
 	// UsedBytes and CapacityBytes are sums over the servers.
 	UsedBytes     uint64 `json:"used_bytes"`
 	CapacityBytes uint64 `json:"capacity_bytes"`
-	// AtRiskArenas have a copy on a server that is down or has yet to catch up.
+	// AtRiskArenas have a copy on a server that is down or has yet to catch up, or have two in one failure domain.
 	AtRiskArenas int `json:"at_risk_arenas"`
 	// The healing that is under way has seen to HealedArenas, and has PendingArenas to go.
 	HealedArenas  int `json:"healed_arenas"`
 	PendingArenas int `json:"pending_arenas"`
 	// HeldUp says why the last try at healing left something undone.
 	HeldUp string `json:"held_up,omitempty"`
+	// UnsoundArenas are those of the pending that have a piece with no sound copy. Waiting does nothing for them.
+	UnsoundArenas int `json:"unsound_arenas,omitempty"`
+	// HostsShared says that there are too few hosts, so that an arena may have all its copies on one.
+	HostsShared bool `json:"hosts_shared,omitempty"`
 }
 
 // A ServerStatus describes one block server.
@@ -49,7 +53,7 @@ type ServerStatus struct {
 	DownFor time.Duration `json:"down_for_ns"`
 	// CatchingUp says that it may lack something that it should hold, if only its share of the data.
 	CatchingUp bool `json:"catching_up"`
-	// Drained says that it is not active, and that no arena lists it.
+	// Drained says that it is not active, that no arena lists it, and that its copies have been checked and dropped.
 	Drained       bool   `json:"drained"`
 	UsedBytes     uint64 `json:"used_bytes"`
 	CapacityBytes uint64 `json:"capacity_bytes"`

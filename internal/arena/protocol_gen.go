@@ -206,8 +206,8 @@ func (z SetStateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
 	for za0001 := range z.Servers {
 		o, err = z.Servers[za0001].MarshalMsg(o)
@@ -223,6 +223,8 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.HealedArenas)
 	o = msgp.AppendInt(o, z.PendingArenas)
 	o = msgp.AppendString(o, z.HeldUp)
+	o = msgp.AppendInt(o, z.UnsoundArenas)
+	o = msgp.AppendBool(o, z.HostsShared)
 	return
 }
 
@@ -316,6 +318,22 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnsoundArenas, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnsoundArenas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HostsShared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HostsShared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -334,6 +352,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += z.Servers[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.HeldUp)
+	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.HeldUp) + msgp.IntSize + msgp.BoolSize
 	return
 }

@@ -1,6 +1,8 @@
 package arena
 
 import (
+	"time"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -21,6 +23,18 @@ func Salvaged(tx store.Tx, leap store.Leap) {
 			schema.Put(tx, schema.ArenaKey(id), record)
 		}
 	})
+}
+
+// nextToken keeps up with the clock, on the scale of a salvage's leap. If every server is put back to an old copy
+// nothing leaps, and a mount that was left running must not find one of its forgotten tokens given to another.
+func nextToken(tx store.Tx, now time.Time) paddock.Token {
+	const latestSeconds = 1 << 32 // a clock beyond this is wrong
+	token := schema.LastToken.Read(tx, paddock.Control) + 1
+	if seconds := now.Unix(); seconds > 0 && seconds < latestSeconds {
+		token = max(token, seconds<<20+int64(now.Nanosecond()/1000))
+	}
+	schema.LastToken.Set(tx, paddock.Control, token)
+	return paddock.Token(token)
 }
 
 // skipThrough sees that no new arena gets a number up to last.

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -33,6 +36,7 @@ func (r *run) strike(ctx context.Context) {
 		case (round+r.Copy)%2 == 0:
 			r.book.event("pause " + victim)
 			err = d.pause(ctx, min(longestPause, r.FaultEvery/2))
+			err = cmp.Or(err, rejoin(victim))
 		default:
 			r.book.event("kill " + victim)
 			err = d.killAndRestart()
@@ -41,6 +45,14 @@ func (r *run) strike(ctx context.Context) {
 			r.book.aside(r.survivors[0], func() error { return fmt.Errorf("fault on %s: %w", victim, err) })
 		}
 	}
+}
+
+// rejoin does for a mount of Paddock what a scheduler would, once it has given up on the node's tasks.
+func rejoin(mountpoint string) error {
+	if err := mount.Rejoin(mountpoint); !errors.Is(err, mount.ErrNotMounted) {
+		return err
+	}
+	return nil
 }
 
 // A daemon is the process that serves a FUSE mount.

@@ -3,6 +3,7 @@ package block
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -153,6 +154,37 @@ func (v *volume) restore(arena paddock.ArenaID, version uint64, ranges []Range, 
 		}
 	}
 	v.release(arena, h, all)
+	return err
+}
+
+// canRead reports whether the disk gives a page of the arena, held or not. One with no place yet counts as readable.
+func (v *volume) canRead(arena paddock.ArenaID, page Range) bool {
+	var spans []span
+	v.inspect(arena, func(h *holding) { spans = h.locatePage(page) })
+	if len(spans) == 0 {
+		return true
+	}
+	_, err := v.disk.ReadAt(make([]byte, pageBytes), spans[0].offset)
+	return err == nil
+}
+
+// renewPage writes a whole page, if the known parts of its contents include all that is held in it.
+func (v *volume) renewPage(arena paddock.ArenaID, page Range, contents []byte, known rangeSet) (err error) {
+	v.mu.Lock()
+	h := v.claim(arena, page)
+	spans := h.locatePage(page)
+	if slices.ContainsFunc(known.gaps(page), h.held.overlaps) {
+		err = fmt.Errorf("no copy of arena %d has all of the page at %d: %w", arena, page.From, paddock.ErrCorrupt)
+	}
+	v.mu.Unlock()
+
+	if err == nil {
+		err = v.writeSpans(spans, contents)
+	}
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.release(arena, h, page)
 	return err
 }
 

@@ -37,8 +37,10 @@ type File struct {
 	bulk        *os.File
 	largeWrites chan struct{}
 	largeReads  [rememberedReads]atomic.Int64 // their ends
-	size        int64
-	sparse      bool
+	// reached is an offset that a sparse file has been seen to reach. It never shrinks by our doing.
+	reached atomic.Int64
+	size    int64
+	sparse  bool
 }
 
 // OpenFile opens the block device or the file at path. Otherwise path is a directory, and
@@ -145,6 +147,10 @@ func (f *File) uncache(offset int64, length int) {
 
 // WriteAt implements Disk.
 func (f *File) WriteAt(data []byte, offset int64) (int, error) {
+	// A write beyond a cut would hide it.
+	if err := f.checkIntact(); err != nil {
+		return 0, err
+	}
 	if len(data) < largeBytes {
 		return f.file.WriteAt(data, offset)
 	}
@@ -163,7 +169,30 @@ func (f *File) WriteAt(data []byte, offset int64) (int, error) {
 
 // Sync implements Disk.
 func (f *File) Sync() error {
-	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.file.Fd())))
+	if err := unix.Fdatasync(int(f.file.Fd())); err != nil {
+		return os.NewSyscallError("fdatasync", err)
+	}
+	return f.checkIntact()
+}
+
+// checkIntact fails if somebody has deleted the file or cut it short. The kernel would go on
+// taking writes and syncs as if nothing had happened, and what they confirm would be no copy.
+func (f *File) checkIntact() error {
+	if !f.sparse {
+		return nil
+	}
+	reached := f.reached.Load()
+	var stat unix.Stat_t
+	switch err := unix.Fstat(int(f.file.Fd()), &stat); {
+	case err != nil:
+		return os.NewSyscallError("fstat", err)
+	case stat.Nlink == 0:
+		return fmt.Errorf("%s has been deleted", f.file.Name())
+	case stat.Size < reached:
+		return fmt.Errorf("%s has been cut from %d bytes to %d", f.file.Name(), reached, stat.Size)
+	}
+	f.reached.CompareAndSwap(reached, stat.Size)
+	return nil
 }
 
 // DropCache implements Disk. Linux marks a page clean when it has failed to write it, and keeps it.
@@ -185,6 +214,9 @@ func (f *File) Sparse() bool { return f.sparse }
 func (f *File) Free() (int64, error) {
 	if !f.sparse {
 		return f.size, nil
+	}
+	if err := f.checkIntact(); err != nil {
+		return 0, err
 	}
 	var host unix.Statfs_t
 	if err := unix.Fstatfs(int(f.file.Fd()), &host); err != nil {

@@ -74,6 +74,14 @@ func (h *holding) locate(spans []span, r Range) []span {
 	return spans
 }
 
+// locatePage returns the one span of a page, or none if its cell has no chunk.
+func (h *holding) locatePage(page Range) []span {
+	if h.chunkOf(cell(page.From/chunkBytes)) == 0 {
+		return nil
+	}
+	return h.locate(nil, page)
+}
+
 // hold passes over cells that have no chunk. A replay meets those when they were placed before
 // the journal's head. The rewrite then says it all again, unless damage has cut that off.
 func (h *holding) hold(r Range) {

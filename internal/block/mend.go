@@ -64,12 +64,53 @@ func (s *server) mend(ctx context.Context, request *MendRequest) (*MendReply, er
 	if err != nil {
 		return nil, err
 	}
+	if err := s.renewEdges(ctx, request, data); err != nil {
+		return nil, err
+	}
 	if err := s.volume.restore(piece.Arena, 0, []Range{rangeOf(piece)}, data); err != nil {
 		return nil, err
 	}
 	s.metrics.mendedPieces.Inc()
 	s.log.Warn("mended a piece from another copy", "arena", piece.Arena, "offset", piece.Offset, "bytes", piece.Length)
 	return &MendReply{Mended: true}, s.volume.syncLog()
+}
+
+// renewEdges writes the first and the last page of a piece whole, if they cannot be read. To write part
+// of a page the kernel must read the rest, and its failure would stop the server with the sector uncured.
+func (s *server) renewEdges(ctx context.Context, request *MendRequest, data []byte) error {
+	arena, piece := request.Piece.Arena, rangeOf(&request.Piece)
+	for _, edge := range []uint64{piece.From, piece.To - 1} {
+		page := rangeAt(edge/pageBytes*pageBytes, pageBytes)
+		own := piece.clip(page)
+		if own == page || s.volume.canRead(arena, page) {
+			continue
+		}
+		contents, known := make([]byte, pageBytes), rangeSet{own}
+		for _, addr := range request.Sources {
+			s.fetchNeighbours(ctx, addr, ArenaRanges{arena, known.gaps(page)}, contents, &known)
+		}
+		copy(contents[own.From-page.From:], data[own.From-piece.From:own.To-piece.From])
+		if err := s.volume.renewPage(arena, page, contents, known); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchNeighbours puts what a source has of some parts of one page into its contents, and adds those to known.
+func (s *server) fetchNeighbours(ctx context.Context, addr string, wanted ArenaRanges, contents []byte, known *rangeSet) {
+	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
+	defer cancel()
+	fetched, err := Fetch.Call(ctx, s.peers.To(addr), &wanted)
+	if err != nil || !fetched.intact() {
+		return // renewPage notices whatever is lacking
+	}
+	data := fetched.Data
+	for _, r := range fetched.Ranges {
+		copy(contents[r.From%pageBytes:], data[:r.Length()])
+		data = data[r.Length():]
+		known.add(r)
+	}
 }
 
 // findPiece fails with ErrCorrupt only if every source answered.

@@ -23,7 +23,7 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 	reply := &MergeReply{}
 	var unreadable []Range
 	for _, addr := range request.Sources {
-		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version}
+		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version, buryNothing: request.BuryNothing}
 		for {
 			copied, err := s.mergeFrom(ctx, from)
 			if err != nil {
@@ -35,6 +35,7 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 			reply.CopiedBytes += copied
 		}
 		unreadable = append(unreadable, from.unreadable...)
+		reply.Unburied = reply.Unburied || from.unburied
 	}
 	if err := s.volume.syncLog(); err != nil {
 		return nil, err
@@ -52,6 +53,19 @@ type source struct {
 	version uint64
 	// unreadable is not asked for again, so that a bad sector keeps back nothing but itself.
 	unreadable rangeSet
+	// These are as in the request and the reply.
+	buryNothing, unburied bool
+}
+
+// takeDead buries what is dead on the source, or else only notes whether there is any to bury.
+func (s *server) takeDead(from *source, dead []Range) {
+	if !from.buryNothing {
+		s.volume.bury(from.arena, dead)
+		return
+	}
+	s.volume.inspect(from.arena, func(h *holding) {
+		from.unburied = from.unburied || slices.ContainsFunc(dead, func(r Range) bool { return len(h.dead.gaps(r)) > 0 })
+	})
 }
 
 // missing returns the parts of the ranges that are neither held nor dead here.
@@ -90,7 +104,7 @@ func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint6
 	if err := errors.Join(checkRanges(theirs.Held), checkRanges(theirs.Dead)); err != nil {
 		return 0, err
 	}
-	s.volume.bury(from.arena, theirs.Dead)
+	s.takeDead(from, theirs.Dead)
 
 	_, tenureStart := s.gate.tenure(from.arena) // from there on, the writer itself brings the bytes
 	var offered []Range
@@ -116,8 +130,7 @@ func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) err
 	if err != nil {
 		return err
 	}
-	if errors.Join(checkRanges(fetched.Ranges), checkRanges(fetched.Unreadable)) != nil || TotalLength(fetched.Ranges) != uint64(len(fetched.Data)) ||
-		!slices.Equal(fetched.Sums, schema.Sums(fetched.Data)) {
+	if !fetched.intact() {
 		return fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
 	for _, r := range fetched.Unreadable {
@@ -128,6 +141,11 @@ func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) err
 	}
 	s.metrics.mergedBytes.Add(float64(len(fetched.Data)))
 	return s.volume.restore(from.arena, from.version, fetched.Ranges, fetched.Data)
+}
+
+func (f *FetchReply) intact() bool {
+	return errors.Join(checkRanges(f.Ranges), checkRanges(f.Unreadable)) == nil &&
+		TotalLength(f.Ranges) == uint64(len(f.Data)) && slices.Equal(f.Sums, schema.Sums(f.Data))
 }
 
 func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, error) {

@@ -97,6 +97,8 @@ type ReadReply struct {
 type RegisterRequest struct {
 	Name, Addr, Domain string
 	Disk               uint64
+	// Origin is the witness.Founding that the disk belongs to. The leader answers EXDEV if it is of another.
+	Origin uint64
 }
 
 // A Description is a server's account of itself.
@@ -109,6 +111,8 @@ type Description struct {
 	Tenures int
 	// Stalled says that the disk has been busy with one sync for too long.
 	Stalled bool
+	// Origin is as in RegisterRequest.
+	Origin uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.
@@ -200,10 +204,17 @@ type MergeRequest struct {
 	Version uint64
 	Token   paddock.Token
 	Sources []string
+	// BuryNothing leaves alone what is dead only on a source. A source that was left out of a
+	// restore has discarded bytes that files own again, or holds another arena of the same number.
+	BuryNothing bool
 }
 
 // A MergeReply says how much was missing.
-type MergeReply struct{ CopiedBytes uint64 }
+type MergeReply struct {
+	CopiedBytes uint64
+	// Unburied says that BuryNothing made a difference.
+	Unburied bool
+}
 
 // A VerifyRequest has pieces, as extents record them.
 type VerifyRequest struct{ Pieces []schema.Piece }

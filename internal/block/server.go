@@ -43,7 +43,7 @@ const (
 // A Config describes one block server.
 type Config struct {
 	Name, Addr string
-	// Domain is its failure domain. Empty means one of its own.
+	// Domain is its failure domain. Empty leaves it to the leader, which goes by the host.
 	Domain     string
 	Filesystem string
 	// Meta has the addresses of metadata servers.
@@ -65,6 +65,7 @@ type server struct {
 	boot    uint64
 	gate    gate
 	volume  *volume
+	witness *witness.Witness
 	peers   *wire.Pool
 	pace    *rate.Limiter // of merged bytes
 	log     *slog.Logger
@@ -96,18 +97,25 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	context.AfterFunc(s.volume.life, cancel)
 	w := s.handlers(config.Network)
-	if err := witness.Serve(w, &ledger{volume: s.volume}); err != nil {
+	s.witness, err = witness.Serve(w, &ledger{volume: s.volume})
+	if err != nil {
 		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
 	}
 	var registering sync.WaitGroup
-	registering.Go(func() { s.register(ctx, config) })
+	var refusal error
+	registering.Go(func() {
+		refusal = s.stayRegistered(ctx, config)
+		if refusal != nil {
+			cancel()
+		}
+	})
 	if config.Prepare != nil {
 		config.Prepare(w)
 	}
 	w.Serve(ctx, listener)
 	cancel()
 	registering.Wait()
-	return context.Cause(s.volume.life)
+	return cmp.Or(refusal, context.Cause(s.volume.life))
 }
 
 // openDisk waits for room if a blank disk has none even for its label.
@@ -142,18 +150,27 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 }
 
 // register tells the control partition that the server exists. From then on its leader does the asking.
-func (s *server) register(ctx context.Context, config Config) {
-	router := route.New(s.peers, config.Meta)
+// It fails only if the disk has another filesystem's arenas, which that leader's orders would destroy.
+func (s *server) register(ctx context.Context, config Config, router *route.Router) error {
 	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name), Disk: s.volume.diskID}
 	for {
 		attempt, cancel := context.WithTimeout(ctx, registerPause)
+		request.Origin = uint64(s.witness.Founding())
 		_, err := route.Call(attempt, router, paddock.Control, Register, request)
+		if errors.Is(err, syscall.EXDEV) {
+			cancel()
+			return fmt.Errorf("%s's disk is from another founding of this filesystem than the metadata servers' are; "+
+				"either it or they started on empty directories, so mount the right disks", config.Name)
+		}
+		if err == nil {
+			err = s.witness.Join(attempt, router)
+		}
 		if err != nil {
 			<-attempt.Done()
 		}
 		cancel()
 		if err == nil || ctx.Err() != nil {
-			return
+			return nil
 		}
 		s.log.Warn("still waiting for the metadata servers", "addrs", config.Meta, "err", err)
 	}
@@ -204,10 +221,11 @@ func (s *server) read(_ context.Context, request *ReadRequest) (*ReadReply, erro
 
 func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
 	if err := s.volume.measureFree(); err != nil {
-		return nil, err
+		return nil, s.volume.fail(err) // this is how an idle server learns that its file is gone
 	}
 	d := s.volume.describe()
 	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
+	d.Origin = uint64(s.witness.Founding())
 	return d, nil
 }
 

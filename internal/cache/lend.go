@@ -14,6 +14,8 @@ const (
 	Slack = 500 * time.Millisecond
 	// maxLoan, with Slack, bounds how long a recall has to wait for a borrower.
 	maxLoan = 2 * time.Second
+	// LongestLoan is how long after its last loan a borrower may still be using a key.
+	LongestLoan = maxLoan + Slack
 
 	// A key is lent only once it has been in steady use for minStreak. A gap
 	// ends the streak if it is a quarter as long, or these bounds at least and at most.

@@ -14,11 +14,12 @@
 // three: Fsck, which is alone and may repair anything; ScrubOnce; and the scrubber,
 // which goes slowly, remembers where it was, and like ScrubOnce mends only what is safe.
 //
-// The healer, too, needs the files' checksums before it gives up a copy. A Rescuer checks for it (rescue.go, prove.go).
+// The healer, too, needs the files' checksums before it calls a copy whole or gives one up. A Rescuer checks for it (rescue.go, prove.go).
 package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -77,6 +78,9 @@ func Start(config Config) {
 
 func (e *examiner) plan(ctx context.Context, request *planRequest) (reply *planReply, err error) {
 	p := request.Partition
+	if err := e.refuseOddReplica(ctx, p); err != nil {
+		return nil, err
+	}
 	snapshot, err := e.store.Snapshot(ctx, p)
 	if err != nil {
 		return nil, err
@@ -91,6 +95,17 @@ func (e *examiner) plan(ctx context.Context, request *planRequest) (reply *planR
 	}
 	reply.FirstArena, reply.LastArena = busiestArenas(tx, p)
 	return reply, tx.Err()
+}
+
+// refuseOddReplica keeps a pass from repairing every replica to match one that is wrong.
+// It does not insist on an answer, which a large partition takes long to give, and servers of earlier versions never do.
+func (e *examiner) refuseOddReplica(ctx context.Context, p paddock.Partition) error {
+	ctx, cancel := context.WithTimeout(ctx, planPatience/2)
+	defer cancel()
+	if err := e.store.Agreed(ctx, p); errors.Is(err, paddock.ErrCorrupt) || errors.Is(err, paddock.ErrNotLeader) {
+		return err
+	}
+	return nil
 }
 
 // busiestArenas returns the arena numbers from before a salvage's leap, or those from after it if they are more.

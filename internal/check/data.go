@@ -25,17 +25,28 @@ func (x *examination) data(ctx context.Context) error {
 		return err
 	}
 	defer snapshot.Close()
-	rows := snapshot.Iterate(schema.Extents.Between(x.Partition, x.From, x.To))
+	span := schema.Extents.Between(x.Partition, x.From, x.To)
+	if x.Offset > 0 {
+		span.From = schema.ExtentKey(paddock.Inode(x.From), x.Offset)
+	}
+	rows := snapshot.Iterate(span)
 	var batch []schema.Piece
 	for last, verified := paddock.Inode(x.From), int64(0); err == nil && rows.Next(); x.reply.Examined++ {
 		k := rows.Key()
-		if inodeOf(k) > last && (x.reply.Examined >= int64(x.Limit) || len(x.reply.Findings) >= maxSuspects) {
+		var e schema.Extent
+		decoded := decodeExtent(k, rows.Value(), &e)
+		enough := x.reply.Examined >= int64(x.Limit) || len(x.reply.Findings) >= maxSuspects
+		if enough && inodeOf(k) > last {
 			x.reply.Next = uint64(inodeOf(k))
 			break
 		}
+		// A large file takes longer to read than a slice may last.
+		if enough && x.Divisible && decoded && inodeOf(k) == last && last.Partition() == x.Partition {
+			x.reply.Next, x.reply.NextOffset = uint64(last), schema.Number[uint64](k, 1)
+			break
+		}
 		last = max(last, inodeOf(k))
-		var e schema.Extent
-		if x.Share > 1 && uint64(last)%x.Share != x.Turn || !decodeExtent(k, rows.Value(), &e) || len(batch) > 0 && e.Piece.Equal(&batch[len(batch)-1]) {
+		if x.Share > 1 && uint64(last)%x.Share != x.Turn || !decoded || len(batch) > 0 && e.Piece.Equal(&batch[len(batch)-1]) {
 			continue
 		}
 		batch = append(batch, e.Piece)

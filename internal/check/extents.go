@@ -51,10 +51,11 @@ func (q *inquiry) placement(n *node) {
 			}, "two extents map the bytes at %d", max(e.Start, next.Start))
 			f.Inode, f.Loss = n.id, true
 		case i+1 == len(n.extents) && e.End() > n.record.Size:
-			q.find(MisplacedExtent, func() {
+			f := q.find(MisplacedExtent, func() {
 				n.record.Size = e.End()
 				q.save(n.id, &n.record)
-			}, "its extents reach %d, but its size is %d", e.End(), n.record.Size).Inode = n.id
+			}, "its extents reach %d, but its size is %d", e.End(), n.record.Size)
+			f.Inode, f.risky = n.id, true
 		}
 	}
 	if allocated := n.allocated(); allocated != n.record.Allocated {
@@ -81,7 +82,7 @@ func (q *inquiry) wrongAllocation(n *node, allocated uint64) {
 			}
 		}
 	}, "its extents add up to %d bytes, not %d", allocated, n.record.Allocated)
-	f.Inode, f.Loss = n.id, lost
+	f.Inode, f.Loss, f.risky = n.id, lost, allocated > n.record.Allocated
 }
 
 func (q *inquiry) lostPiece(p paddock.Partition, length uint32) schema.Piece {
@@ -143,12 +144,15 @@ func (q *inquiry) holding(h holding) {
 		another := found.Inode != h.owner.Inode || found.Start != h.owner.Start || found.Length != h.owner.Length
 		if another && len(q.extentsOf(k, found)) > 0 {
 			f := q.find(DoubleOwned, func() { q.repoint(h) }, "its piece at %d in arena %d is also inode %d's", h.piece.Offset, h.piece.Arena, found.Inode)
-			f.Inode, f.Piece = h.owner.Inode, *h.piece
+			f.Inode, f.Piece, f.risky = h.owner.Inode, *h.piece, true
 			return
 		}
 	}
-	q.find(WrongOwner, func() { schema.Put(q.tx, k, &h.owner) },
-		"the reverse map does not agree that it uses %d bytes of the piece at %d in arena %d", h.owner.Live, h.piece.Offset, h.piece.Arena).Inode = h.owner.Inode
+	f := q.find(WrongOwner, func() { schema.Put(q.tx, k, &h.owner) },
+		"the reverse map does not agree that it uses %d bytes of the piece at %d in arena %d", h.owner.Live, h.piece.Offset, h.piece.Arena)
+	f.Inode = h.owner.Inode
+	// An extent with only part of a piece may be wrong about which part.
+	f.risky = found != nil && found.Inode == h.owner.Inode && found.Start != h.owner.Start && h.owner.Live < h.owner.Length
 }
 
 // extentsOf returns the extents that bear out what the Owner under k says.
@@ -186,17 +190,16 @@ func (q *inquiry) owner(k store.Key, value []byte) {
 	if value == nil {
 		return
 	}
-	owner, offset := schema.Decoded[schema.Owner](value), schema.Number[uint64](k, 1)
+	owner := schema.Decoded[schema.Owner](value)
 	var extents []schema.Extent
 	if owner != nil {
 		extents = q.extentsOf(k, owner)
-		if q.missingExtent(k, owner, extents) {
+		if q.missingExtent(k, owner, extents) || q.disputedExtent(k, owner, extents) {
 			return
 		}
 	}
 	if len(extents) == 0 {
-		// It is not made Dead. Its bytes are freed as a leak, when all else is known to be right.
-		q.find(StrayOwner, func() { q.tx.Delete(k) }, "no extent uses the piece at %d in arena %d", offset, arenaOf(k))
+		q.strayOwner(k, value)
 	}
 }
 
@@ -211,16 +214,15 @@ func (q *inquiry) missingExtent(k store.Key, owner *schema.Owner, extents []sche
 	if !n.recorded || hollow != missing || n.record.Allocated < n.allocated()+missing {
 		return false
 	}
-	piece := schema.Piece{Arena: arenaOf(k), Offset: schema.Number[uint64](k, 1), Length: owner.Length}
+	piece := pieceUnder(k, owner)
 	if len(extents) > 0 {
 		piece = extents[0].Piece
 	}
-	f := q.find(MissingExtent, func() {
+	var f *fault
+	f = q.find(MissingExtent, func() {
+		f.risky = q.salvage.Piece.Length == 0
 		restored := piece
-		if restored.Sums = q.salvage.Piece.Sums; restored.Sums == nil {
-			restored.Sums, owner.Lost = make([]uint32, schema.SumCount(int(piece.Length))), true
-			schema.Put(q.tx, k, owner)
-		}
+		restored.Sums = q.salvagedSums(k, owner)
 		for _, hole := range holes {
 			q.putExtent(n.id, &schema.Extent{Start: hole.From, Skip: uint32(hole.From - owner.Start), Length: uint32(hole.To - hole.From), Piece: restored})
 		}
@@ -236,7 +238,7 @@ func (q *inquiry) piece(finding *Finding) {
 	if !ok || !h.piece.Equal(&finding.Piece) {
 		return
 	}
-	q.faults = append(q.faults, &fault{*finding, func() {
+	q.faults = append(q.faults, &fault{Finding: *finding, mend: func() {
 		if finding.Kind == LostData {
 			h.owner.Lost = true
 			schema.Put(q.tx, k, &h.owner)

@@ -277,7 +277,7 @@ func (f *farm) vanish(name string) {
 	f.add(schema.OwnedBytes.Key(p), -int64(len(f.files[name])))
 }
 
-// sharePiece makes the thief's one extent refer to the victim's piece, which is as long.
+// sharePiece makes the thief's one extent refer to the victim's piece, which is as long, and removes every trace of its own.
 func (f *farm) sharePiece(thief, victim string) {
 	f.remove(f.ownerKey(thief))
 	edit(f, f.extent(thief).Key, func(e *schema.Extent) { e.Piece = f.piece(victim) })

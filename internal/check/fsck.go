@@ -217,7 +217,7 @@ func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, 
 			c.Log.Warn("could not repair", "finding", f.String(), "error", err)
 			return nil
 		}
-		if c.report.noteMended(&f, reply); (lost || f.Loss) && reply.Mended {
+		if c.report.noteMended(&f, reply); (lost || f.Loss || reply.Risky) && reply.Mended {
 			c.report.noteDamage(&f)
 		}
 		mended = mended || reply.Mended
@@ -229,7 +229,7 @@ func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, 
 // repairOne says too whether the finding's piece turned out to be unreadable.
 func (c *checker) repairOne(ctx context.Context, f Finding) (_ *mendReply, lost bool, err error) {
 	request := &mendRequest{Finding: f, Checker: c.lease.Epoch()}
-	if f.Kind != MissingExtent && f.Kind != DoubleOwned {
+	if f.Kind != MissingExtent && f.Kind != DoubleOwned && (f.Kind != StrayOwner || f.Piece.Length == 0) {
 		// A copy on which the piece is dead cannot be mended, but the piece can move.
 		if reply, err := c.mend(ctx, request); f.Kind != BadCopy || !errors.Is(err, paddock.ErrGone) {
 			return reply, false, err
@@ -241,5 +241,5 @@ func (c *checker) repairOne(ctx context.Context, f Finding) (_ *mendReply, lost 
 	}
 	defer settle()
 	reply, err := c.mend(ctx, request)
-	return reply, request.Salvage.Piece.Length == 0, err
+	return reply, request.Salvage.Piece.Length == 0 && f.Kind != StrayOwner, err
 }

@@ -14,6 +14,8 @@ type fault struct {
 	Finding
 	// mend changes the transaction in which the fault was found.
 	mend func()
+	// risky says that the file may not be as it was written once the cure is made, and so must be listed.
+	risky bool
 }
 
 // An inquiry applies rules to what one transaction sees. Under View its faults
@@ -40,7 +42,7 @@ func (q *inquiry) apply(subject Subject) {
 		q.record(k, q.tx.Get(k))
 	case contentsRule:
 		n := q.loadNode(inodeOf(k))
-		if q.shape(n) {
+		if !q.strayExtent(n) && q.shape(n) {
 			q.holdings(n)
 		}
 	case namesRule:
@@ -60,7 +62,7 @@ func (q *inquiry) apply(subject Subject) {
 }
 
 func (q *inquiry) find(kind Kind, mend func(), format string, args ...any) *fault {
-	f := &fault{Finding{Kind: kind, Subject: q.subject, Detail: fmt.Sprintf(format, args...)}, mend}
+	f := &fault{Finding: Finding{Kind: kind, Subject: q.subject, Detail: fmt.Sprintf(format, args...)}, mend: mend}
 	q.faults = append(q.faults, f)
 	return f
 }
@@ -72,7 +74,7 @@ const maxFindingsPerSubject = 64
 func (q *inquiry) findings() (findings []Finding) {
 	slices.SortStableFunc(q.faults, func(a, b *fault) int { return cmp.Compare(a.Kind, b.Kind) })
 	for _, f := range q.faults[:min(len(q.faults), maxFindingsPerSubject)] {
-		if f.Inode != 0 {
+		if f.Inode != 0 && f.Path == "" {
 			f.Path = q.path(f.Inode)
 		}
 		findings = append(findings, f.Finding)

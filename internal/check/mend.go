@@ -31,6 +31,11 @@ func (e *examiner) mend(ctx context.Context, request *mendRequest) (*mendReply, 
 			return nil, err
 		}
 		return e.cure(ctx, request, func(q *inquiry) { q.account(k, wrong) })
+	case f.Kind == WrongOwner && request.Checker == 0:
+		disputed, err := e.isDisputed(ctx, inodeOf(k))
+		if err != nil || disputed {
+			return &mendReply{Blocked: true}, err
+		}
 	case f.Subject.Rule == pieceRule:
 		return e.cure(ctx, request, func(q *inquiry) { q.piece(f) })
 	case f.Subject.Rule == arenaRule:
@@ -54,7 +59,7 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 		// A cure may destroy the evidence of an earlier kind of fault. Only fsck has looked
 		// for those under other subjects, so the scrubber touches nothing that is not plainly safe.
 		reply.Blocked = slices.ContainsFunc(q.faults, func(f *fault) bool {
-			return f.Kind < wanted.Kind || request.Checker == 0 && !kinds[f.Kind].safe
+			return f.Kind < wanted.Kind || request.Checker == 0 && (!kinds[f.Kind].safe || f.risky)
 		})
 		if reply.Blocked {
 			return nil
@@ -62,7 +67,7 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 		for _, f := range q.faults {
 			if f.Kind == wanted.Kind && f.Piece.Equal(&wanted.Piece) {
 				f.mend()
-				reply.Mended = true
+				reply.Mended, reply.Risky = true, f.risky
 				break
 			}
 		}

@@ -38,16 +38,26 @@ func (q *inquiry) entry(k store.Key, value []byte, inDirectory bool) {
 		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it is in inode %d, which is no directory", link.Dir)
 	case target == nil || entry.Inode == paddock.Root || halfFreed(target):
 		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it names inode %d, which does not exist or can have no name", entry.Inode)
+		f.Inode, f.risky = entry.Inode, target == nil
 	case !slices.Contains(target.Links, link):
 		f = q.find(MissingLink, func() {
 			target.Links = append(target.Links, link)
 			q.save(entry.Inode, target)
 			q.tx.Delete(schema.UnlinkedKey(entry.Inode))
 		}, "inode %d does not link back to it", entry.Inode)
+		// A record none of whose names is right may be another file's.
+		f.Inode, f.risky = entry.Inode, entry.Type != syscall.S_IFDIR && len(target.Links) > 0 && !q.isNamed(entry.Inode, target)
 	default:
 		return
 	}
 	f.Path = strings.TrimSuffix(q.path(link.Dir), "/") + "/" + link.Name
+}
+
+// isNamed reports whether any of the record's links has its entry.
+func (q *inquiry) isNamed(id paddock.Inode, record *schema.Inode) bool {
+	return slices.ContainsFunc(record.Links, func(link schema.Link) bool {
+		return q.exists(link.Dir) && decodeEntry(q.tx.Get(entryKey(link))).Inode == id
+	})
 }
 
 // names is the rule that an inode's links are exactly its entries, and that it has none only if it is listed as unlinked.
@@ -113,8 +123,10 @@ func (q *inquiry) link(id paddock.Inode, record *schema.Inode, link schema.Link)
 	if rival := q.inode(found.Inode); found.Inode != id && rival != nil && slices.Contains(rival.Links, link) {
 		return false
 	}
-	q.find(WrongEntry, func() { schema.Put(q.tx, entryKey(link), &want) },
-		"its entry %q names inode %d of type %#o", link.Name, found.Inode, found.Type).Inode = id
+	f := q.find(WrongEntry, func() { schema.Put(q.tx, entryKey(link), &want) },
+		"its entry %q names inode %d of type %#o", link.Name, found.Inode, found.Type)
+	// With no extents or entries to bear it out, the record's type may be the wrong one.
+	f.Inode, f.risky = id, found.Inode == id && record.Allocated == 0 && len(q.tx.Scan(schema.Entries.Of(id), 1)) == 0
 	return true
 }
 
@@ -174,13 +186,8 @@ func (q *inquiry) orphanage() paddock.Inode {
 			return id
 		}
 	}
-	var id paddock.Inode
-	for id == 0 || q.tx.Get(schema.InodeKey(id)) != nil {
-		id = paddock.MakeInode(paddock.Control, namespace.ReserveSerials(q.tx, paddock.Control, 1))
-	}
-	now := time.Now().UnixNano()
+	id, now := q.freshInode(paddock.Control), time.Now().UnixNano()
 	q.attach(id, &schema.Inode{Mode: syscall.S_IFDIR | 0o700, Size: namespace.DirectoryBytes, Atime: now, Mtime: now, Ctime: now}, link)
-	q.tx.Add(schema.InodeCount.Key(paddock.Control), 1)
 	return id
 }
 

@@ -106,6 +106,7 @@ func (q *inquiry) inode(id paddock.Inode) *schema.Inode {
 func (q *inquiry) exists(id paddock.Inode) bool { return int(id.Partition()) < q.partitions }
 
 func (q *inquiry) save(id paddock.Inode, record *schema.Inode) {
+	record.SizeCopy = record.Size + 1
 	schema.Put(q.tx, schema.InodeKey(id), record)
 }
 
@@ -129,7 +130,9 @@ func (q *inquiry) shape(n *node) (whole bool) {
 		}, "its mode is %#o, but its type must be %#o", n.record.Mode, want).Inode = n.id
 		return false
 	}
+	q.size(n)
 	q.placement(n)
+	q.checksums(n)
 	q.counts(n)
 	return true
 }
@@ -143,7 +146,9 @@ func (n *node) impliedType() uint32 {
 		return syscall.S_IFREG
 	case n.entries > 0:
 		return syscall.S_IFDIR
-	case kind == syscall.S_IFDIR, kind == syscall.S_IFLNK, kind == syscall.S_IFIFO, kind == syscall.S_IFSOCK, kind == syscall.S_IFCHR, kind == syscall.S_IFBLK:
+	case n.record.Target != "":
+		return syscall.S_IFLNK
+	case kind == syscall.S_IFDIR, kind == syscall.S_IFIFO, kind == syscall.S_IFSOCK, kind == syscall.S_IFCHR, kind == syscall.S_IFBLK:
 		return kind
 	}
 	return syscall.S_IFREG
@@ -163,7 +168,7 @@ func (q *inquiry) missingInode(n *node) {
 		}, "inode %d has no record, and nothing to keep", n.id)
 		return
 	}
-	q.find(MissingInode, func() {
+	f := q.find(MissingInode, func() {
 		now := time.Now().UnixNano()
 		n.record = schema.Inode{Atime: now, Mtime: now, Ctime: now, Version: uint64(now), Xattrs: n.xattrs}
 		n.record.Mode, n.record.Size = syscall.S_IFDIR|0o700, namespace.DirectoryBytes
@@ -172,6 +177,8 @@ func (q *inquiry) missingInode(n *node) {
 		}
 		q.save(n.id, &n.record)
 	}, "inode %d has %d entries and %d extents, but no record", n.id, n.entries, len(n.extents))
+	// Only the record knew whether the file ended in a hole.
+	f.Inode, f.risky = n.id, n.impliedType() == syscall.S_IFREG
 }
 
 func (q *inquiry) counts(n *node) {

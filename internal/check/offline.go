@@ -73,6 +73,8 @@ func awaitBlockServers(ctx context.Context, router *route.Router, log *slog.Logg
 			return fmt.Errorf("block server %s is down; start it, or remove it", strings.Join(down, " and "))
 		case len(down)+len(behind) == 0, len(down) == 0 && time.Since(moved) > catchUpPatience:
 			return nil
+		case len(down) == 0 && status.UnsoundArenas > 0 && status.UnsoundArenas == status.PendingArenas:
+			return nil // all that healing has left is losses, which are for this check to name
 		case !told && time.Since(began) > time.Second:
 			told = true
 			log.Info("waiting for block servers", "down", down, "catching_up", behind)

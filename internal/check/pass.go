@@ -152,7 +152,7 @@ func (p *pass) follow(ctx context.Context, s slice, replies chan<- *sliceReply) 
 		if err != nil {
 			return err
 		}
-		s.From = reply.Next
+		s.From, s.Offset = reply.Next, reply.NextOffset
 		replies <- reply
 	}
 	return nil
@@ -161,8 +161,9 @@ func (p *pass) follow(ctx context.Context, s slice, replies chan<- *sliceReply) 
 func (p *pass) examineOne(ctx context.Context, s *slice, patience time.Duration) (*sliceReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	s.Divisible = true
 	reply, err := route.Call(ctx, p.router, s.Partition, examineMethod, s)
-	if err == nil && reply.Next <= s.From {
+	if err == nil && (reply.Next < s.From || reply.Next == s.From && reply.NextOffset <= s.Offset) {
 		err = fmt.Errorf("partition %d's scan is stuck at %d: %w", s.Partition, s.From, paddock.ErrCorrupt)
 	}
 	return reply, err

@@ -134,6 +134,10 @@ type slice struct {
 	Doubted []byte
 	// Share, unless it is zero, limits dataPart to the inodes that leave Turn when divided by it.
 	Share, Turn uint64
+	// Divisible lets dataPart stop within a file, which older callers would not understand.
+	// Offset, unless it is zero, is where in the file From it begins.
+	Divisible bool
+	Offset    uint64
 }
 
 type sliceReply struct {
@@ -149,6 +153,8 @@ type sliceReply struct {
 	Untidy []paddock.ArenaID
 	// Silent names block servers whose copies could not be examined.
 	Silent []string
+	// NextOffset is the next slice's Offset.
+	NextOffset uint64
 }
 
 type planRequest struct{ Partition paddock.Partition }
@@ -171,6 +177,8 @@ type mendReply struct {
 	// Blocked says that the finding must wait for another repair. If neither is set, it no longer held.
 	Mended, Blocked bool
 	FreedBytes      uint64
+	// Risky says that the finding's file may not be as it was written.
+	Risky bool
 }
 
 // A ScrubRequest changes the settings that it has.

@@ -469,13 +469,14 @@ func (z Subject) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z mendReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *mendReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Mended)
 	o = msgp.AppendBool(o, z.Blocked)
 	o = msgp.AppendUint64(o, z.FreedBytes)
+	o = msgp.AppendBool(o, z.Risky)
 	return
 }
 
@@ -512,6 +513,14 @@ func (z *mendReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Risky, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Risky")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -525,8 +534,8 @@ func (z *mendReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z mendReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+func (z *mendReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -833,8 +842,8 @@ func (z rule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -848,6 +857,8 @@ func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Doubted)
 	o = msgp.AppendUint64(o, z.Share)
 	o = msgp.AppendUint64(o, z.Turn)
+	o = msgp.AppendBool(o, z.Divisible)
+	o = msgp.AppendUint64(o, z.Offset)
 	return
 }
 
@@ -952,6 +963,22 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Divisible, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Divisible")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -966,15 +993,15 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slice) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
@@ -1003,6 +1030,7 @@ func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.Silent {
 		o = msgp.AppendString(o, z.Silent[za0004])
 	}
+	o = msgp.AppendUint64(o, z.NextOffset)
 	return
 }
 
@@ -1147,6 +1175,14 @@ func (z *sliceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NextOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1173,5 +1209,6 @@ func (z *sliceReply) Msgsize() (s int) {
 	for za0004 := range z.Silent {
 		s += msgp.StringPrefixSize + len(z.Silent[za0004])
 	}
+	s += msgp.Uint64Size
 	return
 }

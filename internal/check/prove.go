@@ -2,112 +2,172 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
-	"github.com/paddockfs/paddock"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/reclaim"
-	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-// Prove fails unless each piece that files have, or may yet be given, is sound at one of the addresses.
-// It reads one batch at a time, because it follows every rebuild and is in no hurry.
-func (r *Rescuer) Prove(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) error {
+// batchesAtOnce is how many a proof reads. It is few, because mounts are using the same disks.
+const batchesAtOnce = 4
+
+// Prove implements arena.Pieces.
+func (r *Rescuer) Prove(ctx context.Context, proof arena.Proof) error {
 	// A proof that fails is tried again every few seconds until an operator acts, so it begins where it failed.
-	if k, failed := r.unsound.Get(id); failed {
-		if _, err := r.provePieces(ctx, []store.Key{k}, addrs); err != nil {
+	if k, failed := r.unsound.Get(proof.Arena); failed && proof.Retry {
+		if _, err := r.provePieces(ctx, proof, []store.Key{k}); err != nil {
 			return err
 		}
-		r.unsound.Remove(id)
 	}
-	// There is no need to wait for a seal if all that the writer wrote is published.
-	written, err := r.writtenUnderTenure(ctx, id, record, addrs)
-	if err != nil {
-		return err
+	r.unsound.Remove(proof.Arena)
+	// There is no need to wait for a seal if all that the writer wrote is published. What is published is mended even so.
+	written, witness, unsealed := r.writtenUnderTenure(ctx, proof)
+	if unsealed != nil && !errors.Is(unsealed, arena.ErrUnsealed) {
+		return unsealed
 	}
-	batches, err := r.ownersIn(ctx, id)
-	if err != nil {
-		return err
+	published, unsound := r.provePublished(ctx, proof)
+	if unsound != nil && !errors.Is(unsound, arena.ErrUnmendable) {
+		return unsound
 	}
-	var published []block.Range
-	for _, owners := range batches {
-		pieces, err := r.provePieces(ctx, owners, addrs)
-		if err != nil {
-			return err
-		}
-		published = appendRanges(published, pieces)
-	}
-	if len(reclaim.Without(written, reclaim.Joined(published))) > 0 {
+	unpublished := reclaim.Without(written, reclaim.Joined(published))
+	if unsealed != nil || proof.Away && len(unpublished) > 0 {
 		return arena.ErrUnsealed
 	}
-	return nil
+	if err := r.compareUnpublished(ctx, proof.Arena, unpublished, proof.Listed, witness); err != nil {
+		return err
+	}
+	return unsound
 }
 
-// writtenUnderTenure returns ranges that include all that the arena's owner, if it has one, could publish.
-// Only a server that has not restarted since the tenure began can say.
-func (r *Rescuer) writtenUnderTenure(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string) ([]block.Range, error) {
-	if record.Owner == 0 {
-		return nil, nil
+// provePublished is provePieces for the whole arena.
+func (r *Rescuer) provePublished(ctx context.Context, proof arena.Proof) (published []block.Range, unsound error) {
+	batches, err := r.ownersIn(ctx, proof.Arena)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if proof.Stray != "" {
+		group.SetLimit(viewsAtOnce) // a move waits for this one
+	} else {
+		group.SetLimit(batchesAtOnce)
+	}
+	var mu sync.Mutex
+	for _, owners := range batches {
+		group.Go(func() error {
+			ranges, err := r.provePieces(ctx, proof, owners)
+			mu.Lock()
+			defer mu.Unlock()
+			published = append(published, ranges...)
+			if errors.Is(err, arena.ErrUnmendable) {
+				unsound, err = err, nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return published, unsound
+}
+
+// writtenUnderTenure returns ranges that include all that the arena's owner, if it has one, could publish, and the
+// address of the copy that the listed ones must agree with there. That is the stray, if there is one, since they
+// have merged from it. Otherwise only a server that has not restarted since the tenure began can say.
+func (r *Rescuer) writtenUnderTenure(ctx context.Context, proof arena.Proof) (written []block.Range, witness string, _ error) {
+	if proof.Record.Owner == 0 || proof.Undisturbed {
+		return nil, "", nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
-	for _, addr := range addrs {
-		// The tenure ended before the rebuild. To ask in this order shows that the survey came from the same run.
-		survey, err := block.Survey.Call(ctx, r.pool.To(addr), &block.SurveyRequest{Arena: id})
+	for _, addr := range proof.Listed {
+		// To ask in this order shows that the survey came from the same run. What is written between the two is on runs that are still going.
+		survey, err := block.Survey.Call(ctx, r.pool.To(addr), &block.SurveyRequest{Arena: proof.Arena})
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
-		closed, err := block.Close.Call(ctx, r.pool.To(addr), &block.CloseRequest{Arena: id, Token: record.Token})
+		written = reclaim.Without(survey.Held, []block.Range{{To: proof.Record.Sealed}})
+		if proof.Stray != "" {
+			return written, proof.Stray, nil
+		}
+		closed, err := block.Close.Call(ctx, r.pool.To(addr), &block.CloseRequest{Arena: proof.Arena, Token: proof.Record.Token})
 		if err != nil || closed.Uninterrupted {
-			return survey.Held, err
+			return written, addr, err
 		}
 	}
-	return nil, arena.ErrUnsealed
+	return nil, "", arena.ErrUnsealed
 }
 
-// provePieces returns the pieces under the keys, if each is sound somewhere, has died meanwhile, or is already given up for lost.
-func (r *Rescuer) provePieces(ctx context.Context, owners []store.Key, addrs []string) ([]schema.Piece, error) {
+// provePieces mends the pieces under the keys, and returns their ranges. It does so with ErrUnmendable too.
+func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []store.Key) (ranges []block.Range, unsound error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
-	pieces, err := r.piecesUnder(ctx, owners)
+	holdings, err := r.holdingsUnder(ctx, owners)
 	if err != nil {
 		return nil, err
 	}
-	unsound, err := r.soundNowhere(ctx, pieces, addrs)
+	flaws, err := r.mendAll(ctx, proof, holdings)
 	if err != nil {
 		return nil, err
 	}
-	for _, piece := range unsound {
-		k := schema.OwnerKey(owners[0].Partition(), piece.Arena, piece.Offset)
-		s, err := r.sight(ctx, k)
+	for _, h := range holdings {
+		ranges = append(ranges, block.Range{From: h.piece.Offset, To: h.piece.End()})
+		k := ownerKey(h.owner.Inode, h.piece)
+		own := slices.DeleteFunc(slices.Clone(flaws), func(f flaw) bool { return f.owner != k })
+		if len(own) > 0 {
+			err = r.judgeFlaws(ctx, proof, own)
+		} else if h.owner.Lost {
+			err = r.noteFound(ctx, k)
+		} else {
+			continue
+		}
 		if err != nil {
+			r.unsound.Add(proof.Arena, k)
+		}
+		if errors.Is(err, arena.ErrUnmendable) {
+			unsound = err
+		} else if err != nil {
 			return nil, err
 		}
-		if s != nil && !s.owner.Lost {
-			r.unsound.Add(piece.Arena, k)
-			return nil, fmt.Errorf("%q: %w", s.path, paddock.ErrCorrupt)
-		}
 	}
-	return pieces, nil
+	return ranges, unsound
 }
 
-func (r *Rescuer) soundNowhere(ctx context.Context, pieces []schema.Piece, addrs []string) ([]schema.Piece, error) {
-	for _, addr := range addrs {
-		if len(pieces) == 0 {
-			break
-		}
-		verdict, err := block.Verify.Call(ctx, r.pool.To(addr), &block.VerifyRequest{Pieces: pieces})
-		if err != nil {
-			return nil, err
-		}
-		var unsound []schema.Piece
-		for _, i := range slices.Concat(verdict.Missing, verdict.Corrupt) {
-			unsound = append(unsound, pieces[i])
-		}
-		pieces = unsound
+// judgeFlaws fails over the flaws of one piece, unless it has died meanwhile or is already given up for lost.
+func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []flaw) error {
+	s, err := r.sight(ctx, flaws[0].owner)
+	if s == nil || err != nil {
+		return err
 	}
-	return pieces, nil
+	dead := len(slices.DeleteFunc(slices.Clone(flaws), func(f flaw) bool { return !f.dead }))
+	if dead == len(flaws) && dead < len(proof.Listed) {
+		// Only a server that was left out of a restore discards what a file has.
+		return fmt.Errorf(`%q: %w, since a server has discarded its own; run "paddock fsck --repair"`, s.path, arena.ErrUnmendable)
+	}
+	// What every copy has discarded belongs to a deleted file that a restore brought back. No disk will bring its bytes.
+	excused := s.owner.Lost || dead == len(proof.Listed)
+	for _, f := range flaws {
+		// The piece may have been given up over a read error, on the server that is now away.
+		excused = excused && !(proof.Away && f.held)
+		if proof.Stray == "" {
+			continue
+		}
+		useless, err := r.hasNothingBetter(ctx, proof.Stray, f.part)
+		if err != nil {
+			return err
+		}
+		if !useless {
+			return fmt.Errorf(`%q: the server at %s could not give what may be the only sound copy; if it never can, delete the file, or stop the server and use "paddock block remove --force"`, s.path, proof.Stray)
+		}
+	}
+	if excused {
+		return nil
+	}
+	return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or see "paddock scrub --once" and delete what is lost`, s.path, arena.ErrUnmendable)
 }

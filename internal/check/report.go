@@ -17,7 +17,7 @@ type Report struct {
 	DanglingEntries    int64  `json:"dangling_entries"`
 	DoubleOwnedExtents int64  `json:"double_owned_extents"`
 	LeakedBytes        uint64 `json:"leaked_bytes"`
-	// DamagedFiles have lost bytes.
+	// DamagedFiles have lost bytes, or a repair could not make sure of their bytes or their size.
 	DamagedFiles int64    `json:"damaged_files"`
 	DamagedPaths []string `json:"damaged_paths"`
 	// LostPaths are files whose loss an earlier repair reported. They fail to read until they are replaced.
@@ -39,11 +39,14 @@ type Report struct {
 	seed          maphash.Seed
 	seen          map[uint64]bool
 	damaged, lost map[paddock.Inode]bool
+	// places says where in DamagedPaths a file is.
+	places map[paddock.Inode]int
 }
 
 func newReport() *Report {
 	return &Report{DamagedPaths: []string{}, LostPaths: []string{}, Findings: []Finding{}, Kinds: map[Kind]int64{},
-		seed: maphash.MakeSeed(), seen: map[uint64]bool{}, damaged: map[paddock.Inode]bool{}, lost: map[paddock.Inode]bool{}}
+		seed: maphash.MakeSeed(), seen: map[uint64]bool{}, damaged: map[paddock.Inode]bool{}, lost: map[paddock.Inode]bool{},
+		places: map[paddock.Inode]int{}}
 }
 
 // identity is the same when a later round, or another part, finds the same thing.
@@ -90,11 +93,16 @@ func (r *Report) noteDamage(f *Finding) {
 	}
 	r.damaged[f.Inode] = true
 	if r.DamagedFiles++; len(r.DamagedPaths) < maxListed {
+		r.places[f.Inode] = len(r.DamagedPaths)
 		r.DamagedPaths = append(r.DamagedPaths, f.Path)
 	}
 }
 
 func (r *Report) noteMended(f *Finding, reply *mendReply) {
+	// A file whose record was lost, or was another's, was listed before its name was known.
+	if at, listed := r.places[f.Inode]; listed && reply.Mended && f.Kind == MissingLink {
+		r.DamagedPaths[at] = f.Path
+	}
 	if r.ReclaimedBytes += reply.FreedBytes; reply.Mended && f.Kind == BadCopy {
 		r.RepairedExtents++
 	}

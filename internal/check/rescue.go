@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -19,7 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// A Rescuer sees that nothing sound is lost with a copy that is about to be given up. Only extents
+// A Rescuer proves that an arena's copies are whole, and mends them from each other. Only extents
 // have the checksums that tell a sound piece from a rotten one, so the healer cannot do this alone.
 type Rescuer struct {
 	examiner
@@ -33,44 +32,19 @@ func NewRescuer(s *store.Store, pool *wire.Pool) *Rescuer {
 	return &Rescuer{examiner{store: s, pool: pool}, unsound}
 }
 
-// Rescue has the block servers at addrs check every piece of the arena, and take those that are bad from the one at from.
-// It fails if that one may yet be needed for a piece that is not published.
-func (r *Rescuer) Rescue(ctx context.Context, id paddock.ArenaID, record *schema.Arena, addrs []string, from string) error {
-	batches, err := r.ownersIn(ctx, id)
-	if err != nil {
-		return err
-	}
-	var mu sync.Mutex
-	var published []block.Range
-	err = each(ctx, batches, func(ctx context.Context, owners []store.Key) error {
-		pieces, err := r.rescuePieces(ctx, owners, addrs, from)
-		mu.Lock()
-		defer mu.Unlock()
-		published = appendRanges(published, pieces)
-		return err
-	})
-	if err != nil || record.Owner == 0 || len(addrs) == 0 {
-		return err
-	}
-	return r.compareUnpublished(ctx, id, reclaim.Joined(published), addrs, from)
-}
-
-func appendRanges(ranges []block.Range, pieces []schema.Piece) []block.Range {
-	for _, piece := range pieces {
-		ranges = append(ranges, block.Range{From: piece.Offset, To: piece.End()})
-	}
-	return ranges
-}
-
 // compareUnpublished fails if the copies differ where no file has checksums yet, since nobody can say which is right.
-func (r *Rescuer) compareUnpublished(ctx context.Context, id paddock.ArenaID, published []block.Range, addrs []string, from string) error {
+func (r *Rescuer) compareUnpublished(ctx context.Context, id paddock.ArenaID, unpublished []block.Range, addrs []string, from string) error {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
-	survey, err := block.Survey.Call(ctx, r.pool.To(addrs[0]), &block.SurveyRequest{Arena: id})
-	if err != nil {
-		return err
+	// The pieces that died while the published ones were read are not among those, and need no comparing.
+	for i := 0; i < len(addrs) && len(unpublished) > 0; i++ {
+		survey, err := block.Survey.Call(ctx, r.pool.To(addrs[i]), &block.SurveyRequest{Arena: id})
+		if err != nil {
+			return err
+		}
+		unpublished = reclaim.Without(unpublished, survey.Dead)
 	}
-	for _, rest := range reclaim.Without(survey.Held, published) {
+	for _, rest := range unpublished {
 		for ; rest.From < rest.To; rest.From += schema.MaxPieceBytes {
 			part := block.Range{From: rest.From, To: min(rest.To, rest.From+schema.MaxPieceBytes)}
 			if err := r.compare(ctx, id, part, addrs, from); err != nil {
@@ -86,6 +60,9 @@ func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Ra
 	if err != nil {
 		return err
 	}
+	if len(fetched.Unreadable) > 0 {
+		return arena.ErrUnsealed
+	}
 	request, data := &block.VerifyRequest{}, bytes.NewBuffer(fetched.Data)
 	for _, held := range fetched.Ranges {
 		request.Pieces = append(request.Pieces, schema.Piece{Arena: id, Offset: held.From, Length: uint32(held.Length()), Sums: schema.Sums(data.Next(int(held.Length())))})
@@ -95,7 +72,7 @@ func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Ra
 		if err != nil {
 			return err
 		}
-		if len(verdict.Corrupt) > 0 {
+		if len(verdict.Corrupt)+len(verdict.Missing) > 0 {
 			return arena.ErrUnsealed
 		}
 	}
@@ -121,39 +98,99 @@ func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][
 	return batches, nil
 }
 
-// rescuePieces returns the pieces that it checked.
-func (r *Rescuer) rescuePieces(ctx context.Context, owners []store.Key, addrs []string, from string) ([]schema.Piece, error) {
-	ctx, cancel := context.WithTimeout(ctx, blockPatience)
-	defer cancel()
-	pieces, err := r.piecesUnder(ctx, owners)
-	if err != nil {
-		return nil, err
+// A flaw is a part of a piece that no copy could give to one that lacks it.
+type flaw struct {
+	// owner is the key of the piece's Owner.
+	owner store.Key
+	part  schema.Piece
+	// held says that the copy has other bytes there, or cannot read them.
+	held bool
+	// dead says that the copy has discarded the piece, and so will never take it again.
+	dead bool
+}
+
+// mendAll has each listed copy check the pieces, and take those that are bad or missing from any other copy.
+func (r *Rescuer) mendAll(ctx context.Context, proof arena.Proof, holdings []holding) (flaws []flaw, err error) {
+	request := &block.VerifyRequest{}
+	for _, h := range holdings {
+		request.Pieces = append(request.Pieces, *h.piece)
 	}
-	for _, addr := range addrs {
-		verdict, err := block.Verify.Call(ctx, r.pool.To(addr), &block.VerifyRequest{Pieces: pieces})
+	for _, addr := range proof.Listed {
+		verdict, err := block.Verify.Call(ctx, r.pool.To(addr), request)
 		if err != nil {
 			return nil, err
 		}
-		for _, i := range verdict.Corrupt {
-			// A piece that has died meanwhile, or is no better there, needs nothing.
-			_, err := block.Mend.Call(ctx, r.pool.To(addr), &block.MendRequest{Piece: pieces[i], Sources: []string{from}})
-			if err != nil && !errors.Is(err, paddock.ErrGone) && !errors.Is(err, paddock.ErrCorrupt) {
+		sources := slices.DeleteFunc(append(slices.Clone(proof.Listed), proof.Stray), func(source string) bool { return source == addr || source == "" })
+		for _, i := range slices.Concat(verdict.Corrupt, verdict.Missing) {
+			h := holdings[i]
+			parts, err := r.mendPiece(ctx, addr, *h.piece, sources)
+			dead := errors.Is(err, paddock.ErrGone)
+			if dead {
+				parts = []schema.Piece{*h.piece}
+			} else if err != nil {
 				return nil, err
+			}
+			for _, part := range parts {
+				flaws = append(flaws, flaw{ownerKey(h.owner.Inode, h.piece), part, slices.Contains(verdict.Corrupt, i), dead})
 			}
 		}
 	}
-	return pieces, nil
+	return flaws, nil
 }
 
-func (r *Rescuer) piecesUnder(ctx context.Context, owners []store.Key) (pieces []schema.Piece, err error) {
+// mendPiece returns the parts that no source could give. If none has the whole piece it goes
+// a checksum at a time, as a reader would, because copies that are rotten in different places still make a sound one.
+func (r *Rescuer) mendPiece(ctx context.Context, addr string, piece schema.Piece, sources []string) (unmended []schema.Piece, _ error) {
+	_, err := block.Mend.Call(ctx, r.pool.To(addr), &block.MendRequest{Piece: piece, Sources: sources})
+	switch {
+	case !errors.Is(err, paddock.ErrCorrupt):
+		return nil, err
+	case len(piece.Sums) <= 1:
+		return []schema.Piece{piece}, nil
+	}
+	for i := range piece.Sums {
+		skipped := uint32(i * schema.SumBytes)
+		part := schema.Piece{Arena: piece.Arena, Offset: piece.Offset + uint64(skipped), Length: min(piece.Length-skipped, schema.SumBytes), Sums: piece.Sums[i : i+1]}
+		left, err := r.mendPiece(ctx, addr, part, sources)
+		if err != nil {
+			return nil, err
+		}
+		unmended = append(unmended, left...)
+	}
+	return unmended, nil
+}
+
+// hasNothingBetter reports whether the copy at addr has been seen to lack the part, or to have
+// other bytes there. A read that fails shows neither: the next one may succeed.
+func (r *Rescuer) hasNothingBetter(ctx context.Context, addr string, part schema.Piece) (bool, error) {
+	wanted := []block.Range{{From: part.Offset, To: part.End()}}
+	fetched, err := block.Fetch.Call(ctx, r.pool.To(addr), &block.ArenaRanges{Arena: part.Arena, Ranges: wanted})
+	if err != nil {
+		return false, err
+	}
+	return len(fetched.Unreadable) == 0 && !slices.Equal(schema.Sums(fetched.Data), part.Sums), nil
+}
+
+func (r *Rescuer) holdingsUnder(ctx context.Context, owners []store.Key) (holdings []holding, err error) {
 	err = r.store.View(ctx, owners[0].Partition(), func(tx store.Tx) error {
-		pieces = nil
+		holdings = nil
 		for _, k := range owners {
 			if h, ok := r.inquire(tx).holdingUnder(k); ok {
-				pieces = append(pieces, *h.piece)
+				holdings = append(holdings, h)
 			}
 		}
 		return nil
 	})
-	return pieces, err
+	return holdings, err
+}
+
+// noteFound takes back the mark of a piece that was given up for lost, so that later proofs do not excuse it.
+func (r *Rescuer) noteFound(ctx context.Context, k store.Key) error {
+	return r.store.Update(ctx, k.Partition(), func(tx store.Tx) error {
+		if owner := schema.Decoded[schema.Owner](tx.Get(k)); owner != nil && owner.Lost {
+			owner.Lost = false
+			schema.Put(tx, k, owner)
+		}
+		return nil
+	})
 }

@@ -14,14 +14,14 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-// salvage reads the finding's piece for its repair. A missing extent needs only
+// salvage reads the finding's piece for its repair. A missing extent or a stray Owner needs only
 // the checksums, and the others need a copy of their own. Call settle after the repair.
 func (c *checker) salvage(ctx context.Context, request *mendRequest) (settle func(), err error) {
 	piece := request.Finding.Piece
-	bytes, err := c.read(ctx, &piece)
+	bytes, err := c.read(ctx, &piece, request.Finding.Kind == StrayOwner)
 	switch {
 	case err != nil || bytes == nil:
-	case request.Finding.Kind == MissingExtent:
+	case request.Finding.Kind == MissingExtent || request.Finding.Kind == StrayOwner:
 		piece.Sums = schema.Sums(bytes)
 		request.Salvage.Piece = piece
 	default:
@@ -33,8 +33,8 @@ func (c *checker) salvage(ctx context.Context, request *mendRequest) (settle fun
 }
 
 // read returns nil if the piece is certainly gone. It asks every block server, since
-// the arena's record may be wrong too. If the checksums are lost, all copies must agree.
-func (c *checker) read(ctx context.Context, piece *schema.Piece) (found []byte, err error) {
+// the arena's record may be wrong too. If the checksums are lost, all copies must agree, unless any will do.
+func (c *checker) read(ctx context.Context, piece *schema.Piece, anyCopy bool) (found []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
 	status, err := route.Call(ctx, c.router, paddock.Control, arena.GetStatus, &wire.Empty{})
@@ -52,7 +52,7 @@ func (c *checker) read(ctx context.Context, piece *schema.Piece) (found []byte, 
 			if slices.Equal(piece.Sums, schema.Sums(reply.Data)) {
 				return reply.Data, nil
 			}
-		case found != nil && !slices.Equal(found, reply.Data):
+		case found != nil && !anyCopy && !slices.Equal(found, reply.Data):
 			return nil, nil
 		default:
 			found = reply.Data

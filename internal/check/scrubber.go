@@ -215,7 +215,7 @@ func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, mo
 	var running sync.WaitGroup
 	for i, lane := range lanes {
 		next := model
-		next.Part, next.From = part(state.Cursors[lane].Part), state.Cursors[lane].From
+		next.Part, next.From, next.Offset = part(state.Cursors[lane].Part), state.Cursors[lane].From, state.Cursors[lane].Offset
 		switch next.Part {
 		case arenasPart:
 			next.Partition, next.Limit = paddock.Partition(next.From%uint64(s.partitions)), max(next.Limit/rowsPerArena, 1)
@@ -244,7 +244,7 @@ func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, mo
 		if cursor := &state.Cursors[lanes[i]]; reply.Next == math.MaxUint64 {
 			*cursor = schema.ScrubCursor{Part: cursor.Part + 1}
 		} else {
-			cursor.From = reply.Next
+			cursor.From, cursor.Offset = reply.Next, reply.NextOffset
 		}
 	}
 	return failure

@@ -1,11 +1,13 @@
 package check_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -44,6 +46,33 @@ func TestTheScrubberMendsByItself(t *testing.T) {
 			t.Fatalf("the pass was %+v", pass)
 		}
 		f.expectClean()
+	})
+}
+
+// A slice has two minutes, which is too little for a file of many gigabytes.
+func TestTheScrubberKeepsItsPlaceWithinALargeFile(t *testing.T) {
+	const pieces = 16
+	withFarm(t, 1, func(f *farm) {
+		var archive []byte
+		for i := range pieces {
+			archive = append(fmt.Appendf(archive, "<piece %02d>", i), bytes.Repeat([]byte{1}, schema.MaxPieceBytes-10)...)
+		}
+		f.Must(f.Mounts[0].WriteFile("archive", archive))
+		f.unmount()
+		for i := range pieces {
+			for _, server := range f.Blocks {
+				if server.Disk().Rot(fmt.Appendf(nil, "<piece %02d>", i)) > 0 {
+					break
+				}
+			}
+		}
+		f.scrubber(check.ScrubRequest{Rate: new(int64(1))})
+		f.Await("a slice ends within the file", 10*time.Minute, func() bool {
+			return slices.ContainsFunc(f.scrubber(check.ScrubRequest{}).Cursors, func(c schema.ScrubCursor) bool { return c.Offset > 0 })
+		})
+		if pass := f.awaitPasses(1, 5*time.Minute); pass.RepairedExtents != pieces {
+			t.Fatalf("the pass was %+v", pass)
+		}
 	})
 }
 

@@ -41,6 +41,12 @@ func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
 // Only the names of directories are lent to the kernel. A file's name is looked up
 // here at each use, so replacing a file never has to wait for a kernel.
 func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
+	asked := time.Now()
+	answer, err := c.walk(ctx, who, dir, name)
+	return c.notBefore(asked, answer, err)
+}
+
+func (c *Client) walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
 	answer, hit, err := c.walkCached(who, dir, name)
 	// The directory may have to be entered, and then its child. No more fetches would find an inode that is lost.
 	for entered := 0; !hit && entered < 2 && c.enter(dir, name); entered++ {
@@ -86,6 +92,12 @@ func (c *Client) walkCached(who Caller, dir paddock.Inode, name string) (answer 
 
 // Stat is GetAttr for the kernel.
 func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) {
+	asked := time.Now()
+	answer, err := c.stat(ctx, inode)
+	return c.notBefore(asked, answer, err)
+}
+
+func (c *Client) stat(ctx context.Context, inode paddock.Inode) (Answer, error) {
 	request := &api.InodeRequest{Inode: inode, TrustClocks: !c.config.NoCache}
 	var answer Answer
 	hit, err := c.fromCache(Caller{}, new(api.Caller), func(call *namespace.Call, tx *cache.Tx) error {
@@ -145,9 +157,10 @@ func (c *Client) countsAs(caller api.Caller) api.Caller {
 }
 
 // seenFor is seen for an answer from the cache. What this mount has yet to publish is not lent.
+// Nor is a file that has locks here, or the kernel would read its pages to a process that has lost one.
 func (c *Client) seenFor(answer Answer, err error) (Answer, error) {
 	attr, err := c.seen(&answer.Attr, err)
-	if attr != answer.Attr {
+	if attr != answer.Attr || c.lockers.any(attr.Inode) {
 		answer.AttrLasts = 0
 	}
 	answer.Attr = attr

@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -18,6 +19,7 @@ type Caller struct {
 	// Groups finds its supplementary groups, if a permission turns out to depend on them. Nil means none.
 	Groups func() []uint32
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
+	// A caller that the mount cannot see is process 0.
 	Within func(pid uint32) bool
 }
 
@@ -70,22 +72,42 @@ func change[Request, Reply any, R changeRequest[Request]](ctx context.Context, c
 }
 
 // changeUnder makes the call under the life's epoch or not at all. Every change comes through here.
-func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, under *life, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (reply *Reply, err error) {
-	ctx, cancel := c.patiently(ctx)
+// The request may be sent again after it has returned, so nothing that it refers to may be reused.
+func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, under *life, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (*Reply, error) {
+	// The grace of a withdrawal counts towards the patience.
+	ctx, cancel := context.WithTimeout(ctx, max(c.config.Patience-lease.Grace, c.config.Patience/2))
 	defer cancel()
 	c.metrics.count(m.Name)
 	header := request.Header()
-	err = under.lease.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
+	var reply *Reply
+	err := under.lease.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
 		return as(who, &header.Caller, func() (err error) {
 			reply, err = m.Call(ctx, leader, request)
 			return err
 		})
 	})
+	if doubt, ok := errors.AsType[*lease.Doubt](err); ok {
+		return nil, &lateAnswer[Reply]{doubt, &reply}
+	}
 	return reply, err
 }
 
 // Patience returns how long a call waits before it fails.
 func (c *Client) Patience() time.Duration { return c.config.Patience }
+
+// A lateAnswer is the error of a change that is still being withdrawn.
+type lateAnswer[Reply any] struct {
+	*lease.Doubt
+	reply **Reply // not to be read before the outcome is known
+}
+
+// await returns what came of the change, or a *lease.Doubt if ctx ends first.
+func (a *lateAnswer[Reply]) await(ctx context.Context) (*Reply, error) {
+	if err := a.Outcome(ctx); err != nil {
+		return nil, err
+	}
+	return *a.reply, nil
+}
 
 func (c *Client) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, c.config.Patience)

@@ -4,13 +4,14 @@
 // Every call waits for the servers for Config.Patience at most, or until its
 // context ends. paddock.Errno turns its error into what an application should be
 // told. A change that fails with anything but a syscall.Errno may or may not have
-// taken effect.
+// taken effect, but does not take effect later (lease.Change, and commit.go for writes).
 //
 // A look-up goes to the cache (cached.go) or through ask, and a change through change (calls.go).
 // What is worth caching is learnt from the answers (worth.go, habits.go).
 //
 // The handles on an inode share one file (file.go). It has windows on the extent map, which
 // reads go by (read.go), and a draft, in which written bytes wait until they are published (draft.go).
+// It also knows which of the kernel's pages are stale (pages.go).
 // Drafts and locks belong to one epoch, and a fence ends them all (life.go).
 package client
 
@@ -25,6 +26,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/paddockfs/paddock"
@@ -43,6 +45,9 @@ const (
 
 var errClosed = fmt.Errorf("the client is closed: %w", paddock.ErrFenced)
 
+// ErrUnpublished means that the client was closed with writes that it could not publish.
+var ErrUnpublished = errors.New("writes to files that were still open may be lost")
+
 // A Config says who the client is, and where its servers are.
 type Config struct {
 	// Name is the mount's. Joining under it fences any earlier epoch of the same name.
@@ -56,6 +61,8 @@ type Config struct {
 	BufferBytes int64
 	// NoCache asks a server at every call, so that no answer rests on the rate of a clock.
 	NoCache bool
+	// Resume has a fenced client rejoin by itself. Otherwise it is held until Rejoin, or an administrator's release.
+	Resume  bool
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -69,11 +76,20 @@ type Client struct {
 	cache   *cache.Cache // nil if there is none
 	habits  *habits
 	files   *openFiles
+	closed  closedFiles
 	lockers *lockers
+	takers  Takers // may be nil
 	metrics *metrics
+
+	// deserted has each *draft with deserted pieces, and the number of its latest desertion.
+	deserted   sync.Map
+	desertions atomic.Uint64
+	losses     losses
+	heard      uint64 // of losses, by Sync
 
 	writeBuffers *buffers
 	squashRoot   atomic.Bool
+	drain        atomic.Pointer[func(context.Context) error] // see OnRejoin
 
 	// Reading ahead has memory of its own, so that it never holds up a writer.
 	aheadRoom *semaphore.Weighted
@@ -82,9 +98,9 @@ type Client struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu       sync.Mutex
-	life     *life
-	rejoined chan struct{} // closed, and replaced, when life is
+	mu      sync.Mutex
+	life    *life
+	joining context.Context // changes wait until it ends; nil before the first rejoin
 }
 
 // Start joins the filesystem, and waits for its servers until ctx ends. The
@@ -98,14 +114,14 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		pool:         wire.NewPool(config.Network),
 		habits:       newHabits(),
 		files:        newOpenFiles(),
+		closed:       newClosedFiles(),
 		lockers:      &lockers{byInode: map[paddock.Inode][]*locker{}},
 		writeBuffers: newBuffers(config.BufferBytes / 4 * 3),
 		aheadRoom:    semaphore.NewWeighted(config.BufferBytes / 4),
-		rejoined:     make(chan struct{}),
 	}
 	c.router = route.New(c.pool, config.Meta)
 	c.reader = data.NewReader(c.router, c.pool)
-	first, err := c.join(ctx)
+	first, err := c.join(ctx, nil)
 	if err != nil {
 		c.pool.Close()
 		return nil, err
@@ -120,18 +136,37 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	return c, nil
 }
 
+// Sync is syncfs(2). It publishes every write that has returned, and fails if any has been dropped since the last Sync.
+func (c *Client) Sync(ctx context.Context) error {
+	err := c.FlushAll(ctx)
+	return cmp.Or(c.losses.reportAny(&c.heard), err)
+}
+
+// FlushAll publishes every write that has returned. It takes the files side by side,
+// so that one which waits does not use up the time of the rest.
+func (c *Client) FlushAll(ctx context.Context) error {
+	var flushes errgroup.Group
+	for _, f := range c.files.all() {
+		if f.dirty() {
+			flushes.Go(func() error { return f.flush(ctx) })
+		}
+	}
+	return flushes.Wait()
+}
+
 // Close publishes what open files still hold, and gives back the epoch with all that it held.
+// If anything but a fence keeps it from publishing, its error includes ErrUnpublished.
 func (c *Client) Close(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience)
 	defer cancel()
-	var errs []error
-	for _, f := range c.files.all() {
-		errs = append(errs, f.flush(ctx))
+	err := c.FlushAll(ctx)
+	if err != nil && !errors.Is(err, paddock.ErrFenced) {
+		err = fmt.Errorf("%w: %w", ErrUnpublished, err)
 	}
 	c.stop()
 	defer c.pool.Close()
 	c.cache.Close(ctx)
-	return errors.Join(append(errs, c.life.lease.Leave(ctx))...)
+	return errors.Join(err, c.life.lease.Leave(ctx))
 }
 
 // Abandon stops the client as a crash would. It tells the servers nothing.

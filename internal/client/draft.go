@@ -26,6 +26,7 @@ type draft struct {
 
 	// The rest is guarded by file.mu.
 	err       error
+	loss      *loss // nil unless its failure dropped something
 	pieces    []*piece
 	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
@@ -37,9 +38,17 @@ type draft struct {
 	copying    bool   // the latest of them is not all in pieces yet
 	call       *Call  // that may not be over
 	callOffset uint64 // where its next part would start
+	callBytes  int    // that have arrived since it began
+	cutShort   bool   // it takes no more parts; see dropCall
 	cutPieces  int    // pieces[:cutPieces] are whole calls
 	cutParts   uint64 // parts, as of that cut
 	cutWanted  bool
+
+	// See commit.go for these.
+	lastCommit     *commit
+	withdrawn      <-chan struct{} // commit.returned, of the last that was withdrawn
+	desertedPieces int             // nobody waits for pieces[:desertedPieces]
+	pin            *uint64         // the only version of the file that those may be published over
 }
 
 // draftUnder returns the draft for a handle that was opened under that life. It needs f.mu.
@@ -70,10 +79,12 @@ func (d *draft) fail(cause error) {
 	c := d.file.client
 	// A fence ends the calls that are under way, and those know only that they got no answer.
 	d.err = cmp.Or(d.life.ended(), cause)
+	d.withdrawCommit()
 	if d.file.draft == d {
 		d.file.draft = nil
 	}
 	if len(d.pieces) > 0 {
+		d.loss = c.losses.add(d.file.inode, d.err, d.desertedPieces == len(d.pieces))
 		c.metrics.lostDrafts.Inc()
 		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)
 	}
@@ -99,13 +110,29 @@ func (d *draft) abandon(cause error) error {
 // forget takes the first n pieces out of the draft. It needs file.mu.
 func (d *draft) forget(n int) {
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
-	d.end, d.length = 0, 0
-	for _, p := range d.pieces {
-		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)
-	}
+	d.forgetDeserted(n)
+	d.layOut()
 	if len(d.pieces) == 0 && d.timer != nil {
 		d.timer.Stop()
 		d.timer = nil
+	}
+}
+
+// told notes that an application has had the draft's error, if it has one.
+func (d *draft) told() {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	d.file.client.losses.tell(d.loss)
+}
+
+// layOut puts the appended pieces where they would land if they were published now. It needs file.mu.
+func (d *draft) layOut() {
+	d.end, d.length = 0, 0
+	for _, p := range d.pieces {
+		if p.appended {
+			p.start = max(d.file.attr.Size, d.end)
+		}
+		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)
 	}
 }
 

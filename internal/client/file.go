@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,17 +23,22 @@ type file struct {
 	client *Client
 	inode  paddock.Inode
 	uses   int // guarded by openFiles.mu
-	// waitingReads counts the reads that wait for appends to be published.
-	waitingReads atomic.Int32
+	// waitingReads counts the reads that wait for appends to be published, and pageReads those that keep pages locked.
+	waitingReads, pageReads atomic.Int32
 
 	mu        sync.Mutex
-	attr      api.Attr // its Version never falls
-	checkedAt time.Time
-	windows   []window // of the extent map, all as of attr.Version
-	draft     *draft   // nil unless it has been opened for writing, and after a failure
-	written   bool     // it has been opened for writing
+	attr      api.Attr  // its Version never falls
+	checkedAt time.Time // attr is no older than this
+	windows   []window  // of the extent map, all as of attr.Version
+	draft     *draft    // nil unless it has been opened for writing, and after a failure
+	written   bool      // it has been opened for writing
+	// confirmed is a version that no lock of this mount was lost before: see confirmLocks.
+	confirmed uint64
+	// mappable are the open handles through which pages may be stored to.
+	mappable []*Handle
 	// heldUnder is the life whose reports have kept the file from being freed.
 	heldUnder *life
+	pages     pageLog
 }
 
 // see takes note of a server's answer, and returns the attributes as this mount should show them.
@@ -48,17 +55,30 @@ func (f *file) learn(attr *api.Attr) (newest bool) {
 		return false
 	}
 	if attr.Version > f.attr.Version {
-		f.windows = nil
+		f.windows, f.pages.Stale = nil, f.pages.Loaded
 	}
-	f.attr, f.checkedAt = *attr, time.Now()
+	f.attr = *attr
+	// During a publication the size may count some of the pieces already. Its end lays them out.
+	if f.draft != nil && len(f.draft.publishing) == 0 {
+		f.draft.layOut()
+	}
 	return true
+}
+
+// learnOwn is learn for the answer to a publication. If the kernel has seen all that changed, its pages stay good.
+func (f *file) learnOwn(attr *api.Attr, writes []api.Write) {
+	stale, next := f.pages.Stale, attr.Version == f.attr.Version+1
+	f.learn(attr)
+	if next && !slices.ContainsFunc(writes, func(w api.Write) bool { return w.Append }) {
+		f.pages.Stale = stale
+	}
 }
 
 // visible returns the published attributes with the draft laid over them. It needs f.mu.
 func (f *file) visible() api.Attr {
 	attr := f.attr
 	if d := f.draft; d != nil && len(d.pieces) > 0 {
-		attr.Size = max(attr.Size, d.end)
+		attr.Size = min(max(attr.Size, d.end), math.MaxInt64) // appends beyond that will be refused
 		attr.Allocated = min(attr.Allocated+d.length, attr.Size)
 		attr.Mtime, attr.Ctime = d.writtenAt, max(attr.Ctime, d.writtenAt)
 	}
@@ -73,17 +93,31 @@ func (f *file) recent(ctx context.Context) (api.Attr, error) {
 	if fresh {
 		return attr, nil
 	}
-	return f.client.GetAttr(ctx, f.inode)
+	asked := time.Now()
+	attr, err := f.client.GetAttr(ctx, f.inode)
+	if err == nil {
+		f.checked(asked)
+	}
+	return attr, err
+}
+
+// checked notes that a question has been answered. A slow answer may be as old as its question.
+func (f *file) checked(asked time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if asked.After(f.checkedAt) {
+		f.checkedAt = asked
+	}
 }
 
 // open asks whether the caller may use the file, and learns its present state.
 func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) error {
 	if attr, ok := f.client.cachedRecord(f.inode); ok && want&access.Write == 0 {
-		f.see(&attr) // the extents can wait: the kernel may well have the bytes
+		f.see(&attr) // the extents can wait for a read
 		return f.client.May(who, &attr, want)
 	}
 	f.mu.Lock()
-	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == under, TrustClocks: !f.client.config.NoCache}
+	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == under && under.ended() == nil, TrustClocks: !f.client.config.NoCache}
 	f.mu.Unlock()
 	reply, err := askAs(ctx, f.client, who, f.inode.Partition(), api.Open, request, &request.Caller)
 	if err == nil {
@@ -102,6 +136,12 @@ func (f *file) flush(ctx context.Context) error {
 		return nil
 	}
 	return d.flush(ctx)
+}
+
+func (f *file) dirty() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.draft != nil && len(f.draft.pieces) > 0
 }
 
 // dropDraft forgets the unpublished writes of an epoch that has ended.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/access"
@@ -29,23 +31,27 @@ type Handle struct {
 	opener Caller
 	flags  int
 	ahead  readAhead
+	heard  uint64      // of the mount's losses, whose mutex guards it
+	wrote  atomic.Bool // or truncated
 }
 
 // Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,
 // O_APPEND, OpenToExecute and OpenToKeep. The handle sees all that was published before the call.
 func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flags int) (*Handle, error) {
-	under, err := c.live(ctx)
+	under := c.latest() // a reader does not mind if it has ended
 	if Wants(flags)&access.Write != 0 {
-		err = cmp.Or(err, c.mayChange(who))
+		var err error
+		under, err = c.live(ctx)
+		if err = cmp.Or(err, c.mayChange(who)); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	f := c.files.hold(c, inode)
+	f, asked := c.files.hold(c, inode), time.Now()
 	if err := f.open(ctx, under, who, Wants(flags)); err != nil {
 		c.files.release(f)
 		return nil, err
 	}
+	f.checked(asked)
 	h := newHandle(f, under, who, flags)
 	if flags&syscall.O_TRUNC != 0 {
 		if _, err := h.Truncate(ctx, 0); err != nil {
@@ -122,12 +128,15 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 }
 
 func newHandle(f *file, under *life, who Caller, flags int) *Handle {
-	h := &Handle{file: f, opener: who, flags: flags}
+	h := &Handle{file: f, opener: who, flags: flags, heard: f.client.losses.count()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.heldUnder = under
 	if Wants(flags)&access.Write != 0 {
 		h.draft, f.written = f.draftUnder(under), true
+	}
+	if h.draft != nil && flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		f.mappable = append(f.mappable, h)
 	}
 	return h
 }
@@ -145,20 +154,15 @@ func (h *Handle) LastAttr() api.Attr {
 	return h.file.visible()
 }
 
-// Pristine reports whether all that has been read of the file was published, as
-// it is unless this mount has had the file open for writing at the same time.
-func (h *Handle) Pristine() bool {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	return !h.file.written
-}
-
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.
 func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
 	if err := h.err(); err != nil {
 		return 0, err
 	}
 	n, err := h.file.read(ctx, into, offset, &h.ahead)
+	if err == nil {
+		err = h.file.confirmLocks(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -177,10 +181,21 @@ func (h *Handle) WritePart(ctx context.Context, part Part) error {
 	switch {
 	case h.draft == nil:
 		return syscall.EBADF
-	case part.Offset > math.MaxInt64-uint64(len(part.Data)):
+	case part.Offset > math.MaxInt64-uint64(len(part.Data)),
+		part.Append && h.LastAttr().Size > math.MaxInt64-uint64(len(part.Data)):
 		return syscall.EFBIG
+	case part.Mapped && h.file.hasStaleMapper():
+		return h.draft.abandon(errStaleMapping)
 	}
-	return h.draft.write(ctx, part)
+	h.wrote.Store(true)
+	err := h.draft.write(ctx, part)
+	if err != nil {
+		h.draft.awaitWithdrawal()
+	}
+	if err != nil && !part.Mapped {
+		h.draft.told()
+	}
+	return err
 }
 
 // Truncate is ftruncate(2).
@@ -193,9 +208,10 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	if h.draft == nil {
 		return api.Attr{}, syscall.EBADF
 	}
-	if err := h.Sync(ctx); err != nil {
+	if err := h.publish(ctx); err != nil {
 		return api.Attr{}, err
 	}
+	h.wrote.Store(true)
 	c := h.file.client
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
@@ -203,19 +219,36 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 }
 
 // Sync is fsync(2). It publishes every write to the file, through any handle of this mount, that has returned.
+//
+// It also fails, once, if such writes have been dropped since the handle was opened. So it does if they were
+// dropped before that with nobody to tell, unless the handle has written, and so started from what was published.
 func (h *Handle) Sync(ctx context.Context) error {
+	err := h.publish(ctx)
+	return cmp.Or(err, h.file.client.losses.report(h.Inode(), &h.heard, !h.wrote.Load()))
+}
+
+func (h *Handle) publish(ctx context.Context) error {
 	if h.draft == nil {
 		return h.file.flush(ctx)
 	}
-	return h.draft.flush(ctx)
+	err := h.draft.flush(ctx)
+	if err != nil {
+		h.draft.told()
+	}
+	return err
 }
 
-// Flush is Sync if the handle can write, and otherwise does nothing.
+// Flush publishes if the handle can write, and otherwise does nothing. It is what close(2) does, so
+// if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
 	if h.draft == nil {
 		return nil
 	}
-	return h.Sync(ctx)
+	err := h.publish(ctx)
+	if err != nil {
+		h.draft.desert()
+	}
+	return err
 }
 
 // Close is close(2) of the only descriptor. It releases the handle whatever comes of flushing it.
@@ -229,6 +262,7 @@ func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
 	h.releaseLocks()
+	h.file.unmap(h)
 	if h.draft == nil || !h.draft.dirty() {
 		c.files.release(h.file)
 		return
@@ -241,7 +275,7 @@ func (h *Handle) Release() {
 
 func (h *Handle) err() error {
 	if h.draft == nil {
-		return h.file.client.lockers.lost(func(l *locker) bool { return l.handle.Load() == h })
+		return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool { return l.handle.Load() == h })
 	}
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()

@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -11,30 +14,50 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// rejoinPause follows a refusal to join, such as that of a revoked credential.
-const rejoinPause = time.Second
+const (
+	// rejoinPause follows a refusal to join, such as that of a revoked credential.
+	rejoinPause = time.Second
+	// promptJoin is how long a change waits for a join that is under way.
+	promptJoin = time.Second
+)
+
+// errHeld refuses a change without sending it.
+var errHeld = fmt.Errorf("the mount is held until it rejoins: %w: %w", paddock.ErrFenced, syscall.EROFS)
 
 // A life is what the client holds under one epoch. Whatever starts in a
 // life ends with it: no call and no byte is ever carried over to the next.
+//
+// Between two lives the client is held. It reads, and refuses every change, because the
+// tasks of its node may have been given to another. Only Rejoin ends that.
 type life struct {
 	lease  *lease.Lease
 	writer *data.Writer
+	// rejoins is served once the life has ended, until there is a next, which closes followed.
+	rejoins  chan rejoinRequest
+	followed chan struct{}
+}
+
+type rejoinRequest struct {
+	ctx    context.Context
+	result chan error
 }
 
 // ended returns ErrFenced once the epoch is known to be over.
 func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 
-func (c *Client) join(ctx context.Context) (*life, error) {
+// join takes an epoch. Follows is nil the first time.
+func (c *Client) join(ctx context.Context, follows *lease.Lease) (*life, error) {
 	l, err := lease.Take(ctx, c.router, lease.Request{
-		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Log: c.config.Log})
+		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Log: c.config.Log, Follows: follows})
 	if err != nil {
 		return nil, err
 	}
 	c.squashRoot.Store(l.SquashesRoot())
-	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log)}, nil
+	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log),
+		rejoins: make(chan rejoinRequest), followed: make(chan struct{})}, nil
 }
 
-// stayJoined takes a new epoch whenever the last is fenced, until the client stops.
+// stayJoined goes from one life to the next, until the client stops.
 func (c *Client) stayJoined(current *life) {
 	for current != nil {
 		select {
@@ -48,58 +71,163 @@ func (c *Client) stayJoined(current *life) {
 			f.dropDraft(current.ended())
 		}
 		c.lockers.noteFence()
-		current = c.rejoin()
+		current = c.hold(current)
 	}
 }
 
-// rejoin returns the next life, or nil if the client stops first.
-func (c *Client) rejoin() *life {
-	for c.ctx.Err() == nil {
-		current, err := c.join(c.ctx)
-		if err == nil {
-			c.config.Log.Info("joined again", "epoch", current.lease.Epoch())
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.life = current
-			close(c.rejoined)
-			c.rejoined = make(chan struct{})
-			return current
+// hold returns the life that follows an ended one, or nil if the client stops first.
+func (c *Client) hold(ended *life) *life {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	if ctx.Err() == nil {
+		c.spawn(func() { c.rejoinWhenAllowed(ctx, ended) })
+	}
+	for {
+		select {
+		case request := <-ended.rejoins:
+			next, err := c.follow(request.ctx, ended)
+			request.result <- err
+			if next != nil {
+				return next
+			}
+		case <-ctx.Done():
+			return nil
 		}
-		if wait.For(c.ctx, rejoinPause) {
-			c.config.Log.Warn("could not join again", "error", err)
+	}
+}
+
+// rejoinWhenAllowed rejoins at an administrator's word, or at once if the client is to resume.
+func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
+	log := c.config.Log.With("epoch", ended.lease.Epoch())
+	if !c.config.Resume {
+		log.Warn("this mount is held, and refuses every change: end the tasks that it had, and then run paddock rejoin")
+	}
+	for c.config.Resume || ended.lease.AwaitRelease(ctx) {
+		err := c.rejoinAfter(ctx, ended)
+		if errors.Is(err, syscall.EBUSY) {
+			log.Warn("this mount stays held", "error", err)
+			return
+		}
+		if err == nil || !wait.For(ctx, rejoinPause) {
+			return
+		}
+		log.Warn("could not join again", "error", err)
+	}
+}
+
+// Rejoin lets a fenced client change things again, under a new epoch. It does nothing if the servers
+// say that the epoch stands. It fails with EBUSY if another client has since taken the name.
+func (c *Client) Rejoin(ctx context.Context) error {
+	current := c.latest()
+	if current.ended() == nil {
+		asking, cancel := c.patiently(ctx)
+		defer cancel()
+		if err := current.lease.Confirm(asking); current.ended() == nil {
+			return err
+		}
+	}
+	return c.rejoinAfter(ctx, current)
+}
+
+// rejoinAfter names the life, so that a request which is slow to be served cannot undo a later fence.
+func (c *Client) rejoinAfter(ctx context.Context, ended *life) error {
+	ctx, cancel := c.patiently(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	request := rejoinRequest{ctx, make(chan error, 1)}
+	select {
+	case ended.rejoins <- request:
+		return <-request.result
+	case <-ended.followed:
+		return nil
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
+}
+
+// OnRejoin names a function that must return only when every call of an application that was under way has ended.
+// Such a call may be made of several to the client, or have yet to reach it. Changes are refused meanwhile.
+func (c *Client) OnRejoin(drain func(context.Context) error) { c.drain.Store(&drain) }
+
+func (c *Client) drainCalls(ctx context.Context) error {
+	if drain := c.drain.Load(); drain != nil {
+		if err := (*drain)(ctx); err != nil {
+			return fmt.Errorf("calls that were under way on the mount have not ended: %w", err)
 		}
 	}
 	return nil
 }
 
-// latest returns the newest life, which may have ended, and a channel that closes when there is a newer.
-func (c *Client) latest() (*life, <-chan struct{}) {
+// follow starts the life after an ended one. It may fail and still return one, which has ended too.
+//
+// The order is what keeps a call that began before the fence from taking effect:
+// the fence is recorded, then every call that is under way ends, and only then are changes let in.
+func (c *Client) follow(ctx context.Context, ended *life) (*life, error) {
+	if err := ended.lease.Leave(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.drainCalls(ctx); err != nil {
+		return nil, err
+	}
+	// Status shows the new epoch before we hear of it, so a change that comes now waits a moment.
+	joining, joined := context.WithTimeout(ctx, promptJoin)
+	defer joined()
+	c.mu.Lock()
+	c.joining = joining
+	c.mu.Unlock()
+	next, err := c.join(ctx, ended.lease)
+	if err != nil {
+		return nil, err
+	}
+	// An earlier try may have been given this epoch and not heard, so it may have ended already.
+	err = next.lease.Confirm(ctx)
+	if err == nil && joining.Err() != nil {
+		// The mount may have been cut off again, for long enough to lose more tasks.
+		err = c.drainCalls(ctx)
+	}
+	if err != nil {
+		next.lease.Abandon()
+	} else {
+		c.config.Log.Info("joined again", "epoch", next.lease.Epoch())
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.life, c.rejoined
+	c.life = next
+	close(ended.followed)
+	return next, err
 }
 
-// live returns a life that is not known to have ended, waiting for one if need be.
+// latest returns the newest life, which may have ended.
+func (c *Client) latest() *life {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.life
+}
+
+// live returns the life for a change, or refuses it if the client is held.
 func (c *Client) live(ctx context.Context) (*life, error) {
-	for {
-		current, rejoined := c.latest()
-		if current.ended() == nil {
-			return current, nil
-		}
+	c.mu.Lock()
+	current, joining := c.life, c.joining
+	c.mu.Unlock()
+	if current.ended() != nil && joining != nil {
 		select {
-		case <-rejoined:
-		case <-time.After(c.config.Patience):
-			return nil, current.ended()
-		case <-c.ctx.Done():
-			return nil, errClosed
+		case <-joining.Done():
+			current = c.latest()
 		case <-ctx.Done():
 			return nil, gaveUp(ctx)
 		}
 	}
+	switch {
+	case current.ended() == nil:
+		return current, nil
+	case c.ctx.Err() != nil:
+		return nil, errClosed
+	}
+	return nil, errHeld
 }
 
+// Held reports whether the client knows that it is fenced, and has not rejoined.
+func (c *Client) Held() bool { return c.latest().ended() != nil }
+
 // Epoch returns the newest epoch that the client has taken.
-func (c *Client) Epoch() paddock.Epoch {
-	current, _ := c.latest()
-	return current.lease.Epoch()
-}
+func (c *Client) Epoch() paddock.Epoch { return c.latest().lease.Epoch() }

@@ -4,22 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
-var errLockLost = fmt.Errorf("a lock was lost: %w", paddock.ErrFenced)
-
-// A locker is one owner of locks on one file, under one epoch. The servers know
-// which bytes it holds; the mount knows only whether it holds any.
+// A locker is one owner of locks on one file, under one epoch.
 //
 // It goes by a number of its own, because the kernel's name for an owner is an
 // address, which the next owner may have while this one's unlock is on its way.
@@ -29,13 +26,16 @@ type locker struct {
 	pid    uint32
 	file   *file
 	life   *life
+	since  time.Time              // when it first asked for a lock
+	heard  uint64                 // of the mount's losses, whose mutex guards it
 	handle atomic.Pointer[Handle] // the last that it locked through
+	// desertions is the mount's count of those when the locker last held nothing. No earlier one was under its locks.
+	desertions atomic.Uint64
 
 	// turn holds a value while a change is under way, and guards retired.
 	turn    chan struct{}
 	retired bool
-	// holding is false only if it certainly holds nothing.
-	holding atomic.Bool
+	holding holding
 }
 
 type lockerKey struct {
@@ -63,16 +63,23 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
 	if err := l.file.flush(ctx); err != nil {
 		return err
 	}
+	if err := l.awaitGivenUp(ctx); err != nil {
+		return err
+	}
 	return l.inTurn(ctx, func() error {
 		if l.retired {
 			return syscall.EBADF
 		}
-		held := l.holding.Swap(true)
-		err := l.send(ctx, lock, false)
-		if _, refused := errors.AsType[syscall.Errno](err); refused || errors.Is(err, paddock.ErrFenced) {
-			l.holding.Store(held)
+		held := l.holding.get()
+		if len(held) == 0 {
+			l.desertions.Store(l.file.client.desertions.Load())
 		}
-		if held && lock.Flock && errors.Is(err, syscall.EAGAIN) {
+		l.hold(l.holding.with(lock))
+		err := l.send(ctx, lock, false)
+		if _, refused := errors.AsType[syscall.Errno](err); refused || err != nil && l.life.ended() != nil {
+			l.hold(held)
+		}
+		if len(held) > 0 && lock.Flock && errors.Is(err, syscall.EAGAIN) {
 			// As on Linux. Two that both kept their shared lock would wait for each other.
 			return cmp.Or(l.send(ctx, wholeFile, true), err)
 		}
@@ -85,17 +92,54 @@ func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
 	if ctx.Err() != nil {
 		return gaveUp(ctx) // the publication goes on, and must not outlast the lock
 	}
-	return cmp.Or(l.inTurn(ctx, func() error { return l.send(ctx, lock, true) }), unpublished)
+	if err := l.awaitGivenUp(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(l.sendUnlock(ctx, lock), unpublished)
+}
+
+// awaitGivenUp keeps what may have been done under the locker's locks from taking effect under the next holder's.
+func (l *locker) awaitGivenUp(ctx context.Context) error {
+	if !l.holding.any() {
+		return nil
+	}
+	ctx, cancel := l.file.client.patiently(ctx)
+	defer cancel()
+	l.file.client.awaitDeserted(ctx, l.desertions.Load())
+	if ctx.Err() != nil {
+		return gaveUp(ctx)
+	}
+	return l.life.lease.AwaitGivenUp(ctx, l.since)
+}
+
+// sendUnlock goes on if ctx ends, since few programs would try again. It keeps the turn, so no later lock overtakes it.
+func (l *locker) sendUnlock(ctx context.Context, lock schema.Lock) error {
+	select {
+	case l.turn <- struct{}{}:
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
+	done := make(chan error, 1)
+	l.file.client.spawn(func() {
+		defer func() { <-l.turn }()
+		done <- l.send(l.life.lease.Context(), lock, true)
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
 }
 
 // retire unlocks all that the locker holds, however long that takes.
 func (l *locker) retire() {
 	ctx := l.life.lease.Context()
 	err := l.inTurn(ctx, func() error { l.retired = true; return nil })
-	for err == nil && l.holding.Load() && paddock.Transient(l.unlock(ctx, wholeFile)) {
+	for err == nil && l.holding.any() && paddock.Transient(l.unlock(ctx, wholeFile)) {
 		err = ctx.Err()
 	}
-	l.holding.Store(false)
+	l.hold(nil)
 }
 
 func (l *locker) inTurn(ctx context.Context, work func() error) error {
@@ -109,13 +153,14 @@ func (l *locker) inTurn(ctx context.Context, work func() error) error {
 }
 
 func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error {
-	if !l.holding.Load() {
+	if !l.holding.any() {
 		return nil
 	}
 	request := &api.SetLockRequest{Inode: l.file.inode, Lock: l.own(lock), Unlock: unlock}
 	_, err := changeUnder(ctx, l.file.client, l.life, Caller{}, l.file.inode.Partition(), api.SetLock, request)
-	if unlock && lock.First == wholeFile.First && lock.Last == wholeFile.Last && (err == nil || errors.Is(err, paddock.ErrFenced)) {
-		l.holding.Store(false)
+	// Under an ended epoch the call may fail in any way, and that tells the owner that the lock is gone.
+	if unlock && (err == nil || l.life.ended() != nil) {
+		l.hold(l.holding.without(lock))
 	}
 	return err
 }
@@ -125,7 +170,7 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 // A fence takes locks away from processes that cannot be told. Their open files
 // fail, but the mount goes on under a new epoch, in which they could open others:
 // SQLite would delete a journal that is by then the next holder's. So a process
-// that has lost a lock may change nothing until it unlocks or closes that file.
+// that has lost a lock may change nothing until it unlocks or closes that file (lostlocks.go).
 type lockers struct {
 	mu      sync.Mutex
 	last    uint64
@@ -139,11 +184,12 @@ func (ls *lockers) enrol(h *Handle, under *life, lock schema.Lock) *locker {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	key, list := keyOf(h, lock), ls.byInode[h.Inode()]
-	list = slices.DeleteFunc(list, func(l *locker) bool { return l.key == key && l.life != under && !l.holding.Load() })
+	list = slices.DeleteFunc(list, func(l *locker) bool { return l.key == key && l.life != under && !l.holding.any() })
 	i := slices.IndexFunc(list, func(l *locker) bool { return l.key == key })
 	if i < 0 {
 		ls.last++
-		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, turn: make(chan struct{}, 1)})
+		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, since: time.Now(),
+			heard: h.file.client.losses.count(), turn: make(chan struct{}, 1)})
 	}
 	ls.byInode[h.Inode()] = list
 	list[i].handle.Store(h)
@@ -194,17 +240,4 @@ func (ls *lockers) noteFence() {
 		fenced = append(fenced, list...)
 	}
 	ls.fenced.Store(&fenced)
-}
-
-// mayChange refuses a process that has lost a lock. Call it after choosing the life for the change.
-func (c *Client) mayChange(who Caller) error {
-	return c.lockers.lost(func(l *locker) bool { return l.pid != 0 && who.Within != nil && who.Within(l.pid) })
-}
-
-// lost returns errLockLost if a locker that is chosen still believes in a lock that a fence has taken.
-func (ls *lockers) lost(chosen func(*locker) bool) error {
-	if fenced := ls.fenced.Load(); fenced != nil && slices.ContainsFunc(*fenced, func(l *locker) bool { return l.holding.Load() && chosen(l) }) {
-		return errLockLost
-	}
-	return nil
 }

@@ -19,6 +19,8 @@ func newMetrics(c *Client, registerer prometheus.Registerer) *metrics {
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_mount_open_files", Help: "Files that are open on this mount."},
 		func() float64 { return float64(len(c.files.all())) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_mount_held", Help: "Whether this mount is fenced, and has not rejoined."},
+		func() float64 { return map[bool]float64{true: 1}[c.Held()] })
 	return &metrics{
 		calls: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_mount_calls_total", Help: "Calls to metadata servers, without their retries."}, []string{"method"}),

@@ -103,6 +103,13 @@ func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	return c.seen(change(ctx, c, who, request.Inode.Partition(), api.SetAttr, &request))
 }
 
+// Publish publishes what this mount has written to the inode, if it can before ctx ends. A failure is for the file's writers.
+func (c *Client) Publish(ctx context.Context, inode paddock.Inode) {
+	if f := c.files.find(inode); f != nil {
+		_ = f.flush(ctx)
+	}
+}
+
 // Space says how full the block servers are.
 func (c *Client) Space(ctx context.Context) (*api.SpaceReply, error) {
 	return ask(ctx, c, paddock.Control, api.Space, &wire.Empty{})

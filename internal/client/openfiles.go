@@ -38,11 +38,19 @@ func (o *openFiles) hold(c *Client, inode paddock.Inode) *file {
 }
 
 func (o *openFiles) release(f *file) {
+	f.client.noteClosed(f)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if f.uses--; f.uses == 0 {
 		delete(o.byInode, f.inode)
+		f.client.losses.closed(f.inode)
 	}
+}
+
+func (o *openFiles) isShared(f *file) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return f.uses > 1
 }
 
 // creating notes that a create has begun. Call held once its file is counted, or it has failed.

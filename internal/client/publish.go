@@ -18,17 +18,18 @@ const (
 	maxCallPause = 50 * time.Millisecond
 )
 
-var errCutShort = errors.New("the mount ended in the middle of a write")
-
 // flush returns once every call that had returned is published.
 func (d *draft) flush(ctx context.Context) error {
 	d.file.mu.Lock()
 	clean, err := len(d.pieces) == 0, d.failure()
 	d.file.mu.Unlock()
-	if clean || err != nil {
-		return err
+	if !clean && err == nil {
+		err = d.await(ctx, d.publish)
 	}
-	return d.await(ctx, d.publish)
+	if err != nil {
+		d.awaitWithdrawal()
+	}
+	return err
 }
 
 // await runs a publication and waits for it. The publication goes on if ctx
@@ -78,9 +79,11 @@ func (d *draft) awaitCut() error {
 		switch {
 		case done:
 			return nil
-		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0):
-			if returned = open; open.CutShort != nil && open.CutShort() {
-				return d.abandon(errCutShort)
+		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0 && d.file.pageReads.Load() > 0):
+			if !open.isCutShort() {
+				returned = open
+			} else if err := d.dropCall(open); err != nil {
+				return err
 			}
 		case !wait.For(ctx, pause) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)
@@ -137,15 +140,11 @@ func (d *draft) publishCut() error {
 		return d.err
 	}
 	under.writer.Settle(request.Writes...)
-	f.learn(attr)
+	f.learnOwn(attr, request.Writes)
 	before := d.length
 	d.forget(len(request.Writes))
 	f.client.metrics.publishedBytes.Add(float64(before - d.length))
 	return nil
-}
-
-func (d *draft) commit(author Caller, request *api.PublishRequest) (*api.Attr, error) {
-	return changeUnder(d.life.lease.Context(), d.file.client, d.life, author, d.file.inode.Partition(), api.Publish, request)
 }
 
 // storedWrites waits until the pieces before the cut are on the block servers.

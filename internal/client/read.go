@@ -54,7 +54,8 @@ func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *read
 func (f *file) appendsBefore(end uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.draft != nil && slices.ContainsFunc(f.draft.pieces, func(p *piece) bool { return p.appended && p.start < end })
+	// A fence fails the draft a moment before its pieces are dropped.
+	return f.draft != nil && f.draft.failure() == nil && slices.ContainsFunc(f.draft.pieces, func(p *piece) bool { return p.appended && p.start < end })
 }
 
 func (f *file) readMapped(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (n int, err error) {

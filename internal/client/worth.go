@@ -99,7 +99,7 @@ func (c *Client) isSettled(attr *api.Attr) bool { return c.Age(attr.Ctime).Abs()
 
 // Age returns how long ago one of an inode's times was, whatever this machine's clock says.
 func (c *Client) Age(stamp int64) time.Duration {
-	current, _ := c.latest()
+	current := c.latest()
 	return current.lease.Now().Sub(time.Unix(0, stamp))
 }
 

@@ -33,6 +33,10 @@ type Part struct {
 	Call *Call
 	// Mapped marks pages of a memory map. They belong to no call, and may come in the middle of one.
 	Mapped bool
+	// Cached marks a write(2) that the kernel has also put in its pages.
+	Cached bool
+	// Synced marks a write(2) whose descriptor has O_DSYNC. If it is Cached, a sync follows before it returns.
+	Synced bool
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -41,7 +45,7 @@ type Call struct {
 	Thread uint32
 	Serial uint64
 	// Returned reports whether the call is known to be over. It may be slow.
-	// awaited says that a read of the file is waiting for the call, which may in turn be waiting for the read.
+	// awaited says that a read of the file's pages is waiting for the call, which may in turn be waiting for the read.
 	Returned func(awaited bool) bool
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
@@ -62,10 +66,15 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	if err := d.dropPrivileges(ctx, &part); err != nil {
 		return err
 	}
-	if err := d.beginPart(&part); err != nil {
-		return err
+	for _, part := range d.file.unspoilt(part) {
+		if err := d.beginPart(&part); err != nil {
+			return err
+		}
+		if err := d.endPart(&part, d.copyIn(ctx, part)); err != nil {
+			return err
+		}
 	}
-	return d.endPart(&part, d.copyIn(ctx, part))
+	return nil
 }
 
 // endCallBefore ends the open call unless part may belong to it. It reports
@@ -74,6 +83,11 @@ func (d *draft) endCallBefore(part *Part) (crowded bool) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	if d.call != nil && !part.Mapped && !d.mayContinue(part) {
+		if d.call.isCutShort() {
+			// The call failed while this part was in hand, which makes the part look like the next call's.
+			d.cutShort = true
+			return false
+		}
 		d.call = nil
 	}
 	crowded = d.call == nil && (len(d.pieces) >= crowdedPieces || d.overwritesMuch()) || len(d.pieces) >= overfullPieces
@@ -129,6 +143,13 @@ func (d *draft) beginPart(part *Part) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
+	if d.cutShort {
+		return errCutShort
+	}
+	if d.call == nil {
+		d.callBytes = 0
+	}
+	d.callBytes += len(part.Data)
 	d.parts++
 	d.copying = true
 	if !part.Mapped {
@@ -148,6 +169,7 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
+	d.file.pages.wrote(part)
 	if !part.Mapped {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
 	}

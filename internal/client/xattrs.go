@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"strings"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -38,6 +40,7 @@ func (c *Client) SetXattr(ctx context.Context, who Caller, request api.SetXattrR
 	if !access.StoredXattr(request.Name) {
 		return syscall.EOPNOTSUPP
 	}
+	request.Name, request.Value = strings.Clone(request.Name), bytes.Clone(request.Value) // see changeUnder
 	_, err := c.seen(change(ctx, c, who, request.Inode.Partition(), api.SetXattr, &request))
 	return err
 }

@@ -66,7 +66,7 @@ type Server struct {
 	Addr string `json:"addr"`
 	// Metrics is where Prometheus does.
 	Metrics string `json:"metrics,omitempty"`
-	// Domain is a block server's failure domain, such as its rack. By default each is its own.
+	// Domain is the server's failure domain, such as its rack. By default it is the host in Addr.
 	Domain string `json:"domain,omitempty"`
 }
 

@@ -173,6 +173,23 @@ func (c *Config) PlanProfiling() error {
 	return nil
 }
 
+// ResumeFlag has a fenced mount rejoin by itself.
+const ResumeFlag = "--on-fence=resume"
+
+// PlanResuming gives every mount ResumeFlag.
+func (c *Config) PlanResuming() {
+	for i := range c.Nodes {
+		if n := &c.Nodes[i]; n.Role == RoleMount {
+			n.Argv = append(n.Argv, ResumeFlag)
+		}
+	}
+}
+
+// MountsResume reports whether the last plan gave the mounts ResumeFlag.
+func (c *Config) MountsResume() bool {
+	return slices.ContainsFunc(c.Nodes, func(n Node) bool { return slices.Contains(n.Argv, ResumeFlag) })
+}
+
 // WithRole returns the nodes that have any of the roles.
 func WithRole(nodes []Node, roles ...string) []Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !slices.Contains(roles, n.Role) })

@@ -194,6 +194,14 @@ func (c *Cluster) Restart(names ...string) {
 	}
 }
 
+// Rejoin lets the nth mount change things again.
+func (c *Cluster) Rejoin(n int) {
+	c.t.Helper()
+	if result := Run(c.t, "rejoin", c.Mount(n)); result.Code != 0 {
+		c.t.Fatalf("rejoin: %s", result.Stderr)
+	}
+}
+
 // Pause freezes a node until Resume.
 func (c *Cluster) Pause(name string) { c.Node(name).Signal(syscall.SIGSTOP) }
 
@@ -211,6 +219,7 @@ type Status struct {
 	Mounts []struct {
 		Name, State string
 		Epoch       uint64
+		Held        bool
 	}
 	CatchingUp    []string `json:"catching_up"`
 	UsedBytes     uint64   `json:"used_bytes"`
@@ -236,6 +245,16 @@ func (s Status) Live(mount string) (epoch uint64) {
 		}
 	}
 	return epoch
+}
+
+// Held returns the names of the mounts that are held.
+func (s Status) Held() (names []string) {
+	for _, m := range s.Mounts {
+		if m.Held {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // Fenced reports whether the epoch's fence is recorded. Old fenced epochs have no row.

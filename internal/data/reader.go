@@ -75,9 +75,12 @@ func (r *Reader) Read(ctx context.Context, extent schema.Extent, from uint64, in
 // Bytes is Read without the copy. What it returns keeps up to schema.SumBytes more on each side in memory, and should be freed.
 func (r *Reader) Bytes(ctx context.Context, extent schema.Extent, from uint64, length int) (*block.ReadReply, error) {
 	start := uint64(extent.Skip) + from - extent.Start
-	part, ok := covering(&extent.Piece, start, start+uint64(length))
+	part, ok := extent.Piece.Covering(start, start+uint64(length))
 	if !ok || from < extent.Start {
 		return nil, fmt.Errorf("extent at %d passes its piece: %w", extent.Start, paddock.ErrCorrupt)
+	}
+	if extent.Piece.Offset >= block.ArenaBytes || part.End() > block.ArenaBytes {
+		return nil, fmt.Errorf("extent at %d passes its arena: %w", extent.Start, paddock.ErrCorrupt)
 	}
 	bytes, err := r.fetch(ctx, part)
 	if err != nil {
@@ -85,21 +88,6 @@ func (r *Reader) Bytes(ctx context.Context, extent schema.Extent, from uint64, l
 	}
 	bytes.Data = bytes.Data[extent.Piece.Offset+start-part.Offset:][:length]
 	return bytes, nil
-}
-
-// covering returns the least part of the piece that has checksums of its own and holds the bytes from start to end.
-func covering(piece *schema.Piece, start, end uint64) (part schema.Piece, ok bool) {
-	first, last := int(start/schema.SumBytes), schema.SumCount(int(end))
-	if start > end || end > uint64(piece.Length) || last > len(piece.Sums) {
-		return part, false
-	}
-	skipped := uint32(first * schema.SumBytes)
-	return schema.Piece{
-		Arena:  piece.Arena,
-		Offset: piece.Offset + uint64(skipped),
-		Length: min(piece.Length, uint32(last*schema.SumBytes)) - skipped,
-		Sums:   piece.Sums[first:last],
-	}, true
 }
 
 // fetch tries the copies that it knows of, and then those that the control partition names.

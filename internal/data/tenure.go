@@ -131,10 +131,16 @@ func (w *Writer) sealTenures() {
 	aging := time.NewTicker(maxTenureAge / 4)
 	defer aging.Stop()
 	var sealed, wanted paddock.Token
+	crossed := false // the last request was for what is sealed already
 	for {
 		select {
 		case <-w.maySeal:
 		case wanted = <-w.lease.SealRequests():
+			// One request may cross its seal. More come from servers that were restored from a backup, and have forgotten it.
+			if wanted <= sealed && crossed {
+				sealed = wanted - 1
+			}
+			crossed = wanted <= sealed
 		case <-aging.C:
 		case <-w.ctx.Done():
 			return

@@ -16,10 +16,14 @@ var mountFlags = map[string]uintptr{
 }
 
 // attach mounts a new FUSE connection, and returns its descriptor.
-func attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
+func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
 	words := append([]string{fmt.Sprintf("max_read=%d", maxReadBytes)}, options.Options...)
 	if options.AllowOther {
 		words = append(words, "allow_other")
+	}
+	fd, d.NoSyncs = attachWithSyncs(mountpoint, options.FsName, options.Name, words)
+	if d.NoSyncs == nil {
+		return fd, nil
 	}
 	if os.Geteuid() == 0 {
 		return attachAsRoot(mountpoint, options.FsName, options.Name, words)

@@ -30,12 +30,18 @@ import (
 const (
 	opLookup      = 1
 	opGetAttr     = 3
+	opReadLink    = 5
+	opOpen        = 14
 	opRead        = 15
 	opGetXattr    = 22
 	opListXattr   = 23
+	opFlush       = 25
+	opOpenDir     = 27
 	opReadDir     = 28
+	opFsyncDir    = 30
 	opIoctl       = 39
 	opReadDirPlus = 44
+	opSyncFS      = 50
 )
 
 const (
@@ -55,6 +61,8 @@ type large [largeBytes]byte
 type Device struct {
 	// Overdue is how long a reply may take to reach the kernel before its timeouts are revoked.
 	Overdue time.Duration
+	// NoSyncs says why the kernel will not tell of syncfs(2) and sync(2), or is nil if it will.
+	NoSyncs error
 
 	file     *os.File
 	raw      syscall.RawConn
@@ -66,23 +74,27 @@ type Device struct {
 	work    chan request
 	idle    atomic.Int32
 	workers sync.WaitGroup
+
+	inHand   inHand
+	draining atomic.Pointer[drain] // nil unless Drain is running
 }
 
 // A request is a frame from the kernel.
 type request struct {
 	frame    []byte
 	borrowed *large // what frame lies in, if it is large
+	serial   uint64 // its number in inHand
 }
 
 func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
 
 // Mount mounts fs, and returns once the kernel and it have agreed on a protocol. Calls wait until Serve.
 func Mount(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	fd, err := attach(mountpoint, options)
+	d := &Device{protocol: fuse.NewProtocolServer(fs, options), work: make(chan request)}
+	fd, err := d.attach(mountpoint, options)
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{protocol: fuse.NewProtocolServer(fs, options), work: make(chan request)}
 	d.larges.New = func() any { return new(large) }
 	if err := d.greet(fd); err != nil {
 		d.file.Close()
@@ -127,6 +139,9 @@ func (d *Device) Severed() bool {
 	return severed
 }
 
+// Close ends the connection wherever it is mounted. Every call on it fails from then on.
+func (d *Device) Close() { d.file.Close() }
+
 // Serve answers requests until the filesystem is unmounted.
 func (d *Device) Serve() error {
 	defer d.file.Close()
@@ -159,6 +174,7 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 
 // dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
 func (d *Device) dispatch(r request) {
+	r.serial = d.inHand.add(r.header())
 	select {
 	case d.work <- r:
 	default:
@@ -171,6 +187,7 @@ func (d *Device) answerFrom(r request) {
 	scratch := make([]byte, smallBytes)
 	for more := true; more; {
 		d.answer(r, scratch)
+		d.inHand.remove(r.serial)
 		if more = d.idle.Add(1) <= maxIdleWorkers; more {
 			r, more = <-d.work
 		}
@@ -190,6 +207,9 @@ func (d *Device) answer(r request, reply []byte) {
 	if r.borrowed != nil {
 		defer d.larges.Put(r.borrowed)
 	}
+	if r.header().Opcode == opSyncFS {
+		r = asFsyncDir(r)
+	}
 	if isBulky(r.header().Opcode) {
 		borrowed := d.larges.Get().(*large)
 		defer d.larges.Put(borrowed)
@@ -202,6 +222,9 @@ func (d *Device) answer(r request, reply []byte) {
 	}
 	if n == 0 {
 		return // it wants no reply
+	}
+	if dr := d.draining.Load(); dr != nil {
+		dr.note(r.header(), syscall.Errno(-(*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status))
 	}
 	// This fails only if the request was withdrawn or the mount is gone.
 	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })

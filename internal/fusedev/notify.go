@@ -22,6 +22,15 @@ func (d *Device) ForgetAttributes(node uint64) (heeded bool) {
 	return d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
 }
 
+// DropPages is ForgetAttributes, and also writes back and drops the node's pages. It waits for those that
+// are being read, and on most kernels a process that is killed just then never ends. So it is a last resort.
+func (d *Device) DropPages(node uint64) {
+	const fromOffset, allPages = 0, 0
+	body := binary.NativeEndian.AppendUint64(nil, node)
+	body = binary.NativeEndian.AppendUint64(body, fromOffset)
+	d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, allPages))
+}
+
 // forgetLentName takes back a name, even if its reply is still on its way to the kernel's cache.
 //
 // The notice for one name waits for the directory's lock, whose holder may be waiting for us. A process

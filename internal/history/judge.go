@@ -140,10 +140,15 @@ func (v *Verdict) deadline(c *Call) (Time, bool) {
 		v.broke(Whole, "%v %s: %s: %s", c.Began, c.Mount, c.Subject, c.Garbled)
 		return 0, false
 	}
-	if !c.isEdit() && !c.Unknown {
-		return c.Ended, true
+	// A change that began before a fence takes effect before it or never, however soon the mount rejoins.
+	fenced := never
+	if c.needsEpoch() {
+		fenced = v.record.nextFence(c.Mount, c.Began)
 	}
-	fenced := v.record.fencedBy(c.Mount, c.Tied)
+	if !c.isEdit() && !c.Unknown {
+		return min(c.Ended, fenced), true
+	}
+	fenced = min(fenced, v.record.fencedBy(c.Mount, c.Tied))
 	if c.Unknown {
 		return fenced, c.Began < fenced
 	}

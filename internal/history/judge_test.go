@@ -48,6 +48,11 @@ func fenceAt(t Time) []Roll {
 	}
 }
 
+// liveAt1 adds that m1 had its epoch from the very start.
+func liveAt1(rolls []Roll) []Roll {
+	return append([]Roll{{Asked: 1, Answered: 1, Highest: 1, Oldest: map[string]paddock.Epoch{"m1": 1}}}, rolls...)
+}
+
 func TestJudgeTellsGoodHistoriesFromBad(t *testing.T) {
 	move := Call{Verb: verbRename, Name: "a/0", To: "b/0"}
 	racingMoves := []Call{on("m1", 1, 2, publish("a/0", one)), on("m1", 3, 6, move), on("m2", 4, 5, move)}
@@ -81,6 +86,12 @@ func TestJudgeTellsGoodHistoriesFromBad(t *testing.T) {
 		{"an unknown call lands and is undone", "names-1", Linearizable, Record{Calls: inTurn(lost(publish("a/0", one)), open("a/0", one), missing("a/0"))}},
 		{"an unknown call lands after its fence", "names-1", Linearizable, Record{
 			Calls: inTurn(lost(publish("a/0", one)), missing("a/0"), open("a/0", one)), Rolls: fenceAt(9)}},
+		{"a call from before a fence lands under the next epoch", "names-1", Linearizable, Record{
+			Calls: []Call{on("m1", 5, 20, publish("a/0", one)), on("m2", 10, 11, publish("a/0", two)), on("m2", 21, 22, open("a/0", one))}, Rolls: liveAt1(fenceAt(9))}},
+		{"a call from before a fence is answered after it", "names-1", "", Record{
+			Calls: []Call{on("m1", 5, 20, publish("a/0", one)), on("m2", 10, 11, publish("a/0", two)), on("m2", 21, 22, open("a/0", two))}, Rolls: liveAt1(fenceAt(9))}},
+		{"a failed call from before a fence lands under the next epoch", "names-1", Linearizable, Record{
+			Calls: []Call{on("m1", 5, 20, lost(publish("a/0", one))), on("m2", 10, 11, missing("a/0")), on("m2", 21, 22, open("a/0", one))}, Rolls: liveAt1(fenceAt(9))}},
 		{"a zombie's close publishes", "frames-1/f", Linearizable, Record{
 			Calls: []Call{on("m1", 1, 20, write(one)), on("m2", 10, 11, read()), on("m2", 21, 22, read(one))}, Rolls: fenceAt(9)}},
 		{"a zombie's write is confirmed", "frames-1/f", Fenced, Record{

@@ -115,6 +115,12 @@ func (c *Call) String() string {
 // gave reports whether the call's answer allows for this one.
 func (c *Call) gave(errno syscall.Errno) bool { return c.Unknown || c.Errno == errno }
 
+// needsEpoch reports whether the call changed a name or a mode, or may have. A touch that succeeds may only have looked.
+func (c *Call) needsEpoch() bool {
+	looks := slices.Contains([]Verb{verbStat, verbFind, verbRead}, c.Verb)
+	return !c.isEdit() && (c.Unknown || !looks && c.Verb != verbTouch && c.Errno == 0)
+}
+
 func (c *Call) isEdit() bool { return c.Verb == verbWrite || c.Verb == verbTruncate }
 
 func (c *Call) overlaps(other *Call) bool { return c.Began < other.Ended && other.Began < c.Ended }
@@ -155,6 +161,28 @@ func (r *Record) fencedBy(mount string, tied Time) Time {
 	first, _ := slices.BinarySearchFunc(r.Rolls, tied, func(roll Roll, t Time) int { return int(roll.Asked - t) })
 	for _, roll := range r.Rolls[first:] {
 		if oldest, any := roll.Oldest[mount]; !any || oldest > r.Rolls[first].Highest {
+			return roll.Answered
+		}
+	}
+	return never
+}
+
+// nextFence returns a time by which the epoch that the mount had at began was fenced. It is never if the mount may have had none.
+func (r *Record) nextFence(mount string, began Time) Time {
+	after, _ := slices.BinarySearchFunc(r.Rolls, began, func(roll Roll, t Time) int { return int(roll.Asked - t) })
+	before := after - 1
+	for before >= 0 && r.Rolls[before].Answered > began {
+		before--
+	}
+	if before < 0 || after == len(r.Rolls) {
+		return never
+	}
+	epoch := r.Rolls[before].Oldest[mount]
+	if epoch == 0 || r.Rolls[after].Oldest[mount] != epoch {
+		return never
+	}
+	for _, roll := range r.Rolls[after:] {
+		if roll.Oldest[mount] != epoch {
 			return roll.Answered
 		}
 	}

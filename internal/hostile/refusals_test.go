@@ -16,9 +16,9 @@ import (
 // forMounts is all that a mount's credential may call. Think of docs/security.md before adding to it.
 var forMounts = strings.Fields(`
 	route.GetMap store.GetStatus
-	Join Renew Leave TakeArena Seal Locate Space ReportDamage
+	Join Renew Leave Held TakeArena Seal Locate Space ReportDamage
 	Lookup GetAttr Open Extents List Make Link Remove Rename SetAttr Publish Allocate
-	GetXattr ListXattrs SetXattr SetLock TestLock
+	GetXattr ListXattrs SetXattr SetLock TestLock Clock
 	grant.Poll grant.Fetch grant.FetchShelf
 	block.Write block.Read`)
 

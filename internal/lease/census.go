@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -13,6 +14,8 @@ import (
 // It raises the roll, which goes out in every reply to a renewal and comes back
 // in the next one. A report that carries the new roll was therefore drawn up
 // after the census began. An epoch that never reports is fenced in the end.
+//
+// Held mounts report too, since they go on reading. Nothing can make them, so they are waited for only briefly.
 func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.CensusReply, error) {
 	if err := t.catchUp(ctx); err != nil {
 		return nil, err
@@ -21,8 +24,8 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 	t.roll++
 	roll, newest := t.roll, t.newest
 	t.mu.Unlock()
-	for {
-		open, again := t.count(request.Partition, roll, newest)
+	for began := time.Now(); ; {
+		open, again := t.count(request.Partition, roll, newest, time.Since(began) < heldSilence)
 		if again == nil {
 			return &api.CensusReply{Open: open}, nil
 		}
@@ -34,7 +37,7 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 
 // count returns p's open inodes once every epoch up to newest has answered the
 // roll. Until then it returns a channel that says when to look again.
-func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch) (open []paddock.Inode, again <-chan struct{}) {
+func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, awaitHeld bool) (open []paddock.Inode, again <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, tenant := range t.tenants {
@@ -42,13 +45,25 @@ func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch) (op
 			return nil, t.ticked
 		}
 	}
-	for _, tenant := range t.tenants {
-		for _, inode := range tenant.open {
-			if inode.Partition() == p {
-				open = append(open, inode)
-			}
+	t.forgetSilentHeld()
+	for _, m := range t.held {
+		if awaitHeld && (m.roll < roll || m.roll > t.roll) {
+			return nil, t.ticked
 		}
+		open = appendThoseIn(p, open, m.open)
+	}
+	for _, tenant := range t.tenants {
+		open = appendThoseIn(p, open, tenant.open)
 	}
 	slices.Sort(open)
 	return slices.Compact(open), nil
+}
+
+func appendThoseIn(p paddock.Partition, list, inodes []paddock.Inode) []paddock.Inode {
+	for _, inode := range inodes {
+		if inode.Partition() == p {
+			list = append(list, inode)
+		}
+	}
+	return list
 }

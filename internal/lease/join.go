@@ -23,9 +23,18 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	case request.Purpose != schema.ForMount && peer.Role == paddock.RoleMount:
 		return nil, fmt.Errorf("%s may only join as a mount: %w", peer.Name, paddock.ErrDenied)
 	}
-	epoch, displaced, err := t.admitInTurn(ctx, &schema.Epoch{
-		Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce,
-	})
+	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce}
+	epoch, displaced, err := t.admitInTurn(ctx, record, request.Follows)
+	for err == nil && epoch == 0 {
+		// Until its fence is recorded, the earlier mount could undo what the new one does.
+		earlier := displaced[0]
+		if request.Version >= 1 && request.Displaces != earlier {
+			return &api.JoinReply{InTheWay: earlier}, nil
+		}
+		if err = t.fenceNow(ctx, earlier, reasonReplaced); err == nil {
+			epoch, displaced, err = t.admitInTurn(ctx, record, request.Follows)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +51,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 		Time: time.Now().UnixNano()}, nil
 }
 
-func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows paddock.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	select {
 	case t.joining <- struct{}{}:
 		defer func() { <-t.joining }()
@@ -50,22 +59,28 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch) (epoch pad
 		return 0, nil, ctx.Err()
 	}
 	err = t.DB.Update(ctx, paddock.Control, func(tx store.Tx) (err error) {
-		epoch, displaced, err = admit(tx, record)
+		epoch, displaced, err = admit(tx, record, follows)
 		return err
 	})
 	return epoch, displaced, err
 }
 
 // admit stores a new epoch, and returns it with those that must end to make way for it.
-func admit(tx store.Tx, record *schema.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+// A mount gets none while the last epoch of its name is not fenced: only that one is returned.
+func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	latestKey := schema.LatestEpochKey(record.Holder, record.Name)
 	latest := paddock.Epoch(store.Counter(tx.Get(latestKey)))
-	if old := schema.GetEpoch(tx, latest); old != nil && old.State == schema.Live {
-		if old.Nonce == record.Nonce {
-			epoch = latest // a repeated request
-		} else {
-			displaced = append(displaced, latest)
-		}
+	switch old := schema.GetEpoch(tx, latest); {
+	case old == nil:
+	case old.Nonce == record.Nonce && latest > follows && (old.State == schema.Live || follows != 0):
+		// A repeated request. A mount that rejoins gets the same epoch even if that has ended, or it would step over a fence.
+		epoch = latest
+	case old.Nonce != record.Nonce && follows != 0 && old.Reason != reasonLeft:
+		return 0, nil, fmt.Errorf("another mount has taken the name %s: %w", record.Name, syscall.EBUSY)
+	case old.State != schema.Fenced && record.Purpose == schema.ForMount:
+		return 0, []paddock.Epoch{latest}, nil
+	case old.State == schema.Live:
+		displaced = append(displaced, latest)
 	}
 	checker := paddock.Epoch(schema.Checker.Read(tx, paddock.Control))
 	if checker != 0 && (checker != latest || record.Purpose != schema.ForCheck) {

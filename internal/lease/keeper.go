@@ -55,6 +55,8 @@ func NewKeeper(cfg Config) *Keeper {
 	handle(k, api.Fence, (*term).fenceOnRequest)
 	handle(k, api.Epochs, (*term).list)
 	handle(k, api.Census, (*term).census)
+	handle(k, api.Held, (*term).noteHeld)
+	handle(k, api.Release, (*term).release)
 	return k
 }
 
@@ -83,7 +85,7 @@ func (k *Keeper) Lead(ctx context.Context) {
 	t.run()
 }
 
-// AskToSeal puts a request in the epoch's next renewals. A new leader forgets it, so ask for as long as it matters.
+// AskToSeal puts a request in the epoch's next renewal. It may be lost, so ask for as long as it matters.
 func (k *Keeper) AskToSeal(e paddock.Epoch, through paddock.Token) {
 	t := k.term.Load()
 	if t == nil {
@@ -121,6 +123,7 @@ func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error
 				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
 			})
 		})
+		reply.Epochs = t.withHeld(tx, reply.Epochs)
 		return nil
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -23,6 +23,8 @@ const (
 	reportPause = 50 * time.Millisecond
 	// offlinePause is how often a mount asks whether the checker has finished.
 	offlinePause = 500 * time.Millisecond
+	// longestHeldPause bounds how long a held mount takes to hear of its release.
+	longestHeldPause = time.Second
 )
 
 // A Request says who wants an epoch, and what for.
@@ -33,6 +35,8 @@ type Request struct {
 	// complete if it lacks no file whose opening had begun by the time asOf.
 	Open func(asOf time.Time) (open []paddock.Inode, complete bool)
 	Log  *slog.Logger
+	// Follows is the last lease of a mount that is rejoining, or nil.
+	Follows *Lease
 }
 
 // A Lease is the holder's side of an epoch.
@@ -42,6 +46,7 @@ type Request struct {
 type Lease struct {
 	request Request
 	router  *route.Router
+	nonce   uint64
 	granted api.JoinReply
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -49,6 +54,9 @@ type Lease struct {
 	clock   atomic.Pointer[reading]
 	seals   chan paddock.Token
 	slots   slots
+
+	changes  changes
+	transits transits
 }
 
 // Take joins under a new epoch, and renews it until it ends. A mount waits for the checker to finish.
@@ -56,24 +64,72 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	// The nonce is not drawn from a seed, which a restarted process might repeat.
 	var nonce [8]byte
 	rand.Read(nonce[:])
-	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:])}
-	reply, err := route.Call(ctx, router, paddock.Control, api.Join, join)
-	for errors.Is(err, paddock.ErrOffline) && request.Purpose == schema.ForMount && ctx.Err() == nil {
-		select {
-		case <-time.After(offlinePause):
-			reply, err = route.Call(ctx, router, paddock.Control, api.Join, join)
-		case <-ctx.Done():
-		}
+	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:]), Version: api.JoinVersion}
+	if last := request.Follows; last != nil {
+		// The nonce tells the servers which epochs of the name are this process's own.
+		join.Nonce, join.Follows = last.nonce, last.Epoch()
+		request.Follows = nil // or each lease would keep all earlier ones in memory
 	}
+	reply, err := askToJoin(ctx, router, join)
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{request: request, router: router, granted: *reply,
+	l := &Lease{request: request, router: router, nonce: join.Nonce, granted: *reply,
 		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1)}
 	l.clock.Store(&reading{reply.Time, time.Now()})
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
 	return l, nil
+}
+
+func askToJoin(ctx context.Context, router *route.Router, join *api.JoinRequest) (*api.JoinReply, error) {
+	for {
+		reply, err := route.Call(ctx, router, paddock.Control, api.Join, join)
+		switch {
+		case err == nil && reply.InTheWay != 0:
+			join.Displaces = reply.InTheWay
+		case errors.Is(err, paddock.ErrOffline) && join.Purpose == schema.ForMount && wait.For(ctx, offlinePause):
+		default:
+			return reply, err
+		}
+	}
+}
+
+// Confirm asks the servers whether the epoch stands. If its fence has begun, the lease ends.
+func (l *Lease) Confirm(ctx context.Context) error {
+	// With no Roll, this does not count as a report of open files.
+	reply, err := route.Call(ctx, l.router, paddock.Control, api.Renew, &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce})
+	if err == nil && reply.Ending {
+		err = fmt.Errorf("epoch %d: %w", l.Epoch(), paddock.ErrFenced)
+	}
+	return l.Notice(err)
+}
+
+// AwaitRelease tells the servers that the mount of this ended lease is held, until an
+// administrator releases it. It reports false if ctx ends first.
+func (l *Lease) AwaitRelease(ctx context.Context) bool {
+	request := &api.HeldRequest{Epoch: l.Epoch(), Name: l.request.Name}
+	var roll uint64
+	var rolledAt time.Time
+	for {
+		complete := true
+		if l.request.Open != nil {
+			request.Open, complete = l.request.Open(rolledAt)
+		}
+		if complete {
+			request.Roll = roll
+		}
+		reply, err := route.Call(ctx, l.router, paddock.Control, api.Held, request)
+		if err == nil && reply.Released {
+			return true
+		}
+		if err == nil {
+			roll, rolledAt = reply.Roll, time.Now()
+		}
+		if !wait.For(ctx, min(l.granted.Lease/renewalsPerLease, longestHeldPause)) {
+			return false
+		}
+	}
 }
 
 // Epoch returns the epoch that the lease keeps alive.
@@ -100,7 +156,7 @@ func (l *Lease) Now() time.Time {
 // Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
 func (l *Lease) Context() context.Context { return l.ctx }
 
-// SealRequests gives the token up to which the servers want this epoch's tenures sealed. Each renewal repeats it.
+// SealRequests gives the token up to which the servers want this epoch's tenures sealed. They repeat it for as long as they need it.
 func (l *Lease) SealRequests() <-chan paddock.Token { return l.seals }
 
 // keepAlive renews the lease. A reply with a new roll means that deleted space is
@@ -109,7 +165,7 @@ func (l *Lease) keepAlive() {
 	defer close(l.stopped)
 	ticker := time.NewTicker(l.granted.Lease / renewalsPerLease)
 	defer ticker.Stop()
-	request := &api.RenewRequest{Epoch: l.Epoch()}
+	request := &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce}
 	var roll uint64
 	var rolledAt time.Time
 	var soon <-chan time.Time
@@ -165,28 +221,4 @@ func (l *Lease) Leave(ctx context.Context) error {
 	l.Abandon()
 	_, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
 	return err
-}
-
-// Change makes a call that must take effect at most once. It fills in *id, which
-// attempt must send, and repeats attempt against p's leader until it is answered.
-// If it fails with ErrFenced or ErrUnavailable, the call may have taken effect
-// only if id.Retry is set.
-func (l *Lease) Change(ctx context.Context, p paddock.Partition, id *api.CallID, attempt func(context.Context, *wire.Client) error) error {
-	*id = api.CallID{Epoch: l.Epoch()}
-	slot, sequence, err := l.slots.take(ctx, p)
-	if err != nil {
-		return err
-	}
-	defer l.slots.release(p, slot)
-	id.Slot, id.Sequence = slot, sequence
-	return l.Notice(l.router.Do(ctx, p, func(ctx context.Context, leader *wire.Client) error {
-		if l.ctx.Err() != nil {
-			return context.Cause(l.ctx)
-		}
-		err := attempt(ctx, leader)
-		if errors.Is(err, paddock.ErrUnavailable) {
-			id.Retry = true
-		}
-		return err
-	}))
 }

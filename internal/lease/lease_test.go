@@ -32,6 +32,7 @@ type farm struct {
 	*testing.T
 	store.DB
 	net    *simnet.Net
+	server *wire.Server
 	keeper *lease.Keeper
 	depose func()
 	// storeDown fails every transaction. arenasStuck holds up fences between revoking and recording.
@@ -54,6 +55,7 @@ func onFarm(t *testing.T, test func(*farm)) {
 		f := &farm{T: t, net: simnet.New(), depose: func() {}}
 		node := f.net.Node("meta1", paddock.RoleServer)
 		server := wire.NewServer(node)
+		f.server = server
 		f.DB = storetest.Start(t, partitions, func(c *store.Config) { c.Server = server })
 		f.keeper = lease.NewKeeper(lease.Config{DB: f, Server: server, Length: length, Log: slog.New(slog.DiscardHandler),
 			FenceArenas: func(ctx context.Context, _ paddock.Epoch) {
@@ -265,6 +267,67 @@ func TestChangesThatWaitForOnePartitionLeaveSlotsForTheOthers(t *testing.T) {
 		err := l.Change(ctx, 2, new(api.CallID), func(context.Context, *wire.Client) error { return nil })
 		if err != nil || time.Since(began) > time.Second {
 			f.Errorf("a change in a healthy partition gave %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func (f *farm) join(router *route.Router, request api.JoinRequest) (*api.JoinReply, error) {
+	request.Name, request.Version = "node", api.JoinVersion
+	return route.Call(f.Context(), router, paddock.Control, api.Join, &request)
+}
+
+func TestAMountStartsOnlyOnceItsPredecessorIsFencedThoughTheLeaderChanges(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		old := f.mount("node")
+		f.arenasStuck.Store(true)
+		go func() {
+			time.Sleep(time.Second)
+			f.elect()
+			time.Sleep(2 * length)
+			f.arenasStuck.Store(false)
+		}()
+		fresh := f.mount("node")
+		f.expect(old, schema.Fenced)
+		f.expect(fresh, schema.Live)
+	})
+}
+
+func TestAJoinThatArrivesLateFencesNobody(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		first, second := f.mount("node"), f.mount("node")
+		for _, displaces := range []paddock.Epoch{0, first.Epoch()} {
+			f.join(f.router("node", paddock.RoleMount), api.JoinRequest{Nonce: 1, Displaces: displaces})
+		}
+		time.Sleep(time.Second)
+		f.expect(second, schema.Live)
+	})
+}
+
+func TestAMountThatWasReplacedCannotRejoin(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		old, successor := f.mount("node"), f.mount("node")
+		_, err := lease.Take(f.Context(), f.router("node", paddock.RoleMount), lease.Request{Name: "node", Follows: old})
+		if !errors.Is(err, syscall.EBUSY) {
+			f.Errorf("it got %v", err)
+		}
+		f.expect(successor, schema.Live)
+	})
+}
+
+func TestARepeatedRejoinDoesNotStepOverAFence(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		router := f.router("node", paddock.RoleMount)
+		var epochs []paddock.Epoch
+		for _, follows := range []paddock.Epoch{0, 1, 1} {
+			reply, err := f.join(router, api.JoinRequest{Nonce: 1, Follows: follows})
+			if err != nil {
+				f.Fatal(err)
+			}
+			epochs = append(epochs, reply.Epoch)
+			time.Sleep(2 * length)
+		}
+		if !slices.Equal(epochs, []paddock.Epoch{1, 2, 2}) {
+			f.Errorf("it was given %v", epochs)
 		}
 	})
 }

@@ -28,6 +28,7 @@ type term struct {
 
 	mu      sync.Mutex
 	tenants map[paddock.Epoch]*tenant
+	held    map[heldKey]*heldMount
 	newest  paddock.Epoch // every unfenced epoch up to this one is in tenants
 	roll    uint64        // see census
 	ticked  chan struct{} // closed, and replaced, at each tick
@@ -38,6 +39,7 @@ type term struct {
 // A tenant is an epoch whose fence is not yet recorded.
 type tenant struct {
 	name, holder string
+	nonce        uint64
 	silentTicks  int
 	noted        uint8  // the SilentQuarters that are in its record, or on their way there
 	roll         uint64 // of the report that listed open
@@ -49,7 +51,7 @@ type tenant struct {
 
 func newTerm(ctx context.Context, cfg Config) *term {
 	return &term{Config: cfg, ctx: ctx, joining: make(chan struct{}, 1),
-		tenants: map[paddock.Epoch]*tenant{}, ticked: make(chan struct{})}
+		tenants: map[paddock.Epoch]*tenant{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
 }
 
 // open takes a range of roll numbers above any earlier leader's, and resumes unfinished fences.
@@ -94,7 +96,7 @@ func (t *term) catchUp(ctx context.Context) error {
 		if e <= t.newest || record.State == schema.Fenced {
 			continue
 		}
-		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, fenced: make(chan struct{}),
+		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, fenced: make(chan struct{}),
 			silentTicks: int(min(record.SilentQuarters, mostQuarters)) * ticksPerQuarter, noted: record.SilentQuarters}
 		if record.State == schema.Fencing {
 			t.end(e, record.Reason)
@@ -132,6 +134,7 @@ func (t *term) tick() {
 			t.end(e, reasonExpired)
 		}
 	}
+	t.forgetSilentHeld()
 	close(t.ticked)
 	t.ticked = make(chan struct{})
 }
@@ -160,6 +163,10 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	if err != nil {
 		return nil, err
 	}
+	if request.Nonce != 0 && request.Nonce != tenant.nonce {
+		// The store has been put back to a copy from before the caller joined.
+		return nil, fmt.Errorf("epoch %d has been given to another: %w", request.Epoch, paddock.ErrFenced)
+	}
 	if err := checkHolder(ctx, request.Epoch, tenant.holder); err != nil {
 		return nil, err
 	}
@@ -169,7 +176,9 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	if tenant.roll <= request.Roll && request.Roll <= t.roll {
 		tenant.roll, tenant.open = request.Roll, request.Open
 	}
-	return &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough}, nil
+	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending}
+	tenant.sealThrough = 0
+	return reply, nil
 }
 
 // await waits for done, as long as both the caller and the term last.

@@ -15,6 +15,8 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
+var errLate = fmt.Errorf("the change was held up on its way: %w: %w", paddock.ErrBusy, api.ErrLate)
+
 // A rule answers one request inside a transaction. *Reply is a wire.Message.
 type rule[Reply any] func(*namespace.Call) (*Reply, error)
 
@@ -28,18 +30,26 @@ type rule[Reply any] func(*namespace.Call) (*Reply, error)
 // second transaction, which either shuts the straggler out or finds its receipt.
 //
 // A rule with too much to do takes several transactions, and keeps its place in the receipt.
+//
+// A call that its mount has given up must not take effect later. So an attempt that was held up
+// on its way is refused, and a withdrawal stores a receipt at once, even between two steps.
 func change[Reply any](ctx context.Context, f *files, home paddock.Partition, request *api.Change, run rule[Reply]) (*Reply, error) {
+	late := request.ID.IsLate(time.Now())
 	if err := f.admit(ctx, home, request.ID); err != nil {
 		return nil, err
 	}
-	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run}
+	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run, late: late}
+	a.squashed = wire.PeerOf(ctx).SquashRoot
+	if a.id.Withdraw {
+		a.refusal, a.late = api.ErrWithdrawn, false
+	}
 	lasting := wire.Lasting(ctx)
 	for {
 		err := f.store.Update(store.WithOrigin(ctx, uint64(a.id.Epoch)), home, a.transact)
 		refusal, refused := errors.AsType[syscall.Errno](a.verdict)
 		switch {
 		case a.verdict == namespace.ErrUnfinished && ctx != lasting && (err == nil || ctx.Err() != nil):
-			ctx = lasting // a step may have been taken, so the rest follow even if the caller gives up
+			ctx = lasting // a step may have been taken, so the rest follow unless the call is withdrawn
 		case refused && a.id.Retry && errors.Is(err, a.verdict):
 			a.refusal = refusal
 		case err != nil:
@@ -48,6 +58,10 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 			return a.answer()
 		}
 	}
+}
+
+func readClock(context.Context, *wire.Empty) (*api.ClockReply, error) {
+	return &api.ClockReply{Time: time.Now().UnixNano()}, nil
 }
 
 func (f *files) admit(ctx context.Context, home paddock.Partition, id api.CallID) error {
@@ -66,6 +80,9 @@ type attempt[Reply any] struct {
 	id     api.CallID
 	caller api.Caller
 	run    rule[Reply]
+	late   bool
+	// squashed says that the credential may not act as root.
+	squashed bool
 	// refusal, once set, is stored in place of running the rule.
 	refusal syscall.Errno
 
@@ -81,7 +98,7 @@ func (a *attempt[Reply]) transact(tx store.Tx) error {
 	if standing.Fenced {
 		return paddock.ErrFenced
 	}
-	call := &namespace.Call{Tx: tx, Caller: a.caller, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
+	call := &namespace.Call{Tx: tx, Caller: a.caller, Squashed: a.squashed, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
 	key := schema.ReceiptKey(a.home, a.id.Epoch, a.id.Slot)
 	switch a.receipt = schema.Get[schema.Receipt](tx, key); {
 	case a.receipt == nil || a.receipt.Sequence < a.id.Sequence:
@@ -89,6 +106,9 @@ func (a *attempt[Reply]) transact(tx store.Tx) error {
 		call.Cursor = a.receipt.Cursor
 	default:
 		return nil
+	}
+	if a.late {
+		return errLate
 	}
 	a.receipt = &schema.Receipt{Sequence: a.id.Sequence}
 	if err := a.step(call); err != nil {

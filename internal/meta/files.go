@@ -56,6 +56,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Extents.Handle(server, f.extents)
 	api.List.Handle(server, f.list)
 
+	api.Clock.Handle(server, readClock)
 	api.Make.Handle(server, f.make)
 	api.Link.Handle(server, f.link)
 	api.Remove.Handle(server, f.remove)

@@ -266,6 +266,23 @@ func TestACredentialNarrowsWhatItsMountMayDo(t *testing.T) {
 	})
 }
 
+func TestASquashedMountChangesNoBytesThatOnlyRootMayWrite(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m, squashed := s.mount(wire.Peer{}), s.mount(wire.Peer{SquashRoot: true})
+		for i, c := range []struct {
+			uid, gid, mode uint32
+			want           error
+		}{{0, 0, 0o775, syscall.EACCES}, {0, 7, 0o755, syscall.EACCES}, {0, 7, 0o775, nil}, {0, 0, 0o666, nil}, {7, 0, 0o444, nil}} {
+			file := m.made(creation(m.next(), fmt.Sprint(i)))
+			s.expect("chown", send(m, api.SetAttr, api.SetAttrRequest{Change: m.next(), Inode: file,
+				Set: api.SetUID | api.SetGID | api.SetMode, UID: c.uid, GID: c.gid, Mode: c.mode}), nil)
+			s.expect("publish", send(squashed, api.Publish, appending(squashed.next(), file, 1, 1)), c.want)
+			s.expect("punch", send(squashed, api.Allocate, api.AllocateRequest{Change: squashed.next(), Inode: file, Mode: 3, Length: 1}), c.want)
+			s.expect("truncate", send(squashed, api.SetAttr, api.SetAttrRequest{Change: squashed.next(), Inode: file, Set: api.SetSize | api.ThroughOpenFile}), c.want)
+		}
+	})
+}
+
 func TestNumbersOutOfRangeAreRefused(t *testing.T) {
 	withFileServer(t, func(s *fileServer) {
 		m, nowhere := s.mount(wire.Peer{}), paddock.MakeInode(testPartitions, 1)

@@ -38,11 +38,15 @@ type Config struct {
 	// These are the same on every server.
 	Founders                     []store.Member
 	Partitions, Replicas, Copies int
-	Lease                        time.Duration
+	// TooFewHosts lets copies share a host. See arena.Config.
+	TooFewHosts bool
+	// DomainOf is as in store.Config.
+	DomainOf func(name, addr string) string
+	Lease    time.Duration
 	// RootUID and RootGID own the top directory when the filesystem is new.
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
-	BlockServers []string
+	BlockServers, SpreadBlockServers []string
 	// Peers are as in store.Config.
 	Peers []string
 	// HasJoined and Joined keep an empty directory from founding a second filesystem. See store.Config.
@@ -79,8 +83,9 @@ func Run(ctx context.Context, cfg Config) error {
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
-		BlockServers: cfg.BlockServers, Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
-		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged,
+		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers,
+		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
+		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged, DomainOf: cfg.DomainOf,
 	})
 	if err != nil {
 		return err
@@ -113,7 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) {
 	holders := lease.NewHolders(s)
 	var keeper *lease.Keeper
-	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, Grace: cfg.Grace,
+	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace,
 		Pieces: check.NewRescuer(s, pool), AskToSeal: func(e paddock.Epoch, through paddock.Token) { keeper.AskToSeal(e, through) },
 		Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
 	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Length: cfg.Lease, FenceArenas: arenas.Fence, Log: cfg.Log, Metrics: cfg.Metrics})

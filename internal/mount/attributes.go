@@ -24,9 +24,15 @@ const (
 	freeInodes = 1 << 40
 	// slowStat is how long a stat waits for its size before the mount looks at what its caller is doing.
 	slowStat = 20 * time.Millisecond
+	// unseenPatience is how long a stat waits for a publication if its caller may not be the writer.
+	unseenPatience = time.Second
 )
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if in.NodeId == lobbyNode {
+		out.Attr = lobbyAttr()
+		return fuse.OK
+	}
 	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
 		return fs.statVisited(v, &out.Attr)
 	}
@@ -35,10 +41,13 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
 	if f := fs.files.get(in.Fh()); f != nil {
-		answer.Attr, err = f.Attr(r.ctx)
-		fs.tell(&answer.Attr)
+		answer.Attr, err = fs.statOpen(&r, f)
+		if err == nil {
+			err = f.MayRead(r.ctx, r.caller) // the read may find its pages, and ask us nothing more
+		}
 	} else {
 		answer, err = fs.stat(&r)
+		answer.Attr, err = fs.specials.outlast(r.inode, answer.Attr, err)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.mayBeShort(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
@@ -54,8 +63,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 // stat returns attributes once the kernel can be trusted with their size.
 //
 // The kernel also asks in order to check a permission, and for some calls it then holds a lock that the
-// wait may need (see visitors). Those calls show no size, so they get the one that is held back.
+// wait may need (see route). Those calls show no size, so they get the one that is held back.
 func (fs *filesystem) stat(r *request) (client.Answer, error) {
+	fs.publishForWriter(r)
 	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return answer, err
@@ -82,6 +92,40 @@ func (fs *filesystem) stat(r *request) (client.Answer, error) {
 	}
 }
 
+// publishForWriter publishes a file if the thread that asks about it made its latest write.
+// A publication gives the file new times. Git notes those that it sees between its last write and its close.
+//
+// Callers that the mount cannot see all look alike, and a bystander must not have to wait for the block servers.
+func (fs *filesystem) publishForWriter(r *request) {
+	if !fs.client.Writes(r.inode) || fs.sizes.of(r.inode).writer != r.thread() {
+		return
+	}
+	if r.thread() != 0 {
+		fs.client.Publish(r.ctx, r.inode)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, unseenPatience)
+	defer cancel()
+	fs.client.Publish(ctx, r.inode)
+}
+
+// statOpen is stat for a read of pages or a seek to the end. A seek holds the file's
+// lock, and a write may follow it, so an error is better than a size that is held back.
+func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
+	if f.direct {
+		attr, err = fs.client.GetAttr(r.ctx, r.inode)
+	} else {
+		attr, err = f.Attr(r.ctx)
+	}
+	if err != nil {
+		return attr, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, lockedPatience)
+	defer cancel()
+	return attr, fs.readySize(ctx, attr)
+}
+
+// readySize returns once the kernel holds neither a size nor pages that are older than the attributes.
 func (fs *filesystem) readySize(ctx context.Context, attr api.Attr) error {
 	if err := fs.awaitSize(ctx, attr); err != nil {
 		return err
@@ -100,6 +144,8 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
+	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode
+		return r.end(err)
 	}
 	var attr api.Attr
 	var err error
@@ -110,6 +156,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil && request.Set&api.SetSize != 0 {
 		fs.extended(r.inode, in.Size, false)
+	}
+	if err == nil {
+		fs.specials.update(&attr)
 	}
 	fs.tell(&attr)
 	fillAttr(&out.Attr, &attr)

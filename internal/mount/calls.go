@@ -68,35 +68,37 @@ func (fs *filesystem) returned(writer proc.Thread, count uint64, short bool, sil
 
 // heldUpByRead reports whether the writer has sent its last part, and cannot return.
 // A direct write ends by dropping the cached pages that it covers, and for that it
-// sleeps until no READ has one locked. Waiting for us is a lighter kind of sleep.
+// sleeps until no READ has one locked. With a signal pending, waiting for us is as deep a sleep.
 func heldUpByRead(writer proc.Thread, short bool, silence time.Duration) bool {
-	return (short || silence > uncountedSilence) && writer.Uninterruptible()
+	return (short || silence > uncountedSilence) && writer.Uninterruptible() && !writer.AwaitsAnswer()
 }
 
 // A syncedCall finds the last part of a direct write that must be published before it returns, which
-// is too soon for the count to tell. Only pwritev2(2), aio and io_uring can ask for that, with RWF_DSYNC.
+// is too soon for the count to tell. That is an append with O_DSYNC, or any write with RWF_DSYNC.
 type syncedCall struct {
 	mu     sync.Mutex
 	thread proc.Thread
 	serial uint64
-	left   uint64 // of its bytes
+	write  proc.VectoredWrite
+	done   uint64 // of its bytes; 0 between calls
 }
 
-// endsWith goes by the call's buffers, and if it cannot see them, by the part's length.
+// endsWith is false only if another part is seen to follow. In doubt, a call is published in parts, and not left unsynced.
 func (s *syncedCall) endsWith(part *client.Part, writer proc.Thread) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	length := uint64(len(part.Data))
 	if part.Call == nil {
-		s.left = 0
+		s.done = 0
 		return true
 	}
-	if s.left == 0 || s.thread != writer || s.serial != part.Call.Serial {
-		s.thread, s.serial, s.left = writer, part.Call.Serial, writer.VectoredBytes()
+	if s.done == 0 || s.thread != writer || s.serial != part.Call.Serial {
+		s.thread, s.serial, s.write, s.done = writer, part.Call.Serial, writer.VectoredWrite(), 0
 	}
-	if s.left == 0 {
-		return length < maxPartBytes
+	length := uint64(len(part.Data))
+	s.done += length
+	if s.write.GoesOn(s.done, part.Offset+length) {
+		return false
 	}
-	s.left -= min(length, s.left)
-	return s.left == 0
+	s.done = 0
+	return true
 }

@@ -27,6 +27,7 @@ func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
 		"a tiny last part":     {0, [][]byte{memory[:fullPart+1]}},
 		"appended":             {os.O_APPEND, [][]byte{memory[:2_500_000]}},
 		"synced":               {os.O_SYNC, [][]byte{memory[1:1_500_000]}},
+		"appended and synced":  {os.O_APPEND | os.O_SYNC, [][]byte{memory[7 : 7+2*fullPart]}},
 		"a header and a body":  {0, [][]byte{memory[:100], memory[5000:3_000_000]}},
 		"a thousand fragments": {0, slices.Collect(slices.Chunk(memory[:3000], 3))},
 	} {

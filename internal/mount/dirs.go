@@ -4,8 +4,10 @@ import (
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fusedev"
 )
 
 // An openDir takes one request at a time.
@@ -38,7 +40,16 @@ func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	return r.end(err)
 }
 
-// FsyncDir has nothing to do, as a change to a directory is durable when it returns.
-func (fs *filesystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+// FsyncDir has nothing to do for a directory, as a change to one is durable when it returns.
+func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if in.Fh != fusedev.WholeFilesystem {
+		return fuse.OK
+	}
+	r := fs.begin(cancel, &in.InHeader)
+	if r.thread().MayBeIn(unix.SYS_SYNCFS) {
+		return r.endChange(fs.client.Sync(r.ctx))
+	}
+	return r.endChange(fs.client.FlushAll(r.ctx)) // sync(2) returns no error, so it must not use up the report of a loss
+}
 
 func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) { fs.dirs.remove(in.Fh) }

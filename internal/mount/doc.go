@@ -4,33 +4,38 @@
 // Each request is one method of filesystem, in names.go, dirs.go, files.go, attributes.go, locks.go or
 // xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
 // mount.go serves them, and mountpoint.go clears what an earlier mount has left.
+// rejoin.go carries "paddock rejoin" to the mount's process, and takers.go remembers who holds locks for the next mount.
 //
 // The other files work around the kernel, which takes itself for the only one that changes
 // the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.
-// Pages are there for speed, and the rest so that programs get right answers.
 //
 // # A request does not say who wants it, or what for
 //
 // Package proc reads that in /proc, for these and for several below.
 //
 //	calls.go     where a write(2) ends, so that it is published whole
+//	appends.go   whether it is an append
 //	signals.go   whether an interrupt is meant to stop the caller
 //
 // # The kernel decides things from the names that it holds
 //
 //	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
 //	trails.go    each thread's last look-ups, for twins
+//	specials.go  the last attributes of FIFOs, sockets and devices, which may be freed while in use
 //	twins.go     a second node for a file, so that only one of two racing renames succeeds
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     a spare name in a file's count, so that link(2) is not refused unasked
 //
 // # The kernel keeps pages and sizes that another mount has made stale
 //
-//	pages.go     whether an open may keep the file's pages
+//	pages.go     only maps and splices use pages, and stale ones are dropped before anything is answered
+//	targets.go   a read into a memory map is not lost when that map's pages are dropped
 //	growth.go    a greater size is held back until no page is padded short of it
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours
 //	ends.go      a read of pages waits until the kernel knows where the file ends
+//	refusals.go  the error of a refused page is kept from programs that open the file later
 //	visitors.go  our own threads open a file to drop its pages, or stat it to see its size
+//	routes.go    how they get to it without a lock that a program may hold
 //
 // # Rules for a new request
 //

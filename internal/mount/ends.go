@@ -12,8 +12,9 @@ import (
 // readPages reads for the page cache. A reader there stops at the size that the kernel holds,
 // so where these pages would bring it to a false end, the kernel is given the true one first.
 func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
+	fs.noteStorable(handle.Inode())
 	for tries := 0; ; tries++ { // the file may change again while its size is being lowered
-		n, err := handle.ReadAt(ctx, into, offset)
+		n, err := handle.ReadPages(ctx, into, offset)
 		if err != nil {
 			return 0, err
 		}
@@ -42,14 +43,11 @@ func (fs *filesystem) lowerSize(handle *client.Handle) {
 	}
 }
 
-// raiseSize must come before pages up to end are read, if this mount may have appended to the file.
+// raiseSize must come before pages up to end are read, or their reader could meet an end within a write.
 //
-// An append lands after whatever other nodes have published. Until then its end is a guess, the kernel's
-// or ours, which may lie within one of their writes. Reading that far has published it, so now we know.
+// Another node may have overwritten and extended the file in one call. And an append lands after whatever other nodes
+// have published. Until then its end is a guess, the kernel's or ours. Reading that far has published it, so now we know.
 func (fs *filesystem) raiseSize(handle *client.Handle, end uint64) {
-	if handle.Pristine() {
-		return
-	}
 	attr := handle.LastAttr()
 	attr.Size = fs.growth.admissible(attr.Inode, attr.Size)
 	told := fs.sizes.of(attr.Inode)
@@ -69,7 +67,7 @@ func (fs *filesystem) insist(handle *client.Handle, writer proc.Thread, willDo f
 	taken := make(chan bool, maxPeeks)
 	for try := range maxPeeks {
 		go func() {
-			held, err := fs.peek(func() (api.Attr, error) { return handle.LastAttr(), nil })
+			held, err := fs.peek(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil })
 			taken <- err != nil || willDo(held.Size)
 		}()
 		select {

@@ -32,6 +32,7 @@ func TestAFenceFailsWritersForGoodAndTheMountCarriesOn(t *testing.T) {
 	if err = errors.Join(err, writer.Sync()); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("writing and syncing after the fence gave %v", err)
 	}
+	c.Rejoin(1)
 	clustertest.Eventually(t, "the mount has a new epoch", func() bool { return c.Status().Live("mount1") > epoch })
 	put(t, here, "g", []byte("new epoch"))
 	_, err = writer.WriteString("again")
@@ -61,6 +62,7 @@ func TestAFenceCostsAReaderOnlyTheFilesThatHadNoNameBeforeItsMountWasBack(t *tes
 	c.Must("fence", "mount1")
 	clustertest.Eventually(t, "the file is freed", func() bool { _, err := watched.Stat(); return err != nil })
 	c.Resume("mount1")
+	c.Rejoin(1)
 	clustertest.Eventually(t, "the mount has a new epoch", func() bool { return c.Status().Live("mount1") > epoch })
 	must(t, os.Remove(c.Mount(2, "unlinked later")))
 	awaitFreeing(t, c, 2)

@@ -3,14 +3,11 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -20,18 +17,16 @@ import (
 type openFile struct {
 	*client.Handle
 	direct bool
-	padded bool // it reads through the page cache; see growth
-	// lockedAt is the file's version when a lock was last taken through the handle.
-	lockedAt atomic.Uint64
-	// version is the file's when it was opened.
-	version uint64
-	synced  syncedCall
+	reads  bool // so it can be mapped, or spliced from; see growth
+	synced syncedCall
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if fs.visitors.of(&in.InHeader) != nil {
-		out.OpenFlags = fuse.FOPEN_NOFLUSH // and no handle
-		return fuse.OK
+		if in.Flags&flushingVisit == 0 {
+			out.OpenFlags = fuse.FOPEN_NOFLUSH
+		}
+		return fuse.OK // and no handle
 	}
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
@@ -40,14 +35,15 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	fs.retries.renew(r.thread())
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
-		if err = fs.awaitSize(r.ctx, handle.LastAttr()); err == nil {
-			fs.opened(handle, in.Flags, out)
+		err = fs.readySize(r.ctx, handle.LastAttr())
+		if err == nil {
+			err = fs.clearRefusal(r.ctx, handle)
+		}
+		if err == nil {
+			fs.opened(&r, handle, in.Flags, out)
 		} else {
 			handle.Release()
 		}
-	}
-	if in.Flags&syscall.O_TRUNC != 0 {
-		return r.endChange(err)
 	}
 	return r.end(err)
 }
@@ -83,56 +79,51 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 		fs.tell(&attr)
 	}
 	fs.fillEntry(&out.EntryOut, &attr, at)
-	fs.opened(handle, flags, &out.OpenOut)
+	fs.opened(r, handle, flags, &out.OpenOut)
 	return nil
 }
 
 // opened chooses how the kernel treats a file.
 //
-// Most readers use the page cache. Writers bypass it, which saves a copy, and keeps
-// the kernel from cutting writes at pages and from caching an append at the wrong offset.
-// There are two exceptions. Only a cached O_SYNC write is followed by an FSYNC,
-// which marks its end exactly. And before Linux 6.6 only cached files can be mapped shared.
-func (fs *filesystem) opened(handle *client.Handle, flags uint32, out *fuse.OpenOut) {
-	attr := handle.LastAttr()
-	f := &openFile{Handle: handle, version: attr.Version}
-	switch mode := flags & syscall.O_ACCMODE; {
-	case mode == syscall.O_RDONLY:
-		// A reader's close has nothing to do, unless it is to drop its process's locks.
-		if !handle.MayBeLocked() {
-			out.OpenFlags = fuse.FOPEN_NOFLUSH
-		}
-		if fs.mapsDirectFiles && (!fs.client.Caches() || !handle.Pristine() || fs.mayBeGrowing(&attr)) {
-			out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
-		}
-	case flags&syscall.O_DSYNC == 0 && (mode == syscall.O_WRONLY || fs.mapsDirectFiles):
+// Reads and writes bypass the page cache, which the kernel takes for the truth however the file has changed
+// elsewhere. The exceptions are most O_SYNC writers and some readers that /proc does not show.
+// And before Linux 6.6 only cached files can be mapped shared.
+func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) {
+	mode := flags & syscall.O_ACCMODE
+	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY}
+	cached := f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, flags) || mode == syscall.O_RDONLY && fs.readsThroughPages(r, handle)
+	if cached {
+		handle.WritesThroughPages()
+	} else {
 		out.OpenFlags, f.direct = fuse.FOPEN_DIRECT_IO, true
 	}
-	if f.padded = !f.direct && flags&syscall.O_ACCMODE != syscall.O_WRONLY; f.padded {
+	// A reader's close has nothing to do, unless it is to drop its process's locks.
+	if mode == syscall.O_RDONLY && !handle.MayBeLocked() {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	if f.reads {
 		fs.growth.opened(handle)
 	}
-	fs.sizes.opened(attr.Inode)
-	if fs.pages.keep(f) && (!endsWithinPage(attr.Size) || fs.mayPad(attr.Inode, attr.Size)) {
-		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
-	}
+	fs.sizes.opened(handle.Inode())
 	out.Fh = fs.files.add(f)
-}
-
-// mayBeGrowing picks the files whose readers bypass the page cache, which is slow to follow them (see growth).
-// The more often a file has changed, the longer it must lie still to be taken as finished.
-func (fs *filesystem) mayBeGrowing(attr *api.Attr) bool {
-	const longestSeconds = 60
-	return !client.IsPutInPlace(attr) && fs.client.Age(attr.Mtime) < time.Duration(min(attr.Version+1, longestSeconds))*time.Second
 }
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
 	var n int
 	var err error
-	if f := fs.files.get(in.Fh); in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
-		n, err = f.ReadAt(r.ctx, buffer[:in.Size], in.Offset)
+	f := fs.files.get(in.Fh)
+	direct := in.ReadFlags&fuse.READ_LOCKOWNER != 0 // only a direct read names an owner
+	if direct {
+		n, err = fs.readDirect(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	} else {
 		n, err = fs.readPages(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
+	}
+	if err == nil {
+		err = f.MayRead(r.ctx, r.caller)
+	}
+	if err == nil && direct {
+		err = fs.fillMaps(&r, in.Offset, buffer[:n])
 	}
 	if err != nil {
 		return nil, r.end(err) // given any result, go-fuse may report that result's status in place of ours
@@ -142,22 +133,38 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 
 func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
+	r.ctx.savesWrites = true
 	f := fs.files.get(in.Fh)
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
 	if !part.Mapped {
-		part.Append = in.Flags&syscall.O_APPEND != 0
+		var err error
+		if part.Append, err = fs.appends(&r, in.Flags); err != nil {
+			return 0, r.endChange(err)
+		}
+		part.Cached = !f.direct && in.Flags&syscall.O_DIRECT == 0
+		part.Synced = in.Flags&syscall.O_DSYNC != 0
 		part.Call = fs.callOf(proc.Thread(in.Pid), len(data), f.direct)
+	}
+	if part.Cached {
+		fs.noteStorable(r.inode)
 	}
 	if part.Call != nil && (len(data) == maxPartBytes || !f.direct) {
 		// A forced unmount makes the call return, though more of it was to come.
 		part.Call.CutShort = fs.device.Severed
 	}
-	// pwritev2(2) can ask this of a direct file, and no FSYNC will follow.
-	sync := f.direct && in.Flags&syscall.O_DSYNC != 0 && f.synced.endsWith(&part, proc.Thread(in.Pid))
+	// No FSYNC follows a direct write.
+	sync := f.direct && part.Synced && f.synced.endsWith(&part, proc.Thread(in.Pid))
 	if sync {
 		part.Call = nil
 	}
+	// After a forced unmount the caller has moved on, so what /proc has just shown may be of its next call.
+	if !part.Mapped && fs.device.Severed() {
+		return 0, r.endChange(syscall.ENOTCONN)
+	}
 	err := f.WritePart(r.ctx, part)
+	if err != nil && part.Mapped {
+		fs.refused.Store(r.inode, true)
+	}
 	if err == nil && !part.Mapped {
 		fs.extended(r.inode, in.Offset+uint64(len(data)), f.direct)
 		fs.sizes.written(r.inode, in.Offset+uint64(len(data)), r.thread())
@@ -170,7 +177,11 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
 func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if in.Fh == 0 {
+		return fuse.OK // a visitor's
+	}
 	r := fs.begin(cancel, &in.InHeader)
+	r.ctx.savesWrites = true
 	if in.Pid != 0 {
 		fs.client.Between(r.inode, in.Pid)
 	}
@@ -181,7 +192,15 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	return r.endChange(fs.files.get(in.Fh).Sync(r.ctx))
+	f := fs.files.get(in.Fh)
+	err := f.Sync(r.ctx)
+	if err == nil {
+		err = fs.dropMissedPages(&r)
+	}
+	if err == nil {
+		f.PagesSettled()
+	}
+	return r.endChange(err)
 }
 
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
@@ -199,7 +218,10 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	var err error
+	err := fs.takeStores(&r)
+	if err != nil {
+		return r.end(err)
+	}
 	if f := fs.files.get(in.Fh); in.Whence == unix.SEEK_DATA {
 		out.Offset, err = f.NextData(r.ctx, in.Offset)
 	} else {
@@ -213,9 +235,11 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if f == nil {
 		return // a visitor's
 	}
-	fs.pages.closed(f)
+	if f.LeavesStalePages() {
+		fs.reopen(f.Handle)
+	}
 	fs.sizes.closed(f.Inode())
-	if f.padded {
+	if f.reads {
 		fs.growth.closed(f.Inode())
 	}
 	f.Release()

@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -20,24 +22,29 @@ type filesystem struct {
 	device  *fusedev.Device
 	log     *slog.Logger
 	threads *proc.Threads
+	takers  *takers
 	files   table[*openFile]
 	dirs    table[*openDir]
 
 	// What the kernel believes of names.
-	nodes   *nodes
-	retries retries
-	trails  trails
-	linked  linked
+	nodes    *nodes
+	retries  retries
+	trails   trails
+	linked   linked
+	specials specials
 
 	// What it believes of pages and sizes.
-	pages    *pages
 	growth   growth
 	sizes    *sizes
 	visitors visitors
+	refused  sync.Map // by inode; see clearRefusal
 
 	mountpoint string // absolute, and through no symbolic link
+	number     uint64 // of its device
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
+	// stopping says that nothing more may be lent to the kernel, since nobody would recall it.
+	stopping atomic.Bool
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
@@ -50,16 +57,18 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		trails:        newTrails(),
 		retries:       newRetries(),
 		linked:        newLinked(),
-		pages:         newPages(),
 		sizes:         newSizes(),
 	}
 }
 
-// attach must be called before the first request is served.
-func (fs *filesystem) attach(device *fusedev.Device, config Config) {
-	fs.mountpoint = resolve(config.Mountpoint)
+// attach must be called before the first request is served. Number is the device that stat(2) shows.
+func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Config) {
+	fs.mountpoint, fs.number = resolve(config.Mountpoint), number
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	fs.takers = newTakers(fs.mountpoint, number, fs.log)
+	fs.client.SetTakers(fs.takers)
+	fs.client.OnRejoin(func(ctx context.Context) error { return device.Drain(ctx, isDir) })
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })
 }
 

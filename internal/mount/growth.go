@@ -5,7 +5,10 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -17,18 +20,19 @@ import (
 //
 // A cached last page is padded with zeros. A read takes that page in hand and then looks at
 // the file's size, under no lock and perhaps without a word to us. If the size has risen in between,
-// the padding is returned. So while a file is open through the page cache, a size beyond the padding
+// the padding is returned. A memory map shows it too, and writes it back over what was appended.
+// So while a file is open for reading, a size beyond the padding
 // is admitted in three steps: the pages are dropped, reads get cache.Slack to finish with
 // those that they hold, and only then is the kernel told.
 //
-// An overwrite whose mtime was set back goes the same way, since the kernel would keep its old pages.
-//
-// Opens, stats and locks wait for that. Other requests may hold locks that the dropping needs
+// Opens, stats, seeks and locks wait for that. Other requests may hold locks that the dropping needs
 // (see visitors), so they are answered at once, with the size at which the padding starts.
 // That is a size that the file has had, and no less than any that the kernel may have read by.
 type growth struct {
 	mu    sync.Mutex // taken before sizes.mu
 	files map[paddock.Inode]*paddedFile
+	// storable counts the files that are marked so.
+	storable atomic.Int64
 }
 
 const unpadded = math.MaxUint64
@@ -44,15 +48,17 @@ type paddedFile struct {
 	shown api.Attr
 	// admitted is nil unless a size is being admitted, and closes once it has been.
 	admitted chan struct{}
+
+	// storable says that pages were loaded while a map could be stored to. See fillMaps.
+	storable bool
+
+	// These are for pages.go, and need no lock.
+	drops singleflight.Group
+	seen  atomic.Bool // by a round of watch
 }
 
 // limit is the greatest size that the kernel may hold.
 func (f *paddedFile) limit() uint64 { return min(f.cached, f.dropped) }
-
-// hides reports whether the bytes have changed, and left the size and mtime by which the kernel would notice.
-func (f *paddedFile) hides(attr *api.Attr) bool {
-	return attr.Version > f.shown.Version && attr.Size == f.shown.Size && attr.Mtime == f.shown.Mtime
-}
 
 func (f *paddedFile) show(attr *api.Attr) {
 	if attr.Version < f.shown.Version {
@@ -67,7 +73,7 @@ func (f *paddedFile) show(attr *api.Attr) {
 // shrunk brings any padding down to the new end, since the old one may fall within a later write.
 // The kernel also makes padding of its own, by clearing the rest of the last page.
 func (f *paddedFile) shrunk(size uint64) {
-	if f.cached != unpadded || endsWithinPage(size) {
+	if f.cached != unpadded || endsWithinPage(size) && f.handle.Pages().Loaded > 0 {
 		f.cached = min(f.cached, size)
 	}
 	if f.dropped != unpadded {
@@ -92,13 +98,17 @@ func (g *growth) opened(handle *client.Handle) {
 
 func (g *growth) closed(inode paddock.Inode) {
 	g.update(inode, func(f *paddedFile) {
-		if f.readers--; f.readers == 0 {
-			delete(g.files, inode)
+		if f.readers--; f.readers > 0 {
+			return
+		}
+		delete(g.files, inode)
+		if f.storable {
+			g.storable.Add(-1)
 		}
 	})
 }
 
-// update does nothing unless the file is open through the page cache.
+// update does nothing unless the file is open for reading.
 func (g *growth) update(inode paddock.Inode, change func(*paddedFile)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -149,7 +159,7 @@ func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
 // to, it returns a channel that closes when a greater one has been admitted.
 func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
 	fs.growth.update(attr.Inode, func(f *paddedFile) {
-		if attr.Size <= f.limit() && !f.hides(attr) {
+		if attr.Size <= f.limit() {
 			f.show(attr)
 		} else {
 			if f.admitted == nil {
@@ -163,13 +173,13 @@ func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
 	return admitted
 }
 
-// awaitSize returns once the kernel may be told the size. It fails only if ctx ends.
+// awaitSize returns once the kernel may be told the size, and has no older pages. It fails only if ctx ends.
 func (fs *filesystem) awaitSize(ctx context.Context, attr api.Attr) error {
 	for {
 		held := attr
 		admitted := fs.holdBackSize(&held)
 		if admitted == nil {
-			return nil
+			return fs.dropPages(ctx, attr.Inode, stalePages)
 		}
 		select {
 		case <-admitted:

@@ -52,10 +52,9 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	default:
 		err = f.TryLock(r.ctx, lockOf(in))
 	}
-	if version := f.LastAttr().Version; err == nil && f.lockedAt.Swap(version) != version {
-		// The last holder's bytes must not hide behind cached pages, or mapped ones.
-		fs.reopen(f.Handle)
-		_ = fs.awaitSize(context.Background(), f.LastAttr()) // the lock is taken, so the call must not give up
+	if err == nil {
+		// The last holder's bytes must not hide behind the kernel's pages, or its size.
+		_ = fs.readySize(context.Background(), f.LastAttr()) // the lock is taken, so the call must not give up
 	}
 	return r.endChange(err)
 }

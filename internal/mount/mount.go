@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fusedev"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 const (
@@ -21,7 +24,8 @@ const (
 	// maxBackground bounds the kernel's read-ahead and write-back requests.
 	maxBackground = 64
 	// lingerFor is how long Run waits for the kernel to let go of a mount that it has detached.
-	lingerFor = time.Second
+	// A file that is still open would be answered from the kernel's attributes, so those must have lapsed by then.
+	lingerFor = cache.LongestLoan
 )
 
 // A Config says where to mount, and how.
@@ -49,9 +53,21 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	if err != nil {
 		return fmt.Errorf("mounting %s: %w (is fuse3 installed, and may this user open /dev/fuse?)", config.Mountpoint, err)
 	}
-	fs.attach(device, config)
+	number, _, err := proc.Identify(config.Mountpoint)
+	if err != nil {
+		device.Close()
+		return fmt.Errorf("looking at the new mount %s: %w", config.Mountpoint, errors.Join(err, Detach(config.Mountpoint)))
+	}
+	if device.NoSyncs != nil && !slices.Contains(config.Options, "ro") {
+		log.Warn("the kernel will not tell this mount of sync and syncfs, so only fsync and close make sure of a write", "why", device.NoSyncs)
+	}
+	fs.attach(device, number, config)
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go fs.watch(watching)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
+	fs.findLobby()
 	if config.Ready != nil {
 		config.Ready()
 	}
@@ -60,12 +76,28 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return err
 	case <-ctx.Done():
 	}
-	err = Detach(config.Mountpoint)
+	fs.stopping.Store(true)
+	if fs.isInPlace() {
+		fs.takeAllStores()
+	}
+	c.NoteReturnedCalls()
+	// After "umount -l" the place may be another mount's. If that went, writes to it would land on the local disk.
+	if fs.isInPlace() {
+		err = Detach(config.Mountpoint)
+	} else {
+		device.Close()
+	}
 	select {
 	case <-served:
 	case <-time.After(lingerFor):
 	}
 	return err
+}
+
+// isInPlace reports whether the mount point still leads to this mount.
+func (fs *filesystem) isInPlace() bool {
+	there, _, err := proc.Identify(fs.mountpoint)
+	return err == nil && there == fs.number
 }
 
 func options(config Config, log *slog.Logger) *fuse.MountOptions {
@@ -78,9 +110,10 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 		MaxBackground:      maxBackground,
 		EnableLocks:        true,
 		DisableReadDirPlus: true,
+		// CAP_ATOMIC_O_TRUNC is left out: the kernel holds back the pages of memory maps only for a truncation of its own.
 		// The servers clear setuid bits, which spares each write a request for security.capability.
 		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2 |
-			fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		Logger: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		Debug:  log.Enabled(context.Background(), LevelTrace),
 		PanicHandler: func(cause any) fuse.Status {

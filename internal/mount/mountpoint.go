@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -49,7 +50,9 @@ func Detach(mountpoint string) error {
 func mounted(mountpoint string) bool {
 	table, _ := os.ReadFile("/proc/self/mounts") // without /proc there is nothing that we could clear
 	escape := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
-	return bytes.Contains(table, fmt.Appendf(nil, " %s fuse.%s ", escape.Replace(resolve(mountpoint)), subtype))
+	return slices.ContainsFunc([]string{"fuse", "fuseblk"}, func(kind string) bool {
+		return bytes.Contains(table, fmt.Appendf(nil, " %s %s.%s ", escape.Replace(resolve(mountpoint)), kind, subtype))
+	})
 }
 
 // resolve follows symbolic links as far as it can without touching the mount point itself.

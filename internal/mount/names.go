@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
@@ -14,7 +15,7 @@ import (
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if v := fs.visitors.of(in); v != nil {
-		return fs.lookUpVisited(v, out)
+		return fs.lookUpVisited(v, in.NodeId, out)
 	}
 	r, at := fs.begin(cancel, in), place{in.NodeId, name}
 	var answer client.Answer
@@ -43,6 +44,7 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	fs.fillEntry(out, &answer.Attr, at)
 	switch {
 	case twin:
+		fs.specials.forget(out.NodeId, 1)
 		out.NodeId = fs.nodes.twin(answer.Inode)
 	case fs.linked.needsSpare(r.thread(), &answer.Attr):
 		out.Nlink++
@@ -55,10 +57,15 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 // fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
 func (fs *filesystem) fillEntry(out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
+	fs.specials.found(attr)
 	fillAttr(&out.Attr, attr)
 }
 
-func (fs *filesystem) Forget(node, replies uint64) { fs.nodes.forget(node, replies) }
+func (fs *filesystem) Forget(node, replies uint64) {
+	fs.refused.Delete(paddock.Inode(node))
+	fs.specials.forget(node, replies)
+	fs.nodes.forget(node, replies)
+}
 
 func (fs *filesystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.make(cancel, &in.InHeader, api.MakeRequest{Name: name, Mode: syscall.S_IFDIR | in.Mode&0o7777}, out)

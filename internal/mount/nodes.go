@@ -50,6 +50,8 @@ func newNodes() *nodes {
 func isAlias(node uint64) bool { return node&aliasBit != 0 }
 func isTwin(node uint64) bool  { return node&twinBit != 0 }
 
+func isDir(node uint64) bool { return node == uint64(paddock.Root) || isAlias(node) && !isTwin(node) }
+
 func (n *nodes) inode(node uint64) paddock.Inode {
 	if !isAlias(node) {
 		return paddock.Inode(node)

@@ -1,47 +1,144 @@
 package mount
 
 import (
-	"sync"
+	"context"
+	"maps"
+	"slices"
+	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// filesRemembered bounds the files whose pages may stay in the kernel from one open to the next.
-const filesRemembered = 1 << 16
+// Reads and writes bypass the kernel's pages, and every open drops them. But memory maps, sendfile(2) and
+// splice(2) use pages regardless, and go by the kernel's size, with no word to us. So pages that a change has
+// made stale (see client.Pages) are dropped before an open, a stat, a seek, a read or a lock is
+// answered. For programs that do none of those, the files that are open for reading are watched.
 
-// pages knows, for some files, a version that none of the kernel's pages is older
-// than. An open that finds the file still at that version keeps them. Any other drops them.
-//
-// The kernel drops pages only after the reply to an open, so the version is noted
-// at the release. Until then another open could get in first, and read the old ones.
-type pages struct {
-	mu       sync.Mutex
-	versions *simplelru.LRU[paddock.Inode, uint64]
+const (
+	// watchPause is the time between two rounds of the open files.
+	watchPause = 400 * time.Millisecond
+	// watchSpacing is the time between two files of a round, which bounds the load on the servers.
+	watchSpacing = 2 * time.Millisecond
+	// watchers is how many files are seen to at once, and watchPatience how long one may hold up the next round.
+	watchers      = 64
+	watchPatience = 2 * time.Second
+	// lockedPatience is the deadline of a request that holds a file's lock while it waits for a visitor.
+	lockedPatience = 10 * time.Second
+	// lastStoresPatience is how long a mount that is stopping waits for the pages of memory maps.
+	lastStoresPatience = 5 * time.Second
+)
+
+// hasStalePages reports whether the kernel may hold pages that lack a change which this mount has heard of.
+func (fs *filesystem) hasStalePages(inode paddock.Inode) (stale bool) {
+	fs.growth.update(inode, func(f *paddedFile) {
+		pages := f.handle.Pages()
+		stale = pages.Stale > pages.Dropped
+	})
+	return stale
 }
 
-func newPages() *pages {
-	versions, _ := simplelru.NewLRU[paddock.Inode, uint64](filesRemembered, nil) // fails only for a size below 1
-	return &pages{versions: versions}
-}
+func stalePages(p client.Pages) uint64    { return p.Stale }
+func doubtfulPages(p client.Pages) uint64 { return max(p.Stale, p.Doubted) }
+func missedPages(p client.Pages) uint64   { return p.Missed }
+func allPages(p client.Pages) uint64      { return p.Loaded }
 
-// keep reports whether the kernel's pages are good for a file that is being opened.
-func (p *pages) keep(f *openFile) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !f.Pristine() {
-		p.versions.Remove(f.Inode()) // they may come to hold writes that are never published
-		return false
+// dropPages returns once the kernel has written back and dropped the pages of every load
+// up to the one that is picked. Callers share a visitor. It fails only if ctx ends.
+func (fs *filesystem) dropPages(ctx context.Context, inode paddock.Inode, pick func(client.Pages) uint64) error {
+	var f *paddedFile
+	fs.growth.update(inode, func(open *paddedFile) { f = open })
+	if f == nil {
+		return nil // nobody can use them before an open has dropped them
 	}
-	version, known := p.versions.Get(f.Inode())
-	return known && version == f.version
+	for through := pick(f.handle.Pages()); f.handle.Pages().Dropped < through; {
+		dropped := f.drops.DoChan("", func() (any, error) {
+			fs.reopen(f.handle)
+			return nil, nil
+		})
+		select {
+		case <-dropped:
+		case <-ctx.Done():
+			return paddock.ErrUnavailable
+		}
+	}
+	return nil
 }
 
-func (p *pages) closed(f *openFile) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if f.Pristine() {
-		p.versions.Add(f.Inode(), f.version)
+// readDirect leaves no memory map of the file behind what it has read.
+func (fs *filesystem) readDirect(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
+	n, err := handle.ReadAt(ctx, into, offset)
+	if err != nil {
+		return 0, err
 	}
+	return n, fs.dropPages(ctx, handle.Inode(), stalePages)
+}
+
+// dropMissedPages ends a synced write through the pages, which may have been read again without it. The caller holds the file's lock.
+func (fs *filesystem) dropMissedPages(r *request) error {
+	ctx, cancel := context.WithTimeout(context.Background(), lockedPatience)
+	defer cancel()
+	return fs.dropPages(ctx, r.inode, missedPages)
+}
+
+// takeStores has the kernel hand over what has been stored to the file's memory maps. The caller holds the file's lock.
+func (fs *filesystem) takeStores(r *request) error {
+	if !fs.client.Writes(r.inode) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lockedPatience)
+	defer cancel()
+	return fs.dropPages(ctx, r.inode, allPages)
+}
+
+// takeAllStores is takeStores for a mount that is about to detach, which makes the kernel discard its dirty pages.
+func (fs *filesystem) takeAllStores() {
+	ctx, cancel := context.WithTimeout(context.Background(), lastStoresPatience)
+	defer cancel()
+	fs.growth.mu.Lock()
+	inodes := slices.Collect(maps.Keys(fs.growth.files))
+	fs.growth.mu.Unlock()
+	var all errgroup.Group
+	all.SetLimit(watchers)
+	for _, inode := range inodes {
+		if ctx.Err() == nil && fs.client.Writes(inode) {
+			all.Go(func() error { return fs.dropPages(ctx, inode, allPages) })
+		}
+	}
+	if err := all.Wait(); err != nil {
+		fs.log.Warn("stopping before the kernel has written back every memory map, so stores that were not synced may be lost")
+	}
+}
+
+// watch keeps the kernel's pages and sizes of the open files up to date, until ctx ends.
+func (fs *filesystem) watch(ctx context.Context) {
+	for wait.For(ctx, watchPause) {
+		fs.growth.mu.Lock()
+		files := slices.Collect(maps.Values(fs.growth.files))
+		fs.growth.mu.Unlock()
+		var round errgroup.Group
+		round.SetLimit(watchers)
+		for _, f := range files {
+			if f.seen.Swap(true) && wait.For(ctx, watchSpacing) { // most files are closed before their second round
+				round.Go(func() error { return fs.refresh(ctx, f.handle) })
+			}
+		}
+		_ = round.Wait() // the next round tries again
+	}
+}
+
+func (fs *filesystem) refresh(ctx context.Context, handle *client.Handle) error {
+	ctx, cancel := context.WithTimeout(ctx, watchPatience)
+	defer cancel()
+	attr, err := handle.Attr(ctx)
+	if err != nil {
+		return err
+	}
+	if err := fs.dropPages(ctx, attr.Inode, doubtfulPages); err != nil {
+		return err
+	}
+	return fs.readySize(ctx, attr)
 }

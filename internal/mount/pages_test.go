@@ -20,11 +20,25 @@ import (
 	"github.com/paddockfs/paddock/internal/torture/clock"
 )
 
-// putStill writes a file that looks as if it had lain still for years, and so is read through the page cache.
+// putStill writes a file that looks as if it had lain still for years.
 func putStill(t *testing.T, dir, name string, content []byte) {
 	t.Helper()
 	put(t, dir, name, content)
 	must(t, os.Chtimes(filepath.Join(dir, name), time.Time{}, time.Unix(1, 0)))
+}
+
+// sent returns a short file as sendfile(2) gives it. That reads the kernel's pages, and asks for no size first.
+func sent(t *testing.T, f *os.File) string {
+	t.Helper()
+	fd, err := unix.MemfdCreate("sent", unix.MFD_CLOEXEC)
+	must(t, err)
+	defer unix.Close(fd)
+	got := make([]byte, 1<<16)
+	_, err = unix.Sendfile(fd, int(f.Fd()), new(int64), len(got))
+	must(t, err)
+	n, err := unix.Pread(fd, got, 0)
+	must(t, err)
+	return string(got[:n])
 }
 
 func TestCachedPages(t *testing.T) {
@@ -32,6 +46,7 @@ func TestCachedPages(t *testing.T) {
 		"growth waits for stalled readers":   growthWaitsForStalledReaders,
 		"an open sees growth beside readers": openSeesGrowthBesideReaders,
 		"a kept mtime hides no overwrite":    keptMtimeHidesNoOverwrite,
+		"a store follows a synced write":     storeFollowsSyncedWrite,
 		"a lock refreshes a map":             lockRefreshesMap,
 		"so does growth after a truncation":  growthAfterATruncationWaitsForStalledReaders,
 		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
@@ -40,14 +55,11 @@ func TestCachedPages(t *testing.T) {
 
 func growthWaitsForStalledReaders(t *testing.T, here, there string) {
 	putStill(t, here, "f", []byte("old"))
-	reader, got := open(t, there, "f", os.O_RDONLY), make([]byte, 10)
-	reader.ReadAt(got, 0)
+	reader := open(t, there, "f", os.O_RDONLY)
+	sent(t, reader)
 	began := time.Now()
 	write(t, open(t, here, "f", os.O_WRONLY|os.O_APPEND|os.O_SYNC), []byte("new"))
-	clustertest.Eventually(t, "the reader sees the new bytes", func() bool {
-		n, _ := reader.ReadAt(got, 0)
-		return string(got[:n]) == "oldnew"
-	})
+	clustertest.Eventually(t, "the reader sees the new bytes", func() bool { return sent(t, reader) == "oldnew" })
 	if waited := time.Since(began); waited < cache.Slack {
 		t.Fatalf("a read that had the padded page in hand got only %v to finish", waited)
 	}
@@ -71,7 +83,7 @@ func growthAfterATruncationWaitsForStalledReaders(t *testing.T, here, there stri
 // sendfile(2) goes by the kernel's size, and asks for none.
 func openSeesGrowthBesideReaders(t *testing.T, here, there string) {
 	putStill(t, here, "f", []byte("old"))
-	open(t, there, "f", os.O_RDONLY).ReadAt(make([]byte, 10), 0)
+	sent(t, open(t, there, "f", os.O_RDONLY))
 	write(t, open(t, here, "f", os.O_WRONLY|os.O_APPEND|os.O_SYNC), []byte("new"))
 	scratch := t.TempDir()
 	_, err := unix.Sendfile(int(open(t, scratch, "copy", os.O_CREATE|os.O_WRONLY).Fd()), int(open(t, there, "f", os.O_RDONLY).Fd()), nil, 100)
@@ -138,12 +150,25 @@ func expectNoZerosAfterTruncation(t *testing.T, reader *os.File, there string) {
 func keptMtimeHidesNoOverwrite(t *testing.T, here, there string) {
 	putStill(t, here, "f", []byte("old"))
 	reader, got := open(t, there, "f", os.O_RDONLY), make([]byte, 3)
-	reader.ReadAt(got, 0)
+	sent(t, reader)
 	putStill(t, here, "f", []byte("new"))
 	stat(t, there, "f")
-	if reader.ReadAt(got, 0); string(got) != "new" {
-		t.Fatalf("after a stat, the reader gets %q", got)
+	paged := sent(t, reader)
+	if reader.ReadAt(got, 0); string(got) != "new" || paged != "new" {
+		t.Fatalf("after a stat, the reader gets %q, and from the pages %q", got, paged)
 	}
+}
+
+func storeFollowsSyncedWrite(t *testing.T, here, there string) {
+	put(t, here, "f", []byte("....."))
+	writer := open(t, here, "f", os.O_WRONLY|unix.O_DSYNC)
+	pages, _ := mapShared(t, open(t, here, "f", os.O_RDWR))
+	copy(pages, "first")
+	write(t, writer, []byte("write"))
+	if !store(pages, "map") {
+		t.Fatal("the store failed")
+	}
+	expectContent(t, there, "f", []byte("mapte"))
 }
 
 func lockRefreshesMap(t *testing.T, here, there string) {
@@ -167,9 +192,12 @@ func TestAMountThatIsKilledWhileItDropsPagesExits(t *testing.T) {
 	defer unix.Unmount(c.Mount(2), unix.MNT_FORCE) // frees a mount that does not exit
 	c.Pause("block1")
 	defer c.Resume("block1")
-	go syscall.Read(reader, make([]byte, 10)) // locks the page until the block server answers
+	clustertest.Eventually(t, "the block server has stopped", func() bool { return isStopped(c.Node("block1").Pid()) })
+	sink := int(open(t, t.TempDir(), "copy", os.O_CREATE|os.O_WRONLY).Fd())
+	go unix.Sendfile(sink, reader, nil, 10) // locks the page until the block server answers
 	clustertest.Eventually(t, "the read waits", func() bool { return anyThreadWaitsIn(os.Getpid(), "folio_wait") })
 	pid := c.Node("mount2").Pid()
+	must(t, os.Truncate(c.Mount(1, "f"), 100)) // makes the page stale
 	go syscall.Flock(reader, syscall.LOCK_SH)
 	clustertest.Eventually(t, "the mount waits for the page", func() bool { return anyThreadWaitsIn(pid, "folio_wait") })
 	c.Node("mount2").Signal(syscall.SIGKILL)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -77,6 +78,11 @@ func TestReadersOfAStillFileThatGrowsNeverSeeItsPadding(t *testing.T) {
 				for got := make([]byte, 4096); !done.Load(); {
 					if i == 0 {
 						reader.Stat()
+					} else if i%2 == 1 { // only sendfile and maps use the kernel's pages
+						if text := sent(t, reader); strings.Contains(text, "\x00") {
+							t.Errorf("sent %q", text)
+							return
+						}
 					} else if n, _ := reader.ReadAt(got, 0); bytes.IndexByte(got[:n], 0) >= 0 {
 						t.Errorf("read %q", got[:n])
 						return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cache"
@@ -35,9 +36,30 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 
 func (r *request) thread() proc.Thread { return r.ctx.caller }
 
+// callIn returns the system call that a request serves. Its caller may first need a CPU on which to fall asleep.
+func (fs *filesystem) callIn(r *request) (proc.Call, error) {
+	for began := time.Now(); ; {
+		call, known := fs.threads.Call(r.thread())
+		switch {
+		case known:
+			return call, nil
+		case time.Since(began) > fs.client.Patience():
+			return call, paddock.ErrUnavailable
+		}
+	}
+}
+
+// seesOpener reports whether /proc shows the call that is opening a file, and so will probably show its reads and writes.
+func (fs *filesystem) seesOpener(r *request) bool {
+	call, _ := fs.callIn(r)
+	return call.Number == unix.SYS_OPENAT || call.Number == unix.SYS_OPENAT2
+}
+
 // prompt reports whether the reply may carry timeouts. The kernel counts them from
 // when it gets the reply, so one that was held up, as by a pause, would outlast its grant.
-func (r *request) prompt() bool { return time.Since(r.ctx.began) < cache.Slack/5 }
+func (r *request) prompt() bool {
+	return time.Since(r.ctx.began) < cache.Slack/5 && !r.fs.stopping.Load()
+}
 
 // end finishes a request that changes nothing, and so can be made again after EINTR.
 func (r *request) end(err error) fuse.Status {

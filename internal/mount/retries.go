@@ -106,8 +106,8 @@ func (fs *filesystem) walkAndKeep(r *request, name string) (client.Answer, error
 // awaitCreatedSize is for a create that has found a file whose size is held back, on what may be the kernel's last try.
 // It reports whether the size was admitted.
 //
-// That takes a visitor, which needs the root's lock, and a create holds its directory's. So it cannot
-// be done in the root, and elsewhere the wait must end in case the root's holder wants the directory.
+// That takes a visitor, which may need the root's lock, and a create holds its directory's. So it is not
+// done in the root, and elsewhere the wait must end in case the root's holder wants the directory.
 func (fs *filesystem) awaitCreatedSize(r *request, attr api.Attr) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, sizePatience)
 	defer cancel()

@@ -57,6 +57,7 @@ func TestCreateSaysELOOPOfALoopThatAppearsInItsSecondTry(t *testing.T) {
 func TestCreateOpensAGrowingFileThatAppearsInItsSecondTry(t *testing.T) {
 	c := clustertest.Start(t)
 	line := []byte("another line\n")
+	sink := int(open(t, t.TempDir(), "sink", os.O_CREATE|os.O_WRONLY).Fd())
 	var openers sync.WaitGroup
 	for i := range 6 {
 		dir := fmt.Sprint("dir", i)
@@ -66,7 +67,7 @@ func TestCreateOpensAGrowingFileThatAppearsInItsSecondTry(t *testing.T) {
 		reader, writer := open(t, c.Mount(1, dir), "log", os.O_RDONLY), open(t, c.Mount(2, dir), "log", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
 		openers.Go(func() {
 			for round := range 10 {
-				reader.ReadAt(make([]byte, 1), 0)
+				syscall.Sendfile(sink, int(reader.Fd()), new(int64), 1) // loads the padded page
 				writer.Write(line)
 				var linkErr error
 				fd, err := appendOnSecondTry(c, dir, round, func(name string) { linkErr = syscall.Link(writer.Name(), name) })

@@ -68,7 +68,7 @@ func logCanBeReadAsItIsAppended(t *testing.T, here, _ string) {
 	const records, length = 500, 1000
 	want := randomBytes(records * length)
 	log := open(t, here, "log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
-	must(t, os.Chtimes(log.Name(), time.Time{}, time.Unix(1, 0))) // only an old file is read through the page cache
+	must(t, os.Chtimes(log.Name(), time.Time{}, time.Unix(1, 0)))
 	follower := open(t, here, "log", os.O_RDONLY)
 	var writing sync.WaitGroup
 	defer writing.Wait()
@@ -82,6 +82,7 @@ func logCanBeReadAsItIsAppended(t *testing.T, here, _ string) {
 	})
 	var got bytes.Buffer
 	for got.Len() < len(want) && !t.Failed() {
+		sent(t, follower) // which, unlike a read, goes through the kernel's pages
 		_, err := got.ReadFrom(follower)
 		must(t, err)
 	}

@@ -28,6 +28,9 @@ type signalWatch struct {
 	caller      proc.Thread
 	interrupted <-chan struct{}
 	began       time.Time
+	// savesWrites marks a write or a close. A process that nobody has told to
+	// stop must not end before those have, or it would report a success that is not saved.
+	savesWrites bool
 
 	arming sync.Once
 	armed  atomic.Pointer[armedWatch]
@@ -72,9 +75,13 @@ func (w *signalWatch) awaitStop(ctx context.Context) {
 	case <-w.interrupted:
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil && !w.caller.ToldToStop() {
+	for ctx.Err() == nil && !w.toldToStop() {
 		time.Sleep(signalPollInterval)
 	}
+}
+
+func (w *signalWatch) toldToStop() bool {
+	return w.caller.ToldToStop() && !(w.savesWrites && w.caller.EndsUnasked())
 }
 
 func (w *signalWatch) stop() {

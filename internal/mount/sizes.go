@@ -25,6 +25,8 @@ const (
 	// maxPeeks bounds the looks at any other time.
 	// Each write makes the kernel set aside what it is offered, and a stat must not wait for a writer to rest.
 	maxPeeks = 8
+	// Each look takes a thread. So files are spread over lanes, and a lane has only so many looks at a time.
+	peekLanes, peeksPerLane = 64, 2
 )
 
 // sizes knows, for the files that are open or were lately in use, the least and the greatest size that the kernel may hold.
@@ -37,6 +39,8 @@ type sizes struct {
 	// busy has the files that are open or being resized. Their reads depend on it, so none may be forgotten.
 	busy map[paddock.Inode]toldSize
 	idle *simplelru.LRU[paddock.Inode, toldSize]
+	// A lane holds a value for each look that is under way.
+	lanes [peekLanes]chan struct{}
 }
 
 type toldSize struct {
@@ -51,9 +55,16 @@ type toldSize struct {
 // unsettled reports whether the kernel may be in the middle of a truncation.
 func (t toldSize) unsettled() bool { return t.resizes > 0 || time.Since(t.resizedAt) < resizePatience }
 
+// reaches reports whether the kernel is known to hold at least that size.
+func (t toldSize) reaches(size uint64) bool { return t.resizes == 0 && t.least >= size }
+
 func newSizes() *sizes {
 	idle, _ := simplelru.NewLRU[paddock.Inode, toldSize](sizesRemembered, nil) // fails only for a size below 1
-	return &sizes{busy: map[paddock.Inode]toldSize{}, idle: idle}
+	s := &sizes{busy: map[paddock.Inode]toldSize{}, idle: idle}
+	for i := range s.lanes {
+		s.lanes[i] = make(chan struct{}, peeksPerLane)
+	}
+	return s
 }
 
 // update takes a file that is not remembered to have that size.
@@ -148,12 +159,12 @@ func (s *sizes) of(inode paddock.Inode) (told toldSize) {
 	return told
 }
 
-// tell readies attributes for a reply, and reports whether it had to hold their size back.
+// tell readies attributes for a reply, and reports whether the kernel is left with an older size or older pages.
 func (fs *filesystem) tell(attr *api.Attr) (heldBack bool) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
 		return false
 	}
-	heldBack = fs.holdBackSize(attr) != nil
+	heldBack = fs.holdBackSize(attr) != nil || fs.hasStalePages(attr.Inode)
 	fs.sizes.told(attr)
 	return heldBack
 }
@@ -161,8 +172,7 @@ func (fs *filesystem) tell(attr *api.Attr) (heldBack bool) {
 // catchUp returns once the kernel holds no size that is older than the attributes, if it might prefer one to theirs.
 func (fs *filesystem) catchUp(ctx context.Context, attr *api.Attr) error {
 	for peeks := 0; peeks < maxPeeks; {
-		told := fs.sizes.of(attr.Inode)
-		if told.resizes == 0 && told.least >= attr.Size {
+		if fs.sizes.of(attr.Inode).reaches(attr.Size) {
 			return nil
 		}
 		if done, err := fs.offerNewer(ctx, attr); done || err != nil {
@@ -179,8 +189,18 @@ func (fs *filesystem) catchUp(ctx context.Context, attr *api.Attr) error {
 
 // offerNewer offers the kernel the file's latest attributes, and reports whether it then holds those or the given ones.
 func (fs *filesystem) offerNewer(ctx context.Context, attr *api.Attr) (taken bool, err error) {
-	var latest atomic.Pointer[api.Attr] // set by whichever goroutine serves the visitor's look-up
-	held, err := fs.peek(func() (api.Attr, error) {
+	lane := fs.sizes.lanes[attr.Inode%peekLanes]
+	select {
+	case lane <- struct{}{}:
+		defer func() { <-lane }()
+	case <-ctx.Done():
+		return false, paddock.ErrUnavailable
+	}
+	if fs.sizes.of(attr.Inode).reaches(attr.Size) {
+		return true, nil // an earlier look has seen to it
+	}
+	var latest atomic.Pointer[api.Attr] // set by whichever goroutine serves the visitor's request
+	held, err := fs.peek(attr.Inode, func() (api.Attr, error) {
 		offered, err := fs.client.GetAttr(ctx, attr.Inode)
 		latest.Store(&offered)
 		return offered, err

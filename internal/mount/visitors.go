@@ -1,9 +1,6 @@
 package mount
 
 import (
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,7 +9,6 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/namespace"
 )
 
 // visitors are threads of the mount that use one of its files as any program would. That is how
@@ -22,13 +18,12 @@ import (
 // but the latest kernels no signal wakes it. A mount that is killed just then never ends, because the
 // sleeper keeps the device open. A visitor sleeps there too, but it has no share in the device.
 //
-// It finds its file in the root, under a name that is too long to be any file's. That takes the
-// root's lock, so no request that holds the lock of a directory or a file may wait for a visitor without a deadline.
+// Requests that hold the kernel's lock of a file or a directory wait for visitors, so the way to the file must take no such lock. See routes.go.
 type visitors struct {
 	visits sync.Map // by thread
 }
 
-// A visit gives the attributes that its look-up is answered with.
+// A visit gives the attributes that its requests are answered with.
 type visit func() (api.Attr, error)
 
 // of returns the visit that a request is part of, or nil if it comes from any other program.
@@ -38,18 +33,35 @@ func (vs *visitors) of(in *fuse.InHeader) visit {
 	return v
 }
 
-// visit runs use on a visitor, with a path that leads it to the file.
-func (fs *filesystem) visit(v visit, use func(path string) error) error {
-	return fs.device.AsOutsider(func() error {
-		self := unix.Gettid()
-		fs.visitors.visits.Store(uint32(self), v)
-		defer fs.visitors.visits.Delete(uint32(self))
-		return use(filepath.Join(fs.mountpoint, strings.Repeat("_", namespace.MaxNameBytes)+strconv.Itoa(self)))
+// visit runs use on a visitor, with a route to the file. By the time that the file is open, the kernel has been offered its attributes.
+func (fs *filesystem) visit(inode paddock.Inode, v visit, use func(route) error) error {
+	return fs.asVisitor(v, func() error {
+		if leave, err := fs.enterRoot(); err == nil {
+			defer leave()
+			if fd, err := openByHandle(inode, unix.O_PATH); err == nil {
+				defer unix.Close(fd)
+				return use(byHandle(inode, fd))
+			}
+		}
+		return use(fs.byName)
 	})
 }
 
-func (fs *filesystem) lookUpVisited(v visit, out *fuse.EntryOut) fuse.Status {
-	status := fs.statVisited(v, &out.Attr)
+func (fs *filesystem) asVisitor(v visit, work func() error) error {
+	return fs.device.AsOutsider(func() error {
+		self := uint32(unix.Gettid())
+		fs.visitors.visits.Store(self, v)
+		defer fs.visitors.visits.Delete(self)
+		return work()
+	})
+}
+
+func (fs *filesystem) lookUpVisited(v visit, dir uint64, out *fuse.EntryOut) (status fuse.Status) {
+	if dir == lobbyNode {
+		status = fs.statVisited(v, &out.Attr)
+	} else {
+		out.Attr = lobbyAttr()
+	}
 	out.NodeId = out.Ino
 	return status
 }
@@ -64,23 +76,30 @@ func (fs *filesystem) statVisited(v visit, out *fuse.Attr) fuse.Status {
 
 // reopen gives the kernel the handle's attributes, and returns once it has dropped the file's pages.
 func (fs *filesystem) reopen(handle *client.Handle) {
-	err := fs.visit(func() (api.Attr, error) { return handle.LastAttr(), nil }, func(path string) error {
-		fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	loaded := handle.Pages().Loaded
+	defer handle.PagesDropped(loaded)
+	err := fs.visit(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil }, func(open route) error {
+		fd, err := open(unix.O_RDONLY)
 		if err != nil {
 			return err
 		}
 		return unix.Close(fd)
 	})
 	if err != nil {
-		fs.log.Warn("a file's pages could not be dropped", "inode", handle.Inode(), "error", err)
-		fs.device.ForgetAttributes(uint64(handle.Inode())) // the next read drops them
+		fs.log.Warn("a file could not be opened through the mount point", "inode", handle.Inode(), "error", err)
+		fs.device.DropPages(uint64(handle.Inode()))
 	}
 }
 
 // peek offers the kernel a file's attributes, and returns those that it then holds.
-func (fs *filesystem) peek(v visit) (held unix.Statx_t, err error) {
-	err = fs.visit(v, func(path string) error {
-		return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &held)
+func (fs *filesystem) peek(inode paddock.Inode, v visit) (held unix.Statx_t, err error) {
+	err = fs.visit(inode, v, func(open route) error {
+		fd, err := open(unix.O_PATH)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &held)
 	})
 	return held, err
 }

@@ -10,6 +10,9 @@ import (
 
 func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, into []byte) (uint32, fuse.Status) {
 	r := fs.begin(cancel, in)
+	if name == rejoinAttribute {
+		return fs.rejoin(&r, into)
+	}
 	value, err := fs.client.GetXattr(r.ctx, r.caller, r.inode, name)
 	if copy(into, value) < len(value) {
 		err = syscall.ERANGE

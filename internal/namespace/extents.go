@@ -81,29 +81,54 @@ func (n node) cut(tx store.Tx, e *schema.Extent, from, to uint64) {
 		tx.Delete(schema.ExtentKey(n.id, e.End()))
 	}
 	n.Allocated -= min(to-from, n.Allocated)
-	n.release(tx, &e.Piece, uint32(to-from))
+	n.release(tx, e, uint32(to-from))
 }
 
-// release notes that length fewer bytes of the piece are in use. A piece that the
-// reverse map does not give to this file is damage, and not this file's to discard.
-func (n node) release(tx store.Tx, piece *schema.Piece, length uint32) {
+// release notes that length fewer bytes of e's piece are in use. A piece that the reverse
+// map does not give to this place in this file is damage, and not this file's to discard.
+func (n node) release(tx store.Tx, e *schema.Extent, length uint32) {
+	piece := &e.Piece
 	key := schema.OwnerKey(n.id.Partition(), piece.Arena, piece.Offset)
-	switch owner := schema.Get[schema.Owner](tx, key); {
-	case owner == nil || owner.Inode != n.id:
-	case owner.Live > length:
-		owner.Live -= length
-		schema.Put(tx, key, owner)
-	default:
-		n.bury(tx, piece)
-		tx.Add(schema.OwnedBytes.Key(n.id.Partition()), -int64(piece.Length))
+	owner := schema.Get[schema.Owner](tx, key)
+	if owner == nil || owner.Inode != n.id || owner.Start != e.Start-uint64(e.Skip) || owner.Length != piece.Length {
+		return
 	}
+	certain := true
+	if owner.Live -= min(length, owner.Live); owner.Live == 0 && length < piece.Length {
+		// The count alone must not condemn a piece that other extents could be using.
+		owner.Live, certain = n.used(tx, owner.Start, piece)
+	}
+	if owner.Live > 0 {
+		schema.Put(tx, key, owner)
+		return
+	}
+	n.bury(tx, piece, certain)
+	tx.Add(schema.OwnedBytes.Key(n.id.Partition()), -int64(piece.Length))
 }
 
-// bury replaces the piece's Owner with a Dead.
-func (n node) bury(tx store.Tx, piece *schema.Piece) {
+// used returns how much of the piece that was put at start the file still has, and whether it looked at every extent there.
+func (n node) used(tx store.Tx, start uint64, piece *schema.Piece) (length uint32, all bool) {
+	budget := extentsPerStep
+	for e := range n.extents(tx, start, start+uint64(piece.Length)) {
+		if budget--; budget < 0 {
+			return 0, false
+		}
+		if e.Piece.Arena == piece.Arena && e.Piece.Offset == piece.Offset {
+			length += e.Length
+		}
+	}
+	return length, true
+}
+
+// bury replaces the piece's Owner with a Dead. Unless it is certain that no extent has the piece, a sweep will find out.
+func (n node) bury(tx store.Tx, piece *schema.Piece, certain bool) {
 	p := n.id.Partition()
+	key, dead := schema.DeadKey(p, piece.Arena, piece.Offset), &schema.Dead{Length: piece.Length}
+	if certain {
+		dead = schema.SignedDead(key, piece.Length)
+	}
 	tx.Delete(schema.OwnerKey(p, piece.Arena, piece.Offset))
-	schema.Put(tx, schema.DeadKey(p, piece.Arena, piece.Offset), &schema.Dead{Length: piece.Length})
+	schema.Put(tx, key, dead)
 }
 
 // resize takes one step towards the size, and reports whether it got there. A

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -39,6 +40,10 @@ func (c *Call) SetLock(r *api.SetLockRequest) (*wire.Empty, error) {
 		}
 		held = with(held, r.Lock)
 	}
+	// Otherwise an unlock needs no other partition, and so cannot be held up by one.
+	if !r.Unlock || len(held) > maxLocks {
+		held = withoutVoid(c.Tx, r.Inode.Partition(), held)
+	}
 	return &wire.Empty{}, saveLocks(c.Tx, r.Inode, held)
 }
 
@@ -72,6 +77,18 @@ func clearWay(tx store.Tx, held []schema.Lock, wanted schema.Lock) (kept []schem
 		}
 	}
 	return kept, nil
+}
+
+// withoutVoid drops the locks of fenced epochs, which nobody will ever unlock.
+// The file's own partition hears of a fence first, so live epochs cost no look at another.
+func withoutVoid(tx store.Tx, home paddock.Partition, held []schema.Lock) []schema.Lock {
+	void := map[paddock.Epoch]bool{}
+	return slices.DeleteFunc(held, func(lock schema.Lock) bool {
+		if _, known := void[lock.Epoch]; !known {
+			void[lock.Epoch] = StandingOf(tx, home, lock.Epoch).Fenced && fenceRecorded(tx, lock.Epoch)
+		}
+		return void[lock.Epoch]
+	})
 }
 
 // fenceRecorded asks the control partition. The fence in the file's own partition

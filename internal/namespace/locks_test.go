@@ -73,3 +73,28 @@ func TestALockCountsUntilItsFenceIsRecorded(t *testing.T) {
 		t.Errorf("the void lock is still stored: %q", left)
 	}
 }
+
+func TestSharedLocksGoWithTheirEpoch(t *testing.T) {
+	tr := newTree(t)
+	dead := make([]schema.Lock, maxLocks)
+	for i := range dead {
+		dead[i] = schema.Lock{Epoch: 1, Owner: uint64(i), Flock: true}
+	}
+	tr.setEpoch(1, schema.Fencing)
+	tr.setEpoch(2, schema.Live)
+	tr.update(func(tx store.Tx) {
+		schema.Put(tx, schema.LocksKey(paddock.Root), &schema.Locks{Held: dead})
+		schema.Put(tx, schema.StandingKey(paddock.Root.Partition(), 1), &schema.Standing{Fenced: true})
+	})
+	wanted := schema.Lock{Epoch: 2, Flock: true}
+	if err := tr.setLock(wanted, false); err != syscall.ENOLCK {
+		t.Errorf("before the fence was recorded, one lock too many gave %v", err)
+	}
+	tr.setEpoch(1, schema.Fenced)
+	tr.must(tr.setLock(wanted, false))
+	tr.update(func(tx store.Tx) {
+		if held := locksOn(tx, paddock.Root); len(held) != 1 {
+			t.Errorf("%d locks are left", len(held))
+		}
+	})
+}

@@ -53,6 +53,8 @@ var ErrUnfinished = errors.New("more steps remain")
 type Call struct {
 	Tx     store.Tx
 	Caller api.Caller
+	// Squashed says that the call came with a credential that may not act as root.
+	Squashed bool
 	// Now is the time that changes are stamped with.
 	Now int64
 	// SealedThrough comes from the caller's Standing, read in this transaction.
@@ -112,7 +114,10 @@ func loadFile(tx store.Tx, id paddock.Inode) (node, error) {
 	return file, syscall.EINVAL
 }
 
-func (n node) save(tx store.Tx) { schema.Put(tx, schema.InodeKey(n.id), n.Inode) }
+func (n node) save(tx store.Tx) {
+	n.SizeCopy = n.Size + 1
+	schema.Put(tx, schema.InodeKey(n.id), n.Inode)
+}
 
 func (n node) kind() uint32 { return n.Mode & syscall.S_IFMT }
 

@@ -16,7 +16,7 @@ const extentsPerPublication = 16 << 10
 
 var errPublished = fmt.Errorf("piece is published already: %w", syscall.EINVAL)
 
-// Publish makes writes visible, all together or not at all. Permission was checked at open.
+// Publish makes writes visible, all together or not at all. The user's permission was checked at open.
 func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if len(r.Writes) > api.MaxWrites {
 		return nil, syscall.EINVAL
@@ -25,7 +25,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.IfVersion != 0 && r.IfVersion != file.Version {
+	if (r.IfVersion != 0 || r.IfUnwritten) && r.IfVersion != file.Version {
 		return nil, api.ErrChanged
 	}
 	if err := c.markWritten(file); err != nil {
@@ -75,8 +75,13 @@ func (c *Call) checkPiece(w *api.Write) error {
 	return nil
 }
 
-// markWritten does to a file's record what every change to its bytes does.
+// markWritten does to a file's record what every change to its bytes does, unless the caller's credential forbids the change.
 func (c *Call) markWritten(file node) (err error) {
+	if c.Squashed {
+		if err := access.WriteSquashed(file.attr()); err != nil {
+			return err
+		}
+	}
 	file.Version++
 	file.Mtime, file.Ctime = c.Now, c.Now
 	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)

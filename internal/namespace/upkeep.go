@@ -71,7 +71,7 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 	if file.repoint(tx, owner, &original, &moved.Piece) != owner.Live {
 		return syscall.EINVAL // not a true copy, or the reverse map is wrong
 	}
-	file.bury(tx, &original)
+	file.bury(tx, &original, true)
 	schema.Put(tx, movedKey, owner)
 	return nil
 }

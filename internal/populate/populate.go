@@ -76,9 +76,10 @@ func (l *loader) archive(ctx context.Context, files int64) error {
 	return err
 }
 
-func (l *loader) mkdir(ctx context.Context, parent paddock.Inode, name string) (made paddock.Inode, err error) {
+func (l *loader) mkdir(ctx context.Context, parent paddock.Inode, name string) (paddock.Inode, error) {
+	var made paddock.Inode
 	request := &api.MakeRequest{Dir: parent, Name: name, Mode: directoryMode, OrFind: true}
-	err = l.lease.Change(ctx, parent.Partition(), &request.ID, func(ctx context.Context, leader *wire.Client) error {
+	err := l.lease.Change(ctx, parent.Partition(), &request.ID, func(ctx context.Context, leader *wire.Client) error {
 		reply, err := api.Make.Call(ctx, leader, request)
 		if err == nil {
 			made = reply.Attr.Inode

@@ -138,6 +138,7 @@ func TestAFenceTakesALockAndItsHolderCannotWriteOn(t *testing.T) {
 	go func() { locked <- flock(successor, unix.LOCK_EX) }()
 	c.Must("fence", "mount1")
 	expect(t, "the waiter", <-locked, nil)
+	c.Rejoin(1)
 	clustertest.Eventually(t, "the mount has a new epoch", func() bool { return c.Status().Live("mount1") > epoch })
 
 	_, err := guarded.WriteString("late")

@@ -152,14 +152,15 @@ func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
 // reach returns where the compactor stops in an arena. It must not follow what is written meanwhile, which may be its own output.
 func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaID) uint64 {
 	record := l.Arenas[id]
+	reach := record.Sealed
 	if c.eager && record.Owner != 0 && record.Owner != c.epoch {
 		for _, server := range record.Copies {
 			if survey, err := ask(ctx, c.reclaimer, l, server, block.Survey, &block.SurveyRequest{Arena: id}); err == nil && len(survey.Held) > 0 {
-				return survey.Held[len(survey.Held)-1].To
+				reach = max(reach, survey.Held[len(survey.Held)-1].To) // any one copy may lag
 			}
 		}
 	}
-	return record.Sealed
+	return reach
 }
 
 // moveShare moves p's pieces out of the arena.
@@ -223,8 +224,18 @@ func (c *compactor) moveFromAnyCopy(ctx context.Context, l arena.Layout, p paddo
 		if err != nil || len(fetched.Data) == 0 || len(fetched.Unreadable) > 0 {
 			continue
 		}
-		if err := c.move(ctx, p, load, fetched); !errors.Is(err, syscall.EINVAL) {
+		if err := c.move(ctx, p, load, fetched); errors.Is(err, syscall.EINVAL) {
+			continue
+		} else if err != nil {
 			return err
+		}
+		// A copy that lags gives only some of the pieces.
+		load.Ranges = slices.DeleteFunc(load.Ranges, func(piece block.Range) bool {
+			_, moved := positionIn(fetched, piece)
+			return moved
+		})
+		if len(load.Ranges) == 0 {
+			break
 		}
 	}
 	return nil

@@ -25,52 +25,98 @@ func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.DeadPieces)
 	b.drain(term, deadPause, func(keys []store.Key) {
 		spread(term, keys, piecesPerBatch, deadPause/2, func(batch []store.Key) {
-			if err := r.forward(term, p, batch); err != nil {
+			left, err := r.forward(term, p, batch)
+			if err != nil {
 				r.trouble(term, "discard dead pieces", err)
-				b.add(batch...)
+				left = batch
 			}
+			b.add(left...)
 		})
 	})
 }
 
-func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []store.Key) error {
-	request, rows, err := r.readDead(ctx, p, keys)
-	if err != nil || len(rows) == 0 {
-		return err
+// forward returns the keys that must wait for a later round.
+func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []store.Key) (left []store.Key, err error) {
+	dead, err := r.readDead(ctx, p, keys)
+	if err == nil && len(dead.signed) > 0 {
+		_, err = route.Call(ctx, r.store.Router(), paddock.Control, discardDead, &dead.request)
 	}
-	if _, err := route.Call(ctx, r.store.Router(), paddock.Control, discardDead, request); err != nil {
-		return err
+	if err != nil {
+		return nil, err
+	}
+	swept, left, err := r.leaveToSweeps(ctx, dead.unsigned)
+	if err != nil || len(dead.signed)+len(swept) == 0 {
+		return left, err
 	}
 	// A piece dies once, so nothing can have replaced these rows, and the transaction need compare nothing.
-	return r.store.Update(striking(ctx, schema.DeadPieces), p, func(tx store.Tx) error {
-		for _, k := range rows {
+	return left, r.store.Update(striking(ctx, schema.DeadPieces), p, func(tx store.Tx) error {
+		for _, k := range slices.Concat(dead.signed, swept) {
 			tx.Delete(k)
 		}
 		return nil
 	})
 }
 
+// deadRows are a batch of Dead rows. The request discards the pieces of those that are signed.
+type deadRows struct {
+	request          block.DiscardRequest
+	signed, unsigned []store.Key
+}
+
 // readDead leaves for the checker any row that does not decode, or whose piece still has an Owner.
-func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []store.Key) (request *block.DiscardRequest, rows []store.Key, err error) {
+func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []store.Key) (*deadRows, error) {
 	snapshot, err := r.store.Snapshot(ctx, p)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer snapshot.Close()
-	request, view := &block.DiscardRequest{}, snapshot.Tx(p)
+	dead, view := &deadRows{}, snapshot.Tx(p)
+	request := &dead.request
 	for _, k := range keys {
-		arena := schema.Number[paddock.ArenaID](k, 0)
-		piece, ok := RangeOf(k, view.Get(k))
+		arena, value := schema.Number[paddock.ArenaID](k, 0), view.Get(k)
+		piece, ok := RangeOf(k, value)
 		if !ok || view.Get(schema.OwnerKey(p, arena, piece.From)) != nil {
+			continue
+		}
+		if !isSigned(k, value) {
+			dead.unsigned = append(dead.unsigned, k)
 			continue
 		}
 		if n := len(request.Arenas); n == 0 || request.Arenas[n-1].Arena != arena {
 			request.Arenas = append(request.Arenas, block.ArenaRanges{Arena: arena})
 		}
 		last := &request.Arenas[len(request.Arenas)-1]
-		last.Ranges, rows = append(last.Ranges, piece), append(rows, k)
+		last.Ranges, dead.signed = append(last.Ranges, piece), append(dead.signed, k)
 	}
-	return request, rows, view.Err()
+	return dead, view.Err()
+}
+
+// leaveToSweeps asks for sweeps in place of rows whose word cannot be taken, since a sweep gathers
+// its own evidence. It passes over what a writer has yet to seal, so those rows are left until then.
+func (r *reclaimer) leaveToSweeps(ctx context.Context, keys []store.Key) (swept, left []store.Key, err error) {
+	if len(keys) == 0 {
+		return nil, nil, nil
+	}
+	var arenas []paddock.ArenaID
+	err = r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		swept, left, arenas = nil, nil, nil
+		for _, k := range keys {
+			id := schema.Number[paddock.ArenaID](k, 0)
+			switch record := schema.Decoded[schema.Arena](tx.Get(schema.ArenaKey(id))); {
+			case record == nil:
+				swept = append(swept, k)
+			case record.Owner != 0 && schema.Number[uint64](k, 1) >= record.Sealed:
+				left = append(left, k)
+			default:
+				swept, arenas = append(swept, k), append(arenas, id)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return swept, left, r.requestSweeps(ctx, slices.Compact(arenas))
 }
 
 // discardDead discards pieces on the copies that are up. A copy that is down

@@ -27,6 +27,10 @@ const (
 // The partitions are read at different moments. That is enough below an arena's
 // seal, where the reverse map only ever loses rows.
 func Pieces(ctx context.Context, s *store.Store, table schema.Table, first, end paddock.ArenaID) (map[paddock.ArenaID]ArenaPieces, error) {
+	return gatherPieces(ctx, s, table, first, end, false)
+}
+
+func gatherPieces(ctx context.Context, s *store.Store, table schema.Table, first, end paddock.ArenaID, signedOnly bool) (map[paddock.ArenaID]ArenaPieces, error) {
 	var mu sync.Mutex
 	arenas := map[paddock.ArenaID]ArenaPieces{}
 	gather := func(page []ArenaPieces) {
@@ -43,7 +47,7 @@ func Pieces(ctx context.Context, s *store.Store, table schema.Table, first, end 
 	for p := range paddock.Partition(s.Partitions()) {
 		group.Go(func() error {
 			rows := table.Between(p, uint64(first), uint64(end))
-			for request := (piecesRequest{string(rows.From), string(rows.To)}); request.From != ""; {
+			for request := (piecesRequest{string(rows.From), string(rows.To), signedOnly}); request.From != ""; {
 				page, err := route.Call(ctx, s.Router(), p, listPieces, &request)
 				if err != nil {
 					return err
@@ -80,9 +84,16 @@ func (r *reclaimer) listPieces(ctx context.Context, request *piecesRequest) (*pi
 			page.Next = string(rows.Key())
 			break
 		}
-		page.add(rows.Key(), rows.Value())
+		if !request.SignedOnly || isSigned(rows.Key(), rows.Value()) {
+			page.add(rows.Key(), rows.Value())
+		}
 	}
 	return page, rows.Close()
+}
+
+func isSigned(k store.Key, value []byte) bool {
+	dead := schema.Decoded[schema.Dead](value)
+	return dead != nil && dead.IsSigned(k)
 }
 
 func (page *piecesReply) add(k store.Key, value []byte) {

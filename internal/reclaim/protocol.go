@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move
+//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move usedRequest usedReply
 
 const servers = paddock.RoleServer | paddock.RoleAdmin
 
@@ -25,6 +25,8 @@ var (
 	repack = wire.Method[repackRequest, repackReply]{ID: 703, Name: "reclaim.Repack", Roles: servers}
 	// relocate points a partition's extents at a compactor's copies. It runs on the leader, where its many reads are local.
 	relocate = wire.Method[relocateRequest, wire.Empty]{ID: 704, Name: "reclaim.Relocate", Roles: paddock.RoleServer}
+	// listUsed reads a page of a partition's extents on its leader, for the pieces that they have in one arena.
+	listUsed = wire.Method[usedRequest, usedReply]{ID: 705, Name: "reclaim.ListUsed", Roles: paddock.RoleServer}
 )
 
 // A SweepRequest names an arena.
@@ -59,7 +61,24 @@ type move struct {
 	To   api.Write
 }
 
-type piecesRequest struct{ From, To string }
+type usedRequest struct {
+	Arena paddock.ArenaID
+	// From is the key at which the page begins.
+	From string
+}
+
+type usedReply struct {
+	// Ranges are in order, and do not overlap.
+	Ranges []block.Range
+	// Next is where the next page begins, or empty.
+	Next string
+}
+
+type piecesRequest struct {
+	From, To string
+	// SignedOnly leaves out every row but a signed Dead.
+	SignedOnly bool
+}
 
 type piecesReply struct {
 	Arenas []ArenaPieces

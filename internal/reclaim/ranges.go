@@ -58,3 +58,6 @@ func Without(ranges, holes []block.Range) (rest []block.Range) {
 	}
 	return rest
 }
+
+// within returns the bytes that both have. Both are in order and do not overlap themselves.
+func within(a, b []block.Range) []block.Range { return Without(a, Without(a, b)) }

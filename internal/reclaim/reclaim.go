@@ -2,8 +2,8 @@
 // and each of its four duties first makes sure that nobody can want the thing again:
 //
 //   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
-//   - A dead piece is discarded at once: the transaction that listed it dropped its last extent (dead.go).
-//   - An orphan is discarded once its tenure is sealed and no partition's reverse map names it (sweep.go).
+//   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
+//   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go).
 //   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go).
 //
 // All the work is stored, and a row is removed only after its work is done, so a
@@ -66,9 +66,10 @@ func Start(config Config) {
 	}
 	discardDead.Handle(config.Server, r.discardDead)
 	listPieces.Handle(config.Server, r.listPieces)
+	listUsed.Handle(config.Server, r.listUsed)
 	repack.Handle(config.Server, r.repack)
 	relocate.Handle(config.Server, r.relocate)
-	Sweep.Handle(config.Server, r.sweep)
+	Sweep.Handle(config.Server, r.sweepNow)
 	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
 		var duties sync.WaitGroup
 		duties.Go(func() { r.freeUnlinked(term, p) })

@@ -18,12 +18,13 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (
 	sweepPause   = 500 * time.Millisecond
 	sweepsAtOnce = 8
-	// sweepPatience bounds one sweep, which needs every partition. One that fails waits for sweepRetry.
+	// sweepPatience bounds each step of a sweep, which needs every partition. One that fails waits for sweepRetry.
 	sweepPatience = 30 * time.Second
 	sweepRetry    = 10 * time.Second
 )
@@ -82,20 +83,31 @@ func (r *reclaimer) answerRequest(ctx context.Context, k store.Key) error {
 	})
 }
 
-// sweep discards whatever lies below the arena's seal and has no Owner.
+// sweepNow is a sweep for a caller that may not wait for all of it. A stored request then stands in.
+func (r *reclaimer) sweepNow(ctx context.Context, request *SweepRequest) (*SweepReply, error) {
+	reply, err := r.sweep(ctx, request)
+	if err != nil && ctx.Err() != nil {
+		ctx, cancel := context.WithTimeout(wire.Lasting(ctx), blockPatience)
+		defer cancel()
+		err = errors.Join(err, r.requestSweeps(ctx, []paddock.ArenaID{request.Arena}))
+	}
+	return reply, err
+}
+
+// sweep discards whatever lies below the arena's seal and has no Owner, once confirmOrphans agrees.
 //
 // The order of the two reads is the whole argument. Sealed is read first, and it
 // was raised only after every partition had begun to refuse what lies below it. So
 // a piece that the reverse maps then fail to name can never be named by them.
 func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+	reading, cancel := context.WithTimeout(ctx, sweepPatience)
 	defer cancel()
 	id, reply := request.Arena, &SweepReply{}
-	l, err := r.readLayout(ctx, id)
+	l, err := r.readLayout(reading, id)
 	if err != nil {
 		return nil, err
 	}
-	owned, err := Pieces(ctx, r.store, schema.Owners, id, id+1)
+	owned, err := Pieces(reading, r.store, schema.Owners, id, id+1)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +118,8 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 		reply.FreedBytes, err = r.discardOrphans(ctx, l, id, owned[id].Ranges)
 	}
 	if err == nil && len(owned[id].Ranges) == 0 {
+		ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+		defer cancel()
 		reply.Dropped, err = r.drop(ctx, l, id)
 	}
 	return reply, err
@@ -113,18 +127,21 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 
 func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {
 	record := l.Arenas[id]
+	held, dead, err := r.survey(ctx, l, id)
 	settled := []block.Range{{To: record.Sealed}}
 	if record.Owner != 0 {
 		// Beyond the seal, one copy may have missed what another was told to discard.
-		for _, server := range record.Copies {
-			if survey, failure := ask(ctx, r, l, server, block.Survey, &block.SurveyRequest{Arena: id}); failure == nil {
-				settled = append(settled, survey.Dead...)
-			} else {
-				err = failure
-			}
-		}
+		settled = Joined(append(settled, dead...))
 	}
-	gaps := Without(Joined(settled), owned)
+	gaps := Without(settled, owned)
+	if err != nil {
+		// Nothing is confirmed of what only a silent copy holds.
+		gaps = within(gaps, Joined(slices.Concat(held, dead)))
+	}
+	// That some copy has discarded the bytes is evidence enough, beside the reverse map's.
+	if err := r.confirmOrphans(ctx, id, record, Without(within(gaps, held), dead)); err != nil {
+		return 0, err
+	}
 	for first := true; first || len(gaps) > 0; first = false {
 		n := min(len(gaps), piecesPerPage)
 		outcome := r.discard(ctx, l, []block.ArenaRanges{{Arena: id, Ranges: gaps[:n]}}, r.metrics.orphanBytes)[id]
@@ -133,6 +150,19 @@ func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddo
 		}
 	}
 	return freed, err
+}
+
+// survey returns what any copy of the arena holds, and what any has discarded. With an error, it is of those that answered.
+func (r *reclaimer) survey(ctx context.Context, l arena.Layout, id paddock.ArenaID) (held, dead []block.Range, err error) {
+	for _, server := range l.Arenas[id].Copies {
+		reply, failure := ask(ctx, r, l, server, block.Survey, &block.SurveyRequest{Arena: id})
+		if failure != nil {
+			err = failure
+			continue
+		}
+		held, dead = append(held, reply.Held...), append(dead, reply.Dead...)
+	}
+	return Joined(held), Joined(dead), err
 }
 
 // drop removes an arena that no piece is in, unless somebody may still write in it.

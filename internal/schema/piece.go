@@ -1,10 +1,12 @@
 package schema
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -43,3 +45,26 @@ func (p *Piece) End() uint64 { return p.Offset + uint64(p.Length) }
 func (p *Piece) Equal(q *Piece) bool {
 	return p.Arena == q.Arena && p.Offset == q.Offset && p.Length == q.Length && slices.Equal(p.Sums, q.Sums)
 }
+
+// Covering returns the least part of the piece that has checksums of its own and holds the bytes from start to end.
+func (p *Piece) Covering(start, end uint64) (part Piece, ok bool) {
+	first, last := int(start/SumBytes), SumCount(int(end))
+	if start > end || end > uint64(p.Length) || last > len(p.Sums) {
+		return part, false
+	}
+	skipped := uint32(first * SumBytes)
+	return Piece{
+		Arena:  p.Arena,
+		Offset: p.Offset + uint64(skipped),
+		Length: min(p.Length, uint32(last*SumBytes)) - skipped,
+		Sums:   p.Sums[first:last],
+	}, true
+}
+
+// SignedDead returns the record to store under k for a piece that is known to be unused.
+func SignedDead(k store.Key, length uint32) *Dead {
+	return &Dead{Length: length, Signature: 1<<31 | crc32.Checksum(binary.BigEndian.AppendUint32([]byte(k), length), castagnoli)}
+}
+
+// IsSigned reports whether SignedDead made the record, for that key.
+func (d *Dead) IsSigned(k store.Key) bool { return *d == *SignedDead(k, d.Length) }

@@ -31,6 +31,8 @@ type Inode struct {
 	Xattrs uint32
 	// Freeing says that an inode with no Links has lost some of its extents, and is about to go.
 	Freeing bool
+	// SizeCopy is Size plus one, or zero if it was not recorded. Nothing else can tell a damaged size from a hole at the end.
+	SizeCopy uint64
 }
 
 // IsDir reports whether the inode is a directory.
@@ -104,7 +106,12 @@ type Owner struct {
 }
 
 // A Dead replaces the Owner of a piece when its last extent goes.
-type Dead struct{ Length uint32 }
+type Dead struct {
+	Length uint32
+	// Signature is a checksum of the key and the length, and says that the Owner and the
+	// extents agreed that the piece was unused. Without it the row only suggests a sweep.
+	Signature uint32
+}
 
 // A Standing is what one partition holds against an epoch. With no record, it holds nothing.
 type Standing struct {
@@ -183,11 +190,17 @@ type Arena struct {
 	Sealed uint64
 	// Version starts at 1, and rises whenever Copies changes.
 	Version uint64
-	// Leaving, if set, is the one of Copies that will go once the last of them has been filled.
+	// Leaving, if set, is the one of Copies that will go once the last of them has been filled. It may be NoServer.
 	Leaving string
-	// Missed names the servers that were lost when a copy was filled, and may still have the only sound copy of a piece.
+	// Missed names the servers that were lost when a copy was filled, or have been taken off Copies, and may still have the only sound copy of a piece.
 	Missed []string
+	// Unproved names those of Copies that are new and have yet to be checked against the files' checksums,
+	// or whose last check did not hold. It is the eighth field, which a release that knows seven ignores and drops.
+	Unproved []string
 }
+
+// NoServer is what an arena has for Leaving while it is given one more copy.
+const NoServer = "(no server)"
 
 // A Tenure is an epoch's right to append to an arena, from Start, under the token in its key.
 type Tenure struct {
@@ -198,7 +211,7 @@ type Tenure struct {
 // A BlockServer is a member of the data plane.
 type BlockServer struct {
 	Addr string
-	// Domain is its failure domain. Copies of an arena go to different ones.
+	// Domain is its failure domain. Copies of an arena go to different ones. The server's own name stands for none given.
 	Domain string
 	// State is what the operator wants of it, and Orders how often that has been said.
 	State  ServerState
@@ -240,6 +253,8 @@ type Scrub struct {
 type ScrubCursor struct {
 	Part uint8
 	From uint64
+	// Offset is how far into the file From its data has been read.
+	Offset uint64
 }
 
 // A ScrubPass sums up one pass, or as much of it as is done.

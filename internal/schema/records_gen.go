@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o = msgp.AppendString(o, z.Copies[za0001])
@@ -36,6 +36,10 @@ func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missed)))
 	for za0002 := range z.Missed {
 		o = msgp.AppendString(o, z.Missed[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unproved)))
+	for za0003 := range z.Unproved {
+		o = msgp.AppendString(o, z.Unproved[za0003])
 	}
 	return
 }
@@ -139,6 +143,31 @@ func (z *Arena) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unproved")
+			return
+		}
+		if zb0004 > z0b4f9ce8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unproved) >= int(zb0004) {
+			z.Unproved = (z.Unproved)[:zb0004]
+		} else {
+			z.Unproved = make([]string, zb0004)
+		}
+		for za0003 := range z.Unproved {
+			z.Unproved[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unproved", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -160,6 +189,10 @@ func (z *Arena) Msgsize() (s int) {
 	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Leaving) + msgp.ArrayHeaderSize
 	for za0002 := range z.Missed {
 		s += msgp.StringPrefixSize + len(z.Missed[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Unproved {
+		s += msgp.StringPrefixSize + len(z.Unproved[za0003])
 	}
 	return
 }
@@ -269,9 +302,10 @@ func (z *BlockServer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Dead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Length)
+	o = msgp.AppendUint32(o, z.Signature)
 	return
 }
 
@@ -292,6 +326,14 @@ func (z *Dead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Signature, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -306,7 +348,7 @@ func (z *Dead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Dead) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -588,8 +630,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -614,6 +656,7 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Xattrs)
 	o = msgp.AppendBool(o, z.Freeing)
+	o = msgp.AppendUint64(o, z.SizeCopy)
 	return
 }
 
@@ -781,6 +824,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SizeCopy, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SizeCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -799,7 +850,7 @@ func (z *Inode) Msgsize() (s int) {
 	for za0001 := range z.Links {
 		s += 1 + z.Links[za0001].Dir.Msgsize() + msgp.StringPrefixSize + len(z.Links[za0001].Name)
 	}
-	s += msgp.Uint32Size + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -1347,10 +1398,11 @@ func (z *Scrub) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
 	for za0001 := range z.Cursors {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint8(o, z.Cursors[za0001].Part)
 		o = msgp.AppendUint64(o, z.Cursors[za0001].From)
+		o = msgp.AppendUint64(o, z.Cursors[za0001].Offset)
 	}
 	return
 }
@@ -1443,6 +1495,14 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Cursors[za0001].Offset, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cursors", za0001, "Offset")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1469,17 +1529,18 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Scrub) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (11 + msgp.Uint8Size + msgp.Uint64Size))
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z ScrubCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, z.Part)
 	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint64(o, z.Offset)
 	return
 }
 
@@ -1508,6 +1569,14 @@ func (z *ScrubCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1522,7 +1591,7 @@ func (z *ScrubCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ScrubCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

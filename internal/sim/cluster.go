@@ -60,7 +60,9 @@ type Shape struct {
 	// ChunkBytes, if not zero, cuts snapshots small, so that they take many calls as real ones do.
 	ChunkBytes int
 	NoCache    bool
-	LogLevel   slog.Level
+	// Hold keeps a fenced mount out until it is told to rejoin. Otherwise it resumes, which gives its old calls the best chance.
+	Hold     bool
+	LogLevel slog.Level
 }
 
 // Usual returns the shape that `paddock up` makes, but with fewer mounts.

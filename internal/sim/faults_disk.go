@@ -82,7 +82,12 @@ func (x *strike) damage(what string, m *MetaServer, do func() bool) {
 }
 
 // amnesia is the hard case. While C is down, A and B commit. Then A is lost, and B returns on an older disk together with C.
-func (x *strike) amnesia() {
+func (x *strike) amnesia() { x.forget(false) }
+
+// briefAmnesia is amnesia with a disk that lacks only its last moments.
+func (x *strike) briefAmnesia() { x.forget(true) }
+
+func (x *strike) forget(briefly bool) {
 	if x.metaDiskLost.Swap(true) {
 		return
 	}
@@ -95,6 +100,10 @@ func (x *strike) amnesia() {
 	restartC := c.Kill()
 	time.Sleep(2 * time.Second)
 	x.load.Hurry()
+	if briefly {
+		x.waitSteps(40)
+		goBack = b.BackUp()
+	}
 	x.waitSteps(40)
 	restartA, restartB := a.Kill(), b.Kill()
 	goBack()

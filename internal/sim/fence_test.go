@@ -158,29 +158,66 @@ func TestLostMountIsFencedAndItsWritersFail(t *testing.T) {
 		"able to hear but not say": func(c *Cluster, m *Mount) func() { return c.Net.Cut(m.Name, simnet.Everyone) },
 		"able to say but not hear": func(c *Cluster, m *Mount) func() { return c.Net.Cut(simnet.Everyone, m.Name) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, Usual(), func(c *Cluster, lost, other *Mount) {
-				f, epoch := c.beginWriting(lost, "frame"), lost.Client().Epoch()
-				waiter, err := other.Open("frame", os.O_RDONLY)
-				c.Must(errors.Join(err, f.TryLock(), f.Write(tooLate, 0)))
-				end := lose(c, lost)
-				c.Await("its lock is free", usableWithin, func() bool { return waiter.TryLock() == nil })
-				if !c.isFenced(epoch) {
-					c.Fatal("its lock went before its fence was recorded")
-				}
-				end()
-				if f.Sync() == nil || f.Write(tooLate, 0) == nil || f.Close() == nil {
-					c.Fatal("a call on the lost descriptor succeeded")
-				}
-				c.AwaitMounts()
-				c.publish(lost, "again")
-				if lost.Client().Epoch() <= epoch {
-					c.Fatal("it carries on under its old epoch")
-				}
-				c.expect(other, "frame", "again")
+		for _, hold := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", hold ", hold), func(t *testing.T) {
+				shape := Usual()
+				shape.Hold = hold
+				isRestarted := name == "killed" || name == "restarted at once"
+				scenario(t, shape, func(c *Cluster, lost, other *Mount) {
+					c.expectFenceOf(lost, other, func() func() { return lose(c, lost) }, hold && !isRestarted)
+				})
 			})
-		})
+		}
 	}
+}
+
+func (c *Cluster) expectFenceOf(lost, other *Mount, lose func() (end func()), isHeld bool) {
+	f, epoch := c.beginWriting(lost, "frame"), lost.Client().Epoch()
+	waiter, err := other.Open("frame", os.O_RDONLY)
+	c.Must(errors.Join(err, f.TryLock(), f.Write(tooLate, 0)))
+	end := lose()
+	c.Await("its lock is free", usableWithin, func() bool { return waiter.TryLock() == nil })
+	if !c.isFenced(epoch) {
+		c.Fatal("its lock went before its fence was recorded")
+	}
+	end()
+	if f.Sync() == nil || f.Write(tooLate, 0) == nil || f.Close() == nil {
+		c.Fatal("a call on the lost descriptor succeeded")
+	}
+	c.AwaitMounts()
+	if isHeld {
+		time.Sleep(c.Shape.Lease)
+		if lost.Unlink("frame") == nil {
+			c.Fatal("it made a change before it rejoined")
+		}
+		c.Must(lost.Client().Rejoin(c.Context()))
+	}
+	c.Await("it has rejoined", 2*time.Second, func() bool { return lost.Client().Epoch() > epoch })
+	c.publish(lost, "again")
+	c.expect(other, "frame", "again")
+}
+
+func TestCallThatWasWalkingItsPathAtTheFenceChangesNothing(t *testing.T) {
+	shape := Usual()
+	shape.NoCache = true
+	scenario(t, shape, func(c *Cluster, lost, other *Mount) {
+		dir := "."
+		for range 30 {
+			dir += "/d"
+			c.Must(other.Mkdir(dir))
+		}
+		c.publish(other, dir+"/frame")
+		epoch, mend := lost.Client().Epoch(), c.Net.Isolate(lost.Name)
+		unlinked := make(chan error)
+		go func() { unlinked <- lost.Unlink(dir + "/frame") }()
+		c.Await("the fence is recorded", usableWithin, func() bool { return c.isFenced(epoch) })
+		mend()
+		if <-unlinked == nil {
+			c.Fatal("the call succeeded")
+		}
+		c.Await("it has rejoined", time.Minute, func() bool { return lost.Client().Epoch() > epoch })
+		c.expect(other, dir+"/frame")
+	})
 }
 
 func TestMountCutOffFromOnlyBlockServersWaitsAndKeepsItsLease(t *testing.T) {
@@ -362,5 +399,25 @@ func TestWithoutAMajorityCallsWaitAndFailAndThenCarryOn(t *testing.T) {
 		time.AfterFunc(shape.Patience/2, restart)
 		c.publish(a, "frame")
 		c.expect(b, "frame")
+	})
+}
+
+func TestAHeldMountKeepsTheFilesThatItHasOpen(t *testing.T) {
+	shape := Usual()
+	shape.Hold = true
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		c.publish(b, "texture")
+		reader, err := a.Open("texture", os.O_RDONLY)
+		c.Must(err)
+		c.Must(c.Fence(a.Client().Epoch()))
+		c.Await("the mount is held", time.Minute, a.Client().Held)
+		time.Sleep(time.Second)
+		c.Must(b.Unlink("texture"))
+		time.Sleep(time.Minute)
+		got := make([]byte, len(contentOf("texture")))
+		if n, err := reader.Read(got, 0); err != nil || !bytes.Equal(got, contentOf("texture")) {
+			c.Errorf("reading gave %d bytes, %v", n, err)
+		}
+		c.Must(reader.Close())
 	})
 }

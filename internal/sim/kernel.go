@@ -3,10 +3,12 @@ package sim
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +32,8 @@ type kernel struct {
 	locks  map[paddock.Inode]chan struct{}
 	names  map[schema.Link]dentry
 	calls  uint64
+	// underWay has a channel for each call on a path, which closes when it returns.
+	underWay map[chan struct{}]bool
 }
 
 type dentry struct {
@@ -38,8 +42,38 @@ type dentry struct {
 }
 
 func newKernel(ctx context.Context, joined *client.Client, c *Cluster) *kernel {
-	return &kernel{ctx: ctx, client: joined, dawdle: c.Shape.Dawdle, random: c.fork(),
-		locks: map[paddock.Inode]chan struct{}{}, names: map[schema.Link]dentry{}}
+	k := &kernel{ctx: ctx, client: joined, dawdle: c.Shape.Dawdle, random: c.fork(),
+		locks: map[paddock.Inode]chan struct{}{}, names: map[schema.Link]dentry{}, underWay: map[chan struct{}]bool{}}
+	joined.OnRejoin(k.drain)
+	return k
+}
+
+func (k *kernel) enter() (leave func()) {
+	returned := make(chan struct{})
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.underWay[returned] = true
+	return func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		delete(k.underWay, returned)
+		close(returned)
+	}
+}
+
+// drain waits for the calls that are under way. Calls on open files need no waiting for, since they are tied to an epoch.
+func (k *kernel) drain(ctx context.Context) error {
+	k.mu.Lock()
+	calls := slices.Collect(maps.Keys(k.underWay))
+	k.mu.Unlock()
+	for _, returned := range calls {
+		select {
+		case <-returned:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // at runs fn on what a path leads to. If that has vanished it walks once more, as Linux does.
@@ -48,6 +82,7 @@ func (m *Mount) at(name string, fn func(*kernel, paddock.Inode) error) (err erro
 	if k == nil {
 		return syscall.ENOTCONN
 	}
+	defer k.enter()()
 	for range 2 {
 		var inode paddock.Inode
 		if inode, err = k.walk(name); err == nil {

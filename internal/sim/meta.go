@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -10,12 +11,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/meta"
 	"github.com/paddockfs/paddock/internal/store"
+	storedisk "github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // A MetaServer is a metadata server and its disk.
@@ -94,6 +97,24 @@ func (m *MetaServer) Damage(suffix string) bool {
 		}
 	}
 	return size > 0 && m.flipBit(longest, size/2)
+}
+
+// Forget deletes rows from the state of a server that is down, and from no other replica.
+// They must have been flushed, or the log would bring them back.
+func (m *MetaServer) Forget(keys ...store.Key) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d, err := storedisk.Open(storedisk.Config{FS: m.disk, Dir: "store", MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler)})
+	m.cluster.Must(err)
+	defer d.Close()
+	batch := d.State.NewBatch()
+	for _, k := range keys {
+		if value, err := storedisk.Get(d.State, []byte(k)); value == nil {
+			m.cluster.Fatalf("%s has not flushed %q: %v", m.Name, k, err)
+		}
+		batch.Delete([]byte(k), nil)
+	}
+	m.cluster.Must(d.State.Commit(batch, pebble.NoSync))
 }
 
 // DamageJournal flips a bit at the head of the log's journal, on a server that is down. It does so

@@ -31,7 +31,7 @@ func (c *Cluster) newMount(name string) *Mount {
 func (m *Mount) prepare(l *life) func() error {
 	c, ctx := m.cluster, l.ctx
 	config := client.Config{Name: m.Name, Meta: Names(c.Metas), Network: l.network,
-		Patience: c.Shape.Patience, NoCache: c.Shape.NoCache, Log: l.log}
+		Patience: c.Shape.Patience, NoCache: c.Shape.NoCache, Resume: !c.Shape.Hold, Log: l.log}
 	return func() error {
 		joined, err := client.Start(ctx, config)
 		if err != nil {

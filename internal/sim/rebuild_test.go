@@ -175,7 +175,13 @@ func TestSoundCopyIsNotDroppedForARottenOneThatAnEarlierMoveLeftBehind(t *testin
 		c.Must(c.setState(rotten.Name, schema.Draining))
 		c.awaitRebuild(a, "frame", rotten)
 		c.Must(c.setState(rotten.Name, schema.Active))
-		c.Must(c.setState(sound.Name, schema.Draining))
+		// The order is stored by hand, because it is refused while the other server is down.
+		c.Tamper(paddock.Control, func(tx store.Tx) {
+			record := schema.BlockServerIn(tx.Get(schema.BlockServerKey(sound.Name)))
+			record.State, record.Orders = schema.Draining, record.Orders+1
+			schema.Put(tx, schema.BlockServerKey(sound.Name), record)
+		})
+		c.statusOf(sound) // which has the leader read it
 		(<-restarts)()
 		c.awaitRebuild(a, "frame", sound)
 		c.AwaitHealth()

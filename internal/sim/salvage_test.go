@@ -252,3 +252,18 @@ func TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown(t *testing.T)
 		})
 	})
 }
+
+func TestABlockServerThatASalvageForgetsRegistersAgain(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		c.unmountAll()
+		newer := c.Blocks[2]
+		c.Must(c.setState(newer.Name, schema.Removing))
+		c.Await("the server is removed", time.Minute, func() bool { return c.setState(newer.Name, schema.Removing) != nil })
+		restart := newer.Kill()
+		salvage := c.backUpMetadata()
+		restart()
+		c.AwaitHealth()
+		salvage() // which waits until every block server is known
+	})
+}

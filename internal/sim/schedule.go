@@ -51,6 +51,8 @@ const (
 	Replicas Mix = "replicas"
 	// Fences hurts mounts, and the servers that are fencing them.
 	Fences Mix = "fences"
+	// Rollbacks brings metadata servers back on disks that lack only their last moments.
+	Rollbacks Mix = "rollbacks"
 )
 
 // Play runs the seed's schedule, and hands its record to judge, outside the bubble.
@@ -62,7 +64,7 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	shape := drawShape(random)
 	shape.Seed, shape.NoCache, shape.LogLevel = seed, seed%7 == 0, level
 	switch mix {
-	case Anything, Fences:
+	case Anything, Fences, Rollbacks:
 	case Rebuilds:
 		shape.Block, shape.Grace = max(shape.Block, 3), pick(random, time.Second, 3*time.Second)
 	case Replicas:
@@ -149,6 +151,9 @@ func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
 		hurt := func(x *strike) { x.hurt(x.anyMeta().Node) }
 		return []func(*strike){hurt, (*strike).interruptSnapshot, (*strike).moveReplicas, pick(random, (*strike).loseMetaDisk, (*strike).amnesia),
 			pick(random, (*strike).removeMetaServer, (*strike).flap), pick(random, faults()...)}, 5 + random.IntN(5)
+	case Rollbacks:
+		hurt := func(x *strike) { x.hurt(x.anyMeta().Node) }
+		return []func(*strike){(*strike).briefAmnesia, (*strike).briefAmnesia, hurt, pick(random, faults()...)}, 1 + random.IntN(4)
 	case Fences:
 		hurt := func(x *strike) { x.hurt(x.anyMount().Node) }
 		return []func(*strike){hurt, hurt, (*strike).interruptFence, (*strike).cutMountFromServers, (*strike).ambush, pick(random, faults()...)}, 5 + random.IntN(5)

@@ -116,8 +116,8 @@ func TestTheWitnessesHearAtOnceOfAnIdleServersFirstWrite(t *testing.T) {
 	})
 }
 
-// loseACommitUnseen leaves only a with a confirmed change, and the other two stopped.
-func (c *cluster) loseACommitUnseen() (a *server, others []*server) {
+// loseACommit leaves only a with a confirmed change, and the other two stopped.
+func (c *cluster) loseACommit() (a *server, others []*server) {
 	first := c.leader(0)
 	c.crash(first)
 	a = c.leader(0)
@@ -128,6 +128,18 @@ func (c *cluster) loseACommitUnseen() (a *server, others []*server) {
 	b.fs = older
 	time.Sleep(3 * time.Second)
 	return a, []*server{first, b}
+}
+
+// loseACommitUnseen is loseACommit, with witnesses that know nothing of it either, since they have lost their ledgers.
+func (c *cluster) loseACommitUnseen() (a *server, others []*server) {
+	a, others = c.loseACommit()
+	c.stop(a)
+	c.must(a.fs.Remove("data/witness"))
+	c.stopWitness()
+	c.startWitness()
+	c.start(a)
+	time.Sleep(3 * time.Second)
+	return a, others
 }
 
 func TestACopyTooRecentForTheWitnessesDoesNotOutvoteARunningReplica(t *testing.T) {

@@ -26,6 +26,8 @@ type Config struct {
 	Replicas   int
 	// BlockServers are the addresses of some block servers, to be witnesses beside the founders.
 	BlockServers []string
+	// SpreadBlockServers, if any, are a second choice of them, which no one failure domain has most of.
+	SpreadBlockServers []string
 	// Peers are addresses that other servers have had. They are asked for copies if the store is too damaged to name them.
 	Peers []string
 	// HasJoined says that this server has been part of the filesystem, so an empty directory must not found another.
@@ -33,6 +35,8 @@ type Config struct {
 	// Joined, if not nil, is called at each start before the server votes. It should
 	// note, somewhere other than in Dir, that HasJoined is true from now on.
 	Joined func()
+	// DomainOf, if not nil, returns a server's failure domain. A partition's replicas are kept in different ones, if there are enough.
+	DomainOf func(name, addr string) string
 	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.
 	Grace time.Duration
 

@@ -128,3 +128,50 @@ func TestAnOperatorMayFoundWithoutOneFounderWhichVotesWhenItComes(t *testing.T) 
 		})
 	}
 }
+
+// Without their notes, servers that all start on empty directories cannot know better than to found another filesystem.
+func TestASecondFoundingOverwritesNoDiskOfTheFirst(t *testing.T) {
+	t.Parallel()
+	// A founding that is vouched for draws no identity, like one by an older release.
+	for _, drawn := range []bool{true, false} {
+		simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+			if !drawn {
+				c.start(c.servers[1:]...)
+				time.Sleep(time.Second)
+				c.vouch(c.servers[1:]...)
+				c.put(key(0, "k"), "first")
+				c.start(c.servers[0])
+				c.awaitHealth()
+			} else {
+				c.boot()
+			}
+			c.put(key(0, "k"), "first")
+			mounts := c.bootWithoutDisks(c.servers...)
+			for range 10 {
+				c.put(key(0, "k"), "second")
+			}
+			for _, mount := range mounts {
+				mount()
+				time.Sleep(20 * time.Second)
+			}
+			c.expect(key(0, "k"), "first")
+			c.awaitHealth()
+		})
+	}
+}
+
+func TestADiskThatIsReallyNewJoinsOnceTheOthersHaveTheirsBack(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.keepsNotes = true
+		c.boot()
+		c.put(key(0, "k"), "v")
+		mounts := c.bootWithoutDisks(c.servers...)
+		c.expectSilence()
+		mounts[0]()
+		mounts[1]()
+		c.awaitHealth()
+		c.crash(c.servers[0])
+		c.expect(key(0, "k"), "v")
+	})
+}

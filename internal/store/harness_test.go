@@ -42,6 +42,20 @@ type cluster struct {
 	admin       *wire.Pool
 	router      *route.Router
 	stopWitness func()
+	// witnessSync is how long each sync of the witness takes.
+	witnessSync slowness
+}
+
+// A slowness is the time that each sync of a ledger takes.
+type slowness struct{ atomic.Int64 }
+
+func (s *slowness) String() string { return time.Duration(s.Load()).String() }
+
+func (s *slowness) MaybeError(op errorfs.Op) error {
+	if each := s.Load(); each > 0 && strings.Contains(op.Path, "witness") && op.Kind == errorfs.OpFileSync {
+		time.Sleep(2 * time.Duration(each)) // once more for the directory
+	}
+	return nil
 }
 
 // A server is a name and a disk, and perhaps a store running on them.
@@ -55,7 +69,8 @@ type server struct {
 	usage  atomic.Pointer[vfs.DiskUsage]
 	life   atomic.Pointer[life]
 
-	ledgerFails atomic.Bool
+	ledgerFails, ledgerStalls atomic.Bool
+	ledgerSync                slowness
 	// joined is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
 	joined atomic.Bool
 }
@@ -97,15 +112,18 @@ func (c *cluster) close() {
 	time.Sleep(time.Minute) // for connections to time out
 }
 
-func (c *cluster) startWitness() {
-	node := c.net.Node("block", paddock.RoleServer)
+func (c *cluster) startWitness() { c.stopWitness = c.startWitnessAt("block") }
+
+func (c *cluster) startWitnessAt(addr string) (stop func()) {
+	node := c.net.Node(addr, paddock.RoleServer)
 	server := wire.NewServer(node)
-	c.must(witness.Serve(server, disk.File{FS: vfs.NewMem(), Path: "witness"}))
-	listener, err := node.Listen("block")
+	_, err := witness.Serve(server, disk.File{FS: errorfs.Wrap(vfs.NewMem(), &c.witnessSync), Path: "witness"})
+	c.must(err)
+	listener, err := node.Listen(addr)
 	c.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	go server.Serve(ctx, listener)
-	c.stopWitness = func() { node.Kill(); cancel() }
+	return func() { node.Kill(); cancel() }
 }
 
 func (c *cluster) must(err error) {
@@ -128,6 +146,10 @@ func (s *server) MaybeError(op errorfs.Op) error {
 	if s.ledgerFails.Load() && strings.Contains(op.Path, "witness") && op.Kind == errorfs.OpFileSync {
 		return syscall.EIO
 	}
+	for s.ledgerStalls.Load() && strings.Contains(op.Path, "witness") {
+		time.Sleep(100 * time.Millisecond)
+	}
+	s.ledgerSync.MaybeError(op)
 	running := s.life.Load() != nil
 	if hook := s.onSync.Load(); hook != nil && running && strings.HasSuffix(op.Path, ".log") && op.Kind == errorfs.OpFileSyncData {
 		return (*hook)()

@@ -26,6 +26,7 @@ func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
 		if err != nil {
 			continue
 		}
+		s.separateReplicas(ctx, status)
 		for _, m := range status.Members {
 			if m.Up != m.Lost || m.Draining {
 				delete(misjudgedFor, m.Name)
@@ -48,7 +49,7 @@ func (s *Store) setLost(ctx context.Context, name string, lost bool, status *Sta
 		}
 		server := r.Servers[at]
 		server.Lost = lost
-		return r.With(server)
+		return s.rosterWith(r, server)
 	})
 	if err == nil && lost {
 		s.config.Log.Warn("a metadata server is lost, so its replicas will be rebuilt on the others", "server", name, "after", s.config.Grace)

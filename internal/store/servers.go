@@ -118,7 +118,7 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 		if err != nil || server == was {
 			return r, err
 		}
-		return r.With(server)
+		return l.store.rosterWith(r, server)
 	})
 }
 

@@ -56,6 +56,16 @@ func (s *Store) WhileSound(ctx context.Context, p paddock.Partition) (context.Co
 	return ctx, cancel, nil
 }
 
+// Agreed returns nil once a majority of p's replicas has been seen to have the state of this server, which leads p.
+// ErrCorrupt means that they differ. Call it before taking the absence of a row for a reason to destroy something.
+func (s *Store) Agreed(ctx context.Context, p paddock.Partition) error {
+	l := s.leader(p)
+	if l == nil {
+		return paddock.ErrNotLeader
+	}
+	return l.term.Agreed(ctx)
+}
+
 // trySnapshot returns nothing if a change was prepared in the partition, since it may have been committed.
 func (l *leader) trySnapshot(ctx context.Context, place ticket) (*Snapshot, error) {
 	p := l.term.Partition

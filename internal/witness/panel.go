@@ -2,9 +2,9 @@ package witness
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/wait"
@@ -25,21 +25,34 @@ const (
 // two quorums have a witness in common. Of three metadata servers, either two
 // can start with the help of the block servers, and all three without it.
 //
+// The seats may be drawn in more than one way, and a quorum is then a majority in each of them.
+//
 // A Panel is for one goroutine.
 type Panel struct {
-	pool   *wire.Pool
-	name   string
-	blocks []string
-	known  testimony
+	pool    *wire.Pool
+	name    string
+	blocks  []string
+	spread  []string
+	known   testimony
+	missing atomic.Pointer[[]string]
 	// Peers are the addresses of the metadata servers that have seats. They may change
 	// between calls, a few at a time, since every call tells them all every mark.
 	Peers []string
+	// OtherPeers are the other seatings that a Recorder may have used since the disk was written.
+	OtherPeers [][]string
+	// Own, if not nil, is this server's witness. It has no seat, but its disk says which founding the server belongs to.
+	Own *Witness
+	// Foreign, if not nil, is called with the address of a witness that belongs to another, and so counts as down.
+	Foreign func(addr string)
 }
 
 // NewPanel returns the panel of the named server, given the addresses of the block servers.
 func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
-	return &Panel{pool: pool, name: name, blocks: blocks, known: testimony{map[string]uint64{}}}
+	return &Panel{pool: pool, name: name, blocks: blocks, known: testimony{Marks: map[string]uint64{}}}
 }
+
+// AlsoSeat names a second choice of block servers, which a Recorder may use instead of the first.
+func (p *Panel) AlsoSeat(blocks []string) { p.spread = blocks }
 
 // Ask returns once a quorum has said what it knows.
 func (p *Panel) Ask(ctx context.Context) error { return p.consult(ctx, p.isQuorum, grace) }
@@ -55,10 +68,26 @@ func (p *Panel) AskEveryPeer(ctx context.Context) error {
 // this server. If that is zero after Ask, the server has never run.
 func (p *Panel) Highest() uint64 { return p.known.Marks[p.name] }
 
+// Recall takes up what this server's own disk knows, and the mark that is on it, before any other witness is believed.
+func (p *Panel) Recall(ctx context.Context, mark uint64) {
+	p.known.absorb(p.Own.latest.Load())
+	p.known.Marks[p.name] = max(p.Highest(), mark)
+	p.keepFounding(ctx)
+}
+
 // Record returns once a quorum has recorded the mark, which must be on this server's disk already.
 func (p *Panel) Record(ctx context.Context, mark uint64) error {
 	p.known.Marks[p.name] = max(p.Highest(), mark)
+	p.keepFounding(ctx)
 	return p.consult(ctx, p.isQuorum, 0)
+}
+
+// Missing returns the addresses of the witnesses that the call under way has not heard from. Any goroutine may call it.
+func (p *Panel) Missing() []string {
+	if missing := p.missing.Load(); missing != nil {
+		return *missing
+	}
+	return nil
 }
 
 type answer struct {
@@ -73,22 +102,22 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	told, answers := &testimony{maps.Clone(p.known.Marks)}, make(chan answer)
-	everyone := slices.Concat(p.Peers, p.blocks)
+	told, answers := p.known.clone(), make(chan answer)
+	everyone := union(p.Peers, slices.Concat(p.OtherPeers...), p.blocks, p.spread)
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })
 	}
 	answered := map[string]bool{} // false for those that have only failed
 	var enough <-chan time.Time
+	defer p.missing.Store(nil)
 	for !isQuorum(answered) || len(answered) < len(everyone) {
+		p.missing.Store(new(slices.DeleteFunc(slices.Clone(everyone), func(addr string) bool { return answered[addr] })))
 		if enough == nil && isQuorum(answered) {
 			enough = time.After(linger)
 		}
 		select {
 		case a := <-answers:
-			if answered[a.addr] = a.said != nil; a.said != nil {
-				p.known.absorb(a.said)
-			}
+			answered[a.addr] = p.hear(ctx, a)
 		case <-enough:
 			return nil
 		case <-ctx.Done():
@@ -98,6 +127,23 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	return nil
 }
 
+// hear takes in an answer, and reports whether it counts.
+func (p *Panel) hear(ctx context.Context, a answer) bool {
+	if a.said == nil {
+		return false
+	}
+	if p.known.founding().Conflicts(a.said.founding()) {
+		if p.Foreign != nil {
+			p.Foreign(a.addr)
+		}
+		return false
+	}
+	p.known.absorb(a.said)
+	p.keepFounding(ctx)
+	return true
+}
+
+// call tries until the witness answers for the founding that it is told of.
 func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers chan<- answer) {
 	for ctx.Err() == nil {
 		said, err := exchange.Call(ctx, p.pool.To(addr), told)
@@ -105,7 +151,7 @@ func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers 
 		case answers <- answer{addr, said}:
 		case <-ctx.Done():
 		}
-		if err == nil {
+		if err == nil && !told.founding().Conflicts(said.founding()) {
 			return
 		}
 		wait.For(ctx, retryPause)
@@ -113,18 +159,20 @@ func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers 
 }
 
 func (p *Panel) isQuorum(answered map[string]bool) bool {
-	count := func(addrs []string) (n int) {
-		for _, addr := range addrs {
-			if answered[addr] {
-				n++
-			}
+	has := func(addr string) bool { return answered[addr] }
+	for _, peers := range append([][]string{p.Peers}, p.OtherPeers...) {
+		if !isMajority(peers, p.blocks, has) || len(p.spread) > 0 && !isMajority(peers, p.spread, has) {
+			return false
 		}
-		return n
 	}
-	seats, filled := len(p.Peers), count(p.Peers)
-	if len(p.blocks) > 0 {
+	return true
+}
+
+func isMajority(peers, blocks []string, has func(addr string) bool) bool {
+	seats, filled := len(peers), count(peers, has)
+	if len(blocks) > 0 {
 		seats++
-		if 2*count(p.blocks) > len(p.blocks) {
+		if 2*count(blocks, has) > len(blocks) {
 			filled++
 		}
 	}

@@ -14,28 +14,51 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:limit maps:65536
-//msgp:ignore Ledger witness
+//msgp:limit maps:65536 arrays:65536
+//msgp:tuple gap
+//msgp:ignore Ledger Witness
 
 // testimony is the highest known mark of each metadata server, by name.
-type testimony struct{ Marks map[string]uint64 }
+type testimony struct {
+	Marks map[string]uint64
+	// Gaps is never changed in place. An older program passes over it.
+	Gaps []gap
+}
+
+// A gap is the marks between two that a server skipped at a start. See gaps.go.
+type gap struct {
+	Server        string
+	After, Before uint64
+}
+
+func (t *testimony) clone() *testimony { return &testimony{maps.Clone(t.Marks), t.Gaps} }
 
 // exchange tells a witness some marks, and returns all that it has durably recorded.
 // Callers pass on every mark that they know, so a witness that lost its own disk soon knows them again.
 var exchange = wire.Method[testimony, testimony]{ID: 800, Name: "witness.Exchange", Roles: paddock.RoleServer}
 
-// absorb raises t's marks to other's, and reports whether any rose.
+// absorb raises t's marks to other's, adds its gaps, and reports whether that changed anything. It takes nothing from another founding.
 func (t *testimony) absorb(other *testimony) (rose bool) {
+	if t.founding().Conflicts(other.founding()) {
+		return false
+	}
 	for name, mark := range other.Marks {
 		if mark > t.Marks[name] {
 			t.Marks[name], rose = mark, true
 		}
+	}
+	if len(other.Gaps) > 0 && !slices.Equal(other.Gaps, t.Gaps) {
+		merged := mergeGaps(t.Gaps, other.Gaps)
+		t.Gaps, rose = merged, rose || !slices.Equal(merged, t.Gaps)
 	}
 	return rose
 }
@@ -48,26 +71,37 @@ type Ledger interface {
 	Save([]byte) error
 }
 
-type witness struct {
+// A Witness is one server's memory of the marks.
+type Witness struct {
 	ledger Ledger
 	// known holds the testimony when no call has it. It is never changed in place.
 	known chan *testimony
+	// latest is the same, for those who must not wait for the disk.
+	latest atomic.Pointer[testimony]
+
+	mu sync.Mutex
+	// news is what the waiting calls have brought. One save takes it all, since a queue of
+	// saves would grow without end on a disk that is slower than the marks come.
+	news []*testimony
 }
 
 // Serve makes the server a witness. A ledger that fails its checksum counts as empty.
-func Serve(server *wire.Server, ledger Ledger) error {
+func Serve(server *wire.Server, ledger Ledger) (*Witness, error) {
 	saved, err := ledger.Load()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	w := &witness{ledger, make(chan *testimony, 1)}
-	w.known <- decode(saved)
+	w := &Witness{ledger: ledger, known: make(chan *testimony, 1)}
+	w.latest.Store(decode(saved))
+	w.known <- w.latest.Load()
 	exchange.Handle(server, w.exchange)
-	return nil
+	return w, nil
 }
 
-func (w *witness) exchange(ctx context.Context, told *testimony) (*testimony, error) {
+func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, error) {
 	ctx = wire.Lasting(ctx) // the teller leaves once enough others have answered, and one more witness is still worth having
+	w.addNews(told)
+	defer w.dropNews(told)
 	var known *testimony
 	select {
 	case known = <-w.known:
@@ -75,13 +109,36 @@ func (w *witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 		return nil, ctx.Err()
 	}
 	defer func() { w.known <- known }()
-	if next := (&testimony{maps.Clone(known.Marks)}); next.absorb(told) {
+	if next := known.clone(); next.absorb(told) {
+		w.shareNews(next)
 		if err := w.ledger.Save(encode(next)); err != nil {
 			return nil, err
 		}
 		known = next
+		w.latest.Store(next)
 	}
 	return known, nil
+}
+
+func (w *Witness) addNews(told *testimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.news = append(w.news, told)
+}
+
+func (w *Witness) dropNews(told *testimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.news = slices.DeleteFunc(w.news, func(t *testimony) bool { return t == told })
+}
+
+// shareNews adds to next what the waiting calls have brought, so that they find it saved.
+func (w *Witness) shareNews(next *testimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, told := range w.news {
+		next.absorb(told)
+	}
 }
 
 func encode(t *testimony) []byte {
@@ -90,7 +147,7 @@ func encode(t *testimony) []byte {
 }
 
 func decode(saved []byte) *testimony {
-	t := &testimony{map[string]uint64{}}
+	t := &testimony{Marks: map[string]uint64{}}
 	if end := len(saved) - crc32.Size; end > 0 && crc32.ChecksumIEEE(saved[:end]) == binary.BigEndian.Uint32(saved[end:]) {
 		t.UnmarshalMsg(saved[:end])
 	}

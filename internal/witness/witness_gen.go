@@ -8,19 +8,78 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	za18b25e4limitMaps = 65536
+	za18b25e4limitArrays = 65536
+	za18b25e4limitMaps   = 65536
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z gap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Server)
+	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendUint64(o, z.Before)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Server, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Server")
+		return
+	}
+	z.After, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Before, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z gap) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Server) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Marks"
-	o = append(o, 0x81, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
+	o = append(o, 0x82, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Marks)))
 	for za0001, za0002 := range z.Marks {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendUint64(o, za0002)
+	}
+	// string "Gaps"
+	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+	for za0003 := range z.Gaps {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Gaps[za0003].Server)
+		o = msgp.AppendUint64(o, z.Gaps[za0003].After)
+		o = msgp.AppendUint64(o, z.Gaps[za0003].Before)
 	}
 	return
 }
@@ -79,6 +138,49 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Marks[za0001] = za0002
 			}
+		case "Gaps":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps")
+				return
+			}
+			if zb0003 > za18b25e4limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Gaps) >= int(zb0003) {
+				z.Gaps = (z.Gaps)[:zb0003]
+			} else {
+				z.Gaps = make([]gap, zb0003)
+			}
+			for za0003 := range z.Gaps {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0003)
+					return
+				}
+				if zb0004 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+					return
+				}
+				z.Gaps[za0003].Server, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0003, "Server")
+					return
+				}
+				z.Gaps[za0003].After, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0003, "After")
+					return
+				}
+				z.Gaps[za0003].Before, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0003, "Before")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -99,6 +201,10 @@ func (z *testimony) Msgsize() (s int) {
 			_ = za0002
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
 		}
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Gaps {
+		s += 1 + msgp.StringPrefixSize + len(z.Gaps[za0003].Server) + msgp.Uint64Size + msgp.Uint64Size
 	}
 	return
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,5 +100,54 @@ func TestOneWitnessThatRemembersOutweighsAQuorumWithDamagedLedgers(t *testing.T)
 			t.Errorf("the mark is %d: %v", p.Highest(), err)
 		}
 		return nil
+	})
+}
+
+func TestAMarkThatARecorderHadRecordedIsKnownToEveryQuorum(t *testing.T) {
+	for _, blocks := range [][]string{nil, blocks[:1], blocks[:2], blocks} {
+		for _, peers := range [][]string{peers, {"meta2", "meta3", "meta4"}} {
+			panel, everyone := &Panel{Peers: peers, blocks: blocks}, subsets(slices.Concat(peers, blocks))
+			for _, recorders := range everyone {
+				recorded := func(addr string) bool { return slices.Contains(recorders, addr) }
+				for _, askers := range everyone {
+					answered := map[string]bool{}
+					for _, addr := range askers {
+						answered[addr] = true
+					}
+					if isHalf(peers, blocks, recorded) && panel.isQuorum(answered) && !slices.ContainsFunc(askers, recorded) {
+						t.Errorf("%v recorded a mark that %v do not know", recorders, askers)
+					}
+				}
+			}
+		}
+	}
+}
+
+type slowLedger struct{ memoryLedger }
+
+func (l *slowLedger) Save(saved []byte) error {
+	time.Sleep(time.Second)
+	return l.memoryLedger.Save(saved)
+}
+
+func TestCallsThatWaitForASlowLedgerShareOneSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := new(slowLedger)
+		w, _ := Serve(wire.NewServer(simnet.New().Node("block1", paddock.RoleServer)), ledger)
+		var calls sync.WaitGroup
+		for mark := range uint64(50) {
+			calls.Go(func() {
+				began := time.Now()
+				said, err := w.exchange(t.Context(), &testimony{Marks: map[string]uint64{"meta1": mark + 1}})
+				if took := time.Since(began); err != nil || took < time.Second || took > 2*time.Second || said.Marks["meta1"] <= mark {
+					t.Errorf("mark %d took %v and gave %v, %v", mark+1, took, said, err)
+				}
+			})
+			time.Sleep(70 * time.Millisecond)
+		}
+		calls.Wait()
+		if saved := decode(ledger.memoryLedger).Marks["meta1"]; saved != 50 {
+			t.Errorf("the ledger has mark %d", saved)
+		}
 	})
 }

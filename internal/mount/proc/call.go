@@ -3,9 +3,7 @@ package proc
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -67,6 +65,7 @@ func (t Thread) IsIn(number int) bool {
 
 // Calls that amd64 still has, and newer architectures only in their *at forms.
 const (
+	sysOpen      = 2
 	sysRename    = 82
 	sysLink      = 86
 	sysUtime     = 132
@@ -81,6 +80,8 @@ func (c Call) modern() Call {
 	case c.Number == unix.SYS_RENAMEAT:
 		return Call{unix.SYS_RENAMEAT2, [6]uint64{a[0], a[1], a[2], a[3]}}
 	case runtime.GOARCH != "amd64":
+	case c.Number == sysOpen:
+		return Call{unix.SYS_OPENAT, [6]uint64{cwd, a[0], a[1], a[2]}}
 	case c.Number == sysRename:
 		return Call{unix.SYS_RENAMEAT2, [6]uint64{cwd, a[0], cwd, a[1]}}
 	case c.Number == sysLink:
@@ -104,24 +105,75 @@ func (c Call) IsWrite() bool {
 		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_IO_SUBMIT}, c.Number)
 }
 
-// VectoredBytes returns the length of the pwritev2(2) that the thread waits in, or 0 if there is none to be seen.
-func (t Thread) VectoredBytes() (total uint64) {
-	const maxBuffers, maxCallBytes = 1024, math.MaxInt32 &^ 4095 // the kernel's own limits
+// WriteFlags returns the flags of a pwritev2(2), and 0 for any other call.
+func (c Call) WriteFlags() uint64 {
+	const sysPwritev2i386 = 379 // which no call of amd64 has
+	if c.Number == unix.SYS_PWRITEV2 || runtime.GOARCH == "amd64" && c.Number == sysPwritev2i386 {
+		return c.Args[5]
+	}
+	return 0
+}
+
+// A VectoredWrite is a write(2), or one of its positional and vectored forms, that a thread waits in.
+type VectoredWrite struct {
+	thread  Thread
+	buffers []struct{ Address, Length uint64 }
+}
+
+// VectoredWrite returns one with no buffers if there is none to be seen.
+func (t Thread) VectoredWrite() VectoredWrite {
+	const maxBuffers = 1024 // the kernel's own limit
 	call, _ := t.AwaitBlocked()
-	if call.Number != unix.SYS_PWRITEV2 {
-		return 0
+	switch call.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return VectoredWrite{t, []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}}
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+	default:
+		return VectoredWrite{}
 	}
-	memory, err := os.Open(t.path("mem"))
-	if err != nil {
-		return 0
-	}
-	defer memory.Close()
 	buffers := make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))
-	if binary.Read(io.NewSectionReader(memory, int64(call.Args[1]), int64(binary.Size(buffers))), binary.NativeEndian, buffers) != nil {
-		return 0
+	encoded := make([]byte, binary.Size(buffers))
+	if !t.readMemory(call.Args[1], encoded) {
+		return VectoredWrite{}
 	}
-	for _, buffer := range buffers {
-		total += buffer.Length
+	binary.Decode(encoded, binary.NativeEndian, buffers) // fails only if it is given too few bytes
+	return VectoredWrite{t, buffers}
+}
+
+// GoesOn reports whether the call is seen to have another byte, after done of them have brought it to that offset in the file.
+// The kernel ends it early at memory that cannot be read, and at the caller's limit on the size of files.
+func (w VectoredWrite) GoesOn(done, offset uint64) bool {
+	const maxCallBytes = math.MaxInt32 &^ 4095
+	if done >= maxCallBytes {
+		return false
 	}
-	return min(total, maxCallBytes)
+	for _, buffer := range w.buffers {
+		if done < buffer.Length {
+			return offset < w.thread.maxFileBytes() && w.thread.readMemory(buffer.Address+done, make([]byte, 1))
+		}
+		done -= buffer.Length
+	}
+	return false
+}
+
+// maxFileBytes returns 0 if the limit cannot be read. prlimit(2) would need CAP_SYS_RESOURCE for another user's thread.
+func (t Thread) maxFileBytes() uint64 {
+	_, rest, _ := strings.Cut(string(t.read("limits")), "Max file size")
+	soft, _, _ := strings.Cut(strings.TrimSpace(rest), " ")
+	if soft == "unlimited" {
+		return math.MaxInt64
+	}
+	limit, _ := strconv.ParseUint(soft, 10, 64)
+	return min(limit, math.MaxInt64)
+}
+
+// readMemory fails for pages that the thread could not read itself, where /proc/PID/mem would not.
+func (t Thread) readMemory(address uint64, into []byte) bool {
+	if len(into) == 0 {
+		return true
+	}
+	local := unix.Iovec{Base: &into[0]}
+	local.SetLen(len(into))
+	n, err := unix.ProcessVMReadv(int(t), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(into)}}, 0)
+	return err == nil && n == len(into)
 }

@@ -45,7 +45,11 @@ func (t Thread) Groups() (groups []uint32) {
 }
 
 // Within reports whether the thread belongs to the process, or to one of its descendants.
+// Those that cannot be seen count as one process, 0.
 func (t Thread) Within(process uint32) bool {
+	if process == 0 {
+		return t == 0
+	}
 	for t != 0 {
 		status := t.read("status")
 		if field(status, "Tgid") == fmt.Sprint(process) {
@@ -62,6 +66,12 @@ func (t Thread) Uninterruptible() bool {
 	return strings.HasPrefix(field(t.read("status"), "State"), "D")
 }
 
+// AwaitsAnswer reports whether the thread is seen to sleep until a FUSE request of its own is answered.
+func (t Thread) AwaitsAnswer() bool {
+	where := string(t.read("wchan"))
+	return strings.HasPrefix(where, "request_wait_answer") || where == "0" && !t.Uninterruptible() // it has just been answered
+}
+
 func signalSet(signals ...unix.Signal) (set uint64) {
 	for _, signal := range signals {
 		set |= 1 << (signal - 1)
@@ -72,11 +82,27 @@ func signalSet(signals ...unix.Signal) (set uint64) {
 // ToldToStop reports whether a signal is pending that will kill the thread, or that asks it to finish.
 func (t Thread) ToldToStop() bool {
 	status := t.read("status")
-	set := func(name string) uint64 {
-		bits, _ := strconv.ParseUint(field(status, name), 16, 64)
-		return bits
-	}
-	harmless := signalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
-	handled := set("SigCgt") &^ signalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM)
-	return (set("SigPnd")|set("ShdPnd"))&^(set("SigBlk")|set("SigIgn")|handled|harmless) != 0
+	handled := signalsIn(status, "SigCgt") &^ signalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM)
+	return (signalsIn(status, "SigPnd")|signalsIn(status, "ShdPnd"))&^(unheeded(status)|handled) != 0
+}
+
+// EndsUnasked reports whether the thread is being ended by its own process, as by exit(3) or execve(2).
+//
+// The kernel does that with a SIGKILL for each other thread. A signal that kills the
+// process leaves the same, but it also stays among those that are pending for the process as a whole.
+func (t Thread) EndsUnasked() bool {
+	status := t.read("status")
+	fatal := signalsIn(status, "ShdPnd") &^ (unheeded(status) | signalsIn(status, "SigCgt"))
+	return signalsIn(status, "SigPnd")&signalSet(unix.SIGKILL) != 0 && fatal == 0
+}
+
+var harmless = signalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+
+func unheeded(status []byte) uint64 {
+	return signalsIn(status, "SigBlk") | signalsIn(status, "SigIgn") | harmless
+}
+
+func signalsIn(status []byte, name string) uint64 {
+	bits, _ := strconv.ParseUint(field(status, name), 16, 64)
+	return bits
 }

@@ -1,9 +1,11 @@
 package proc
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"strconv"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
@@ -37,6 +39,28 @@ func (ts *Threads) WritesBefore(caller Thread) (uint64, error) { return ts.write
 
 // Writes returns how many write calls a thread has finished, whatever it is doing now.
 func (ts *Threads) Writes(t Thread) (uint64, error) { return ts.writes(t, readPlainly) }
+
+// Call returns the call that waits for our answer, whose Number is -1 if it
+// cannot be seen. It reports false if the caller has not fallen asleep within a moment.
+func (ts *Threads) Call(caller Thread) (call Call, known bool) {
+	const yields, sleeps = 20, 10
+	if caller == 0 {
+		return Call{Number: -1}, true
+	}
+	for try := range yields + sleeps {
+		text, _ := ts.read(procFile{caller, "syscall"}, readPlainly)
+		if !bytes.HasPrefix(text, []byte("running")) {
+			call, _ = parseCall(text)
+			return call, true
+		}
+		if try < yields {
+			unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // we may have taken its CPU
+		} else {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return Call{Number: -1}, false
+}
 
 func (ts *Threads) writes(t Thread, read reading) (uint64, error) {
 	text, err := ts.read(procFile{t, "io"}, read)

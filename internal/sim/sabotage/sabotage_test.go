@@ -19,6 +19,8 @@ type patch struct{ file, old, new string }
 var safeguards = []struct {
 	name  string
 	patch patch
+	// unmasked, if it is not empty, replaces patch.new for the seeded schedules. It also takes out a second safeguard that would hide the first's lack.
+	unmasked string
 	// scenario is the named test that must fail without it.
 	scenario string
 	// complaint is what the seeded schedules must say without it.
@@ -26,42 +28,45 @@ var safeguards = []struct {
 }{
 	{
 		"the token check",
-		patch{"block/gate.go", "d == nil || request.Token != d.token || !d.isOpen() || request.Offset < d.start", "d == nil"},
+		patch{"block/gate.go", "d == nil || request.Token != d.token || !d.isOpen() || request.Offset < d.start", "d == nil"}, "",
 		"TestWriteHeldInTheNetworkUntilAfterTheFenceIsRefusedByToken", "fenced: .* wrote under token",
 	},
 	{
 		"the epoch check",
-		patch{"meta/change.go", "if standing.Fenced {", "if false {"},
+		// Most of what a fenced mount sends is also late, and that refusal would hide the lack of this one.
+		patch{"meta/change.go", "if standing.Fenced {", "if false {"}, "if a.late = false; false {",
 		"TestPublicationHeldInTheNetworkUntilAfterTheFenceIsRefusedInEveryPartition", "linearizable: |fenced: ",
 	},
 	{
 		"the drain",
-		patch{"block/server.go", "if drained != nil {", "if false {"},
+		patch{"block/server.go", "if drained != nil {", "if false {"}, "",
 		"TestArenaIsNotHandedOnWhileAnAdmittedWriteIsStalledOnDisk", "fenced: .* wrote under token",
 	},
 	{
 		"the block server's sync",
-		patch{"block/commit.go", "err := v.disk.Sync(); err != nil", "false"},
+		patch{"block/commit.go", "err := v.disk.Sync(); err != nil", "false"}, "",
 		"TestPowerLossEverywhereLosesNothingConfirmed", "could not read|found lost data",
 	},
 	{
 		"the metadata server's sync",
-		patch{"store/host/writer.go", "pebble.Sync", "pebble.NoSync"},
+		// The mark stands still too. Otherwise the witnesses would notice the loss, and the cluster would wait and answer nothing wrong.
+		patch{"store/host/writer.go", "if n.disk.Log.Commit(batch, pebble.Sync) != nil", "if n.disk.Log.Commit(batch, pebble.NoSync) != nil"},
+		"if mark = 0; n.disk.Log.Commit(batch, pebble.NoSync) != nil",
 		"TestPowerLossEverywhereLosesNothingConfirmed", "linearizable: |whole: ",
 	},
 	{
 		"the retry record",
-		patch{"meta/change.go", "schema.Put(tx, key, a.receipt)", ""},
+		patch{"meta/change.go", "schema.Put(tx, key, a.receipt)", ""}, "",
 		"TestRetriedCallTakesEffectOnce", "linearizable: |whole: ",
 	},
 	{
 		"the recall from a shelf",
-		patch{"grant/shelf.go", "owed[w] = w.recall(k)", "_ = w"},
+		patch{"grant/shelf.go", "owed[w] = w.recall(k)", "_ = w"}, "",
 		"TestNamesThatWereNeverAskedForAreCachedAndNeverStale", "linearizable: .*library",
 	},
 	{
 		"the recall of a complete directory",
-		patch{"grant/shelf.go", "l.hold(w, CompleteKey(own), lent)", "lent[CompleteKey(own)] = nil"},
+		patch{"grant/shelf.go", "l.hold(w, CompleteKey(own), lent)", "lent[CompleteKey(own)] = nil"}, "",
 		"TestNamesThatWereNeverAskedForAreCachedAndNeverStale", "linearizable: .*library",
 	},
 }
@@ -72,6 +77,9 @@ func TestSimulationMissesEachSafeguard(t *testing.T) {
 			t.Parallel()
 			sim := buildWith(t, safeguard.patch)
 			expectFailure(t, "--- FAIL: "+safeguard.scenario, sim, "-test.run=^"+safeguard.scenario+"$")
+			if safeguard.unmasked != "" {
+				sim = buildWith(t, patch{safeguard.patch.file, safeguard.patch.old, safeguard.unmasked})
+			}
 			expectFailure(t, safeguard.complaint, sim, "-test.run=Seeded", "-sim.count=2000", "-sim.jobs=4",
 				"-sim.failures=8", "-sim.out="+t.TempDir())
 		})

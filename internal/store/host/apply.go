@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -81,6 +82,10 @@ func (g *group) changeMembers(e *pb.Entry) {
 	if g.term != nil {
 		g.term.setVoters(g.otherVoters())
 	}
+	if g.raw.BasicStatus().RaftState == raft.StateLeader {
+		// This sends a heartbeat. Until the followers hear of the commit they count a replica that may be switched off at any moment.
+		g.raw.Tick()
+	}
 }
 
 // apply is the applier. Only the disk's failure stops it before ctx does.
@@ -94,7 +99,11 @@ func (g *group) apply(ctx context.Context) {
 			return
 		}
 		jobs = g.applyJobs.take(jobs)
-		if err := g.applyAll(jobs, &gathered); err != nil {
+		err := g.noticeMarker(ctx, jobs)
+		if err == nil {
+			err = g.applyAll(jobs, &gathered)
+		}
+		if err != nil {
 			g.node.disk.Fail(err)
 			return
 		}

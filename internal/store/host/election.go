@@ -28,6 +28,11 @@ type election struct {
 	heardAt tick
 	// notBefore is the earliest that this replica will stand again, and retry the wait after that.
 	notBefore, retry tick
+	// votesUnderWay counts this replica's votes, for itself or another, that wait for the disk or for witnesses.
+	// The last was cast at votedAt. Meanwhile the replica neither stands nor encourages anyone to: a new
+	// election would void those votes, and its own would only queue up behind them.
+	votesUnderWay int
+	votedAt       tick
 
 	// announced is the commit index as of the last heartbeat.
 	announced     uint64
@@ -46,6 +51,22 @@ func (g *group) beginElections() {
 }
 
 func (g *group) heardLeader() { g.heardAt, g.retry = g.node.now, retryTimeout }
+
+func isVote(m *pb.Message) bool { return m.GetType() == pb.MsgVoteResp && !m.GetReject() }
+
+// finishVote starts the election's timers again, since only now can the vote count.
+func (g *group) finishVote(vote *pb.Message) {
+	now := g.node.now
+	g.votesUnderWay--
+	if vote.GetTo() != g.id {
+		g.heardAt = now // give the candidate time to win
+	} else if g.raw.BasicStatus().RaftState == raft.StateCandidate {
+		// The other votes wait for much the same disks, and may have just missed a round.
+		// After a split vote, the candidates must again stand in turn.
+		patience := min(2*(now-g.votedAt), maxRetryTimeout)
+		g.notBefore = max(g.notBefore, now+patience+g.rank()*standingGap+g.jitter())
+	}
+}
 
 // hearLeader treats a claim as the heartbeat that it stands for.
 func (g *group) hearLeader(c claim) {
@@ -68,6 +89,7 @@ func (g *group) tick() {
 		g.considerStanding()
 		return
 	}
+	g.watchFollowers()
 	// The occasional heartbeat finds a follower that has lost what it acknowledged.
 	due := (g.node.now+tick(g.partition))%(second/2) == 0
 	if due {
@@ -95,15 +117,17 @@ func (g *group) considerStanding() {
 		// Servers that started together end this wait together, and must still stand in turn.
 		g.notBefore = max(g.notBefore, n.now+1+g.rank()*standingGap)
 	}
-	if !g.isVoter() || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap {
+	if !g.isVoter() || g.votesUnderWay > 0 || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap {
 		return
 	}
 	if g.raw.BasicStatus().RaftState == raft.StateCandidate {
 		g.retry = min(2*g.retry, maxRetryTimeout)
 	}
-	g.notBefore = n.now + g.retry + tick(n.random.Int64N(int64(g.retry)))
+	g.notBefore = n.now + g.retry + g.jitter()
 	g.raw.Campaign()
 }
+
+func (g *group) jitter() tick { return tick(g.node.random.Int64N(int64(g.retry))) }
 
 // rank counts the servers that are up and come before this one in the placement.
 func (g *group) rank() (rank tick) {

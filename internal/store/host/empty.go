@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // An empty directory may be a new disk, or only the mount point of one that is late. So a start on it
@@ -14,7 +16,8 @@ import (
 //   - It founds no filesystem if this server has ever run, or until every other founder has said that it has not.
 //   - It records no mark, which would make the real disk count as old, until every partition has a leader.
 //
-// The second holds for an old copy too, which may have been attached by mistake.
+// The second holds for an old copy too, which may have been attached by mistake. And should a second
+// filesystem be founded all the same, its servers and the first one's ignore each other: see witness.Founding.
 
 // A diskKind is what a start takes its disk for.
 type diskKind int
@@ -24,26 +27,64 @@ const (
 	currentDisk diskKind = iota
 	// A foundingDisk is the first of a founder.
 	foundingDisk
-	// A replacementDisk is empty or old, and the server has run on another.
+	// A replacementDisk is empty or old, and the server has run on another; or it has a history that the others have abandoned.
 	replacementDisk
 )
 
 // judgeDisk asks the witnesses about a disk with that mark. If ctx ends, it goes by those that have answered.
-func (n *node) judgeDisk(ctx context.Context, mark uint64) diskKind {
+func (n *node) judgeDisk(ctx context.Context, mark uint64, heard []byte) diskKind {
+	n.panel.Recall(n.ctx, mark)
 	unanswered := n.consult(ctx, n.panel.Ask)
 	isNew := mark == 0 && !n.HasJoined && !n.behind && unanswered == nil
-	if isNew && n.panel.Highest() == 0 && n.Founding.idOf(n.Name) != 0 {
-		// The quorum may all have started on empty directories too.
-		n.Log.Info("no filesystem has been made yet, and none is until every metadata server in the description has started")
-		n.consult(ctx, n.panel.AskEveryPeer) // an operator may vouch for going ahead without some
+	if isNew && n.panel.Highest() == 0 {
+		n.awaitFounding(ctx)
 	}
 	switch {
 	case n.panel.Highest() > mark || n.behind || mark == 0 && !isNew:
+		return replacementDisk
+	case n.panel.IsAbandoned(heard):
+		n.Log.Error("the other metadata servers were put back to a time before this disk's, and have carried on from there, so what only this disk has is given up")
 		return replacementDisk
 	case isNew:
 		return foundingDisk
 	}
 	return currentDisk
+}
+
+// awaitFounding asks every other founder, since a quorum may all have started on empty directories too. If none
+// has run, the first draws the founding and the others wait to hear of it. An operator may vouch for going ahead without.
+func (n *node) awaitFounding(ctx context.Context) {
+	if n.Founding.idOf(n.Name) != 0 {
+		n.Log.Info("no filesystem has been made yet, and none is until every metadata server in the description has started")
+		if n.consult(ctx, n.panel.AskEveryPeer) != nil {
+			return
+		}
+	}
+	// Some of those answers may be old by now. A server that is to be added waits too, since its mark must be of the founding.
+	for n.consult(ctx, n.panel.Ask) == nil && !n.panel.IsFounded() {
+		if n.Founding.idOf(n.Name) == 1 {
+			n.panel.Found(n.ctx)
+			return
+		}
+		wait.For(ctx, tickInterval)
+	}
+}
+
+// learnFounding waits for a witness that knows the founding, which this start's mark must be of.
+func (n *node) learnFounding(ctx context.Context) {
+	n.panel.Recall(n.ctx, 0)
+	for !n.panel.IsFounded() && wait.For(ctx, tickInterval) {
+		n.consult(ctx, n.panel.Ask)
+	}
+}
+
+// Origin returns the founding that this server's disk belongs to, or zero.
+func (h *Host) Origin() witness.Founding { return h.panel.Own.Founding() }
+
+func (h *Host) complainOfFounding(addr string) {
+	if _, said := h.foreigners.LoadOrStore(addr, true); !said {
+		h.Log.Error("ignoring a server whose disk is from another founding of this filesystem; one of the two started on an empty directory, so stop it and mount its disk", "addr", addr)
+	}
 }
 
 // standBy starts empty replicas that no leader is told of, and returns once the disk may take the last one's place.

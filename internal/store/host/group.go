@@ -29,6 +29,10 @@ type group struct {
 	// lastQueued is the last index of the log once the unsynced writes are done.
 	lastQueued uint64
 	unsynced   int
+	// ownAck is how far a leader has synced its own entries, and ownAckGiven how much of that Raft has been told. See attest.go.
+	ownAck, ownAckGiven position
+	syncedAtLastTick    uint64
+	timingFollowers     bool
 
 	applyJobs       *mailbox[applyJob]
 	unappliedBytes  int
@@ -47,6 +51,8 @@ type group struct {
 
 	stopped     bool
 	stopApplier context.CancelFunc
+	// stopComparing belongs to the applier.
+	stopComparing context.CancelFunc
 	// quiet is closed once the group has stopped and its log writes are done.
 	quiet       chan struct{}
 	applierDone chan struct{}
@@ -109,7 +115,8 @@ func (g *group) receive(m *message) {
 	case pb.MsgHeartbeatResp:
 		g.asked = true
 	case pb.MsgVote, pb.MsgPreVote:
-		if g.owesHeartbeat = true; m.Type == pb.MsgPreVote && !g.mayElect(position{m.Index, m.LogTerm}) {
+		g.owesHeartbeat = true
+		if m.Type == pb.MsgPreVote && (g.votesUnderWay > 0 || !g.mayElect(position{m.Index, m.LogTerm})) {
 			return
 		}
 	case pb.MsgPreVoteResp:
@@ -194,6 +201,10 @@ func (g *group) noteRole(ready raft.Ready) (voted bool) {
 			g.endTerm()
 			g.heardLeader()
 		}
+		if g.leading {
+			g.syncedAtLastTick, g.notBefore = 0, 0
+			g.watchFollowers() // the first entry need not wait for a tick
+		}
 	}
 	return voted
 }
@@ -201,6 +212,11 @@ func (g *group) noteRole(ready raft.Ready) (voted bool) {
 // queueWrite writes nothing for a commit index alone: that goes along with the next entries.
 func (g *group) queueWrite(m *pb.Message, voted bool) {
 	w := logWrite{entries: m.GetEntries(), responses: m.GetResponses()}
+	for _, response := range w.responses {
+		if isVote(response) {
+			g.votesUnderWay, g.votedAt = g.votesUnderWay+1, g.node.now
+		}
+	}
 	if len(w.entries) > 0 || voted {
 		w.hard = g.log.hard
 	} else if g.unsynced == 0 || len(w.responses) == 0 {
@@ -235,15 +251,25 @@ func (g *group) synced(w logWrite) {
 
 func (g *group) respond(responses []*pb.Message) {
 	for _, m := range responses {
-		if m.GetTo() == g.id {
-			g.step(m)
-			continue
+		if !g.holdBack(m) {
+			g.pass(m)
 		}
-		if m.GetType() == pb.MsgPreVoteResp {
-			g.tellCommit(m)
-		}
-		g.node.send(g.partition, m)
 	}
+}
+
+// pass gives a response to the replica that it is for.
+func (g *group) pass(m *pb.Message) {
+	if isVote(m) {
+		g.finishVote(m)
+	}
+	if m.GetTo() == g.id {
+		g.step(m)
+		return
+	}
+	if m.GetType() == pb.MsgPreVoteResp {
+		g.tellCommit(m)
+	}
+	g.node.send(g.partition, m)
 }
 
 func (g *group) applied(through position, responses []*pb.Message) {
@@ -264,6 +290,7 @@ func (g *group) beginTerm() {
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
 	t.quorum.hedge = time.AfterFunc(hedgeDelay, func() { t.probeVoters(true) })
 	g.term, g.vetted, n.announce = t, true, true
+	t.beginComparing()
 	g.slot.term.Store(t)
 	g.oldCommit, g.recentCommit = g.log.hard.commit, g.log.hard.commit
 	n.metrics.terms.Inc()

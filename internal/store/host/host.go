@@ -12,8 +12,9 @@
 //	a write       term.go, group.go, writer.go, apply.go
 //	a read        confirm.go
 //	an election   peers.go, election.go
+//	a wrong row   compare.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
-//	an old disk   mark.go, empty.go, wary.go, salvage.go, lastcopy.go
+//	an old disk   mark.go, empty.go, attest.go, wary.go, salvage.go, lastcopy.go
 package host
 
 import (
@@ -48,6 +49,8 @@ type Config struct {
 	Founding *Roster
 	// BlockServers are the addresses of those that share a seat on the panel of witnesses.
 	BlockServers []string
+	// SpreadBlockServers, if any, are a second choice for that seat.
+	SpreadBlockServers []string
 	// Peers, HasJoined and Joined are as in store.Config.
 	Peers     []string
 	HasJoined bool
@@ -78,11 +81,14 @@ type Host struct {
 	Config
 	fingerprint uint64
 	complaint   sync.Once
+	foreigners  sync.Map // the addresses that complainOfFounding has named
 	lock        io.Closer
 	panel       *witness.Panel
 	metrics     *metrics
 	node        atomic.Pointer[node]
 	salvaging   atomic.Bool
+	// heard is the ledger as this process found it.
+	heard []byte
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -94,6 +100,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	founding := config.Founding.describe()
 	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), metrics: newMetrics(config.Metrics)}
 	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
+	h.panel.AlsoSeat(config.SpreadBlockServers)
 	err := h.givenRoom(ctx, func() (err error) {
 		h.lock, err = disk.Claim(config.Disk, disk.Stamp{Filesystem: config.Filesystem, Server: config.Name, Founding: founding})
 		return err
@@ -102,7 +109,12 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		return nil, err
 	}
 	files := config.Disk.FS
-	if err = witness.Serve(config.Server, ledger{disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}, h}); err == nil {
+	h.panel.Foreign = h.complainOfFounding
+	own := ledger{disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}, h}
+	if h.heard, err = own.Load(); err == nil {
+		h.panel.Own, err = witness.Serve(config.Server, own)
+	}
+	if err == nil {
 		err = h.openNode(ctx, false)
 	}
 	if errors.Is(err, paddock.ErrCorrupt) {
@@ -200,6 +212,9 @@ func (h *Host) handle() {
 	})
 	sendChunk.Handle(h.Server, func(ctx context.Context, c *chunk) (*chunkReceipt, error) {
 		return h.node.Load().receiveChunk(ctx, c)
+	})
+	askDigest.Handle(h.Server, func(_ context.Context, r *digestRequest) (*digest, error) {
+		return h.node.Load().lastDigest(r.Partition), nil
 	})
 	askEndings.Handle(h.Server, func(ctx context.Context, _ *wire.Empty) (*endings, error) {
 		return h.node.Load().endings(ctx)

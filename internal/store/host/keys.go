@@ -14,6 +14,8 @@ import (
 // The keys of the log database:
 //
 //	m                              the mark that the witnesses know this disk by
+//	w                              this server's own ledger as a witness, as it was before a start that is not yet judged
+//	x 0 or 1                       the servers that attestations may be doing without: see seats.go
 //	r                              the newest roster
 //	a                              the founders' addresses, as described when it was saved
 //	s partition                    the ID of this server's replica
@@ -27,11 +29,14 @@ var (
 	rosterKey = []byte{'r'}
 
 	describedKey = []byte{'a'}
+	heardKey     = []byte{'w'}
 )
 
 func numbered(p paddock.Partition, prefix ...byte) []byte {
 	return binary.BigEndian.AppendUint16(prefix, uint16(p))
 }
+
+func excusedKey(i byte) []byte { return []byte{'x', i} }
 
 func slotKey(p paddock.Partition) []byte     { return numbered(p, 's') }
 func progressKey(p paddock.Partition) []byte { return append(numbered(p), 0, 'a') }

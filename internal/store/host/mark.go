@@ -9,12 +9,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 const (
-	// A server raises its mark as soon as its log grows, but only once in markInterval. That is how
-	// recent a copy of a running server's disk can be and not be known for a copy.
+	// A server raises its mark with each write to its log. It tells the witnesses at once, but only once
+	// in markInterval, unless a commit depends on it: see attest.go.
 	markInterval = time.Second
+	// A start raises the mark by at least startLeap, past any that another copy of the disk reached and did not tell.
+	startLeap = 1 << 32
 	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
 	reminderInterval = 10 * time.Second
 	// witnessSeats bounds how many other metadata servers are witnesses, and so how many syncs a mark costs.
@@ -26,8 +29,7 @@ const (
 // keepMark finds out from the witnesses whether the disk can be believed, starts
 // the replicas, and then keeps the witnesses up to date.
 func (n *node) keepMark() error {
-	mark, err := n.takeOath()
-	if err != nil {
+	if err := n.takeOath(); err != nil {
 		return err
 	}
 	for remind := time.After(reminderInterval); ; {
@@ -35,19 +37,19 @@ func (n *node) keepMark() error {
 		select {
 		case <-n.written:
 			raised = true
-			if mark, err = n.raiseMark(n.disk.Log.NewBatch(), mark); err != nil {
-				return err
-			}
 		case <-remind:
 		case <-n.ctx.Done():
 			return nil
 		}
 		round, cancel := context.WithTimeout(n.ctx, markInterval)
-		n.panel.Peers, remind = *n.witnesses.Load(), time.After(reminderInterval)
-		if n.panel.Record(round, mark) != nil {
+		n.panel.Peers, remind = n.witnessesWithout(nil), time.After(reminderInterval)
+		if n.panel.Record(round, n.mark.Load()) != nil {
 			remind = time.After(0)
-		} else if raised {
-			<-round.Done()
+		} else {
+			n.waived.Store(false)
+			if raised {
+				<-round.Done()
+			}
 		}
 		cancel()
 	}
@@ -55,32 +57,50 @@ func (n *node) keepMark() error {
 
 // takeOath starts replicas that have forgotten nothing. It returns once
 // the witnesses could tell this start from any before it.
-func (n *node) takeOath() (mark uint64, err error) {
+func (n *node) takeOath() error {
 	ctx, cancel := n.untilVouched()
 	defer cancel()
-	if mark, err = loadNumber(n.disk.Log, markKey); err != nil {
-		return 0, err
+	mark, err := loadNumber(n.disk.Log, markKey)
+	if err != nil {
+		return err
+	}
+	heard, err := n.keepHeard()
+	if err != nil {
+		return err
+	}
+	if n.excusedBefore, err = n.loadExcused(); err != nil {
+		return err
 	}
 	batch := n.disk.Log.NewBatch()
-	kind := n.judgeDisk(ctx, mark)
+	batch.Delete(heardKey, nil)
+	batch.Delete(excusedKey(0), nil)
+	batch.Delete(excusedKey(1), nil)
+	kind := n.judgeDisk(ctx, mark, heard)
+	n.excusedBefore, n.panel.OtherPeers = nil, nil
 	if n.ctx.Err() != nil {
-		return 0, n.ctx.Err()
+		return n.ctx.Err()
 	}
 	switch kind {
 	case foundingDisk:
 		n.foundReplicas(batch)
 	case replacementDisk:
 		if err := n.standBy(mark); err != nil {
-			return 0, err
+			return err
 		}
+		n.learnFounding(ctx) // the witnesses may all have been empty when they were first asked
 	}
+	found := mark
 	if mark, err = n.raiseMark(batch, max(mark, n.panel.Highest())); err != nil {
-		return 0, err
+		return err
 	}
+	if kind == currentDisk {
+		n.panel.Skip(found, mark)
+	}
+	n.mark.Store(mark)
 	// This fails only if the operator has vouched, or the node has stopped.
 	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })
 	if n.ctx.Err() != nil {
-		return 0, n.ctx.Err()
+		return n.ctx.Err()
 	}
 	if n.Joined != nil {
 		n.Joined()
@@ -90,7 +110,17 @@ func (n *node) takeOath() (mark uint64, err error) {
 	}
 	n.post(func() { n.standingBy, n.announce = false, true })
 	close(n.marked)
-	return mark, err
+	return err
+}
+
+// keepHeard returns what this server had heard of the others when it last took part. The others overwrite
+// its ledger as soon as it starts, so a copy is kept until a start has judged the disk by it.
+func (n *node) keepHeard() ([]byte, error) {
+	kept, err := disk.Get(n.disk.Log, heardKey)
+	if err != nil || len(kept) > 0 || len(n.heard) == 0 {
+		return kept, err
+	}
+	return n.heard, n.disk.Log.Set(heardKey, n.heard, pebble.Sync)
 }
 
 // consult begins again whenever the roster changes. An old or empty disk may name
@@ -98,7 +128,10 @@ func (n *node) takeOath() (mark uint64, err error) {
 func (n *node) consult(ctx context.Context, call func(context.Context) error) error {
 	for {
 		round, cancel := context.WithCancel(ctx)
-		n.panel.Peers = *n.witnesses.Load()
+		n.panel.Peers, n.panel.OtherPeers = n.witnessesWithout(nil), nil
+		for _, excused := range n.excusedBefore {
+			n.panel.OtherPeers = append(n.panel.OtherPeers, n.witnessesWithout(excused))
+		}
 		watched := make(chan struct{})
 		go func() {
 			defer close(watched)
@@ -142,7 +175,7 @@ func (n *node) complainOfWitnesses() {
 // raiseMark commits the batch with a new mark. Taking the time into account
 // makes two copies of one disk differ even if each is started just once.
 func (n *node) raiseMark(batch *pebble.Batch, above uint64) (uint64, error) {
-	mark := max(above+1, uint64(time.Now().UnixNano()))
+	mark := max(above+startLeap, n.panel.MarkBase()+uint64(time.Now().UnixNano()))
 	batch.Set(markKey, encode(numbers{mark}), nil)
 	return mark, n.disk.Log.Commit(batch, pebble.Sync)
 }
@@ -193,16 +226,18 @@ func (n *node) startReplicas(standingBy bool) (err error) {
 	return nil
 }
 
-// Vouch ends this server's wait for witnesses, on an operator's word that its
-// disk is the one that it last ran on. Any witness that says otherwise still counts.
+// Vouch ends this server's wait for witnesses, on an operator's word that its disk is the one that
+// it last ran on. Any witness that says otherwise still counts. The server then attests without them until they answer.
 func (h *Host) Vouch(ctx context.Context) error {
 	n := h.node.Load()
 	started, err := ask(ctx, n, func() bool { return n.started && !n.standingBy })
-	if started {
+	if err != nil {
+		return err
+	}
+	if started && n.awaited.Load() == nil {
 		return errors.New(h.Name + " is not waiting for witnesses")
 	}
-	if err == nil {
-		n.vouched.Ring()
-	}
-	return err
+	n.waived.Store(true)
+	n.vouched.Ring()
+	return nil
 }

@@ -11,7 +11,7 @@ import (
 //
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:16777216
-//msgp:vartuple envelope message entry report claim probe question chunk chunkReceipt endings position progress membership Roster Server
+//msgp:vartuple envelope message entry report holding claim probe question chunk chunkReceipt digestRequest digest endings position progress membership Roster Server
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
 //msgp:replace pb.EntryType with:int32
@@ -22,6 +22,7 @@ var (
 	tellTerms  = wire.Method[probe, wire.Empty]{ID: 112, Name: "host.TellTerms", Roles: paddock.RoleServer}
 	sendChunk  = wire.Method[chunk, chunkReceipt]{ID: 113, Name: "host.SendChunk", Roles: paddock.RoleServer}
 	askEndings = wire.Method[wire.Empty, endings]{ID: 114, Name: "host.AskEndings", Roles: paddock.RoleServer}
+	askDigest  = wire.Method[digestRequest, digest]{ID: 119, Name: "host.AskDigest", Roles: paddock.RoleServer}
 )
 
 // A ServerID is a server's place in the roster, counting from 1.
@@ -54,6 +55,17 @@ type envelope struct {
 	Report   *report
 	// Roster is there only if the receiver may lack it.
 	Roster *Roster
+	// Attested is news of how far the sender's replicas have attested.
+	Attested []holding
+	// Origin is the sender's witness.Founding. An older program sends none.
+	Origin uint64
+}
+
+// A holding says where a replica's log ends.
+type holding struct {
+	Partition paddock.Partition
+	Replica   uint64
+	End       position
 }
 
 // A message is a Raft message.
@@ -87,6 +99,8 @@ type report struct {
 	Full, Unwell bool
 	// Ends has the last entry of each replica in Held, or zero while that is not known.
 	Ends []position
+	// Attests is true of every program that knows attest.go. WantsAttestations means that one of the server's leaders is short of followers.
+	Attests, WantsAttestations bool
 }
 
 // A claim says that a replica leads its partition.
@@ -157,6 +171,15 @@ type chunk struct {
 
 // A chunkReceipt says whether the replica now has all that the snapshot holds.
 type chunkReceipt struct{ CaughtUp bool }
+
+type digestRequest struct{ Partition paddock.Partition }
+
+// A digest is the hash of a replica's state as of an entry.
+type digest struct {
+	Replica uint64
+	At      position
+	Sum     uint64
+}
 
 func pack(p paddock.Partition, m *pb.Message) message {
 	packed := message{

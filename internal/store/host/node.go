@@ -51,16 +51,23 @@ type node struct {
 	replace wait.Bell
 	// marked is closed once the witnesses have this start's mark.
 	marked chan struct{}
+	// mark is the newest mark on the disk, and zero until this start has made its own. From then on only the log's writer raises it.
+	mark atomic.Uint64
+	// attestRounds takes a round to the goroutine that calls the witnesses. Awaited names those that keep one waiting.
+	attestRounds chan attestRound
+	awaited      atomic.Pointer[[]string]
+	// waived means that an operator has vouched, and the witnesses have not answered since.
+	waived atomic.Bool
+	seats
 	// written is rung when the log has grown.
 	written wait.Bell
 	// sending admits the snapshots that may be streamed at once.
 	sending chan struct{}
 
-	slots     []slot
-	peers     atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
-	routes    atomic.Pointer[route.Map]
-	witnesses atomic.Pointer[[]string]
-	full      atomic.Bool
+	slots  []slot
+	peers  atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
+	routes atomic.Pointer[route.Map]
+	full   atomic.Bool
 
 	// The rest belongs to the loop.
 
@@ -83,6 +90,7 @@ type node struct {
 	handedOverAt tick
 	// announce asks for a report at the end of this turn.
 	announce bool
+	attestation
 }
 
 func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
@@ -93,6 +101,8 @@ func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions), replace: wait.NewBell(), marked: make(chan struct{}),
 	}
+	n.reseat, n.raises = wait.NewBell(), make(chan chan uint64)
+	n.attestRounds, n.attested = make(chan attestRound, 1), make([]holding, partitions)
 	// Replica IDs come from here, so it must differ between starts with the same seed.
 	n.random = rand.New(rand.NewPCG(h.Seed^xxhash.Sum64String(h.Name), uint64(time.Now().UnixNano())))
 	budget := h.Disk.MemoryBytes / 2
@@ -118,6 +128,8 @@ func (n *node) run(ctx context.Context) error {
 	n.ctx = ctx
 	n.workers.Go(func() { n.writeLogs(ctx) })
 	n.work(n.keepMark)
+	n.workers.Go(n.attest)
+	n.work(n.keepSeats)
 	n.work(n.watchSpace)
 	n.work(func() error { return n.disk.Patrol(ctx) })
 	n.loop()
@@ -207,6 +219,7 @@ func (n *node) tick() {
 	n.announce = true
 	n.judgePeers()
 	n.considerReplacing()
+	n.repeatAttestations()
 	for i := range n.slots {
 		p, slot := paddock.Partition(i), &n.slots[i]
 		if slot.group != nil {
@@ -228,12 +241,15 @@ func (n *node) finishTurn() {
 	free := !n.syncing.Load()
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && n.disk.Err() == nil {
-			if g.carryOut(); free {
+			g.carryOut()
+			g.acknowledge()
+			if free {
 				g.propose()
 				g.carryOut()
 			}
 		}
 	}
+	n.considerAttesting()
 	n.sendEnvelopes()
 	if free && len(n.logWrites) > 0 {
 		n.syncing.Store(true)

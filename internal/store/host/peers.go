@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 const (
@@ -39,6 +40,8 @@ type peer struct {
 	wellSince, probation tick
 	outbox               []message
 	outboxBytes          int
+	// attested is how far its replicas have attested.
+	attested map[paddock.Partition]holding
 }
 
 // peer returns nil for this server, and for one that is not in the roster. Any goroutine may call it.
@@ -116,6 +119,7 @@ func (n *node) adopt(roster *Roster) {
 		return
 	}
 	n.useRoster(roster)
+	n.announce = true // a server that has just been added is up from now on
 	n.rosterChanged.Ring()
 	// If two saves pass each other, the peers will bring the newer roster back.
 	n.work(func() error { return n.saveRoster(roster, pebble.Sync) })
@@ -135,8 +139,8 @@ func (n *node) useRoster(roster *Roster) {
 		}
 	}
 	n.peers.Store(&peers)
-	others := roster.addrsExcept(n.Name)
-	n.witnesses.Store(new(others[:min(len(others), witnessSeats)]))
+	n.seated.Store(roster)
+	n.reseat.Ring()
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && g.term != nil {
 			g.term.setVoters(g.otherVoters())
@@ -178,14 +182,15 @@ func (n *node) sendEnvelopes() {
 	}
 	n.announce = false
 	for _, peer := range *n.peers.Load() {
-		if peer != nil && (news != nil || len(peer.outbox) > 0) {
+		if peer != nil && (news != nil || len(peer.outbox) > 0 || len(n.untold) > 0) {
 			n.sendEnvelope(peer, news)
 		}
 	}
+	n.untold = nil
 }
 
 func (n *node) sendEnvelope(to *peer, news *report) {
-	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news}
+	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
 	// A server that is silent may be a new one, waiting to learn who it is.
 	if news != nil && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
 		e.Roster = n.roster
@@ -203,6 +208,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 
 func (n *node) report() *report {
 	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell()}
+	r.Attests, r.WantsAttestations = true, n.now < n.askUntil
 	if !n.started {
 		return r
 	}
@@ -231,6 +237,9 @@ func (n *node) receive(e *envelope) {
 		})
 		return
 	}
+	if n.Origin().Conflicts(witness.Founding(e.Origin)) {
+		return
+	}
 	if e.Roster != nil {
 		n.adopt(e.Roster)
 	}
@@ -239,6 +248,7 @@ func (n *node) receive(e *envelope) {
 		return
 	}
 	from.heardAt, from.up = n.now, true
+	n.hearAttestations(from, e)
 	for i := range e.Messages {
 		if m := &e.Messages[i]; int(m.Partition) < len(n.slots) {
 			if g := n.slots[m.Partition].group; g != nil && g.id == m.To {

@@ -16,6 +16,8 @@ type slot struct {
 	seen    atomic.Pointer[sighting]
 	term    atomic.Pointer[Term]
 	cramped atomic.Bool
+	// digest is from the last comparison.
+	digest atomic.Pointer[digest]
 
 	// Whoever has filled receiving owns arrival.
 	receiving chan struct{}

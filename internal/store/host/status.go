@@ -25,8 +25,12 @@ type MemberStatus struct {
 	// CatchingUp means that it lacks something that it should hold, or is down and may.
 	CatchingUp bool
 	// Waiting means that it is up, and has yet to hear from its witnesses.
-	Waiting  bool
-	Draining bool
+	Waiting bool
+	// Awaits has the addresses of the witnesses that keep its start, or its changes, waiting.
+	// StandingBy means that its disk is empty or old, and is not yet being refilled. Only the server itself knows these.
+	Awaits     []string
+	StandingBy bool
+	Draining   bool
 	// Lost means that it was down for so long that its replicas were given to others.
 	Lost bool
 	// Full means that its disk is so full that its partitions refuse to grow.
@@ -73,6 +77,7 @@ func (n *node) status() *Status {
 		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining, Lost: server.Lost}
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full = !n.started, n.full.Load()
+			m.Awaits, m.StandingBy = n.awaitedWitnesses(), n.standingBy
 		} else if m.Up {
 			m.Waiting, m.Full = len(peer.report.Held) == 0, peer.report.Full
 		}
@@ -81,6 +86,16 @@ func (n *node) status() *Status {
 		}
 	}
 	return status
+}
+
+func (n *node) awaitedWitnesses() []string {
+	if missing := n.awaited.Load(); missing != nil {
+		return *missing
+	}
+	if !n.started && n.now > second {
+		return n.panel.Missing()
+	}
+	return nil
 }
 
 // lastKnown returns the last claim to p, with this server's own list of members if that is newer.

@@ -14,9 +14,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "Name"
-	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x8a, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Addr"
 	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
@@ -30,6 +30,15 @@ func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Waiting"
 	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Waiting)
+	// string "Awaits"
+	o = append(o, 0xa6, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Awaits)))
+	for za0001 := range z.Awaits {
+		o = msgp.AppendString(o, z.Awaits[za0001])
+	}
+	// string "StandingBy"
+	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x42, 0x79)
+	o = msgp.AppendBool(o, z.StandingBy)
 	// string "Draining"
 	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Draining)
@@ -90,6 +99,35 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
+		case "Awaits":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Awaits")
+				return
+			}
+			if zb0002 > z5630a442limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Awaits) >= int(zb0002) {
+				z.Awaits = (z.Awaits)[:zb0002]
+			} else {
+				z.Awaits = make([]string, zb0002)
+			}
+			for za0001 := range z.Awaits {
+				z.Awaits[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Awaits", za0001)
+					return
+				}
+			}
+		case "StandingBy":
+			z.StandingBy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StandingBy")
+				return
+			}
 		case "Draining":
 			z.Draining, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -122,7 +160,11 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MemberStatus) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Addr) + 3 + msgp.BoolSize + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Addr) + 3 + msgp.BoolSize + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Awaits {
+		s += msgp.StringPrefixSize + len(z.Awaits[za0001])
+	}
+	s += 11 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

@@ -46,6 +46,8 @@ type Term struct {
 	// waiting means that the backlog has entries that Raft has not been given.
 	waiting atomic.Bool
 
+	comparison comparison
+
 	mu sync.Mutex
 	// backlog is the entries after committed, of which Raft has the first proposed.
 	backlog      []*Entry

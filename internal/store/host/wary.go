@@ -2,8 +2,9 @@ package host
 
 import "slices"
 
-// The witnesses cannot tell a disk from a copy that lacks only its last moments. This file
-// limits the harm: a server that has just started elects nobody who lacks what a running voter has.
+// One disk that lacks its last moments costs nothing: see attest.go. This file limits the harm of several
+// at once, or of one that an operator vouched for: a server that has just started
+// elects nobody who lacks what a running voter has.
 
 const (
 	// For this long after its start, a server waits for voters that it has not heard from.

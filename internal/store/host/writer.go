@@ -25,6 +25,15 @@ func (n *node) writeLogs(ctx context.Context) {
 		var writes []logWrite
 		select {
 		case writes = <-n.syncs:
+		case raised := <-n.raises:
+			mark := n.mark.Load() + 1
+			if n.disk.Log.Set(markKey, encode(numbers{mark}), pebble.Sync) != nil {
+				return
+			}
+			n.mark.Store(mark)
+			n.written.Ring()
+			raised <- mark
+			continue
 		case <-ctx.Done():
 			return
 		}
@@ -32,8 +41,15 @@ func (n *node) writeLogs(ctx context.Context) {
 		for _, w := range writes {
 			scratch = w.addTo(batch, scratch)
 		}
+		mark := n.mark.Load()
+		if mark != 0 {
+			batch.Set(markKey, encode(numbers{mark + 1}), nil)
+		}
 		if n.disk.Log.Commit(batch, pebble.Sync) != nil {
 			return
+		}
+		if mark != 0 {
+			n.mark.Store(mark + 1)
 		}
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		n.written.Ring()

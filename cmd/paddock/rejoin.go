@@ -1,0 +1,187 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// A held mount calls the servers at least once in heldPeriod, which is how they come to know of it.
+	heldPeriod   = 1500 * time.Millisecond
+	releasePause = 250 * time.Millisecond
+)
+
+// An onFence is the value of --on-fence.
+type onFence string
+
+const (
+	hold   onFence = "hold"
+	resume onFence = "resume"
+)
+
+func (o *onFence) String() string { return string(*o) }
+func (o *onFence) Type() string   { return "hold|resume" }
+
+func (o *onFence) Set(text string) error {
+	if *o = onFence(text); *o != hold && *o != resume {
+		return errors.New("it must be hold or resume")
+	}
+	return nil
+}
+
+func (o *onFence) addFlag(command *cobra.Command) {
+	*o = hold
+	command.Flags().Var(o, "on-fence", "whether a fenced mount refuses changes until \"paddock rejoin\", or rejoins by itself")
+}
+
+func newRejoinCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "rejoin MOUNTPOINT",
+		Short: "Let a fenced mount on this machine change things again",
+		Long: `A fenced mount is held: it keeps reading, and refuses every change as a read-only filesystem does,
+since the tasks of its node may have been given to another. End those tasks, and then run this.
+It returns once the mount has a new epoch, or at once if the mount was not fenced. Calls that were
+under way fail first, and files that were open for writing stay failed.`,
+		Example: "  paddock rejoin /mnt/farm",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			// Only the end of the process ends a call that waits for a mount.
+			result := make(chan error, 1)
+			go func() { result <- mount.Rejoin(args[0]) }()
+			select {
+			case err := <-result:
+				return err
+			case <-command.Context().Done():
+				return fmt.Errorf("%s may not have rejoined: %w", args[0], context.Cause(command.Context()))
+			}
+		},
+	}
+}
+
+func newReleaseCommand() *cobra.Command {
+	var (
+		target  target
+		output  output
+		all     bool
+		timeout time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "release --dir DIR [--all | NAME...]",
+		Short: "Let held mounts change things again, wherever they are",
+		Long: `Release does what "paddock rejoin" would on each of the mounts, and returns once they have rejoined.
+First end the tasks that they had when they were fenced. It reaches only the mounts that "paddock status"
+shows as held: one that is paused or cut off now will be held when it returns. Names are as for fence.`,
+		Example: `  paddock release --dir /etc/paddock render042 render043
+  paddock release --dir /etc/paddock --all`,
+		RunE: func(command *cobra.Command, names []string) error {
+			if all == (len(names) > 0) {
+				return usagef("give either the names of mounts, or --all")
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			console, err := target.connect(ctx)
+			if err != nil {
+				return err
+			}
+			defer console.close()
+			released, err := console.release(ctx, names)
+			if err != nil {
+				return err
+			}
+			return output.print(map[string]any{"released": released}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s rejoined.\n", english.Plural(len(released), "mount has", "mounts have"))
+			})
+		},
+	}
+	target.addFlags(command)
+	output.addFlags(command)
+	command.Flags().BoolVar(&all, "all", false, "release every mount that is held")
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the mounts to rejoin")
+	return command
+}
+
+// release returns the names of the held mounts that it chose, once each has a later epoch. No names choose all.
+func (c *console) release(ctx context.Context, names []string) ([]string, error) {
+	held, err := c.heldMounts(ctx, names)
+	released := namesOf(held)
+	for err == nil && len(held) > 0 {
+		request := &api.ReleaseRequest{}
+		for _, m := range held {
+			request.Epochs = append(request.Epochs, m.Epoch)
+		}
+		var mounts []mountStatus
+		// It is repeated because a new leader knows nothing of it.
+		if _, err = route.Call(ctx, c.router, paddock.Control, api.Release, request); err == nil {
+			wait.For(ctx, releasePause)
+			mounts, err = c.mounts(ctx)
+		}
+		held = slices.DeleteFunc(held, func(old mountStatus) bool {
+			return slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Name == old.Name && m.Epoch > old.Epoch && m.State == stateLive })
+		})
+	}
+	if len(held) > 0 {
+		return nil, fmt.Errorf("%s may still be held (%w); the mount's log says why", someOf(namesOf(held)), err)
+	}
+	return released, err
+}
+
+// heldMounts fails if a name is that of no mount that is live or held.
+func (c *console) heldMounts(ctx context.Context, names []string) ([]mountStatus, error) {
+	// The fence, or the leader, may be so new that a mount has yet to say that it is held.
+	if _, err := c.mounts(ctx); err != nil {
+		return nil, err
+	}
+	wait.For(ctx, heldPeriod)
+	mounts, err := c.mounts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.isCalled(name) && (m.Held || m.State == stateLive) }) {
+			return nil, fmt.Errorf("no mount called %q is live or held, so none was released; \"paddock status --mounts\" lists the names", name)
+		}
+	}
+	return slices.DeleteFunc(mounts, func(m mountStatus) bool {
+		return !m.Held || len(names) > 0 && !slices.ContainsFunc(names, m.isCalled)
+	}), nil
+}
+
+// isCalled takes HOST for every mount that is called HOST:MOUNTPOINT.
+func (m mountStatus) isCalled(name string) bool {
+	return m.Name == name || strings.HasPrefix(m.Name, name+":/")
+}
+
+func (s *status) held() []mountStatus {
+	return slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !m.Held })
+}
+
+func namesOf(mounts []mountStatus) []string {
+	names := []string{}
+	for _, m := range mounts {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+// someOf lists a few of what may be hundreds of names.
+func someOf(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", printable(strings.Join(names[:most], ", ")), len(names)-most)
+	}
+	return printable(strings.Join(names, ", "))
+}

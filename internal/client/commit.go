@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/lease"
+)
+
+// A publication runs apart from the processes that wrote, and may outlive them. Once a writer has
+// been told of a failure, or has ended, its successor may write the file from any node. So:
+//
+//   - A draft that fails withdraws its commit, and tells nobody until that can do no harm.
+//   - A draft whose close was given up is deserted. Its commit is withdrawn too, and from then on
+//     its bytes are published only if nobody else has changed the file. Appends overwrite nothing, and go on.
+
+var (
+	errOvertaken = errors.New("the file was changed elsewhere after the close of these writes had been given up")
+	errSendAgain = errors.New("the commit was withdrawn")
+)
+
+// A commit is one Publish call of a draft.
+type commit struct {
+	withdraw context.CancelFunc
+	// returned closes once the call has its answer, or has been withdrawn for lease.Change's grace.
+	returned chan struct{}
+}
+
+// commit makes the call, and makes it again under a condition if the draft is deserted meanwhile.
+func (d *draft) commit(author Caller, request *api.PublishRequest) (*api.Attr, error) {
+	for {
+		attr, err := d.commitOnce(author, *request)
+		switch {
+		case err == nil:
+			d.advancePin(attr.Version)
+			return attr, nil
+		case errors.Is(err, api.ErrChanged) && request.IfVersion == 0:
+			return nil, errOvertaken
+		case err != errSendAgain:
+			return nil, err
+		}
+	}
+}
+
+func (d *draft) commitOnce(author Caller, request api.PublishRequest) (*api.Attr, error) {
+	c := d.file.client
+	ctx, withdraw := context.WithCancel(d.life.lease.Context())
+	defer withdraw()
+	current := &commit{withdraw, make(chan struct{})}
+	if err := d.beginCommit(current, &request); err != nil {
+		return nil, err
+	}
+	attr, err := changeUnder(ctx, c, d.life, author, d.file.inode.Partition(), api.Publish, &request)
+	close(current.returned)
+	if ctx.Err() == nil {
+		return attr, err
+	}
+	if late, ok := errors.AsType[*lateAnswer[api.Attr]](err); ok {
+		patience, cancel := c.patiently(d.life.lease.Context())
+		defer cancel()
+		attr, err = late.await(patience)
+	}
+	if _, inDoubt := errors.AsType[*lease.Doubt](err); paddock.Transient(err) && !inDoubt {
+		return nil, errSendAgain
+	}
+	return attr, err
+}
+
+// beginCommit refuses a draft that has failed, and puts the condition on one that is pinned.
+func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if err := d.failure(); err != nil {
+		return err
+	}
+	d.lastCommit = current
+	if d.pin != nil && request.IfVersion == 0 {
+		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
+	}
+	return nil
+}
+
+// advancePin lets a pinned draft go on past a version of its own making.
+func (d *draft) advancePin(version uint64) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.pin != nil && *d.pin+1 == version {
+		d.pin = &version
+	}
+}
+
+// desert says that nobody will wait for the pieces that the draft has now. It
+// returns once they cannot overwrite anything that is written from now on.
+func (d *draft) desert() {
+	f := d.file
+	f.mu.Lock()
+	if d.desertedPieces = len(d.pieces); d.desertedPieces > 0 {
+		f.client.deserted.Store(d, f.client.desertions.Add(1))
+	}
+	if d.pin == nil && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.appended }) {
+		d.pin = new(f.attr.Version)
+		d.withdrawCommit()
+	}
+	f.mu.Unlock()
+	d.awaitWithdrawal()
+}
+
+// forgetDeserted is the part of forget that ends a desertion with its last piece. It needs file.mu.
+func (d *draft) forgetDeserted(n int) {
+	if d.desertedPieces == 0 {
+		return
+	}
+	if d.desertedPieces = max(d.desertedPieces-n, 0); d.desertedPieces == 0 {
+		d.pin = nil
+		d.file.client.deserted.Delete(d)
+	}
+}
+
+// withdrawCommit needs file.mu.
+func (d *draft) withdrawCommit() {
+	if d.lastCommit != nil {
+		d.lastCommit.withdraw()
+		d.withdrawn = d.lastCommit.returned
+	}
+}
+
+// awaitWithdrawal must come before a writer is told of a failure. It waits for no more than lease.Change's grace.
+func (d *draft) awaitWithdrawal() {
+	d.file.mu.Lock()
+	withdrawn := d.withdrawn
+	d.file.mu.Unlock()
+	if withdrawn != nil {
+		<-withdrawn
+	}
+}
+
+// awaitDeserted returns once every draft that was deserted after that many
+// desertions has been published or has failed, or ctx has ended.
+func (c *Client) awaitDeserted(ctx context.Context, after uint64) {
+	for d, desertion := range c.deserted.Range {
+		if desertion.(uint64) > after {
+			_ = d.(*draft).flush(ctx) // a failure is for its own handles
+		}
+	}
+}

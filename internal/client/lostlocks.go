@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+)
+
+var errLockLost = fmt.Errorf("a lock was lost: %w", paddock.ErrFenced)
+
+// Takers keeps track of the processes that hold locks, for longer than the client lives.
+// A restart of the mount takes their locks as a fence does, and they are not told of that either.
+type Takers interface {
+	// Note is called before the process is told that it has a lock on the file.
+	Note(pid uint32, inode paddock.Inode) Taker
+	// Bars reports whether the caller still believes in a lock that it had through an earlier mount.
+	Bars(who Caller) bool
+}
+
+// A Taker is one note of Takers.
+type Taker interface {
+	// Alive is false once the process has ended, even if another has its number.
+	Alive() bool
+	Forget()
+}
+
+// SetTakers must be called before the first lock is taken. Without it, a lost lock fails only its own handle.
+func (c *Client) SetTakers(takers Takers) { c.takers = takers }
+
+// A holding is the bytes that a locker may hold, as its owner believes. A fence does not change it.
+type holding struct {
+	mu     sync.Mutex
+	ranges []byteRange // replaced, and never changed in place
+	taker  Taker       // nil while there are none
+}
+
+type byteRange struct{ first, last uint64 }
+
+// any is false only if the locker certainly holds nothing.
+func (h *holding) any() bool { return len(h.get()) > 0 }
+
+func (h *holding) get() []byteRange {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.ranges
+}
+
+func (h *holding) without(lock schema.Lock) (kept []byteRange) {
+	for _, r := range h.get() {
+		if r.first < lock.First {
+			kept = append(kept, byteRange{r.first, min(r.last, lock.First-1)})
+		}
+		if r.last > lock.Last {
+			kept = append(kept, byteRange{max(r.first, lock.Last+1), r.last})
+		}
+	}
+	return kept
+}
+
+// with joins neighbours, as the servers do, so that their limit on ranges bounds these too.
+func (h *holding) with(lock schema.Lock) (kept []byteRange) {
+	added := byteRange{lock.First, lock.Last}
+	for _, r := range h.without(lock) {
+		if r.last+1 == lock.First || lock.Last+1 == r.first {
+			added = byteRange{min(added.first, r.first), max(added.last, r.last)}
+		} else {
+			kept = append(kept, r)
+		}
+	}
+	return append(kept, added)
+}
+
+// hold sets what the locker holds.
+func (l *locker) hold(ranges []byteRange) {
+	h, takers := &l.holding, l.file.client.takers
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ranges = ranges
+	switch {
+	case len(ranges) > 0 && h.taker == nil && takers != nil:
+		h.taker = takers.Note(l.pid, l.file.inode)
+	case len(ranges) == 0 && h.taker != nil:
+		h.taker.Forget()
+		h.taker = nil
+	}
+}
+
+// isLost reports whether the owner still believes in a lock that a fence has taken.
+func (l *locker) isLost() bool { return l.life.ended() != nil && l.holding.any() }
+
+// isOf reports whether the caller took the locker's locks, or descends from whoever did.
+// Those that the mount cannot see are all process 0, and so each answers for the locks of the others.
+func (l *locker) isOf(who Caller) bool {
+	l.holding.mu.Lock()
+	taker := l.holding.taker
+	l.holding.mu.Unlock()
+	return taker != nil && who.Within != nil && who.Within(l.pid) && taker.Alive()
+}
+
+// mayChange refuses a process that has lost a lock. Call it after choosing the life for the change.
+func (c *Client) mayChange(who Caller) error {
+	fenced := c.lockers.fenced.Load()
+	if fenced != nil && slices.ContainsFunc(*fenced, func(l *locker) bool { return l.isOf(who) }) || c.takers != nil && c.takers.Bars(who) {
+		return errLockLost
+	}
+	return nil
+}
+
+// lostOn returns errLockLost if one of the chosen lockers of the file is lost.
+func (ls *lockers) lostOn(inode paddock.Inode, chosen func(*locker) bool) error {
+	if slices.ContainsFunc(ls.matching(inode, (*locker).isLost), chosen) {
+		return errLockLost
+	}
+	return nil
+}
+
+func (ls *lockers) matching(inode paddock.Inode, chosen func(*locker) bool) (found []*locker) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for _, l := range ls.byInode[inode] {
+		if chosen(l) {
+			found = append(found, l)
+		}
+	}
+	return found
+}
+
+// MayRead fails if the handle, or the caller through another, has lost a lock on the file. Call it after
+// reading and before showing what was read, which may be the half-done work of the lock's next holder.
+func (h *Handle) MayRead(ctx context.Context, who Caller) error {
+	if err := h.file.confirmLocks(ctx); err != nil {
+		return err
+	}
+	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool { return l.handle.Load() == h || l.pid != 0 && l.isOf(who) })
+}
+
+// confirmLocks has the mount learn of its fence, if that could explain a change to a file that it has locked.
+//
+// Reads carry no epoch, and the lease's server may be out of reach. But a lock passes on only once the fence is
+// in every partition. So if the file's own still takes a change from us, no next holder made any version seen so far.
+func (f *file) confirmLocks(ctx context.Context) error {
+	holders := f.client.lockers.matching(f.inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() })
+	f.mu.Lock()
+	version, confirmed := f.attr.Version, f.confirmed
+	f.mu.Unlock()
+	if len(holders) == 0 || version <= confirmed {
+		return nil
+	}
+	under := holders[0].life
+	// No locker has the number 0, so this unlocks nothing.
+	request := &api.SetLockRequest{Inode: f.inode, Lock: schema.Lock{Epoch: under.lease.Epoch()}, Unlock: true}
+	_, err := changeUnder(ctx, f.client, under, Caller{}, f.inode.Partition(), api.SetLock, request)
+	if err != nil && under.ended() == nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.confirmed = max(f.confirmed, version)
+	return nil
+}

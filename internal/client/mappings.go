@@ -1,0 +1,49 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+)
+
+// The kernel has one set of pages for a file, and writes them back through any handle that has it mapped.
+// So a task from before a fence could store to a page, and a later task's handle would publish that under the
+// new epoch. Nothing says who stored, or even who has mapped. So no page is taken from any handle
+// while one from an ended epoch is still open that can store to pages, or that writes through them.
+var errStaleMapping = fmt.Errorf("a process from before a fence may have the file mapped: %w", paddock.ErrFenced)
+
+// WritesThroughPages says that the kernel will copy the handle's writes into the file's pages. It does
+// so before it asks, so a write that is refused is there as much as a store to a map would be.
+func (h *Handle) WritesThroughPages() {
+	f := h.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h.draft != nil && !slices.Contains(f.mappable, h) {
+		f.mappable = append(f.mappable, h)
+	}
+}
+
+func (h *Handle) isStale() bool { return h.draft.life.ended() != nil }
+
+func (f *file) hasStaleMapper() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.mappable, (*Handle).isStale)
+}
+
+// LeavesStalePages reports whether the kernel must drop the file's pages before the handle is released.
+// They may hold stores from an ended epoch, which other handles would go on to read, and to write back.
+func (h *Handle) LeavesStalePages() bool {
+	f := h.file
+	f.mu.Lock()
+	stale := slices.Contains(f.mappable, h) && h.isStale()
+	f.mu.Unlock()
+	return stale && f.client.files.isShared(f)
+}
+
+func (f *file) unmap(h *Handle) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.mappable = slices.DeleteFunc(f.mappable, func(other *Handle) bool { return other == h })
+}

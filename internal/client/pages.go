@@ -1,0 +1,313 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+)
+
+// maxPagesTracked bounds the memory for one file's pages. Beyond it they are in doubt, and so are soon dropped.
+const maxPagesTracked = 1 << 20
+
+// maxRunsPerRange bounds the parts into which a write-back is cut. A range that has more is left out whole.
+const maxRunsPerRange = 8
+
+// maxPagesImaged is how many tracked pages a file may have before further ones go without an image.
+const maxPagesImaged = 1024
+
+var pageBytes = uint64(os.Getpagesize())
+
+// Pages says which of the kernel's pages of a file can be believed. Each request that
+// puts pages there is a load, loads are numbered from 1, and each field is such a number.
+type Pages struct {
+	// Loaded is the latest load.
+	Loaded uint64
+	// The pages up to Stale may lack a change that the kernel knows nothing of: another mount's, or an append.
+	Stale uint64
+	// Those up to Doubted may lack a write that went past them. Recent kernels drop such pages by themselves.
+	Doubted uint64
+	// Those up to Missed may lack a synced write that went through them. They must be dropped before its call returns.
+	Missed uint64
+	// Those up to Dropped are gone.
+	Dropped uint64
+}
+
+// A pageLog is what a file knows of the kernel's pages. It is guarded by file.mu.
+//
+// A write that bypasses the pages races with a memory map. The kernel drops the page and then sends the
+// write, and in between a store can load the page again. It is later written back whole, with the bytes
+// that the write replaced. So the ranges that were written since a page was loaded are left out of its write-back.
+//
+// A write through the pages has the same race. The kernel copies it into a page and unlocks that before it
+// sends the write, so an open can drop the page and a store load it again. See wroteThrough.
+//
+// A page may have the write after all, and a later store on top of it. So bytes that differ from the page's image are never left out.
+type pageLog struct {
+	Pages
+	// tracked has the pages that were loaded once the file had been opened for writing, by index. That open dropped all others.
+	tracked map[uint64]*trackedPage
+	// settled is the latest load that is known to have come before the kernel's copy of any write that has yet to arrive.
+	settled uint64
+	// complete says that no page has left tracked since then.
+	complete bool
+}
+
+type trackedPage struct {
+	load      uint64
+	read      bool // its latest load was a read, and not a write through it
+	first     bool // and the kernel has had no other page in its place since the log was settled
+	overtaken []stretch
+	image     *pageImage // or nil
+}
+
+// A pageImage is what a page would hold if nothing had been stored to it since its last read or write-back.
+type pageImage struct {
+	data []byte // nil until the read has ended
+}
+
+// at returns the image's bytes for a range within its page, or nil if they are not known.
+func (i *pageImage) at(r stretch) []byte {
+	if i == nil || i.data == nil {
+		return nil
+	}
+	return i.data[r.start%pageBytes:][:r.end-r.start]
+}
+
+// unchanged returns the runs of r in which the part may hold no store.
+func (i *pageImage) unchanged(part *Part, r stretch) (runs []stretch) {
+	before := i.at(r)
+	if before == nil {
+		return []stretch{r}
+	}
+	start := r.start
+	for n, b := range part.at(r) {
+		if at := r.start + uint64(n); b != before[n] {
+			if start < at {
+				runs = append(runs, stretch{start, at})
+			}
+			start = at + 1
+		}
+		if len(runs) >= maxRunsPerRange {
+			return []stretch{r}
+		}
+	}
+	return slices.DeleteFunc(append(runs, stretch{start, r.end}), stretch.isEmpty)
+}
+
+type stretch struct{ start, end uint64 }
+
+func (p *Part) stretch() stretch { return stretch{p.Offset, p.Offset + uint64(len(p.Data))} }
+
+func (p *Part) at(r stretch) []byte { return p.Data[r.start-p.Offset : r.end-p.Offset] }
+
+func (r stretch) isEmpty() bool { return r.start >= r.end }
+
+// pages yields the index of each page that the range touches, and the part of the range within it.
+func (r stretch) pages(yield func(uint64, stretch) bool) {
+	for index := r.start / pageBytes; index*pageBytes < r.end; index++ {
+		if !yield(index, stretch{max(r.start, index*pageBytes), min(r.end, (index+1)*pageBytes)}) {
+			return
+		}
+	}
+}
+
+// without returns what is left of the ranges once the hole is cut out of them.
+func without(ranges []stretch, hole stretch) (left []stretch) {
+	for _, r := range ranges {
+		left = append(left, stretch{r.start, min(r.end, hole.start)}, stretch{max(r.start, hole.end), r.end})
+	}
+	return slices.DeleteFunc(left, stretch.isEmpty)
+}
+
+// load notes that the kernel is about to have the present bytes of the range in its pages.
+func (l *pageLog) load(r stretch, read, track bool) {
+	l.Loaded++
+	if !track {
+		return
+	}
+	if l.tracked == nil {
+		l.tracked = map[uint64]*trackedPage{}
+	}
+	for index, part := range r.pages {
+		page := &trackedPage{load: l.Loaded, read: read, first: l.complete && l.tracked[index] == nil}
+		if earlier := l.tracked[index]; earlier != nil {
+			page.overtaken, page.image = without(earlier.overtaken, part), earlier.image
+		}
+		if read {
+			page.image = nil
+		}
+		l.tracked[index] = page
+	}
+	if len(l.tracked) > maxPagesTracked {
+		l.Doubted = l.Loaded
+	}
+}
+
+// awaitImages gives empty images to the pages that a read has just loaded, and returns them by index.
+func (l *pageLog) awaitImages(r stretch) map[uint64]*pageImage {
+	if len(l.tracked) == 0 || len(l.tracked) > maxPagesImaged {
+		return nil
+	}
+	images := map[uint64]*pageImage{}
+	for index := range r.pages {
+		if page := l.tracked[index]; page != nil {
+			page.image = &pageImage{}
+			images[index] = page.image
+		}
+	}
+	return images
+}
+
+// wrote notes a part that is now in the draft.
+func (l *pageLog) wrote(part *Part) {
+	switch {
+	case part.Cached:
+		l.wroteThrough(part)
+	case part.Mapped:
+		for index, r := range part.stretch().pages {
+			if page := l.tracked[index]; page != nil {
+				copy(page.image.at(r), part.at(r))
+			}
+		}
+	case part.Append:
+	default:
+		for index, r := range part.stretch().pages {
+			if page := l.tracked[index]; page != nil {
+				page.overtaken, l.Doubted = append(without(page.overtaken, r), r), l.Loaded
+				// Unless its read met this write, whatever the page holds here is older than the write.
+				if given := page.image.at(r); given != nil && !bytes.Equal(given, part.at(r)) {
+					page.image = nil
+				}
+			}
+		}
+	}
+}
+
+// wroteThrough notes a part that the kernel has put in its pages.
+//
+// A page that has been read since the last such write may have been read after the kernel's copy, and lack it.
+// If it has the copy after all, a later store of the old bytes would be left out of its write-back. So
+// the range counts as overtaken only if a sync follows, in which the page can be dropped.
+func (l *pageLog) wroteThrough(part *Part) {
+	missed := map[uint64]stretch{}
+	for index, r := range part.stretch().pages {
+		switch page := l.tracked[index]; {
+		case page == nil:
+		case part.Synced && l.mayLack(page, r):
+			missed[index] = r
+		default:
+			copy(page.image.at(r), part.at(r))
+		}
+	}
+	l.load(part.stretch(), false, true)
+	for index, r := range missed {
+		page := l.tracked[index]
+		page.overtaken, l.Doubted, l.Missed = append(page.overtaken, r), l.Loaded, l.Loaded
+	}
+}
+
+// mayLack reports whether the page may have replaced the one into which the kernel copied the range.
+// The kernel unlocks that one early only if it has been loaded, or is overwritten whole.
+func (l *pageLog) mayLack(page *trackedPage, r stretch) bool {
+	return page.read && page.load > l.settled && (!page.first || r.end-r.start == pageBytes)
+}
+
+// unspoilt returns the part, less any bytes of a memory map that a write has overtaken.
+func (f *file) unspoilt(part Part) (parts []Part) {
+	if !part.Mapped {
+		return []Part{part}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ranges := []stretch{part.stretch()}
+	for index, within := range part.stretch().pages {
+		page := f.pages.tracked[index]
+		if page == nil {
+			continue
+		}
+		for _, r := range page.overtaken {
+			r = stretch{max(r.start, within.start), min(r.end, within.end)}
+			if r.isEmpty() {
+				continue
+			}
+			for _, hole := range page.image.unchanged(&part, r) {
+				ranges = without(ranges, hole)
+			}
+		}
+	}
+	for _, r := range ranges {
+		rest := part
+		rest.Offset, rest.Data = r.start, part.at(r)
+		parts = append(parts, rest)
+	}
+	return parts
+}
+
+// ReadPages is ReadAt for the kernel's page cache, which keeps those pages locked meanwhile.
+func (h *Handle) ReadPages(ctx context.Context, into []byte, offset uint64) (int, error) {
+	f := h.file
+	// If the read were the first to hear of a change, its own pages would count as stale.
+	if _, err := f.recent(ctx); err != nil {
+		return 0, err
+	}
+	r := stretch{offset, offset + uint64(len(into))}
+	f.mu.Lock()
+	f.pages.load(r, true, f.written)
+	images := f.pages.awaitImages(r)
+	f.mu.Unlock()
+	f.pageReads.Add(1)
+	defer f.pageReads.Add(-1)
+	n, err := h.ReadAt(ctx, into, offset)
+	if err != nil {
+		return n, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for index, image := range images {
+		if start := index * pageBytes; start >= offset {
+			image.data = make([]byte, pageBytes)
+			copy(image.data, into[min(int(start-offset), n):n])
+		}
+	}
+	return n, nil
+}
+
+// Pages returns what is known of the kernel's pages of the file, as of its latest attributes.
+func (h *Handle) Pages() Pages {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.pages.Pages
+}
+
+// PagesDropped says that the kernel has dropped the pages of every load up to that one.
+func (h *Handle) PagesDropped(load uint64) {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	l := &h.file.pages
+	l.Dropped = max(l.Dropped, load)
+	l.complete = false
+	maps.DeleteFunc(l.tracked, func(_ uint64, page *trackedPage) bool { return page.load <= load })
+}
+
+// PagesSettled says that no write through the pages is under way. The caller holds the kernel's lock of the file.
+func (h *Handle) PagesSettled() {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	l := &h.file.pages
+	l.settled, l.complete = l.Loaded, true
+}
+
+// Writes reports whether the file is open on this mount, and has been opened for writing.
+func (c *Client) Writes(inode paddock.Inode) bool {
+	f := c.files.find(inode)
+	if f == nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.written
+}

@@ -1,0 +1,196 @@
+package fusedev
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// The kernel answers syncfs(2) and sync(2) by itself, with success, for a mount of type fuse. Since Linux 6.18 it
+// passes them on for type fuseblk, which is meant for local disks. So root mounts that type, on an empty loop
+// device that nothing reads and that goes away with the mount.
+
+// WholeFilesystem is the handle in an FsyncDir that stands for syncfs(2) or sync(2), which go-fuse has no method for.
+const WholeFilesystem = 0
+
+// maxLoopTries is large because all who start together are offered the same loop device, and only one gets it.
+const maxLoopTries = 1000
+
+var mountAttributes = map[string]int{
+	"ro": unix.MOUNT_ATTR_RDONLY, "nosuid": unix.MOUNT_ATTR_NOSUID, "nodev": unix.MOUNT_ATTR_NODEV, "noexec": unix.MOUNT_ATTR_NOEXEC,
+}
+
+// asFsyncDir turns a SYNCFS request into the one that stands for it, which can be interrupted like any other.
+func asFsyncDir(syncfs request) request {
+	in := &fuse.FsyncIn{InHeader: *syncfs.header(), Fh: WholeFilesystem}
+	in.Opcode, in.Length = opFsyncDir, uint32(unsafe.Sizeof(*in))
+	return request{frame: unsafe.Slice((*byte)(unsafe.Pointer(in)), in.Length)}
+}
+
+func kernelPassesSyncsOn() bool {
+	var name unix.Utsname
+	var major, minor int
+	unix.Uname(&name) // fails only for a bad address
+	fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
+	return major > 6 || major == 6 && minor >= 18
+}
+
+// attachWithSyncs is attachAsRoot for type fuseblk.
+func attachWithSyncs(mountpoint, source, name string, words []string) (int, error) {
+	if os.Geteuid() != 0 || !kernelPassesSyncsOn() {
+		return 0, errors.New("that needs root, and Linux 6.18 or later")
+	}
+	// The end of such a filesystem waits for our answer, and no signal ends that wait. If we are killed as the last
+	// process of a mount namespace, the kernel ends its mounts before it closes our files, and would wait for ever.
+	// A descriptor of the namespace, never closed, puts that off until our files have been closed, /dev/fuse among them.
+	if _, err := unix.Open("/proc/self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
+		return 0, fmt.Errorf("the mount namespace: %w", err)
+	}
+	loop, err := emptyLoopDevice()
+	if err != nil {
+		return 0, fmt.Errorf("a loop device: %w", err)
+	}
+	defer loop.Close()
+	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("/dev/fuse: %w", err)
+	}
+	settings := fmt.Sprintf("subtype=%s,fd=%d,rootmode=%o,user_id=0,group_id=%d", name, fd, unix.S_IFDIR, os.Getegid())
+	if err := mountOn(loop, mountpoint, filepath.Clean(source), append(strings.Split(settings, ","), words...)); err != nil {
+		unix.Close(fd)
+		return 0, err
+	}
+	return fd, nil
+}
+
+// emptyLoopDevice returns a block device that lasts while it is open or mounted.
+func emptyLoopDevice() (*os.File, error) {
+	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer control.Close()
+	empty, err := unix.MemfdCreate("paddock", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(empty)
+	for try := 1; ; try++ {
+		loop, err := takeLoopDevice(control, empty)
+		takenFirst := errors.Is(err, unix.EBUSY) || errors.Is(err, unix.ENXIO)
+		if !takenFirst || try == maxLoopTries {
+			return loop, err
+		}
+	}
+}
+
+func takeLoopDevice(control *os.File, backing int) (*os.File, error) {
+	number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
+	if err != nil {
+		return nil, err
+	}
+	loop, err := os.OpenFile(fmt.Sprint("/dev/loop", number), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	config := &unix.LoopConfig{Fd: uint32(backing), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
+	if err := unix.IoctlLoopConfigure(int(loop.Fd()), config); err != nil {
+		loop.Close()
+		return nil, err
+	}
+	return loop, nil
+}
+
+func mountOn(device *os.File, mountpoint, source string, words []string) error {
+	context, err := unix.Fsopen("fuseblk", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("fuseblk: %w", err)
+	}
+	defer unix.Close(context)
+	attributes := 0
+	for _, word := range append(words, "source="+source) {
+		attributes |= mountAttributes[word]
+		if err := configure(context, word); err != nil {
+			return fmt.Errorf("the option %s: %w", word, err)
+		}
+	}
+	if err := onDisposableThread(func() error { return createUnderAlias(context, device, source) }); err != nil {
+		return fmt.Errorf("making a filesystem on %s: %w", device.Name(), err)
+	}
+	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, attributes)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(mount)
+	return unix.MoveMount(mount, "", unix.AT_FDCWD, mountpoint, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
+}
+
+// configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both.
+func configure(context int, word string) error {
+	if _, forMount := mountFlags[word]; forMount && word != "ro" {
+		return nil
+	}
+	if key, value, ok := strings.Cut(word, "="); ok {
+		return unix.FsconfigSetString(context, key, value)
+	}
+	return unix.FsconfigSetFlag(context, word)
+}
+
+// createUnderAlias makes the filesystem while the path source leads to the device. The mount table shows
+// that path, and "mount -a" must find it there as it is in fstab. The thread is left in a root directory of its own.
+func createUnderAlias(context int, device *os.File, source string) error {
+	var info unix.Stat_t
+	if err := errors.Join(unix.Fstat(int(device.Fd()), &info), unix.Unshare(unix.CLONE_FS)); err != nil {
+		return err
+	}
+	if err := enterEmptyRoot(); err != nil {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(source), 0o700), unix.Mknod(source, unix.S_IFBLK|0o600, int(info.Rdev))); err != nil {
+		return err
+	}
+	return unix.FsconfigCreate(context)
+}
+
+// enterEmptyRoot moves the thread into a tmpfs that is mounted nowhere.
+func enterEmptyRoot() error {
+	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(context)
+	if err := unix.FsconfigCreate(context); err != nil {
+		return err
+	}
+	root, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(root)
+	if err := unix.Fchdir(root); err != nil {
+		return err
+	}
+	return unix.Chroot(".")
+}
+
+// onDisposableThread runs work on a thread that ends with it. That is never the main one, which cannot end, and which /proc/self shows.
+func onDisposableThread(work func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() {
+			defer runtime.UnlockOSThread()
+			done <- onDisposableThread(work)
+			return
+		}
+		done <- work()
+	}()
+	return <-done
+}

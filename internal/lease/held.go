@@ -1,0 +1,112 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+const (
+	// maxHeld bounds the memory that callers of Held can take, and their rows in the list of epochs.
+	maxHeld = 1 << 12
+	// heldSilence is how long a held mount is remembered after it was last heard from.
+	heldSilence = 3 * longestHeldPause
+)
+
+// A heldMount has been fenced, and waits to be told that it may rejoin.
+//
+// It is known only in memory, and only while it keeps saying so. A release is forgotten
+// with it, so that a mount which was away for long does not return on an old decision.
+type heldMount struct {
+	name     string
+	released bool
+	heardAt  time.Time
+	// roll and open are its latest report of open files, as a tenant's are.
+	roll uint64
+	open []paddock.Inode
+}
+
+// A heldKey has the credential, so that one cannot speak for another's mount.
+type heldKey struct {
+	holder string
+	epoch  paddock.Epoch
+}
+
+func (t *term) noteHeld(ctx context.Context, request *api.HeldRequest) (*api.HeldReply, error) {
+	if len(request.Name) > maxNameBytes {
+		return nil, fmt.Errorf("malformed name: %w", syscall.EINVAL)
+	}
+	key := heldKey{wire.PeerOf(ctx).Name, request.Epoch}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m := t.held[key]
+	if m == nil {
+		m = &heldMount{name: request.Name}
+		if key.epoch <= t.newest && len(t.held) < maxHeld {
+			t.held[key] = m
+		}
+	}
+	released := m.released && !m.isSilent()
+	m.released, m.heardAt = false, time.Now()
+	m.roll, m.open = request.Roll, request.Open
+	return &api.HeldReply{Released: released, Roll: t.roll}, nil
+}
+
+func (t *term) release(_ context.Context, request *api.ReleaseRequest) (*wire.Empty, error) {
+	slices.Sort(request.Epochs)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for key, m := range t.held {
+		if _, named := slices.BinarySearch(request.Epochs, key.epoch); named {
+			m.released = true
+		}
+	}
+	return nil, nil
+}
+
+func (m *heldMount) isSilent() bool { return time.Since(m.heardAt) > heldSilence }
+
+// forgetSilentHeld needs t.mu.
+func (t *term) forgetSilentHeld() {
+	maps.DeleteFunc(t.held, func(_ heldKey, m *heldMount) bool { return m.isSilent() })
+}
+
+// withHeld marks the epochs of held mounts in a sorted list, and adds those that it lacks.
+func (t *term) withHeld(tx store.Tx, epochs []api.EpochStatus) []api.EpochStatus {
+	for key, name := range t.heldNames() {
+		latest := paddock.Epoch(store.Counter(tx.Get(schema.LatestEpochKey(key.holder, name))))
+		if record := schema.GetEpoch(tx, latest); record != nil && record.State != schema.Fenced {
+			continue // its fence is not yet recorded, or it has rejoined, or another mount has its name
+		}
+		i, listed := slices.BinarySearchFunc(epochs, key.epoch, func(e api.EpochStatus, epoch paddock.Epoch) int { return cmp.Compare(e.Epoch, epoch) })
+		switch record := schema.GetEpoch(tx, key.epoch); {
+		case record != nil && (record.Holder != key.holder || record.Name != name):
+		case listed:
+			epochs[i].Held = true
+		default:
+			epochs = slices.Insert(epochs, i, api.EpochStatus{Epoch: key.epoch, Name: name, Purpose: schema.ForMount, State: schema.Fenced.String(), Held: true})
+		}
+	}
+	return epochs
+}
+
+func (t *term) heldNames() map[heldKey]string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.forgetSilentHeld()
+	names := make(map[heldKey]string, len(t.held))
+	for key, m := range t.held {
+		names[key] = m.name
+	}
+	return names
+}

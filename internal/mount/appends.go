@@ -1,0 +1,32 @@
+package mount
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel sends an append with the end of the file as it knows that, which other nodes may have moved.
+// So the mount must tell appends from other writes, and leave their place to the servers.
+
+// rwfNoAppend is RWF_NOAPPEND, of Linux 6.9.
+const rwfNoAppend = 0x20
+
+// appends reports whether a write belongs at the end of the file. A request has only its descriptor's
+// flags, and pwritev2(2) can overrule them either way. If the call cannot be seen, they are all that there is to go by.
+func (fs *filesystem) appends(r *request, descriptorFlags uint32) (bool, error) {
+	call, err := fs.callIn(r)
+	callFlags := call.WriteFlags()
+	return callFlags&unix.RWF_APPEND != 0 || descriptorFlags&syscall.O_APPEND != 0 && callFlags&rwfNoAppend == 0, err
+}
+
+// syncsThroughPages reports whether a file that is being opened must be written through the kernel's pages.
+//
+// Only a cached O_SYNC write is followed by an FSYNC, which marks its end exactly. But a cached append
+// is put in the pages at the wrong offset. So an appender is spared them if the ends of its calls can be seen in /proc.
+func (fs *filesystem) syncsThroughPages(r *request, flags uint32) bool {
+	if flags&syscall.O_ACCMODE == syscall.O_RDONLY || flags&syscall.O_DSYNC == 0 {
+		return false
+	}
+	return flags&syscall.O_APPEND == 0 || !fs.seesOpener(r)
+}

@@ -1,0 +1,108 @@
+package proc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Target is memory of a thread, and the bytes that a read is to put there.
+type Target struct {
+	Address uint64
+	Data    []byte
+}
+
+// Targets returns where the bytes go that a read(2), or one of its positional and vectored forms,
+// has asked for at that offset of the inode. It returns none if the call is not seen to be that read.
+func (t Thread) Targets(call Call, inode, offset uint64, data []byte) (targets []Target) {
+	const maxBuffers = 1024 // the kernel's own limit
+	buffers := []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}
+	switch call.Number {
+	case unix.SYS_READ, unix.SYS_PREAD64:
+	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+		buffers = make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))
+		encoded := make([]byte, binary.Size(buffers))
+		if !t.readMemory(call.Args[1], encoded) {
+			return nil
+		}
+		binary.Decode(encoded, binary.NativeEndian, buffers) // fails only if it is given too few bytes
+	default:
+		return nil
+	}
+	start, ok := t.readsFrom(call, inode)
+	if !ok || start > offset {
+		return nil
+	}
+	skip := offset - start // the kernel asks for a long read in parts
+	for _, buffer := range buffers {
+		skipped := min(skip, buffer.Length)
+		length := min(buffer.Length-skipped, uint64(len(data)))
+		if length > 0 {
+			targets = append(targets, Target{buffer.Address + skipped, data[:length]})
+		}
+		skip, data = skip-skipped, data[length:]
+	}
+	return targets
+}
+
+// readsFrom returns the offset at which a read began, if it is of the inode. A descriptor's position moves only as the call returns.
+func (t Thread) readsFrom(call Call, inode uint64) (offset uint64, ok bool) {
+	info := append([]byte{'\n'}, t.read(fmt.Sprint("fdinfo/", int32(call.Args[0])))...)
+	offset, err := strconv.ParseUint(field(info, "pos"), 10, 64)
+	if call.Number != unix.SYS_READ && call.Number != unix.SYS_READV && call.Args[3] != math.MaxUint64 {
+		offset = call.Args[3]
+	}
+	return offset, err == nil && field(info, "ino") == fmt.Sprint(inode)
+}
+
+// InSharedMaps returns the parts of the targets that lie in shared maps of files on the device.
+func (t Thread) InSharedMaps(targets []Target, device uint64) (mapped []Target) {
+	onDevice := fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device))
+	for line := range strings.Lines(string(t.read("maps"))) {
+		if !strings.Contains(line, onDevice) {
+			continue
+		}
+		var from, to uint64
+		var permissions, offset, its string
+		fmt.Sscanf(line, "%x-%x %s %s %s", &from, &to, &permissions, &offset, &its)
+		if its != onDevice || !strings.HasSuffix(permissions, "s") {
+			continue
+		}
+		for _, target := range targets {
+			start, end := max(from, target.Address), min(to, target.Address+uint64(len(target.Data)))
+			if start < end {
+				mapped = append(mapped, Target{start, target.Data[start-target.Address : end-target.Address]})
+			}
+		}
+	}
+	return mapped
+}
+
+var errNotKept = errors.New("a memory map did not keep the bytes that were read into it")
+
+// Fill stores the bytes in the thread's memory, until they are seen to be there. That may fault pages in.
+func (t Thread) Fill(target Target) error {
+	const stepBytes, maxTries = 64 << 10, 100
+	address, seen := target.Address, make([]byte, stepBytes)
+	for step := range slices.Chunk(target.Data, stepBytes) {
+		local := unix.Iovec{Base: &step[0]}
+		local.SetLen(len(step))
+		remote := unix.RemoteIovec{Base: uintptr(address), Len: len(step)}
+		for tries, kept := 0, false; !kept; tries++ {
+			_, err := unix.ProcessVMWritev(int(t), []unix.Iovec{local}, []unix.RemoteIovec{remote}, 0)
+			if err != nil || tries == maxTries {
+				return errors.Join(errNotKept, err)
+			}
+			kept = t.readMemory(address, seen[:len(step)]) && bytes.Equal(seen[:len(step)], step)
+		}
+		address += uint64(len(step))
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package proc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Process has its time of birth, so that it is not taken for a later one of the same number.
+// The zero Process stands for all those that cannot be seen.
+type Process struct {
+	PID     uint32
+	Started uint64 // in ticks since the machine did
+}
+
+// Find returns the process that has the number now. Its Started is 0 if there is none to be seen.
+func Find(pid uint32) Process {
+	const startTime = 19 // counted from the field after the name, which may have spaces
+	text := Thread(pid).read("stat")
+	fields := bytes.Fields(text[bytes.LastIndexByte(text, ')')+1:])
+	if len(fields) <= startTime {
+		return Process{PID: pid}
+	}
+	started, _ := strconv.ParseUint(string(fields[startTime]), 10, 64)
+	return Process{pid, started}
+}
+
+// Alive is true of a process that cannot be seen.
+func (p Process) Alive() bool { return Find(p.PID) == p }
+
+// HasOpen reports whether the process has a descriptor on the file. It is true if this user may not look.
+func (p Process) HasOpen(device, inode uint64) bool {
+	dir := fmt.Sprintf("/proc/%d/fd/", p.PID)
+	descriptors, err := os.ReadDir(dir)
+	for _, descriptor := range descriptors {
+		if d, i, err := Identify(dir + descriptor.Name()); err == nil && d == device && i == inode {
+			return true
+		}
+	}
+	return errors.Is(err, os.ErrPermission)
+}
+
+// Identify returns the numbers of a file without asking its filesystem, which may be dead or paused.
+func Identify(path string) (device, inode uint64, err error) {
+	var stat unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO, &stat)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, err
+}

@@ -1,0 +1,60 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Reading rejoinAttribute asks the mount to rejoin. Its value says why that failed, and is empty if it did not.
+//
+// No other request will do. This one reaches the mount from any namespace that sees it, even if it
+// is read-only, needs no server, and holds no lock that the calls which must end first could be waiting for.
+const rejoinAttribute = "system.paddock.rejoin"
+
+// rejoinPatience bounds the wait of a caller whose signals the mount may be unable to see.
+const rejoinPatience = time.Minute
+
+// ErrNotMounted is what Rejoin says of any other path.
+var ErrNotMounted = errors.New("not the mount point of a Paddock filesystem")
+
+// Rejoin lets the mount at the mount point change things again, if it was fenced.
+func Rejoin(mountpoint string) error {
+	if !mounted(mountpoint) {
+		return fmt.Errorf("%s is %w", mountpoint, ErrNotMounted)
+	}
+	failure := make([]byte, 1024)
+	n, err := unix.Getxattr(mountpoint, rejoinAttribute, failure)
+	switch {
+	case errors.Is(err, unix.EOPNOTSUPP):
+		return nil // its program is from before mounts were held
+	case errors.Is(err, unix.EPERM):
+		return fmt.Errorf("only root, or the user who mounted it, may let %s rejoin", mountpoint)
+	case err != nil:
+		return fmt.Errorf("the mount at %s does not answer (%w); mount it again", mountpoint, err)
+	case n > 0:
+		return fmt.Errorf("%s has not rejoined: %s", mountpoint, failure[:n])
+	}
+	return nil
+}
+
+func (fs *filesystem) rejoin(r *request, into []byte) (uint32, fuse.Status) {
+	if r.caller.UID != 0 && int(r.caller.UID) != os.Geteuid() {
+		return 0, r.endChange(syscall.EPERM)
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, rejoinPatience)
+	defer cancel()
+	var n int
+	if err := fs.client.Rejoin(ctx); err != nil {
+		n = copy(into, err.Error())
+	} else {
+		fs.takers.forgiveUnseen()
+	}
+	return uint32(n), r.endChange(nil)
+}

@@ -1,0 +1,96 @@
+package mount
+
+import (
+	"encoding/binary"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/namespace"
+)
+
+// A route opens a visitor's file, and offers the kernel the file's attributes on the way.
+//
+// The best is a file handle, which takes no lock at all. But that needs CAP_DAC_READ_SEARCH, and a kernel that has the file in memory.
+// The other is a name in the lobby: a directory in the root that only visitors can find, and so nobody else can lock.
+// The way there takes the root's lock only if the kernel has let go of the lobby's name, as when memory is short.
+// To hold on to that name would keep the mount busy.
+type route func(flags int) (fd int, err error)
+
+const (
+	// lobbyNode is neither an inode number nor an alias.
+	lobbyNode = twinBit
+	// lobbyPatience is how long a new mount waits for the kernel to learn of the lobby.
+	lobbyPatience = time.Second
+	// fuseHandleType is FILEID_INO64_GEN: the halves of a node id, and a generation.
+	fuseHandleType = 0x81
+)
+
+// enterRoot makes the root the working directory of this thread alone, which tells openByHandle what filesystem is meant.
+// The thread may take a while to end, and keeps the mount busy unless it leaves.
+func (fs *filesystem) enterRoot() (leave func(), err error) {
+	if err := unix.Unshare(unix.CLONE_FS); err != nil {
+		return nil, err
+	}
+	if err := unix.Chdir(fs.mountpoint); err != nil {
+		return nil, err
+	}
+	leave = func() { unix.Chdir("/") }
+	var root unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &root)
+	if err != nil || unix.Mkdev(root.Dev_major, root.Dev_minor) != fs.number {
+		leave()
+		return nil, unix.EXDEV // after "umount -l" the place may be another mount's
+	}
+	return leave, nil
+}
+
+func openByHandle(inode paddock.Inode, flags int) (int, error) {
+	const generation = 0
+	handle := binary.NativeEndian.AppendUint32(nil, uint32(inode>>32))
+	handle = binary.NativeEndian.AppendUint32(handle, uint32(inode))
+	handle = binary.NativeEndian.AppendUint32(handle, generation)
+	return unix.OpenByHandleAt(unix.AT_FDCWD, unix.NewFileHandle(fuseHandleType, handle), flags|unix.O_CLOEXEC)
+}
+
+// byHandle needs a descriptor of the file, which also keeps it in the kernel's memory.
+func byHandle(inode paddock.Inode, held int) route {
+	return func(flags int) (int, error) {
+		err := unix.Statx(held, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		if err != nil {
+			return -1, err
+		}
+		return openByHandle(inode, flags)
+	}
+}
+
+// byName is a route, whose look-up makes the offer.
+func (fs *filesystem) byName(flags int) (int, error) {
+	return unix.Open(filepath.Join(fs.lobby(), strconv.Itoa(unix.Gettid())), flags|unix.O_CLOEXEC, 0)
+}
+
+// lobby has a name that is too long to be any file's.
+func (fs *filesystem) lobby() string {
+	return filepath.Join(fs.mountpoint, strings.Repeat("_", namespace.MaxNameBytes+1))
+}
+
+func lobbyAttr() fuse.Attr { return fuse.Attr{Ino: lobbyNode, Mode: unix.S_IFDIR | 0o111, Nlink: 1} }
+
+// findLobby has the kernel learn the lobby's name, before any program can hold the root's lock.
+func (fs *filesystem) findLobby() {
+	found := make(chan error, 1) // if it fails, the first visitor that comes by name does it
+	go func() {
+		noFile := func() (api.Attr, error) { return api.Attr{}, unix.ENOENT }
+		found <- fs.asVisitor(noFile, func() error { return unix.Stat(fs.lobby(), new(unix.Stat_t)) })
+	}()
+	select {
+	case <-found:
+	case <-time.After(lobbyPatience):
+	}
+}

@@ -1,0 +1,128 @@
+package mount_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
+)
+
+const fullPart = 255*4096 + 1
+
+// inChild returns a command that runs the same test again, in which childsFile then returns path.
+func inChild(t *testing.T, path string) *exec.Cmd {
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), "PADDOCK_TEST_CHILDS_FILE="+path)
+	return child
+}
+
+func childsFile() string { return os.Getenv("PADDOCK_TEST_CHILDS_FILE") }
+
+func TestASyncedWriteIsPublishedWhereverTheKernelEndsIt(t *testing.T) {
+	if childsFile() != "" {
+		must(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fullPart, Max: fullPart}))
+		writeSynced(t, filepath.Dir(childsFile()), randomBytes(2*fullPart), fullPart)
+		// Nothing has closed the file, which would publish it.
+		expectContent(t, filepath.Dir(childsFile()), "elsewhere/f", randomBytes(2 * fullPart)[:fullPart])
+		return
+	}
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1")
+	must(t, os.Symlink(c.Mount(2), c.Mount(1, "elsewhere")))
+	if output, err := inChild(t, c.Mount(1, "f")).CombinedOutput(); err != nil {
+		t.Errorf("at the limit on a file's size: %v\n%s", err, output)
+	}
+
+	for _, readable := range []int{8192, fullPart} {
+		const end = 1 << 20
+		memory, err := unix.Mmap(-1, 0, 2*end, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		must(t, err)
+		defer unix.Munmap(memory)
+		copy(memory[end-readable:], randomBytes(readable))
+		must(t, unix.Mprotect(memory[end:], unix.PROT_NONE))
+		writeSynced(t, c.Mount(1), memory[end-readable:], readable)
+		expectContent(t, c.Mount(2), "f", randomBytes(readable))
+	}
+
+	submitSynced(t, open(t, c.Mount(1), "g", os.O_CREATE|os.O_WRONLY), randomBytes(fullPart))
+	expectContent(t, c.Mount(2), "g", randomBytes(fullPart))
+}
+
+func writeSynced(t *testing.T, dir string, data []byte, want int) {
+	t.Helper()
+	f := open(t, dir, "f", os.O_CREATE|os.O_TRUNC|os.O_WRONLY)
+	if n, err := unix.Pwritev2(int(f.Fd()), [][]byte{data}, 0, unix.RWF_DSYNC); n != want {
+		t.Fatalf("wrote %d bytes, want %d: %v", n, want, err)
+	}
+}
+
+// submitSynced writes through io_submit(2), whose buffers the mount cannot see.
+func submitSynced(t *testing.T, f *os.File, data []byte) {
+	var context uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+		t.Skipf("io_setup: %v", errno)
+	}
+	defer unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0)
+	block := &struct {
+		data           uint64
+		key, flags     uint32
+		opcode, _      uint16
+		fd             uint32
+		buffer         *byte
+		length, offset uint64
+		_              [2]uint64
+	}{flags: unix.RWF_DSYNC, opcode: 1, fd: uint32(f.Fd()), buffer: &data[0], length: uint64(len(data))}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
+		t.Fatalf("io_submit: %v", errno)
+	}
+	var event struct{ _, _, result, _ int64 }
+	for errno := unix.EINTR; errno == unix.EINTR; {
+		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, context, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	}
+	if event.result != int64(len(data)) {
+		t.Fatalf("the write gave %d", event.result)
+	}
+}
+
+func TestAProcessThatExitsUnaskedDoesNotEndBeforeItsCloseHas(t *testing.T) {
+	if childsFile() != "" {
+		f := open(t, childsFile(), "", os.O_CREATE|os.O_WRONLY)
+		write(t, f, []byte("output"))
+		closer := make(chan int)
+		go func() {
+			runtime.LockOSThread()
+			closer <- unix.Gettid()
+			f.Close()
+		}()
+		tid := <-closer
+		clustertest.Eventually(t, "the close waits", func() bool { return waitsForFUSE(tid) })
+		os.Stdout.WriteString("!")
+		unix.Exit(0)
+	}
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
+	c.Pause("block1")
+	defer c.Resume("block1")
+	child, ended := inChild(t, c.Mount(1, "f")), make(chan error, 1)
+	exiting, err := child.StdoutPipe()
+	must(t, err)
+	must(t, child.Start())
+	_, err = exiting.Read(make([]byte, 1))
+	must(t, err)
+	go func() { ended <- child.Wait() }()
+	select {
+	case err := <-ended:
+		t.Fatalf("it ended while its output could not be stored: %v", err)
+	case <-time.After(2 * time.Second):
+	}
+	c.Resume("block1")
+	must(t, <-ended)
+	expectContent(t, c.Mount(2), "f", []byte("output"))
+}

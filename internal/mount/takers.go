@@ -1,0 +1,171 @@
+package mount
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// noteName has the version of its format, the device and its incarnation, the inode, the process and its start, and a serial number.
+const noteName = "v1.%d.%d.%d.%d.%d.%d"
+
+// takers keeps an empty file for each holder of a lock, where the next mount at this place will find it.
+//
+// When a mount is restarted its locks go, and "flock LOCK job" goes on by path through the new one, beside the lock's
+// next holder. So the new mount refuses changes to such a process and its children, as the old one would have
+// after a fence, until it has closed its descriptor on the old mount. The notes need not outlast the machine's power.
+type takers struct {
+	prefix              string // of the paths of this mount point's notes
+	device, incarnation uint64
+	serial              atomic.Uint64
+	log                 *slog.Logger
+	warn                sync.Once
+
+	mu        sync.Mutex
+	inherited []*taker
+}
+
+type taker struct {
+	proc.Process
+	device, incarnation uint64
+	inode               paddock.Inode
+	note                string
+}
+
+// newTakers reads what the earlier mounts at the place have left. The device is this one's.
+func newTakers(mountpoint string, device uint64, log *slog.Logger) *takers {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc no process can be seen either
+	place := sha256.Sum256(append(boot, mountpoint...))
+	ts := &takers{device: device, incarnation: incarnation(device), log: log}
+	dir := notesDir()
+	if dir == "" {
+		return ts
+	}
+	ts.prefix = filepath.Join(dir, fmt.Sprintf("lock.%x.", place[:8]))
+	notes, _ := filepath.Glob(ts.prefix + "*")
+	for _, note := range notes {
+		t := &taker{note: note}
+		if _, err := fmt.Sscanf(strings.TrimPrefix(note, ts.prefix), noteName, &t.device, &t.incarnation, &t.inode, &t.PID, &t.Started, new(uint64)); err != nil {
+			continue
+		}
+		// A device number is used again only once nothing is open on it.
+		if t.device == device || !t.believes() {
+			t.Forget()
+			continue
+		}
+		ts.inherited = append(ts.inherited, t)
+	}
+	if len(ts.inherited) > 0 {
+		log.Warn("processes lost locks with the last mount here, and may change nothing until they close those files",
+			"locks", len(ts.inherited), "pid", ts.inherited[0].PID)
+	}
+	return ts
+}
+
+// notesDir returns a directory that only this user can change, or nothing.
+func notesDir() string {
+	uid := os.Geteuid()
+	for _, dir := range []string{"/run/paddock-locks", fmt.Sprintf("/run/user/%d/paddock-locks", uid), fmt.Sprintf("/tmp/paddock-locks.%d", uid)} {
+		_ = os.Mkdir(dir, 0o700) // what counts is what is there afterwards
+		var stat syscall.Stat_t
+		if syscall.Lstat(dir, &stat) == nil && stat.Mode == syscall.S_IFDIR|0o700 && int(stat.Uid) == uid && unix.Access(dir, unix.W_OK) == nil {
+			return dir
+		}
+	}
+	return ""
+}
+
+// Note implements client.Takers.
+func (ts *takers) Note(pid uint32, inode paddock.Inode) client.Taker {
+	t := &taker{Process: proc.Find(pid), device: ts.device, incarnation: ts.incarnation, inode: inode}
+	err := os.ErrNotExist
+	if ts.prefix != "" {
+		t.note = ts.prefix + fmt.Sprintf(noteName, t.device, t.incarnation, uint64(inode), t.PID, t.Started, ts.serial.Add(1))
+		err = unix.Mknod(t.note, unix.S_IFREG|0o600, 0)
+	}
+	if err != nil {
+		ts.warn.Do(func() {
+			ts.log.Warn("holders of locks cannot be noted in /run or /tmp, so a restart of this mount will not bar them", "error", err)
+		})
+	}
+	return t
+}
+
+// Bars implements client.Takers.
+func (ts *takers) Bars(who client.Caller) bool {
+	ts.mu.Lock()
+	inherited := slices.Clone(ts.inherited)
+	ts.mu.Unlock()
+	for _, t := range inherited {
+		theirs := who.Within != nil && who.Within(t.PID)
+		if theirs && t.believes() {
+			return true
+		}
+		if theirs || !t.Alive() {
+			ts.drop(func(other *taker) bool { return other == t })
+		}
+	}
+	return false
+}
+
+// forgiveUnseen takes the word of whoever asks for a rejoin that the holders which the mount cannot see have ended.
+func (ts *takers) forgiveUnseen() { ts.drop(func(t *taker) bool { return t.PID == 0 }) }
+
+func (ts *takers) drop(chosen func(*taker) bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for _, t := range ts.inherited {
+		if chosen(t) {
+			t.Forget()
+		}
+	}
+	ts.inherited = slices.DeleteFunc(ts.inherited, chosen)
+}
+
+// believes reports whether the taker may still think that it has its lock on an earlier mount.
+// One that cannot be seen may for as long as anything keeps that mount in the kernel.
+func (t *taker) believes() bool {
+	if _, err := os.Stat(t.note); err != nil {
+		return false // the earlier mount still runs, and has seen it unlock
+	}
+	if t.PID != 0 {
+		return t.Alive() && t.HasOpen(t.device, uint64(t.inode))
+	}
+	return incarnation(t.device) == t.incarnation
+}
+
+// incarnation tells a mount from others that have had its device number. It changes once the
+// kernel has let go of the mount, and is always 0 if there is no /sys to ask.
+func incarnation(device uint64) uint64 {
+	name := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	if unix.Major(device) != 0 {
+		// The mount has a loop device, whose sequence number moves when it is taken and when it is freed.
+		text, _ := os.ReadFile("/sys/dev/block/" + name + "/diskseq")
+		sequence, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+		return sequence
+	}
+	var stat unix.Stat_t
+	if unix.Stat("/sys/class/bdi/"+name, &stat) != nil {
+		return 0
+	}
+	return stat.Ino
+}
+
+// Forget implements client.Taker.
+func (t *taker) Forget() {
+	_ = syscall.Unlink(t.note) // it may never have been made
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// backUpAllBut takes a cold copy of every server but one. Restore puts the copies back, and leaves that one down.
+func (c *Cluster) backUpAllBut(leftOut *BlockServer) (restore func() (restartLeftOut func())) {
+	time.Sleep(3 * time.Second)
+	others := slices.DeleteFunc(c.Servers(), func(n *Node) bool { return n == leftOut.node() })
+	restart := Together(others, (*Node).Kill)
+	var restores []func()
+	for _, m := range c.Metas {
+		restores = append(restores, m.BackUp())
+	}
+	for _, b := range c.Blocks {
+		if b != leftOut {
+			restores = append(restores, b.BackUp())
+		}
+	}
+	restart()
+	c.AwaitHealth()
+	return func() func() {
+		time.Sleep(3 * time.Second)
+		restartLeftOut, restart := leftOut.Kill(), Together(others, (*Node).Kill)
+		all(restores...)()
+		restart()
+		time.Sleep(5 * time.Second) // as a witness it would know the copies for old, and call for a salvage
+		return restartLeftOut
+	}
+}
+
+func (c *Cluster) holderOf(id paddock.ArenaID) *BlockServer {
+	var record *schema.Arena
+	c.Tamper(paddock.Control, func(tx store.Tx) { record = schema.Get[schema.Arena](tx, schema.ArenaKey(id)) })
+	return c.Blocks[slices.Index(Names(c.Blocks), record.Copies[0])]
+}
+
+func (c *Cluster) restartBlockServersInTurn() {
+	for _, b := range c.Blocks {
+		b.Kill()()
+		time.Sleep(5 * time.Second)
+	}
+}
+
+func TestAServerLeftOutOfARestoreDoesNotDeleteTheRestoredFilesAgain(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("kept", []byte("kept")))
+		c.Must(m.WriteFile("deleted", []byte("deleted")))
+		_, piece := c.extentOf(m, "deleted")
+		c.unmountAll()
+		restore := c.backUpAllBut(c.holderOf(piece.Arena))
+		c.remountAll()
+		c.Must(m.Unlink("deleted"))
+		c.Await("its bytes are discarded", time.Minute, func() bool { return c.LiveBytes() == 2*uint64(len("kept")) })
+		c.unmountAll()
+		restore()()
+		time.Sleep(10 * time.Second)
+		c.remountAll()
+		c.expectText(m, "deleted", "deleted")
+		c.unmountAll()
+		c.repairUntilClean()
+		c.AwaitHealth()
+		c.remountAll()
+		c.restartBlockServersInTurn()
+		c.expectText(m, "deleted", "deleted")
+	})
+}
+
+func TestAServerLeftOutOfARestoreSparesANewArenaThatHasTheNumberOfOneOfItsOwn(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m, leftOut := c.Mounts[0], c.Blocks[0]
+		c.unmountAll()
+		restore := c.backUpAllBut(leftOut)
+		c.Must(c.setState(c.Blocks[2].Name, schema.Draining)) // so that the arena is on the other two
+		c.remountAll()
+		c.Must(m.WriteFile("scratch", make([]byte, 64<<10)))
+		c.Must(m.WriteFile("lost", []byte("lost")))
+		c.Must(m.Unlink("scratch"))
+		c.Await("its bytes are discarded", time.Minute, func() bool { return c.LiveBytes() == 2*uint64(len("lost")) })
+		c.unmountAll()
+		restartLeftOut := restore()
+		c.remountAll()
+		c.Must(m.WriteFile("new", []byte("new")))
+		restartLeftOut()
+		c.AwaitHealth()
+		c.restartBlockServersInTurn()
+		c.expectText(c.Mounts[1], "new", "new")
+	})
+}
+
+func TestAMountThatJoinedAfterABackupIsFencedThoughItsEpochIsGivenAgain(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		old, fresh := c.Mounts[0], c.Mounts[1]
+		c.unmountAll()
+		restore := c.backUpAllBut(c.Blocks[0])
+		old.remount()
+		c.Await("the mount has joined", time.Minute, func() bool { return old.Client() != nil })
+		e := old.Client().Epoch()
+		resume := old.Pause()
+		restore()
+		fresh.remount()
+		c.Await("the other has joined", time.Minute, func() bool { return fresh.Client() != nil })
+		if fresh.Client().Epoch() != e {
+			t.Fatalf("epoch %d was not given again", e)
+		}
+		told := make(chan error, 1)
+		defer c.Watch(func(answer Answer) {
+			if answer.Method == api.Renew.Name && answer.Err != nil && len(told) == 0 {
+				told <- answer.Err
+			}
+		})()
+		resume()
+		time.Sleep(5 * time.Second)
+		if len(told) == 0 || !errors.Is(<-told, paddock.ErrFenced) {
+			t.Error("it was not told that its epoch is over")
+		}
+	})
+}

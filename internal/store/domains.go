@@ -1,0 +1,42 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/paddockfs/paddock/internal/store/host"
+)
+
+// separated keeps each partition's replicas in different failure domains, as far as it can.
+func (s *Store) separated(r *host.Roster) *host.Roster {
+	if s.config.DomainOf == nil {
+		return r
+	}
+	return r.Separated(s.config.DomainOf)
+}
+
+// rosterWith is Roster.With, with regard to failure domains.
+func (s *Store) rosterWith(r *host.Roster, server host.Server) (*host.Roster, error) {
+	next, err := r.With(server)
+	if err != nil {
+		return nil, err
+	}
+	return s.separated(next), nil
+}
+
+// separateReplicas runs at each roll call, because the founding roster knows no domains, and any restart may change them.
+// It waits until every server that could be given a replica is fit for one. If it fails, the next roll call tries again.
+func (s *Store) separateReplicas(ctx context.Context, status *Status) {
+	unfit := func(m MemberStatus) bool { return !m.Draining && !m.Lost && (!m.Up || m.Full) }
+	if s.config.DomainOf == nil || slices.ContainsFunc(status.Members, unfit) {
+		return
+	}
+	present, err := s.host.Roster(ctx)
+	if err != nil || s.separated(present) == present {
+		return
+	}
+	err = s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return s.separated(r), nil })
+	if err == nil {
+		s.config.Log.Info("some replicas share a failure domain, and will be moved apart")
+	}
+}

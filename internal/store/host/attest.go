@@ -1,0 +1,248 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/witness"
+)
+
+// The witnesses hear of a server's progress once a second, so they take a copy of its disk that is
+// more recent than that for the disk itself. This file sees to it that such a copy costs no change.
+//
+// An entry is committed only in one of two ways:
+//
+//   - One more than a majority has it. If one of them forgets it unnoticed, a majority still has it.
+//     This is the usual way, and needs no witness.
+//   - A majority has it, and each of them has *attested* it: witnesses have recorded a mark that
+//     was written with or after the entry. A disk that lacks the entry is then known to be old.
+//
+// Raft is not changed for this. The leader holds back its own acknowledgement from Raft, which so commits
+// only what a majority of the voters has without counting the leader, until the entry is attested.
+// And the leader applies nothing, and so answers nobody, before its own log has it.
+//
+// A vote is always attested before it counts, since a forgotten one could give a term two leaders.
+//
+// None of this is needed with two voters, as both take part in every election. With one it would
+// not help, as nobody else has what the disk lacks.
+
+const (
+	// Servers go on attesting for attestFor after a leader was last short of followers.
+	attestFor = second
+	// followerPatience is how long a leader's synced entry waits for the last follower before the leader asks for attestations.
+	followerPatience = 20 * time.Millisecond
+	// attestPatience is how long witnesses may take before status names them, and an operator may vouch.
+	attestPatience = time.Second
+)
+
+// attestation is a node's share of this. It belongs to the loop.
+type attestation struct {
+	// This server's own leaders want attestations until askUntil, and any leader does until attestUntil.
+	askUntil, attestUntil tick
+	// attesting means that a round is under way. The votes in heldVotes wait for the next.
+	attesting bool
+	heldVotes []heldVote
+	// attested is how far each of this server's replicas has attested, and untold what the peers have yet to hear of that.
+	attested, untold []holding
+}
+
+type heldVote struct {
+	group *group
+	vote  *pb.Message
+}
+
+// An attestRound is what may count once the witnesses have a mark that is as new as the round.
+type attestRound struct {
+	holdings []holding
+	votes    []heldVote
+}
+
+// holdBack keeps a response to a synced write if it must wait for witnesses, and reports whether it did.
+func (g *group) holdBack(m *pb.Message) bool {
+	switch {
+	case m.GetType() == pb.MsgAppResp && m.GetTo() == g.id:
+		g.ownAck = position{m.GetIndex(), m.GetTerm()}
+		return true
+	case isVote(m) && g.needsAttesting():
+		g.node.heldVotes = append(g.node.heldVotes, heldVote{g, m})
+		return true
+	}
+	return false
+}
+
+func (g *group) needsAttesting() bool { return len(g.members().Voters) > 2 }
+
+// acknowledge gives Raft as much of the leader's own acknowledgement as is safe.
+func (g *group) acknowledge() {
+	if !g.leading || g.ownAck.Term != g.log.hard.term || g.ownAck == g.ownAckGiven {
+		return
+	}
+	safe := g.ownAck
+	if g.needsAttesting() {
+		safe.Index = min(safe.Index, max(g.log.hard.commit, g.attestedByMajority()))
+	}
+	if safe.isAfter(g.ownAckGiven) {
+		g.ownAckGiven = safe
+		g.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &g.id, To: &g.id, Term: &safe.Term, Index: &safe.Index})
+		g.carryOut()
+	}
+	if safe != g.ownAck && !g.timingFollowers {
+		g.timeFollowers(g.ownAck)
+	}
+}
+
+// timeFollowers asks for attestations unless the entry is soon committed. A tick would notice later, while callers wait.
+func (g *group) timeFollowers(entry position) {
+	g.timingFollowers = true
+	time.AfterFunc(followerPatience, func() {
+		g.node.post(func() {
+			g.timingFollowers = false
+			if g.leading && !g.stopped && entry.isAfter(g.ownAckGiven) {
+				g.node.askForAttestations()
+			}
+		})
+	})
+}
+
+func (n *node) askForAttestations() {
+	n.announce = n.announce || n.now >= n.askUntil
+	n.askUntil, n.attestUntil = n.now+attestFor, n.now+attestFor
+}
+
+// attestedByMajority returns the last entry of this leader's term that a majority has attested, or zero.
+func (g *group) attestedByMajority() uint64 {
+	voters := g.members().Voters
+	indexes := make([]uint64, len(voters))
+	for i, id := range voters {
+		indexes[i] = g.attestedBy(id)
+	}
+	slices.Sort(indexes)
+	return indexes[(len(voters)-1)/2]
+}
+
+func (g *group) attestedBy(replica uint64) (index uint64) {
+	n := g.node
+	h := n.attested[g.partition]
+	if peer := n.peer(serverOf(replica)); peer != nil && peer.predatesAttesting() {
+		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
+			if id == replica {
+				index = member.Match
+			}
+		})
+		return index
+	} else if peer != nil {
+		h = peer.attested[g.partition]
+	}
+	// A log that ends in this leader's term is a beginning of this leader's log.
+	if h.Replica != replica || h.End.Term != g.log.hard.term {
+		return 0
+	}
+	return h.End.Index
+}
+
+// predatesAttesting reports whether the peer runs an older program, whose plain acknowledgements must do.
+func (p *peer) predatesAttesting() bool { return len(p.report.Held) > 0 && !p.report.Attests }
+
+// watchFollowers runs at each of a leader's ticks. It asks for attestations if too few followers keep up to commit without.
+func (g *group) watchFollowers() {
+	keepingUp, voters := 0, g.members().Voters
+	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
+		if id != g.id && !member.IsLearner && g.node.isAlive(g.partition, id) && member.Match >= g.syncedAtLastTick {
+			keepingUp++
+		}
+	})
+	g.syncedAtLastTick = g.log.last()
+	if g.needsAttesting() && 2*keepingUp <= len(voters) {
+		g.node.askForAttestations()
+	}
+}
+
+// considerAttesting begins a round if none is under way, and there is something new that somebody wants attested.
+func (n *node) considerAttesting() {
+	if n.attesting || n.standingBy || len(n.heldVotes) == 0 && n.now >= n.attestUntil {
+		return
+	}
+	round := attestRound{votes: n.heldVotes}
+	for p := range n.slots {
+		if g := n.slots[p].group; g != nil {
+			if h := (holding{g.partition, g.id, g.log.end()}); h != n.attested[p] {
+				round.holdings = append(round.holdings, h)
+			}
+		}
+	}
+	if len(round.votes) > 0 || len(round.holdings) > 0 {
+		n.attesting, n.heldVotes = true, nil
+		n.attestRounds <- round
+	}
+}
+
+// attest carries out the rounds. The mark that it reads is no older than any write that the loop had heard of.
+func (n *node) attest() {
+	recorder := n.newRecorder()
+	defer recorder.Close()
+	for {
+		round, err := await(n.ctx, n, n.attestRounds)
+		if err != nil {
+			return
+		}
+		n.recordOrBeVouchedFor(recorder, n.mark.Load())
+		if n.ctx.Err() != nil {
+			return
+		}
+		n.post(func() { n.finishRound(round) })
+	}
+}
+
+func (n *node) recordOrBeVouchedFor(recorder *witness.Recorder, mark uint64) {
+	defer n.awaited.Store(nil)
+	for n.ctx.Err() == nil && !n.waived.Load() {
+		ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
+		missing := recorder.Record(ctx, mark, n.seatings()...)
+		cancel()
+		if len(missing) == 0 || n.ctx.Err() != nil {
+			return
+		}
+		if before := n.awaited.Swap(&missing); before == nil {
+			n.Log.Warn("changes wait for witnesses; if too many are gone for good, run: paddock meta vouch "+n.Name, "missing", missing)
+		}
+	}
+}
+
+func (n *node) finishRound(round attestRound) {
+	n.attesting = false
+	for _, h := range round.holdings {
+		n.attested[h.Partition] = h
+	}
+	n.untold = append(n.untold, round.holdings...)
+	for _, held := range round.votes {
+		if !held.group.stopped {
+			held.group.pass(held.vote)
+		}
+	}
+}
+
+// repeatAttestations runs at each tick, since an envelope may be lost, and a peer may have restarted.
+func (n *node) repeatAttestations() {
+	if n.now < n.attestUntil {
+		n.untold = slices.DeleteFunc(slices.Clone(n.attested), func(h holding) bool { return h.Replica == 0 })
+	}
+}
+
+// hearAttestations takes what an envelope has to say about this.
+func (n *node) hearAttestations(from *peer, e *envelope) {
+	for _, h := range e.Attested {
+		if from.attested == nil {
+			from.attested = map[paddock.Partition]holding{}
+		}
+		from.attested[h.Partition] = h
+	}
+	if e.Report != nil && e.Report.WantsAttestations {
+		n.attestUntil = max(n.attestUntil, n.now+electionTimeout)
+	}
+}

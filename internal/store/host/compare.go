@@ -1,0 +1,287 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// Raft keeps logs equal, and takes it on trust that states are. A row that is damaged before
+// it is checksummed would go unnoticed on a follower until that leads. So states are compared:
+//
+//  1. The leader writes a marker to the log. It deletes a key that never exists, and so changes nothing.
+//  2. Each replica hashes its state as of that entry, and asks the other voters for their hashes.
+//  3. A replica that finds a majority agreed on another hash gives up its place, and is copied afresh.
+
+const (
+	// The first comparison of a term comes after firstComparison, unless somebody is waiting for it.
+	firstComparison = 10 * time.Second
+	// The later ones are comparisonRest apart, or restPerWork times as long as the hashing took.
+	comparisonRest = time.Minute
+	restPerWork    = 100
+	// A replica waits digestPatience for the others' hashes, beyond the time that its own took.
+	digestPatience = 5 * time.Second
+	digestTimeout  = time.Second
+	digestPause    = 100 * time.Millisecond
+)
+
+var errUncompared = fmt.Errorf("%w: too few replicas answered a comparison", paddock.ErrUnavailable)
+
+func markerKey(p paddock.Partition) []byte { return append(numbered(p), 0, '=') }
+
+// A comparison is a term's knowledge of whether its state is the majority's.
+type comparison struct {
+	wanted wait.Bell
+	// verdicts takes the outcome of the one marker that is under way.
+	verdicts chan verdict
+
+	mu     sync.Mutex
+	agreed bool
+	// next is closed when a verdict comes, and then last has it.
+	next chan struct{}
+	last error
+}
+
+type verdict struct {
+	err     error
+	hashing time.Duration
+}
+
+// Agreed returns nil if a majority of the voters has been seen, in this term, to have the leader's state.
+// If not, it waits for a comparison. ErrCorrupt means that states differ, and no majority says which is right.
+func (t *Term) Agreed(ctx context.Context) error {
+	c := &t.comparison
+	c.mu.Lock()
+	agreed, next := c.agreed, c.next
+	c.mu.Unlock()
+	if agreed {
+		return nil
+	}
+	c.wanted.Ring()
+	select {
+	case <-next:
+	case <-t.ctx.Done():
+		return paddock.ErrNotLeader
+	case <-ctx.Done():
+		return paddock.Interrupted(ctx)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last
+}
+
+func (c *comparison) note(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !errors.Is(err, errUncompared) {
+		c.agreed = err == nil
+	}
+	close(c.next)
+	c.last, c.next = err, make(chan struct{})
+}
+
+// beginComparing runs in the loop, before anybody else has the term.
+func (t *Term) beginComparing() {
+	c := &t.comparison
+	c.wanted, c.verdicts, c.next = wait.NewBell(), make(chan verdict, 1), make(chan struct{})
+	c.agreed = len(t.group.otherVoters()) == 0
+	if !c.agreed || len(t.group.node.roster.Placement[t.Partition]) > 1 {
+		t.group.node.workers.Go(t.compareContinually)
+	}
+}
+
+func (t *Term) compareContinually() {
+	c := &t.comparison
+	for rest := firstComparison; ; {
+		select {
+		case <-time.After(rest):
+		case <-c.wanted:
+		case <-t.ctx.Done():
+			return
+		}
+		if _, err := t.Write(Writes{}.Append(string(markerKey(t.Partition)), nil)); err != nil {
+			return
+		}
+		select {
+		case v := <-c.verdicts:
+			c.note(v.err)
+			rest = max(comparisonRest, restPerWork*v.hashing)
+			wait.For(t.ctx, rest/restPerWork+v.hashing) // those who wait ask again at once
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func isMarker(e *pb.Entry, marker []byte) (found bool) {
+	if hasWrites(e) && bytes.Contains(e.GetData(), marker) {
+		Writes(e.GetData()).each(func(key, _ []byte) error { // the applier refuses an entry that is cut short
+			found = found || bytes.Equal(key, marker)
+			return nil
+		})
+	}
+	return found
+}
+
+// noticeMarker begins a comparison if the jobs, which are yet to be applied, have a marker. It belongs to the applier.
+func (g *group) noticeMarker(ctx context.Context, jobs []applyJob) error {
+	marker, lastJob, lastEntry := markerKey(g.partition), -1, 0
+	for i := range jobs {
+		for j, e := range jobs[i].entries {
+			if isMarker(e, marker) {
+				lastJob, lastEntry = i, j
+			}
+		}
+	}
+	if lastJob < 0 {
+		return nil
+	}
+	var through []*pb.Entry
+	for _, job := range jobs[:lastJob] {
+		through = append(through, job.entries...)
+	}
+	job := jobs[lastJob]
+	var writes writeSet
+	if err := writes.add(append(through, job.entries[:lastEntry+1]...)); err != nil {
+		return err
+	}
+	// The batch is never committed. Its iterator sees the state as it is now, with those writes laid over it.
+	start, end := stateSpan(g.partition)
+	state, err := writes.drain(g.node.disk.State.NewIndexedBatch()).NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	if g.stopComparing != nil {
+		g.stopComparing()
+	}
+	ctx, g.stopComparing = context.WithCancel(ctx)
+	at := position{job.entries[lastEntry].GetIndex(), job.entries[lastEntry].GetTerm()}
+	g.node.workers.Go(func() {
+		if v := g.compare(ctx, state, at); job.term != nil {
+			job.term.comparison.verdicts <- v
+		}
+	})
+	return nil
+}
+
+func (g *group) compare(ctx context.Context, state *pebble.Iterator, at position) verdict {
+	began := time.Now()
+	sum, err := hashState(ctx, state, progressKey(g.partition))
+	hashing := time.Since(began)
+	if err != nil {
+		return verdict{errUncompared, hashing}
+	}
+	own := digest{Replica: g.id, At: at, Sum: sum}
+	g.slot.digest.Store(&own)
+	others, err := ask(ctx, g.node, func() []voter {
+		if !g.isVoter() {
+			return nil
+		}
+		return g.otherVoters()
+	})
+	if err != nil {
+		return verdict{errUncompared, hashing}
+	}
+	patient, cancel := context.WithTimeout(ctx, digestPatience+hashing)
+	defer cancel()
+	return verdict{g.judge(ctx, own.Sum, g.gatherSums(patient, own, others), len(others)+1), hashing}
+}
+
+func (g *group) judge(ctx context.Context, own uint64, votes map[uint64]int, voters int) error {
+	for sum, count := range votes {
+		if 2*count > voters && sum == own {
+			return nil
+		} else if 2*count > voters {
+			g.node.post(g.giveWay)
+			<-ctx.Done() // whoever waits for the verdict is sent to the next leader
+			return paddock.ErrNotLeader
+		}
+	}
+	if len(votes) == 1 {
+		return errUncompared
+	}
+	g.node.Log.Error("the replicas of a partition differ, and no majority says which is right; start every metadata server", "partition", g.partition)
+	return fmt.Errorf("the replicas of partition %d differ, and no majority says which is right; start every metadata server: %w",
+		g.partition, paddock.ErrCorrupt)
+}
+
+// hashState closes the iterator. It leaves out the one key that is each replica's own.
+func hashState(ctx context.Context, state *pebble.Iterator, own []byte) (uint64, error) {
+	hash := xxhash.New()
+	var lengths []byte
+	for state.First(); state.Valid() && ctx.Err() == nil; state.Next() {
+		if key, value := state.Key(), state.Value(); !bytes.Equal(key, own) {
+			lengths = binary.AppendUvarint(binary.AppendUvarint(lengths[:0], uint64(len(key))), uint64(len(value)))
+			hash.Write(lengths)
+			hash.Write(key)
+			hash.Write(value)
+		}
+	}
+	return hash.Sum64(), errors.Join(state.Close(), ctx.Err())
+}
+
+// gatherSums counts the voters that have each hash, until one has a majority, all have answered, or ctx ends.
+func (g *group) gatherSums(ctx context.Context, own digest, others []voter) map[uint64]int {
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	answers := make(chan *digest, len(others))
+	for _, v := range others {
+		asking.Go(func() { answers <- g.awaitDigest(ctx, v, own.At) })
+	}
+	votes := map[uint64]int{own.Sum: 1}
+	for range others {
+		if theirs := <-answers; theirs != nil {
+			if votes[theirs.Sum]++; 2*votes[theirs.Sum] > len(others)+1 {
+				break
+			}
+		}
+	}
+	return votes
+}
+
+// awaitDigest returns nil if the voter does not come up with its hash as of that entry.
+func (g *group) awaitDigest(ctx context.Context, v voter, at position) *digest {
+	for v.peer != nil {
+		call, cancel := context.WithTimeout(ctx, digestTimeout)
+		theirs, err := askDigest.Call(call, v.peer.client, &digestRequest{Partition: g.partition})
+		cancel()
+		if err == nil && theirs.Replica == v.id && theirs.At == at {
+			return theirs
+		}
+		if err != nil && !paddock.Transient(err) || !wait.For(ctx, digestPause) {
+			break // an earlier version does not know the call
+		}
+	}
+	return nil
+}
+
+func (n *node) lastDigest(p paddock.Partition) *digest {
+	if int(p) < len(n.slots) && n.slots[p].digest.Load() != nil {
+		return n.slots[p].digest.Load()
+	}
+	return &digest{}
+}
+
+// giveWay gives the slot to an empty replica, which the leader will fill.
+func (g *group) giveWay() {
+	if g.stopped {
+		return
+	}
+	n, p := g.node, g.partition
+	n.Log.Error("this server's replica of a partition differs from the majority's, and will be copied afresh; check its memory and its disk", "partition", p)
+	replica := n.self.newReplica(n.random)
+	n.reopen(p, func() error { return n.assign(p, replica) })
+}

@@ -1,0 +1,52 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Separated returns r if each partition's replicas are spread over the failure domains as evenly as
+// the active servers allow, and otherwise the next roster, in which they are. That comes before an even load.
+func (r *Roster) Separated(domainOf func(name, addr string) string) *Roster {
+	domains, held := map[ServerID]string{}, map[ServerID]int{}
+	for i, s := range r.Servers {
+		domains[ServerID(i+1)] = domainOf(s.Name, s.Addr)
+	}
+	next := &Roster{Version: r.Version + 1, Servers: r.Servers}
+	for _, place := range r.Placement {
+		next.Placement = append(next.Placement, slices.Clone(place))
+		for _, id := range place {
+			held[id]++
+		}
+	}
+	active, result := r.active(), r
+	for _, place := range next.Placement {
+		for moveApart(place, active, domains, held) {
+			result = next
+		}
+	}
+	return result
+}
+
+// moveApart moves one of a partition's replicas to a domain that has at least two fewer, if it can. It never moves the first, which leads.
+func moveApart(place, active []ServerID, domains map[ServerID]string, held map[ServerID]int) bool {
+	others := slices.DeleteFunc(slices.Clone(active), func(id ServerID) bool { return slices.Contains(place, id) })
+	if len(others) == 0 || len(place) == 1 {
+		return false
+	}
+	inDomain := map[string]int{}
+	for _, id := range place {
+		inDomain[domains[id]]++
+	}
+	byCrowding := func(a, b ServerID) int {
+		return cmp.Or(cmp.Compare(inDomain[domains[a]], inDomain[domains[b]]), cmp.Compare(held[a], held[b]))
+	}
+	from, to := slices.MaxFunc(place[1:], byCrowding), slices.MinFunc(others, byCrowding)
+	if inDomain[domains[from]] < inDomain[domains[to]]+2 {
+		return false
+	}
+	held[from]--
+	held[to]++
+	place[slices.Index(place, from)] = to
+	return true
+}

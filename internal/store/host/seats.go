@@ -1,0 +1,152 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/witness"
+)
+
+// Servers that are lost or drained hold nothing, so changes must not wait for them as witnesses. They are
+// *excused*: half of the seats that are left without them may attest, as may half of all the seats.
+//
+// A start must then ask a majority of those fewer seats too. But it may be on an old copy of the disk, whose
+// roster does not say who was excused. So a server changes whom it excuses in three steps:
+//
+//  1. It notes the next set on its disk, beside the present one. A start asks by both.
+//  2. It has a later mark recorded by the present seats, so a copy that lacks the note is known to be old.
+//  3. It attests by the next set, and drops the other from the note.
+//
+// A start excuses nobody at first, and its mark, which a majority of all the seats records, outdates every earlier note.
+
+// seats is a node's share of this.
+type seats struct {
+	// seated is the newest roster, for goroutines other than the loop. Reseat is rung when it changes.
+	seated atomic.Pointer[Roster]
+	reseat wait.Bell
+	// excused has the IDs of the servers that attestations may do without.
+	excused atomic.Pointer[numbers]
+	// excusedBefore is the note that this start found, while it judges the disk. It belongs to keepMark.
+	excusedBefore []numbers
+	// raises asks the log's writer for a new mark.
+	raises chan chan uint64
+}
+
+// witnessesWithout returns the addresses of the metadata servers that have seats if those are excused.
+func (n *node) witnessesWithout(excused numbers) (addrs []string) {
+	for i, s := range n.seated.Load().Servers {
+		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < witnessSeats {
+			addrs = append(addrs, s.Addr)
+		}
+	}
+	return addrs
+}
+
+// seatings returns the seats that may attest a mark, which must have been read before the call.
+func (n *node) seatings() [][]string {
+	seatings := [][]string{n.witnessesWithout(nil)}
+	if excused := n.excused.Load(); excused != nil {
+		seatings = append(seatings, n.witnessesWithout(*excused))
+	}
+	return seatings
+}
+
+func (n *node) newRecorder() *witness.Recorder {
+	recorder := witness.NewRecorder(n.panel.Own, n.Pool, n.Name, n.BlockServers)
+	recorder.AlsoSeat(n.SpreadBlockServers)
+	return recorder
+}
+
+// spares returns the IDs of the servers that are in the roster, and are to hold no replica.
+func (r *Roster) spares() (ids numbers) {
+	for i, s := range r.Servers {
+		if !s.Removed && (s.Lost || s.Draining) {
+			ids = append(ids, uint64(i+1))
+		}
+	}
+	return ids
+}
+
+// keepSeats makes the excused servers follow the roster.
+func (n *node) keepSeats() error {
+	if _, err := await(n.ctx, n, n.marked); err != nil {
+		return nil
+	}
+	var present numbers
+	for {
+		if next := n.seated.Load().spares(); !slices.Equal(next, present) {
+			if err := n.excuse(present, next); err != nil {
+				return err
+			}
+			present = next
+		}
+		if _, err := await(n.ctx, n, n.reseat); err != nil {
+			return nil
+		}
+	}
+}
+
+func (n *node) excuse(present, next numbers) error {
+	if err := n.noteExcused(present, next); err != nil {
+		return err
+	}
+	if err := n.outdateCopies(); err != nil {
+		return err
+	}
+	n.excused.Store(&next)
+	return n.noteExcused(next, nil)
+}
+
+// outdateCopies returns once the witnesses would take any copy of the disk from before the call for old.
+func (n *node) outdateCopies() error {
+	raised := make(chan uint64, 1)
+	select {
+	case n.raises <- raised:
+	case <-n.ctx.Done():
+		return n.ctx.Err()
+	}
+	mark, err := await(n.ctx, n, raised)
+	if err != nil {
+		<-n.ctx.Done() // the node is stopping, which is no fault of the disk's
+		return err
+	}
+	recorder := n.newRecorder()
+	defer recorder.Close()
+	for n.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
+		missing := recorder.Record(ctx, mark, n.seatings()...)
+		cancel()
+		if len(missing) == 0 {
+			return nil
+		}
+	}
+	return n.ctx.Err()
+}
+
+func (n *node) noteExcused(first, second numbers) error {
+	batch := n.disk.Log.NewBatch()
+	batch.Set(excusedKey(0), encode(first), nil)
+	batch.Set(excusedKey(1), encode(second), nil)
+	return n.disk.Log.Commit(batch, pebble.Sync)
+}
+
+func (n *node) loadExcused() (sets []numbers, _ error) {
+	for i := range byte(2) {
+		value, err := disk.Get(n.disk.Log, excusedKey(i))
+		if err != nil {
+			return nil, err
+		}
+		if ids := make(numbers, len(value)/8); len(ids) > 0 {
+			if err := decode(value, ids); err != nil {
+				return nil, err
+			}
+			sets = append(sets, ids)
+		}
+	}
+	return sets, nil
+}
