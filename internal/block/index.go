@@ -39,7 +39,7 @@ func (r Range) cells() iter.Seq2[cell, Range] {
 // two copies are reconciled by giving each byte the later of its two states, and it
 // does not matter in what order writes, discards and copying reach a server.
 type holding struct {
-	held, dead rangeSet // never overlap
+	held, dead bigSet // never overlap
 	heldBytes  uint64
 	chunks     []chunk // by cell
 
@@ -116,7 +116,7 @@ func (h *holding) emptyPages(c cell) (runs []Range) {
 // allocated returns the room that the held bytes take on a disk that lends it in units of grain.
 func (h *holding) allocated(grain uint64) (total uint64) {
 	counted := uint64(0)
-	for _, r := range h.held {
+	for r := range h.held.parts(wholeArena) {
 		end := roundUp(r.To, grain)
 		total += end - max(counted, r.From/grain*grain)
 		counted = end
@@ -172,7 +172,7 @@ func (x *index) apply(r record) {
 // records returns how many are sure to be enough to restate every arena.
 func (x *index) records() (count int) {
 	for _, h := range x.holdings {
-		count += len(h.chunks) + len(h.dead) + len(h.held)
+		count += len(h.chunks) + h.dead.count + h.held.count
 	}
 	return count
 }
@@ -188,10 +188,10 @@ func (x *index) restate(arena paddock.ArenaID) (records []record) {
 			records = append(records, record{recordPlace, arena, uint32(c), uint32(k)})
 		}
 	}
-	for _, r := range h.dead {
+	for r := range h.dead.parts(wholeArena) {
 		records = append(records, rangeRecord(recordBury, arena, r))
 	}
-	for _, r := range h.held {
+	for r := range h.held.parts(wholeArena) {
 		records = append(records, rangeRecord(recordHold, arena, r))
 	}
 	return records

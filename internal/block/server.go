@@ -316,6 +316,6 @@ func (s *server) list(_ context.Context, request *ListRequest) (*ListReply, erro
 
 func (s *server) survey(_ context.Context, request *SurveyRequest) (*SurveyReply, error) {
 	reply := &SurveyReply{}
-	s.volume.inspect(request.Arena, func(h *holding) { reply.Held, reply.Dead = slices.Clone(h.held), slices.Clone(h.dead) })
+	s.volume.inspect(request.Arena, func(h *holding) { reply.Held, reply.Dead = h.held.within(wholeArena), h.dead.within(wholeArena) })
 	return reply, nil
 }
