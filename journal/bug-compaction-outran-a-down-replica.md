@@ -18,8 +18,8 @@ Background compaction waits while any metadata server is down or catching up. An
 
 ## Test
 
-`TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown` and `TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort` in `internal/sim`. Cases: `compacted-files-survive-a-salvage`, `room-returns-beside-a-dead-metadata-server`, `room-returns-on-unequal-servers`; `compacted-files-survive-a-salvage-when-half-full` still fails.
+`TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown` and `TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort` in `internal/sim`. Cases: `compacted-files-survive-a-salvage`, `room-returns-beside-a-dead-metadata-server`, `room-returns-on-unequal-servers`.
 
 ## Cost
 
-Scattered space does not come back until that server has returned or been replaced, or room is short. From then on a salvage from that server can still lose moved files. Whole dead pieces are discarded as before.
+Scattered space does not come back until that server has returned or been replaced, or room is short. From then on [moves leave notes](bug-a-salvage-could-not-find-moved-pieces.md). Whole dead pieces are discarded as before.

@@ -30,5 +30,6 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestFoundersMayStartInAnyOrder…` | Founding waits for every founder. The old order needs an operator to vouch, and has a test of its own. |
 | `TestRepairCanBeKilledAfterAnyStep` | It required that a file with another's bytes was not listed, which was wrong. It now allows either, **so it is looser**: a killed repair can leave that file unlisted, which is an open bug. |
 | `TestSoundCopyIsNotDropped…`, `loseACommitUnseen` | Their set-ups are now refused or noticed, so they store the same state by hand. |
+| `TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain` | It expected a sweep to free, before fsck, what the lost history wrote in a spare arena. It now requires that to be kept, and still that the disks empty in the end. |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |

@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -40,6 +41,7 @@ type checker struct {
 	pool   *wire.Pool
 	lease  *lease.Lease
 	writer *data.Writer
+	moves  reclaim.Forwarding // nil until they have been searched for
 
 	mu     sync.Mutex // guards report while repairs run side by side
 	report *Report
@@ -190,10 +192,15 @@ func (c *checker) checkTree(ctx context.Context, r *round) error {
 
 func (c *checker) checkArenas(ctx context.Context, r *round) error {
 	c.report.PendingBytes = 0
-	return c.examine(ctx, "arenas", slice{}, []part{straysPart, arenasPart}, func(reply *sliceReply) {
+	err := c.examine(ctx, "arenas", slice{}, []part{straysPart, arenasPart}, func(reply *sliceReply) {
 		c.gather(r, reply)
 		c.report.PendingBytes += reply.PendingBytes
 	})
+	unsettled := c.report.Remaining > 0 || len(c.report.Unexamined) > 0 || len(r.first) > 0 && r.first[0].Kind <= LostData
+	if err != nil || !c.Repair || unsettled {
+		return err
+	}
+	return c.releaseOrphans(ctx)
 }
 
 func (c *checker) checkData(ctx context.Context, r *round) error {
@@ -206,6 +213,11 @@ func (c *checker) checkAccounts(ctx context.Context, r *round) error {
 
 // repair reports whether any of the findings was mended. One that cannot be is left for the next round to count.
 func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, err error) {
+	if findings[0].Kind == LostData {
+		if err := c.searchForMoves(ctx); err != nil {
+			return false, err
+		}
+	}
 	err = each(ctx, findings, func(ctx context.Context, f Finding) error {
 		reply, lost, err := c.repairOne(ctx, f)
 		if paddock.Transient(err) || errors.Is(err, paddock.ErrFenced) {
@@ -217,7 +229,7 @@ func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, 
 			c.Log.Warn("could not repair", "finding", f.String(), "error", err)
 			return nil
 		}
-		if c.report.noteMended(&f, reply); (lost || f.Loss || reply.Risky) && reply.Mended {
+		if c.report.noteMended(&f, reply); (lost || reply.Risky) && reply.Mended {
 			c.report.noteDamage(&f)
 		}
 		mended = mended || reply.Mended
@@ -226,13 +238,18 @@ func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, 
 	return mended, err
 }
 
-// repairOne says too whether the finding's piece turned out to be unreadable.
+// repairOne says too whether the finding's file has lost bytes.
 func (c *checker) repairOne(ctx context.Context, f Finding) (_ *mendReply, lost bool, err error) {
+	if f.Kind == LostData {
+		if reply, err := c.restoreMoved(ctx, f); reply != nil || err != nil {
+			return reply, false, err
+		}
+	}
 	request := &mendRequest{Finding: f, Checker: c.lease.Epoch()}
 	if f.Kind != MissingExtent && f.Kind != DoubleOwned && (f.Kind != StrayOwner || f.Piece.Length == 0) {
 		// A copy on which the piece is dead cannot be mended, but the piece can move.
 		if reply, err := c.mend(ctx, request); f.Kind != BadCopy || !errors.Is(err, paddock.ErrGone) {
-			return reply, false, err
+			return reply, f.Loss, err
 		}
 	}
 	settle, err := c.salvage(ctx, request)
@@ -241,5 +258,5 @@ func (c *checker) repairOne(ctx context.Context, f Finding) (_ *mendReply, lost 
 	}
 	defer settle()
 	reply, err := c.mend(ctx, request)
-	return reply, request.Salvage.Piece.Length == 0 && f.Kind != StrayOwner, err
+	return reply, f.Loss || request.Salvage.Piece.Length == 0 && f.Kind != StrayOwner, err
 }

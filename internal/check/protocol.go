@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple Subject Finding Salvage slice sliceReply planRequest planReply mendRequest mendReply ScrubRequest
+//msgp:vartuple Subject Finding Salvage slice sliceReply planRequest planReply mendRequest mendReply releaseRequest ScrubRequest
 
 const operators = paddock.RoleServer | paddock.RoleAdmin
 
@@ -17,6 +17,7 @@ var (
 	planMethod    = wire.Method[planRequest, planReply]{ID: 600, Name: "check.Plan", Roles: operators}
 	examineMethod = wire.Method[slice, sliceReply]{ID: 601, Name: "check.Examine", Roles: operators}
 	mendMethod    = wire.Method[mendRequest, mendReply]{ID: 602, Name: "check.Mend", Roles: operators}
+	releaseMethod = wire.Method[releaseRequest, wire.Empty]{ID: 604, Name: "check.Release", Roles: operators}
 	// Scrub changes the scrubber's settings, if it is asked to, and says how the scrubber stands. It goes to the control partition.
 	Scrub = wire.Method[ScrubRequest, schema.Scrub]{ID: 603, Name: "check.Scrub", Roles: paddock.RoleAdmin}
 )
@@ -164,6 +165,13 @@ type planReply struct {
 	Inodes, OwnedBytes, LastSerial, LastArena int64
 	// FirstSerial and FirstArena are where most of the numbers in use begin.
 	FirstSerial, FirstArena int64
+	// Salvaged says that the partition keeps orphans from being freed, until a releaseRequest.
+	Salvaged bool
+}
+
+type releaseRequest struct {
+	Partition paddock.Partition
+	Checker   paddock.Epoch
 }
 
 type mendRequest struct {

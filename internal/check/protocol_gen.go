@@ -677,14 +677,15 @@ func (z part) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *planReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.Inodes)
 	o = msgp.AppendInt64(o, z.OwnedBytes)
 	o = msgp.AppendInt64(o, z.LastSerial)
 	o = msgp.AppendInt64(o, z.LastArena)
 	o = msgp.AppendInt64(o, z.FirstSerial)
 	o = msgp.AppendInt64(o, z.FirstArena)
+	o = msgp.AppendBool(o, z.Salvaged)
 	return
 }
 
@@ -745,6 +746,14 @@ func (z *planReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Salvaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -759,7 +768,7 @@ func (z *planReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *planReply) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -808,6 +817,67 @@ func (z *planRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *planRequest) Msgsize() (s int) {
 	s = 1 + z.Partition.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *releaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Partition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Partition")
+		return
+	}
+	o, err = z.Checker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Checker")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *releaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Partition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Checker.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *releaseRequest) Msgsize() (s int) {
+	s = 1 + z.Partition.Msgsize() + z.Checker.Msgsize()
 	return
 }
 

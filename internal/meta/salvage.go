@@ -5,6 +5,7 @@ import (
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -12,6 +13,7 @@ import (
 // Other partitions, block servers and mounts still remember what the lost history gave out.
 func salvaged(tx store.Tx, p paddock.Partition, leap store.Leap) {
 	namespace.LeapSerials(tx, p)
+	schema.Salvaged.Set(tx, p, 1)
 	if p == paddock.Control {
 		lease.Salvaged(tx, leap)
 		arena.Salvaged(tx, leap)

@@ -44,12 +44,7 @@ func (n node) erase(tx store.Tx) {
 // it, which the epoch has stored, and marks the original dead. The file does not
 // change. It fails with ENOENT if p no longer uses the piece.
 func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint64, epoch paddock.Epoch, moved *api.Write) error {
-	standing := StandingOf(tx, p, epoch)
-	if standing.Fenced {
-		return paddock.ErrFenced
-	}
-	call := Call{Tx: tx, SealedThrough: standing.SealedThrough}
-	if err := call.checkPiece(moved); err != nil {
+	if err := checkUpkeepPiece(tx, p, epoch, moved); err != nil {
 		return err
 	}
 	owner := schema.Get[schema.Owner](tx, schema.OwnerKey(p, arena, offset))
@@ -74,6 +69,41 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 	file.bury(tx, &original, true)
 	schema.Put(tx, movedKey, owner)
 	return nil
+}
+
+// KeepForwarding appends a compactor's notes to a file of p that has no name, so that they are kept as any file's bytes are.
+func KeepForwarding(tx store.Tx, p paddock.Partition, epoch paddock.Epoch, notes *api.Write, now int64) error {
+	if err := checkUpkeepPiece(tx, p, epoch, notes); err != nil {
+		return err
+	}
+	id := paddock.Inode(schema.ForwardingFile.Read(tx, p))
+	var file node
+	if id.Partition() == p {
+		if listed := schema.Decoded[schema.Unlinked](tx.Get(schema.UnlinkedKey(id))); listed != nil && listed.Forwarding {
+			// Another time calls off a round of freeing that has begun.
+			now = max(now, listed.Time+1)
+			file = node{id, schema.Decoded[schema.Inode](tx.Get(schema.InodeKey(id)))}
+		}
+	}
+	if file.Inode == nil || file.Freeing {
+		file = node{paddock.MakeInode(p, ReserveSerials(tx, p, 1)), &schema.Inode{Mode: syscall.S_IFREG}}
+		tx.Add(schema.InodeCount.Key(p), 1)
+		schema.ForwardingFile.Set(tx, p, int64(file.id))
+	}
+	file.insert(tx, file.Size, &notes.Piece)
+	file.save(tx)
+	schema.Put(tx, schema.UnlinkedKey(file.id), &schema.Unlinked{Time: now, Forwarding: true})
+	return nil
+}
+
+// checkUpkeepPiece refuses a piece that the epoch can no longer publish in p.
+func checkUpkeepPiece(tx store.Tx, p paddock.Partition, epoch paddock.Epoch, w *api.Write) error {
+	standing := StandingOf(tx, p, epoch)
+	if standing.Fenced {
+		return paddock.ErrFenced
+	}
+	call := Call{Tx: tx, SealedThrough: standing.SealedThrough}
+	return call.checkPiece(w)
 }
 
 // repoint makes the extents of one piece refer to another, and returns their length.

@@ -189,7 +189,7 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 }
 
 // awaitReplicas holds up background compaction while a metadata server lacks something that it should hold.
-// That server's copy may be all that a salvage has left, and would then place old files where their bytes no longer are.
+// That server's copy may be all that a salvage has left, and its old files would then need a repair (forwarding.go).
 // It does not wait once room is short on a server of the arena, since a server may stay down for long, and writers must not run out.
 func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
 	isShort := func(server string) bool {
@@ -258,6 +258,14 @@ func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.Ar
 			}}})
 		}
 	}
+	if len(request.Moves) > 0 && !c.store.IsWhole(ctx) {
+		notes, err := c.writer.Store(ctx, forwardingNotes(load.Arena, request.Moves))
+		if err != nil {
+			return err
+		}
+		defer c.writer.Settle(notes)
+		request.Notes = notes
+	}
 	if _, err := route.Call(ctx, c.store.Router(), p, relocate, request); err != nil {
 		return err
 	}
@@ -273,12 +281,18 @@ func (r *reclaimer) relocate(ctx context.Context, request *relocateRequest) (*wi
 		return nil, paddock.ErrNotLeader
 	}
 	return nil, r.store.Update(ctx, p, func(tx store.Tx) error {
+		moved := false
 		for _, m := range request.Moves {
-			if err := namespace.Relocate(tx, p, request.Arena, m.From, request.Epoch, &m.To); err != nil && !errors.Is(err, syscall.ENOENT) {
+			err := namespace.Relocate(tx, p, request.Arena, m.From, request.Epoch, &m.To)
+			if err != nil && !errors.Is(err, syscall.ENOENT) {
 				return err
 			}
+			moved = moved || err == nil
 		}
-		return nil
+		if !moved || request.Notes.Piece.Length == 0 {
+			return nil
+		}
+		return namespace.KeepForwarding(tx, p, request.Epoch, &request.Notes, time.Now().UnixNano())
 	})
 }
 

@@ -27,10 +27,10 @@ const (
 // The partitions are read at different moments. That is enough below an arena's
 // seal, where the reverse map only ever loses rows.
 func Pieces(ctx context.Context, s *store.Store, table schema.Table, first, end paddock.ArenaID) (map[paddock.ArenaID]ArenaPieces, error) {
-	return gatherPieces(ctx, s, table, first, end, false)
+	return gatherPieces(ctx, s.Router(), s.Partitions(), table, first, end, false)
 }
 
-func gatherPieces(ctx context.Context, s *store.Store, table schema.Table, first, end paddock.ArenaID, signedOnly bool) (map[paddock.ArenaID]ArenaPieces, error) {
+func gatherPieces(ctx context.Context, router *route.Router, partitions int, table schema.Table, first, end paddock.ArenaID, signedOnly bool) (map[paddock.ArenaID]ArenaPieces, error) {
 	var mu sync.Mutex
 	arenas := map[paddock.ArenaID]ArenaPieces{}
 	gather := func(page []ArenaPieces) {
@@ -44,11 +44,11 @@ func gatherPieces(ctx context.Context, s *store.Store, table schema.Table, first
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partitionsAtOnce)
-	for p := range paddock.Partition(s.Partitions()) {
+	for p := range paddock.Partition(partitions) {
 		group.Go(func() error {
 			rows := table.Between(p, uint64(first), uint64(end))
 			for request := (piecesRequest{string(rows.From), string(rows.To), signedOnly}); request.From != ""; {
-				page, err := route.Call(ctx, s.Router(), p, listPieces, &request)
+				page, err := route.Call(ctx, router, p, listPieces, &request)
 				if err != nil {
 					return err
 				}

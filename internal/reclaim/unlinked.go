@@ -32,8 +32,9 @@ const (
 
 // An unlinked is a row of the list, as it was read before the census.
 type unlinked struct {
-	inode paddock.Inode
-	time  int64
+	inode      paddock.Inode
+	time       int64
+	forwarding bool
 }
 
 // freeUnlinked frees p's unlinked inodes for as long as this server leads it.
@@ -69,10 +70,11 @@ func (r *reclaimer) awaitUnheld(ctx context.Context, p paddock.Partition, b *bac
 		return nil
 	}
 	return slices.DeleteFunc(listed, func(u unlinked) bool {
-		if open[u.inode] {
+		held := open[u.inode] || u.forwarding && !r.store.IsWhole(ctx)
+		if held {
 			b.add(schema.UnlinkedKey(u.inode))
 		}
-		return open[u.inode]
+		return held
 	})
 }
 
@@ -115,7 +117,7 @@ func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys 
 	for _, k := range keys {
 		// A row that does not decode is left for the checker.
 		if row := schema.Decoded[schema.Unlinked](view.Get(k)); row != nil {
-			listed = append(listed, unlinked{schema.Number[paddock.Inode](k, 0), row.Time})
+			listed = append(listed, unlinked{schema.Number[paddock.Inode](k, 0), row.Time, row.Forwarding})
 		}
 	}
 	return listed, view.Err()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"slices"
 	"testing"
@@ -94,8 +95,8 @@ func TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain(t *testing.T) {
 			t.Fatalf("inode %d, arena %d and epoch %d follow %d, %d and %d", inode, piece.Arena, m.Client().Epoch(), lostInode, lost.Arena, lostEpoch)
 		}
 		time.Sleep(5 * time.Second)
-		if now, kept := c.LiveBytes(), before+2*uint64(len("new"))-2*uint64(len("lost")); now != kept {
-			t.Errorf("the block servers hold %d bytes, not %d: only fsck may drop an arena that was forgotten", now, kept)
+		if now, kept := c.LiveBytes(), before+2*uint64(len("new")); now != kept {
+			t.Errorf("the block servers hold %d bytes, not %d: only fsck may free what was forgotten", now, kept)
 		}
 		c.unmountAll()
 		c.repairUntilClean()
@@ -250,6 +251,60 @@ func TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown(t *testing.T)
 			_, now := c.extentOf(m, "old")
 			return now.Arena != piece.Arena
 		})
+	})
+}
+
+func TestRepairFindsWhatWasMovedBehindTheBackOfTheReplicaThatIsSalvaged(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.LogLevel = slog.LevelError
+	Run(t, shape, func(c *Cluster) {
+		m, survivor := c.Mounts[0], c.Metas[2]
+		c.Must(m.WriteFile("old", []byte("old")))
+		c.Must(c.Mounts[1].WriteFile("older", []byte("older")))
+		c.unmountAll()
+		time.Sleep(time.Second)
+		restart := survivor.Kill()
+		time.Sleep(5 * time.Second)
+		for range 2 { // the second moves the notes of the first
+			_, err := reclaim.Repack(c.ctx, c.router)
+			c.Must(err)
+			time.Sleep(5 * time.Second)
+		}
+		restartLost := Together(c.Metas[:2], (*Node).Kill)
+		c.Metas[0].Wipe()
+		c.Metas[1].Wipe()
+		all(restart, restartLost)()
+		time.Sleep(4 * time.Second)
+		_, err := store.Salvage.Call(c.ctx, c.pool.To(survivor.Name), &wire.Empty{})
+		c.Must(err)
+		time.Sleep(15 * time.Second) // for any sweep that would free the copies
+		report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: true})
+		if c.Must(err); report.DamagedFiles > 0 || report.Remaining > 0 {
+			t.Fatalf("%v are damaged, and %d problems are left", report.DamagedPaths, report.Remaining)
+		}
+		c.remountAll()
+		c.expectText(m, "old", "old")
+		c.expectText(m, "older", "older")
+		c.RemoveEverything()
+	})
+}
+
+func TestNotesOfMovesGoOnceEveryReplicaHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		c.Must(c.Mounts[0].WriteFile("old", []byte("old")))
+		c.unmountAll()
+		restart := c.Metas[2].Kill()
+		time.Sleep(5 * time.Second)
+		_, err := reclaim.Repack(c.ctx, c.router)
+		c.Must(err)
+		time.Sleep(5 * time.Second)
+		if report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{}); err != nil || report.Problems > 0 || c.LiveBytes() <= 2*uint64(len("old")) {
+			t.Fatalf("%d bytes are held, and the checker says %+v; error %v", c.LiveBytes(), report, err)
+		}
+		restart()
+		c.Await("the file alone is left", time.Minute, func() bool { return c.LiveBytes() == 2*uint64(len("old")) })
 	})
 }
 

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/reclaim"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+// After a salvage, a piece that seems lost may only have been moved in the history that is gone.
+// Its copy is then an orphan, as are the compactor's notes of where it went (reclaim/forwarding.go).
+
+// searchForMoves gathers those notes, once, if a partition has been salvaged since the last repair.
+func (c *checker) searchForMoves(ctx context.Context) error {
+	if c.moves != nil || !slices.ContainsFunc(c.plans, func(plan planReply) bool { return plan.Salvaged }) {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, serverPatience)
+	defer cancel()
+	status, err := route.Call(asking, c.router, paddock.Control, arena.GetStatus, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	c.Log.Info("searching the block servers for pieces that were moved before the salvage")
+	c.moves = reclaim.Forwarding{}
+	for _, server := range status.Servers {
+		if err := c.moves.Search(ctx, c.router, c.partitions, c.pool, server.Addr); err != nil {
+			return fmt.Errorf("search block server %s: %w", server.Name, err)
+		}
+	}
+	return nil
+}
+
+// readMoved returns the piece's bytes from wherever it was moved to, or nil.
+func (c *checker) readMoved(ctx context.Context, piece schema.Piece) ([]byte, error) {
+	for _, place := range c.moves.Trail(reclaim.Place{Arena: piece.Arena, Offset: piece.Offset}) {
+		piece.Arena, piece.Offset = place.Arena, place.Offset
+		if bytes, err := c.read(ctx, &piece, false); bytes != nil || err != nil {
+			return bytes, err
+		}
+	}
+	return nil, nil
+}
+
+// restoreMoved gives a file a fresh copy of a piece that seemed lost. It returns nil if the piece is nowhere.
+func (c *checker) restoreMoved(ctx context.Context, f Finding) (*mendReply, error) {
+	bytes, err := c.readMoved(ctx, f.Piece)
+	if bytes == nil {
+		return nil, err
+	}
+	written, err := c.writer.Store(ctx, bytes)
+	if err != nil {
+		return nil, err
+	}
+	defer c.writer.Settle(written)
+	f.Kind = BadCopy
+	return c.mend(ctx, &mendRequest{Finding: f, Salvage: Salvage{Piece: written.Piece, Token: written.Token}, Checker: c.lease.Epoch()})
+}
+
+// releaseOrphans lets sweeps run again, now that no file can want what a salvage left without one.
+func (c *checker) releaseOrphans(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, planPatience)
+	defer cancel()
+	for p, plan := range c.plans {
+		if !plan.Salvaged {
+			continue
+		}
+		request := &releaseRequest{Partition: paddock.Partition(p), Checker: c.lease.Epoch()}
+		if _, err := route.Call(ctx, c.router, request.Partition, releaseMethod, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *examiner) release(ctx context.Context, request *releaseRequest) (*wire.Empty, error) {
+	p := request.Partition
+	if !e.store.Leads(p) {
+		return nil, paddock.ErrNotLeader
+	}
+	return nil, e.store.Update(ctx, p, func(tx store.Tx) error {
+		tx.Delete(schema.Salvaged.Key(p))
+		return mayMend(tx, p, &mendRequest{Checker: request.Checker})
+	})
+}
