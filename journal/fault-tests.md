@@ -28,7 +28,7 @@ Someone who had not written them read all of these. Where that reader found one 
 | The sabotage of the epoch check and of the metadata's sync | The named scenario has the old patch. The seeded schedules also lose a new safeguard, which would hide the lack of the first. |
 | Tests of the page cache | They load pages by `sendfile`, since reads no longer do. `logCanBeReadAsItIsAppended` **is looser**: it sends only the log's first 64 KiB, and compares only what it reads. |
 | `TestFoundersMayStartInAnyOrder…` | Founding waits for every founder. The old order needs an operator to vouch, and has a test of its own. |
-| `TestRepairCanBeKilledAfterAnyStep` | It required that a file with another's bytes was not listed, which was wrong. It now allows either, **so it is looser**: a killed repair can leave that file unlisted, which is an open bug. |
+| `TestRepairCanBeKilledAfterAnyStep` | It required that a file with another's bytes was not listed, which was wrong. It now requires that the file is listed, and no other. |
 | `TestSoundCopyIsNotDropped…`, `loseACommitUnseen` | Their set-ups are now refused or noticed, so they store the same state by hand. |
 | `TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain` | It expected a sweep to free, before fsck, what the lost history wrote in a spare arena. It now requires that to be kept, and still that the disks empty in the end. |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |

@@ -47,16 +47,15 @@ It exits with 0 if all is well, 1 if it repaired something, 4 if problems are le
 			defer console.close()
 			options.Log = newLogger()
 			began := time.Now()
-			report, err := check.Fsck(command.Context(), console.router, console.pool, options)
-			if err != nil {
-				return err
+			options.Deliver = func(report *check.Report) error {
+				return output.print(report, func(w io.Writer) { describeReport(w, report, began, "Run it again with --repair.") })
 			}
-			switch err := output.print(report, func(w io.Writer) { describeReport(w, report, began, "Run it again with --repair.") }); {
+			switch report, err := check.Fsck(command.Context(), console.router, console.pool, options); {
 			case err != nil:
 				return err
 			case report.Remaining > 0:
 				return fsckProblemsLeft
-			case report.Problems > 0:
+			case report.Problems > 0, options.Repair && report.DamagedFiles > 0:
 				return fsckRepaired
 			}
 			return nil

@@ -68,6 +68,7 @@ func Start(config Config) {
 	examineMethod.Handle(config.Server, e.examine)
 	mendMethod.Handle(config.Server, e.mend)
 	releaseMethod.Handle(config.Server, e.release)
+	doubtsMethod.Handle(config.Server, e.doubts)
 	s := newScrubber(config)
 	Scrub.Handle(config.Server, s.control)
 	config.Store.WhileLeading(func(term context.Context, p paddock.Partition) {
@@ -90,7 +91,7 @@ func (e *examiner) plan(ctx context.Context, request *planRequest) (reply *planR
 	tx := snapshot.Tx(p)
 	reply = &planReply{
 		Inodes: schema.InodeCount.Read(tx, p), OwnedBytes: schema.OwnedBytes.Read(tx, p), LastSerial: schema.LastSerial.Read(tx, p),
-		Salvaged: schema.Salvaged.Read(tx, p) != 0,
+		Salvaged: schema.Salvaged.Read(tx, p) != 0, Doubts: len(tx.Scan(schema.DoubtsIn(p), 1)) > 0,
 	}
 	for _, row := range tx.Scan(schema.Inodes.In(p).After(schema.InodeKey(paddock.Root)), 1) {
 		reply.FirstSerial = int64(inodeOf(row.Key).Serial())

@@ -355,16 +355,17 @@ func (f *farm) expectSpared(victims map[paddock.Inode]bool) {
 }
 
 func TestRepairCanBeKilledAfterAnyStep(t *testing.T) {
-	isNotTheThief := func(path string) bool { return path != "/a/sibling" }
 	for finished, steps := false, 1; !finished && !t.Failed(); steps++ {
 		withFarm(t, 1, func(f *farm) {
 			remount := f.unmount()
 			f.sharePiece("a/sibling", "a/small")
 			f.putBytes(f.extent("a/b/large").Key, garbage)
 			f.remove(f.inodeKey("d"), f.entryKey("a/b/c"), f.ownerKey("top"))
-			finished = f.repairUntil(steps)
-			if again := f.fsck(check.Options{Repair: true}); again.Remaining > 0 || slices.ContainsFunc(again.DamagedPaths, isNotTheThief) {
-				t.Fatalf("killed after %d steps, the next repair leaves %d of:%s", steps, again.Remaining, findingsOf(again))
+			var listed []string
+			listed, finished = f.repairUntil(steps)
+			again := f.fsck(check.Options{Repair: true})
+			if listed = append(listed, again.DamagedPaths...); again.Remaining > 0 || !slices.Equal(listed, []string{"/a/sibling"}) {
+				t.Fatalf("killed after %d steps, %q are listed, and the next repair leaves %d of:%s", steps, listed, again.Remaining, findingsOf(again))
 			}
 			f.expectClean()
 			remount()
@@ -374,7 +375,7 @@ func TestRepairCanBeKilledAfterAnyStep(t *testing.T) {
 }
 
 // repairUntil kills a checker when a server has made the given number of its repairs and writes, and before it hears of the last.
-func (f *farm) repairUntil(steps int) (finished bool) {
+func (f *farm) repairUntil(steps int) (listed []string, finished bool) {
 	node := f.Net.Node("doomed", paddock.RoleAdmin)
 	router, pool := f.connect(node)
 	defer pool.Close()
@@ -389,8 +390,11 @@ func (f *farm) repairUntil(steps int) (finished bool) {
 			}
 		}
 	})()
-	_, err := check.Fsck(ctx, router, pool, check.Options{Repair: true})
-	return err == nil
+	report, err := check.Fsck(ctx, router, pool, check.Options{Repair: true})
+	if err != nil {
+		return nil, false
+	}
+	return report.DamagedPaths, true
 }
 
 func TestLossesInSeveralPartitionsAreNotTakenForOneAnother(t *testing.T) {

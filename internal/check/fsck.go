@@ -31,7 +31,9 @@ type Options struct {
 	// Progress and Found, if they are not nil, are told of each step forward and of each finding, one call at a time.
 	Progress func(Progress)
 	Found    func(*Finding)
-	Log      *slog.Logger // may be nil
+	// Deliver, if it is not nil, is given Fsck's report before the store forgets which files the repairs have changed.
+	Deliver func(*Report) error
+	Log     *slog.Logger // may be nil
 }
 
 // A checker is one run of Fsck.
@@ -95,7 +97,7 @@ func (c *checker) run(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return c.deliver(ctx)
 }
 
 // A round is one look at everything that a step covers.

@@ -68,6 +68,7 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 			if f.Kind == wanted.Kind && f.Piece.Equal(&wanted.Piece) {
 				f.mend()
 				reply.Mended, reply.Risky = true, f.risky
+				q.noteDoubt(home, f)
 				break
 			}
 		}

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple Subject Finding Salvage slice sliceReply planRequest planReply mendRequest mendReply releaseRequest ScrubRequest
+//msgp:vartuple Subject Finding Salvage slice sliceReply planRequest planReply mendRequest mendReply releaseRequest doubtsRequest doubtsReply ScrubRequest
 
 const operators = paddock.RoleServer | paddock.RoleAdmin
 
@@ -18,6 +18,7 @@ var (
 	examineMethod = wire.Method[slice, sliceReply]{ID: 601, Name: "check.Examine", Roles: operators}
 	mendMethod    = wire.Method[mendRequest, mendReply]{ID: 602, Name: "check.Mend", Roles: operators}
 	releaseMethod = wire.Method[releaseRequest, wire.Empty]{ID: 604, Name: "check.Release", Roles: operators}
+	doubtsMethod  = wire.Method[doubtsRequest, doubtsReply]{ID: 605, Name: "check.Doubts", Roles: operators}
 	// Scrub changes the scrubber's settings, if it is asked to, and says how the scrubber stands. It goes to the control partition.
 	Scrub = wire.Method[ScrubRequest, schema.Scrub]{ID: 603, Name: "check.Scrub", Roles: paddock.RoleAdmin}
 )
@@ -167,6 +168,23 @@ type planReply struct {
 	FirstSerial, FirstArena int64
 	// Salvaged says that the partition keeps orphans from being freed, until a releaseRequest.
 	Salvaged bool
+	// Doubts says that a doubtsRequest has something to list.
+	Doubts bool
+}
+
+// A doubtsRequest asks for a page of the files that repairs have changed and not reported, from the one that follows After.
+type doubtsRequest struct {
+	Partition paddock.Partition
+	After     string
+	// Checker, unless it is zero, has reported them, and they are forgotten.
+	Checker paddock.Epoch
+}
+
+type doubtsReply struct {
+	// Files have only an Inode and a Path.
+	Files []Finding
+	// Last is the next request's After. It is empty if there is no more.
+	Last string
 }
 
 type releaseRequest struct {

@@ -234,6 +234,17 @@ const (
 // Key names the counter in p.
 func (c Counter) Key(p paddock.Partition) store.Key { return Counters.key(p, string(c)) }
 
+// doubts are the counters that mark files which a repair has changed, and has yet to report.
+const doubts Counter = "doubt "
+
+// DoubtKey names the counter in p that has the number of such a file.
+func DoubtKey(p paddock.Partition, i paddock.Inode) store.Key {
+	return doubts.Key(p) + store.Key(binary.BigEndian.AppendUint64(nil, uint64(i)))
+}
+
+// DoubtsIn returns all of those in p.
+func DoubtsIn(p paddock.Partition) store.Range { return store.Prefix(doubts.Key(p)) }
+
 // EpochKey names an Epoch.
 func EpochKey(e paddock.Epoch) store.Key { return Epochs.key(paddock.Control, "", uint64(e)) }
 
