@@ -76,6 +76,12 @@ func (m member) available() bool { return m.up && m.record.State == schema.Activ
 
 func (m member) writable() bool { return m.available() && m.said.FreeBytes >= block.MinFreeBytes }
 
+// soonWritable reports whether the server is writable, or for all that is known will be when it returns.
+func (m member) soonWritable() bool {
+	unheard := m.said.Boot == 0
+	return m.record.State == schema.Active && !m.lost() && (unheard || m.said.FreeBytes >= block.MinFreeBytes)
+}
+
 // roomy reports whether the server can be given a whole copy and still take writes.
 func (m member) roomy() bool {
 	return m.writable() && m.said.FreeBytes >= min(2*block.ArenaBytes, m.capacity()/8)

@@ -71,10 +71,7 @@ func (t *term) findSite(avoid []string) (site, error) {
 		}
 	}
 	if len(servers) < t.Copies {
-		if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
-			return site{}, fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
-		}
-		return site{}, fmt.Errorf("the block servers are full: %w", syscall.ENOSPC)
+		return site{}, t.whyNoSite()
 	}
 	s := site{arena: arena}
 	for _, m := range servers {
@@ -82,6 +79,17 @@ func (t *term) findSite(avoid []string) (site, error) {
 		s.servers = append(s.servers, *m)
 	}
 	return s, nil
+}
+
+// whyNoSite says ENOSPC, which a writer takes as final, only if the return of the servers that are down would not help.
+func (t *term) whyNoSite() error {
+	if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
+		return fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
+	}
+	if len(t.choose(t.Copies, nil, member.soonWritable)) == t.Copies {
+		return fmt.Errorf("a block server that has room is down: %w", paddock.ErrBusy)
+	}
+	return fmt.Errorf("the block servers are full: %w", syscall.ENOSPC)
 }
 
 // withNeighbours adds the rest of each failure domain in which the writer avoids several servers, if enough others are left.
