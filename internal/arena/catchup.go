@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -55,7 +56,7 @@ func (p *pass) catchUp(id paddock.ArenaID) error {
 		}
 		if err != nil {
 			errs = append(errs, err)
-			p.noteUnmerged(m)
+			p.noteUnmerged(m, err)
 		}
 	}
 	return errors.Join(errs...)
@@ -98,7 +99,7 @@ func (p *pass) checkAll() error {
 			if err == nil {
 				p.noteStep(m, id, checked)
 			} else {
-				p.noteUnmerged(m)
+				p.noteUnmerged(m, err)
 			}
 		}
 		return err
@@ -118,14 +119,21 @@ func (p *pass) check(id paddock.ArenaID) error {
 	return err
 }
 
-func (p *pass) noteUnmerged(m member) {
+func (p *pass) noteUnmerged(m member, why error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.unmerged[m.name] = true
+	if errors.Is(why, syscall.ENOSPC) {
+		p.overfull[m.name] = true
+	}
 }
 
 // conclude records what the pass has done for one server.
 func (p *pass) conclude(m member) error {
+	if p.ctx.Err() == nil && p.overfull[m.name] {
+		// An old disk may be full of arenas that have since been deleted or moved, and cannot catch up until they go.
+		return p.dismissStrays(m)
+	}
 	if p.ctx.Err() != nil || p.unmerged[m.name] {
 		return p.ctx.Err()
 	}

@@ -104,6 +104,8 @@ type pass struct {
 	damaged error
 	// unmerged has the servers that failed to catch up on some arena. It is guarded by the term's lock.
 	unmerged map[string]bool
+	// overfull has those of them that lacked room, and is guarded likewise.
+	overfull map[string]bool
 	// silentPartition is the error of a check that waited for a partition in vain.
 	silentPartition atomic.Pointer[error]
 	// rescan says that the pass has made work that its plan did not count.
@@ -147,7 +149,7 @@ func (p *pass) noteOutcome(err error) {
 }
 
 func (t *term) newPass() *pass {
-	p := &pass{term: t, listed: map[string]int{}, doubted: map[string]bool{}, unmerged: map[string]bool{}}
+	p := &pass{term: t, listed: map[string]int{}, doubted: map[string]bool{}, unmerged: map[string]bool{}, overfull: map[string]bool{}}
 	t.mu.Lock()
 	if t.healer.cancel != nil {
 		t.healer.cancel()
