@@ -97,7 +97,7 @@ func (s *server) endMissedTenure(ctx context.Context, request *MergeRequest) err
 
 // mergeFrom returns 0 once the source can give nothing that is missing here.
 func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint64, err error) {
-	theirs, err := Survey.Call(ctx, from.peer, &SurveyRequest{Arena: from.arena})
+	theirs, err := FullSurvey.Call(ctx, from.peer, &SurveyRequest{Arena: from.arena})
 	if err != nil {
 		return 0, err
 	}

@@ -10,7 +10,7 @@ import (
 //msgp:limit arrays:2097152
 //msgp:vartuple WriteRequest ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
 //msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
-//msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply
+//msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
 //msgp:tuple Range
 
 // ArenaBytes is the length of every arena. Only what is written takes up room.
@@ -42,8 +42,10 @@ var (
 	Drop = upkeep[DropRequest, wire.Empty](221, "Drop")
 	// List describes the server's copies, a page at a time.
 	List = upkeep[ListRequest, ListReply](222, "List")
-	// Survey says exactly which bytes of an arena the server holds.
+	// Survey says exactly which bytes of an arena the server holds, or fails with EMSGSIZE. Call it through FullSurvey.
 	Survey = upkeep[SurveyRequest, SurveyReply](223, "Survey")
+	// SurveyPage is Survey for as long a stretch of the arena as fits in a page.
+	SurveyPage = upkeep[SurveyPageRequest, SurveyPageReply](224, "SurveyPage")
 
 	// Fetch returns whatever the server holds of some ranges, which are MaxReadBytes long at most in all.
 	Fetch = upkeep[ArenaRanges, FetchReply](230, "Fetch")
@@ -187,6 +189,18 @@ type SurveyRequest struct{ Arena paddock.ArenaID }
 
 // A SurveyReply has ranges in order. Both lists are empty if the server has no copy.
 type SurveyReply struct{ Held, Dead []Range }
+
+// A SurveyPageRequest says where the stretch begins.
+type SurveyPageRequest struct {
+	Arena paddock.ArenaID
+	From  uint64
+}
+
+// A SurveyPageReply has all the ranges up to Next, which is ArenaBytes on the last page.
+type SurveyPageReply struct {
+	Held, Dead []Range
+	Next       uint64
+}
 
 // A FetchReply has the bytes of Ranges, end to end, and their checksums.
 type FetchReply struct {

@@ -142,6 +142,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	Drop.Handle(w, s.drop)
 	List.Handle(w, s.list)
 	Survey.Handle(w, s.survey)
+	SurveyPage.Handle(w, s.surveyPage)
 	Fetch.Handle(w, s.fetch)
 	Merge.Handle(w, s.merge)
 	Verify.Handle(w, s.verify)
@@ -311,11 +312,5 @@ func (s *server) list(_ context.Context, request *ListRequest) (*ListReply, erro
 	for _, arena := range arenas[first:min(first+listPage, len(arenas))] {
 		reply.Copies = append(reply.Copies, s.volume.listed(arena))
 	}
-	return reply, nil
-}
-
-func (s *server) survey(_ context.Context, request *SurveyRequest) (*SurveyReply, error) {
-	reply := &SurveyReply{}
-	s.volume.inspect(request.Arena, func(h *holding) { reply.Held, reply.Dead = h.held.within(wholeArena), h.dead.within(wholeArena) })
 	return reply, nil
 }

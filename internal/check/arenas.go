@@ -81,7 +81,7 @@ func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
 		if x.isSilent(server) {
 			continue
 		}
-		if reply, err := ask(ctx, x.pool, a.Layout, server, block.Survey, &block.SurveyRequest{Arena: a.id}); err != nil {
+		if reply, err := ask(ctx, x.pool, a.Layout, server, block.FullSurvey, &block.SurveyRequest{Arena: a.id}); err != nil {
 			x.noteSilent(server)
 		} else {
 			a.held[server] = reply.Held

@@ -27,7 +27,7 @@ func (e *examiner) layoutOf(ctx context.Context, ids ...paddock.ArenaID) (l aren
 }
 
 // ask calls a block server once.
-func ask[Request, Reply any](ctx context.Context, pool *wire.Pool, l arena.Layout, server string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
+func ask[Request, Reply any](ctx context.Context, pool *wire.Pool, l arena.Layout, server string, method wire.Caller[Request, Reply], request *Request) (*Reply, error) {
 	addr, known := l.Addrs[server]
 	if !known {
 		return nil, fmt.Errorf("block server %s has no address: %w", server, paddock.ErrUnavailable)

@@ -113,7 +113,7 @@ func (x *examination) stillUnswept(ctx context.Context, l arena.Layout, server s
 		if err != nil || sweeping {
 			return err
 		}
-		if survey, silence := ask(ctx, x.pool, l, server, block.Survey, &block.SurveyRequest{Arena: id}); silence != nil {
+		if survey, silence := ask(ctx, x.pool, l, server, block.FullSurvey, &block.SurveyRequest{Arena: id}); silence != nil {
 			x.noteSilent(server)
 		} else {
 			bytes = block.TotalLength(survey.Held) - block.TotalLength(reclaim.Without(survey.Held, ranges))

@@ -88,7 +88,7 @@ func (r *Rescuer) writtenUnderTenure(ctx context.Context, proof arena.Proof) (wr
 	defer cancel()
 	for _, addr := range proof.Listed {
 		// To ask in this order shows that the survey came from the same run. What is written between the two is on runs that are still going.
-		survey, err := block.Survey.Call(ctx, r.pool.To(addr), &block.SurveyRequest{Arena: proof.Arena})
+		survey, err := block.FullSurvey.Call(ctx, r.pool.To(addr), &block.SurveyRequest{Arena: proof.Arena})
 		if err != nil {
 			return nil, "", err
 		}

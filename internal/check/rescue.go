@@ -38,7 +38,7 @@ func (r *Rescuer) compareUnpublished(ctx context.Context, id paddock.ArenaID, un
 	defer cancel()
 	// The pieces that died while the published ones were read are not among those, and need no comparing.
 	for i := 0; i < len(addrs) && len(unpublished) > 0; i++ {
-		survey, err := block.Survey.Call(ctx, r.pool.To(addrs[i]), &block.SurveyRequest{Arena: id})
+		survey, err := block.FullSurvey.Call(ctx, r.pool.To(addrs[i]), &block.SurveyRequest{Arena: id})
 		if err != nil {
 			return err
 		}

@@ -155,7 +155,7 @@ func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaI
 	reach := record.Sealed
 	if c.eager && record.Owner != 0 && record.Owner != c.epoch {
 		for _, server := range record.Copies {
-			if survey, err := ask(ctx, c.reclaimer, l, server, block.Survey, &block.SurveyRequest{Arena: id}); err == nil && len(survey.Held) > 0 {
+			if survey, err := ask(ctx, c.reclaimer, l, server, block.FullSurvey, &block.SurveyRequest{Arena: id}); err == nil && len(survey.Held) > 0 {
 				reach = max(reach, survey.Held[len(survey.Held)-1].To) // any one copy may lag
 			}
 		}

@@ -111,7 +111,7 @@ func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRan
 }
 
 // ask calls a block server once, unless it has lately been silent.
-func ask[Request, Reply any](ctx context.Context, r *reclaimer, l arena.Layout, server string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
+func ask[Request, Reply any](ctx context.Context, r *reclaimer, l arena.Layout, server string, method wire.Caller[Request, Reply], request *Request) (*Reply, error) {
 	addr, known := l.Addrs[server]
 	if !known || !r.absent.mayAsk(server) {
 		return nil, fmt.Errorf("%s: %w", server, paddock.ErrUnavailable)

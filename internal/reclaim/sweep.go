@@ -155,7 +155,7 @@ func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddo
 // survey returns what any copy of the arena holds, and what any has discarded. With an error, it is of those that answered.
 func (r *reclaimer) survey(ctx context.Context, l arena.Layout, id paddock.ArenaID) (held, dead []block.Range, err error) {
 	for _, server := range l.Arenas[id].Copies {
-		reply, failure := ask(ctx, r, l, server, block.Survey, &block.SurveyRequest{Arena: id})
+		reply, failure := ask(ctx, r, l, server, block.FullSurvey, &block.SurveyRequest{Arena: id})
 		if failure != nil {
 			err = failure
 			continue

@@ -86,6 +86,11 @@ type Method[Request, Reply any] struct {
 	Roles paddock.Role
 }
 
+// A Caller is a Method, or something that makes several calls to stand for one.
+type Caller[Request, Reply any] interface {
+	Call(context.Context, *Client, *Request) (*Reply, error)
+}
+
 // Call sends the request and waits for its reply.
 func (m Method[Request, Reply]) Call(ctx context.Context, c *Client, request *Request) (*Reply, error) {
 	return m.Start(ctx, c, request).Wait(ctx)
