@@ -49,7 +49,7 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if err := t.Holders.Check(ctx, request.Epoch); err != nil {
 		return nil, err
 	}
-	site, err := t.findSite(request.Avoid)
+	site, err := t.findSite(request.Avoid, block.MayUseReserve(wire.PeerOf(ctx)))
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func (t *term) open(ctx context.Context, o *order) error {
 		}
 		t.change(server.name, func(m *member) {
 			if errors.Is(err, syscall.ENOSPC) {
-				m.said.FreeBytes = 0
+				m.said.FreeBytes, m.said.ReserveBytes = 0, 0
 				return
 			}
 			before := *m

@@ -76,6 +76,11 @@ func (m member) available() bool { return m.up && m.record.State == schema.Activ
 
 func (m member) writable() bool { return m.available() && m.said.FreeBytes >= block.MinFreeBytes }
 
+// compactable reports whether compaction can write to the server.
+func (m member) compactable() bool {
+	return m.available() && m.said.FreeBytes+m.said.ReserveBytes >= block.MinFreeBytes
+}
+
 // soonWritable reports whether the server is writable, or for all that is known will be when it returns.
 func (m member) soonWritable() bool {
 	unheard := m.said.Boot == 0

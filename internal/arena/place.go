@@ -54,21 +54,14 @@ type site struct {
 	servers []member
 }
 
-// findSite prefers a spare. It uses servers that the writer would avoid only if there are no others.
-func (t *term) findSite(avoid []string) (site, error) {
+// findSite prefers a spare. It uses servers that the writer would avoid, or that have only their reserve, only if there are no others.
+func (t *term) findSite(avoid []string, mayUseReserve bool) (site, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	avoid = t.withNeighbours(avoid)
-	arena, servers := t.takeSpare(avoid)
-	if arena == 0 {
-		servers = t.choose(t.Copies, avoid, member.writable)
-		// A server may be avoided for good. If it is needed all the same, each tenure must not make a new arena.
-		for _, m := range servers {
-			avoid = without(avoid, m.record.Addr)
-		}
-		if spare, holders := t.takeSpare(avoid); spare != 0 {
-			arena, servers = spare, holders
-		}
+	arena, servers := t.siteAmong(avoid, member.writable)
+	if len(servers) < t.Copies && mayUseReserve {
+		arena, servers = t.siteAmong(avoid, member.compactable)
 	}
 	if len(servers) < t.Copies {
 		return site{}, t.whyNoSite()
@@ -79,6 +72,22 @@ func (t *term) findSite(avoid []string) (site, error) {
 		s.servers = append(s.servers, *m)
 	}
 	return s, nil
+}
+
+// siteAmong returns a spare and its servers, or else 0 and as many of the servers for a new arena as it can find.
+func (t *term) siteAmong(avoid []string, fit func(member) bool) (paddock.ArenaID, []*member) {
+	if spare, holders := t.takeSpare(avoid, fit); spare != 0 {
+		return spare, holders
+	}
+	servers := t.choose(t.Copies, avoid, fit)
+	// A server may be avoided for good. If it is needed all the same, each tenure must not make a new arena.
+	for _, m := range servers {
+		avoid = without(avoid, m.record.Addr)
+	}
+	if spare, holders := t.takeSpare(avoid, fit); spare != 0 {
+		return spare, holders
+	}
+	return 0, servers
 }
 
 // whyNoSite says ENOSPC, which a writer takes as final, only if the return of the servers that are down would not help.
@@ -120,10 +129,10 @@ func (t *term) withNeighbours(avoid []string) []string {
 	return wider
 }
 
-func (t *term) takeSpare(avoid []string) (paddock.ArenaID, []*member) {
+func (t *term) takeSpare(avoid []string, fit func(member) bool) (paddock.ArenaID, []*member) {
 	unfit := func(name string) bool {
 		m := t.members[name]
-		return m == nil || !m.writable() || slices.Contains(avoid, m.record.Addr)
+		return m == nil || !fit(*m) || slices.Contains(avoid, m.record.Addr)
 	}
 	domainOf := func(name string) string { return t.members[name].record.Domain }
 	for i, s := range slices.Backward(t.spares) {

@@ -49,10 +49,10 @@ func (v *volume) vacate(arena paddock.ArenaID, h *holding, c cell) {
 	}
 }
 
-// place finds room for claimed ranges.
-func (v *volume) place(arena paddock.ArenaID, h *holding, ranges ...Range) (spans []span, err error) {
+// place finds room for claimed ranges, and leaves reserve free.
+func (v *volume) place(arena paddock.ArenaID, h *holding, reserve uint64, ranges ...Range) (spans []span, err error) {
 	for _, r := range ranges {
-		if v.freeBytes() < r.Length() && !h.held.covers(r) {
+		if v.freeBytes(reserve) < r.Length() && !h.held.covers(r) {
 			return nil, errFull
 		}
 		for c := range r.cells() {
@@ -91,13 +91,18 @@ func roundUp(n, unit uint64) uint64 { return (n + unit - 1) / unit * unit }
 
 // append writes bytes that were never written before, and returns once they are durable. It may use data's spare capacity.
 func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
+	return v.appendLeaving(0, arena, r, data)
+}
+
+// appendLeaving is append for a writer that must leave reserve free.
+func (v *volume) appendLeaving(reserve uint64, arena paddock.ArenaID, r Range, data []byte) error {
 	claimed := wholePages(r)
 	v.mu.Lock()
 	h, padded := v.claim(arena, claimed), claimed
 	if h.held.overlaps(claimed) {
 		padded = r
 	}
-	spans, err := v.place(arena, h, padded)
+	spans, err := v.place(arena, h, reserve, padded)
 	if h.held.overlaps(r) || h.dead.overlaps(r) {
 		err = fmt.Errorf("bytes %d to %d of arena %d are used already: %w", r.From, r.To, arena, syscall.EEXIST)
 	}
@@ -135,7 +140,7 @@ func (v *volume) restore(arena paddock.ArenaID, version uint64, ranges []Range, 
 	var spans []span
 	err := fmt.Errorf("arena %d was dropped here: %w", arena, paddock.ErrGone)
 	if h.version >= version {
-		spans, err = v.place(arena, h, ranges...)
+		spans, err = v.place(arena, h, 0, ranges...)
 	}
 	v.mu.Unlock()
 

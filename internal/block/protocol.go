@@ -115,6 +115,8 @@ type Description struct {
 	Stalled bool
 	// Origin is as in RegisterRequest.
 	Origin uint64
+	// ReserveBytes are free beyond FreeBytes, for compaction and for copies from other servers.
+	ReserveBytes uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.

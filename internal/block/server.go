@@ -193,12 +193,20 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*wire.Empty,
 		return nil, err
 	}
 	defer s.gate.leave(door)
-	if err := s.volume.append(request.Arena, r, request.Data); err != nil {
+	if MayUseReserve(wire.PeerOf(ctx)) {
+		err = s.volume.append(request.Arena, r, request.Data)
+	} else {
+		err = s.volume.appendLeaving(s.volume.reserveBytes(), request.Arena, r, request.Data)
+	}
+	if err != nil {
 		return nil, err
 	}
 	s.metrics.wrote(len(request.Data))
 	return nil, nil
 }
+
+// MayUseReserve reports whether a writer may have the room that is kept for compaction, which metadata servers do.
+func MayUseReserve(writer wire.Peer) bool { return writer.Role == paddock.RoleServer }
 
 func checkPiece(r Range) error {
 	if r.Length() > schema.MaxPieceBytes {
@@ -244,7 +252,7 @@ func (s *server) open(_ context.Context, request *OpenRequest) (*wire.Empty, err
 	if err := s.volume.measureFree(); err != nil {
 		return nil, err
 	}
-	if s.volume.describe().FreeBytes < MinFreeBytes {
+	if d := s.volume.describe(); d.FreeBytes+d.ReserveBytes < MinFreeBytes {
 		return nil, errFull
 	}
 	return nil, s.gate.open(request)

@@ -197,13 +197,27 @@ const minDiskBytes = 16 * chunkBytes
 // their records, with those of a rewrite, take up to an eightieth of it before it is free.
 const discardShare = 64
 
-// freeBytes returns how much more data may be written. Enough is kept back for the
-// journal to grow and be rewritten, so that a full disk can still record discards.
-func (v *volume) freeBytes() uint64 {
+// Only compaction frees a device's chunks that are partly dead, and it must write before it can free.
+// So mounts leave it one part in reserveShare of a device, or maxReserveBytes if that is less.
+const (
+	reserveShare    = 8
+	maxReserveBytes = 64 << 20
+)
+
+func (v *volume) reserveBytes() uint64 {
+	if v.disk.Sparse() {
+		return 0
+	}
+	return min(uint64(v.disk.Size())/reserveShare, maxReserveBytes)
+}
+
+// freeBytes returns how much more data may be written, leaving reserve. Enough is also kept back
+// for the journal to grow and be rewritten, so that a full disk can still record discards.
+func (v *volume) freeBytes(reserve uint64) uint64 {
 	chunks := v.pool.count()
 	chunks -= min(chunks, uint64(v.disk.Size())/chunkBytes/discardShare)
 	free := min(v.room(), chunks*chunkBytes)
-	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes)
+	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes+reserve)
 	free = min(free, v.limit-min(v.limit, v.heldBytes))
 	return free - min(free, v.writingBytes)
 }
@@ -229,8 +243,9 @@ func (v *volume) measureFree() error {
 func (v *volume) describe() *Description {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	free := v.freeBytes(v.reserveBytes())
 	return &Description{
-		Disk: v.diskID, UsedBytes: v.heldBytes, FreeBytes: v.freeBytes(),
+		Disk: v.diskID, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
 		Stalled: v.writingBytes > 0 && time.Since(v.progressAt) > stallTime,
 	}
 }

@@ -37,6 +37,11 @@ const (
 	moveRest = 2
 	// Less free room than ampleBytes is short however little is used, since dead bytes count as neither.
 	ampleBytes = 4 << 30
+	// A server is cramped once it has less than one part in crampedShare free, and an
+	// arena of its is then worth compacting if it wastes one part in crampedWasteShare.
+	crampedShare, crampedWasteShare = 16, 8
+	// Where there is no room for a whole arena, it is emptied stretchBytes at a time, so that its first chunks make room for the rest.
+	stretchBytes = 4 << 20
 )
 
 // WorthCompacting reports whether the arena has no writer, and is mostly dead in a way that discards
@@ -46,6 +51,15 @@ func WorthCompacting(record *schema.Arena, held block.Listed) bool {
 	wasteful := held.AllocatedBytes >= held.LiveBytes+max(minWasteBytes, held.LiveBytes/2)
 	remnant := record.Sealed == block.ArenaBytes && held.LiveBytes < remnantBytes
 	return held.LiveBytes > 0 && record.Owner == 0 && (wasteful || remnant)
+}
+
+func isCramped(said *block.Description) bool {
+	return said.FreeBytes < max(said.UsedBytes/crampedShare, stretchBytes)
+}
+
+// worthSqueezing is WorthCompacting for an arena on a cramped server, where writers wait for whatever can be had.
+func worthSqueezing(record *schema.Arena, held block.Listed) bool {
+	return held.LiveBytes > 0 && record.Owner == 0 && held.AllocatedBytes >= held.LiveBytes+max(minWasteBytes, held.LiveBytes/crampedWasteShare)
 }
 
 // candidates are the arenas that were worth compacting when they last changed, with
@@ -61,10 +75,11 @@ func newCandidates() *candidates {
 	return &candidates{stirred: wait.NewBell(), live: map[paddock.ArenaID]uint64{}}
 }
 
-func (c *candidates) consider(id paddock.ArenaID, record *schema.Arena, held block.Listed) {
+func (c *candidates) consider(id paddock.ArenaID, record *schema.Arena, held block.Listed, cramped bool) {
+	worth := WorthCompacting(record, held) || cramped && worthSqueezing(record, held)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if delete(c.live, id); WorthCompacting(record, held) && len(c.live) < maxCandidates {
+	if delete(c.live, id); worth && len(c.live) < maxCandidates {
 		c.live[id] = held.LiveBytes
 		c.stirred.Ring()
 	}
@@ -143,10 +158,24 @@ func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
 		return err
 	}
 	reach := c.reach(ctx, l, id)
-	for p := 0; err == nil && p < c.store.Partitions(); p++ {
-		err = c.moveShare(ctx, l, id, reach, paddock.Partition(p))
+	step := reach
+	if c.anyCopy(ctx, l, id, func(said *block.Description) bool { return said.FreeBytes < block.ArenaBytes }) {
+		step = stretchBytes
+	}
+	for from := uint64(0); err == nil && from < reach; from += step {
+		for p := 0; err == nil && p < c.store.Partitions(); p++ {
+			err = c.moveShare(ctx, l, id, block.Range{From: from, To: min(from+step, reach)}, paddock.Partition(p))
+		}
 	}
 	return err
+}
+
+// anyCopy reports whether one of the arena's servers says that of itself.
+func (c *compactor) anyCopy(ctx context.Context, l arena.Layout, id paddock.ArenaID, test func(*block.Description) bool) bool {
+	return slices.ContainsFunc(l.Arenas[id].Copies, func(server string) bool {
+		said, err := ask(ctx, c.reclaimer, l, server, block.Describe, &wire.Empty{})
+		return err == nil && test(said)
+	})
 }
 
 // reach returns where the compactor stops in an arena. It must not follow what is written meanwhile, which may be its own output.
@@ -163,9 +192,9 @@ func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaI
 	return reach
 }
 
-// moveShare moves p's pieces out of the arena.
-func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.ArenaID, reach uint64, p paddock.Partition) error {
-	rest := store.Range{From: schema.OwnerKey(p, id, 0), To: schema.OwnerKey(p, id, reach)}
+// moveShare moves those of p's pieces that begin in a stretch of the arena.
+func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.ArenaID, stretch block.Range, p paddock.Partition) error {
+	rest := store.Range{From: schema.OwnerKey(p, id, stretch.From), To: schema.OwnerKey(p, id, stretch.To)}
 	for {
 		c.awaitReplicas(ctx, l, id)
 		var rows []store.Pair
@@ -192,11 +221,8 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 // That server's copy may be all that a salvage has left, and its old files would then need a repair (forwarding.go).
 // It does not wait once room is short on a server of the arena, since a server may stay down for long, and writers must not run out.
 func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
-	isShort := func(server string) bool {
-		said, err := ask(ctx, c.reclaimer, l, server, block.Describe, &wire.Empty{})
-		return err == nil && said.FreeBytes < max(said.UsedBytes, ampleBytes)
-	}
-	for !c.eager && !c.store.IsWhole(ctx) && !slices.ContainsFunc(l.Arenas[id].Copies, isShort) && wait.For(ctx, time.Second) {
+	isShort := func(said *block.Description) bool { return said.FreeBytes < max(said.UsedBytes, ampleBytes) }
+	for !c.eager && !c.store.IsWhole(ctx) && !c.anyCopy(ctx, l, id, isShort) && wait.For(ctx, time.Second) {
 	}
 }
 
@@ -245,6 +271,9 @@ func (c *compactor) moveFromAnyCopy(ctx context.Context, l arena.Layout, p paddo
 // Relocate compares their checksums with the first writer's, and gives EINVAL if they differ.
 func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.ArenaRanges, fetched *block.FetchReply) error {
 	written, err := c.writer.Store(ctx, fetched.Data)
+	for errors.Is(err, syscall.ENOSPC) && wait.For(ctx, time.Second) { // the room of what has just moved is on its way back
+		written, err = c.writer.Store(ctx, fetched.Data)
+	}
 	if err != nil {
 		return err
 	}

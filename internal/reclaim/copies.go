@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,7 +74,8 @@ func (r *reclaimer) discard(ctx context.Context, l arena.Layout, arenas []block.
 		}
 	}
 	for id, outcome := range outcomes {
-		r.candidates.consider(id, l.Arenas[id], outcome.left)
+		cramped := slices.ContainsFunc(l.Arenas[id].Copies, func(server string) bool { return since[server] != nil && isCramped(since[server]) })
+		r.candidates.consider(id, l.Arenas[id], outcome.left, cramped)
 	}
 	return outcomes
 }

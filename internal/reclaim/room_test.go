@@ -1,7 +1,10 @@
 package reclaim_test
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,4 +37,42 @@ func TestAnOldDiskGivesUpDeletedArenasToMakeRoomForLiveOnes(t *testing.T) {
 		awaitLive(c, promptly, length)
 		expectFile(c, b, "tuesday", contents(2, length))
 	})
+}
+
+func TestAFullDeviceIsCompacted(t *testing.T) {
+	for _, keptOf5 := range []int{1, 4} {
+		shape := sim.Usual()
+		shape.LogLevel, shape.Block, shape.DeviceBytes = slog.LevelError, copies, 32<<20
+		sim.Run(t, shape, func(c *sim.Cluster) {
+			a, b, data := c.Mounts[0], c.Mounts[1], contents(1, 200_000)
+			// Directories are spread over the partitions, so each chunk has pieces of several.
+			name := func(i int) string { return fmt.Sprint(i%4, "/", i) }
+			for i := range 4 {
+				c.Must(a.Mkdir(fmt.Sprint(i)))
+			}
+			fill := func(m *sim.Mount, first int) (count int) {
+				for ; ; count++ {
+					err := m.WriteFile(name(first+count), data)
+					if errors.Is(err, syscall.ENOSPC) {
+						return count
+					}
+					c.Must(err)
+				}
+			}
+			made := fill(a, 0)
+			c.Must(a.Unmount())
+			for i := range made {
+				if i%5 >= keptOf5 {
+					c.Must(b.Unlink(name(i)))
+				}
+			}
+			time.Sleep(time.Minute)
+			if deleted, fitted := made*(5-keptOf5)/5, fill(b, 1000); fitted < deleted/2 {
+				t.Errorf("%d of %d files were deleted, and only %d fit again", deleted, made, fitted)
+			}
+			for i := 0; i < made; i += 5 {
+				expectFile(c, b, name(i), data)
+			}
+		})
+	}
 }

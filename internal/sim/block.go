@@ -28,8 +28,20 @@ func (b *BlockServer) prepare(l *life) func() error {
 	b.disk.SetSyncTime(c.Shape.SyncTime)
 	config := block.Config{Name: b.Name, Addr: b.Name, Filesystem: filesystem, Meta: Names(c.Metas),
 		Network: l.network, Disk: b.disk, Log: l.log, Prepare: c.tap(b.Name)}
+	if c.Shape.DeviceBytes > 0 {
+		config.Disk = device{b.disk, c.Shape.DeviceBytes}
+	}
 	return func() error { return block.Run(l.ctx, config) }
 }
+
+// A device is a disk that lends room only in whole chunks.
+type device struct {
+	*memdisk.Disk
+	size int64
+}
+
+func (d device) Size() int64 { return d.size }
+func (device) Sparse() bool  { return false }
 
 func (b *BlockServer) detach(spare *rand.Rand) {
 	switch {

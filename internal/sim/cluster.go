@@ -57,6 +57,8 @@ type Shape struct {
 	Dawdle time.Duration
 	// MetaDiskBytes is what a metadata server is told of its disk. On a small one it keeps short logs.
 	MetaDiskBytes uint64
+	// DeviceBytes, if not zero, puts the block servers on raw devices of that size.
+	DeviceBytes int64
 	// ChunkBytes, if not zero, cuts snapshots small, so that they take many calls as real ones do.
 	ChunkBytes int
 	NoCache    bool
