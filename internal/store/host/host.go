@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -83,6 +84,7 @@ type Host struct {
 	complaint   sync.Once
 	foreigners  sync.Map // the addresses that complainOfFounding has named
 	lock        io.Closer
+	ledger      disk.HotFile
 	panel       *witness.Panel
 	metrics     *metrics
 	node        atomic.Pointer[node]
@@ -110,7 +112,8 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	}
 	files := config.Disk.FS
 	h.panel.Foreign = h.complainOfFounding
-	own := ledger{disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}, h}
+	h.ledger.File = disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}
+	own := ledger{&h.ledger, h}
 	if h.heard, err = own.Load(); err == nil {
 		h.panel.Own, err = witness.Serve(config.Server, own)
 	}
@@ -121,6 +124,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		err = h.startAfresh(ctx, err)
 	}
 	if err != nil {
+		h.ledger.Close()
 		h.lock.Close()
 		return nil, err
 	}
@@ -130,13 +134,13 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 
 // A ledger has the other servers' marks. A write to it that fails is the disk's failure, as any other is.
 type ledger struct {
-	disk.File
+	*disk.HotFile
 	host *Host
 }
 
 func (l ledger) Save(contents []byte) error {
-	err := l.File.Save(contents)
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	err := l.HotFile.Save(contents)
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, fs.ErrClosed) {
 		l.host.node.Load().disk.Fail(fmt.Errorf("writing %s: %w", l.Path, err))
 	}
 	return err
@@ -177,6 +181,7 @@ func (h *Host) startAfresh(ctx context.Context, damage error) error {
 // Run serves until ctx ends or the disk refuses a write, and closes the directory.
 func (h *Host) Run(ctx context.Context) error {
 	defer h.lock.Close()
+	defer h.ledger.Close()
 	for {
 		err := h.node.Load().run(ctx)
 		switch {
