@@ -174,7 +174,7 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 
 // dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
 func (d *Device) dispatch(r request) {
-	r.serial = d.inHand.add(r.header())
+	r.serial = d.inHand.add(r.header(), d.isPlainRead(r))
 	select {
 	case d.work <- r:
 	default:

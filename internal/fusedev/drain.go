@@ -5,6 +5,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -107,6 +108,18 @@ func (dr *drain) awaitWalks(await round, most int) error {
 // mayHoldUp leaves out only GETXATTR, which holds no lock, and is how a drain is asked for.
 func mayHoldUp(h *fuse.InHeader) bool { return h.Opcode != opGetXattr }
 
+// isPlainRead reports whether no change can follow the request in its call, or be waiting behind it. A drain need not wait for such a read.
+//
+// A read into the kernel's pages locks them, and one through a descriptor that can write may lock its offset.
+// sendfile(2) reads directly too, under O_DIRECT, and on kernels that are too old to map a direct file.
+func (d *Device) isPlainRead(r request) bool {
+	if r.header().Opcode != opRead || !d.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
+		return false
+	}
+	in := (*fuse.ReadIn)(unsafe.Pointer(&r.frame[0]))
+	return in.ReadFlags&fuse.READ_LOCKOWNER != 0 && in.Flags&(unix.O_ACCMODE|unix.O_DIRECT) == unix.O_RDONLY
+}
+
 func (dr *drain) isWalking(h *fuse.InHeader) bool {
 	step := h.Opcode == opLookup || h.Opcode == opReadLink || h.Opcode == opGetAttr && dr.isDir(h.NodeId)
 	dr.mu.Lock()
@@ -161,14 +174,17 @@ type inHand struct {
 	requests map[uint64]fuse.InHeader
 }
 
-func (in *inHand) add(h *fuse.InHeader) (serial uint64) {
+// add numbers a request, and keeps it unless it is harmless.
+func (in *inHand) add(h *fuse.InHeader, harmless bool) (serial uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.requests == nil {
 		in.requests = map[uint64]fuse.InHeader{}
 	}
 	in.last++
-	in.requests[in.last] = *h
+	if !harmless {
+		in.requests[in.last] = *h
+	}
 	return in.last
 }
 

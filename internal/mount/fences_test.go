@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -326,4 +327,28 @@ func TestStoppingAMountThatWasUnmountedLazilySparesTheOneInItsPlace(t *testing.T
 	put(t, place, "frame", []byte("new"))
 	expectContent(t, c.Mount(2), "frame", []byte("new"))
 	expectContent(t, c.Mount(2), "unclosed", []byte("old"))
+}
+
+func TestAReadThatWaitsForABlockServerKeepsNoMountFromRejoining(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	put(t, c.Mount(2), "f", make([]byte, 1<<20))
+	f := open(t, c.Mount(1), "f", os.O_RDONLY)
+	fd, last := int(f.Fd()), int64(1<<20-1)
+	c.Must("fence", "mount1")
+	c.Pause("block1")
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer c.Resume("block1")
+	var ended atomic.Bool
+	begin(t, &calls, unix.SYS_PREAD64, func() {
+		for n, err := 0, error(unix.EINTR); n < 1 && err == unix.EINTR; {
+			n, err = unix.Pread(fd, make([]byte, 1), last)
+		}
+		ended.Store(true)
+	})
+	c.Rejoin(1)
+	if ended.Load() {
+		t.Fatal("the rejoin waited for the read")
+	}
 }
