@@ -124,3 +124,28 @@ func TestAnUnseenCallersStatNeedsNoBlockServer(t *testing.T) {
 		t.Fatalf("the size is %d", info.Size)
 	}
 }
+
+// A rename holds the root's lock, which the visitor then needs, while it waits for the file's.
+func TestTimesOfAMappedFileAreSetAfterTheKernelHasForgottenTheLobby(t *testing.T) {
+	t.Parallel()
+	here := mountThrough(t, smallCluster(t), slices.Concat(withoutHandles, inOwnPIDNamespace))
+	put(t, here, "f", []byte("old"))
+	f := open(t, here, "f", os.O_RDWR)
+	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	defer unix.Munmap(mapped)
+	var done atomic.Bool
+	var renamer sync.WaitGroup
+	defer renamer.Wait()
+	defer done.Store(true)
+	renamer.Go(func() {
+		for from, to := f.Name(), f.Name()+"~"; !done.Load(); from, to = to, from {
+			unix.Rename(from, to)
+		}
+	})
+	for range 3 {
+		mapped[0]++
+		must(t, unix.Mount("", here, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, "")) // which drops unused names, as a lack of memory would
+		must(t, unix.Futimes(int(f.Fd()), make([]unix.Timeval, 2)))
+	}
+}
