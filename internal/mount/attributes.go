@@ -55,7 +55,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	status := r.end(err)
 	if r.prompt() && !isTwin(in.NodeId) { // a recall would not reach a twin
-		out.SetTimeout(answer.AttrLasts)
+		out.SetTimeout(fs.loans.make(answer.AttrLasts))
 	}
 	return status
 }

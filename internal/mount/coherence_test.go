@@ -298,3 +298,23 @@ func TestManyStatsOfAFileThatIsBeingResizedTakeFewThreads(t *testing.T) {
 		}
 	}
 }
+
+// The kernel goes on answering after the unmount, so the loans must have lapsed before it.
+func TestAMountIsNotDetachedWhileTheKernelHoldsItsAttributes(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	put(t, c.Mount(1), "f", []byte("old"))
+	reader := open(t, c.Mount(2), "f", os.O_RDONLY)
+	for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(20 * time.Millisecond) {
+		stat(t, c.Mount(2), "f") // which is long enough for the file to be lent
+	}
+	must(t, unix.Statx(int(reader.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t)))
+	c.Node("mount2").Signal(syscall.SIGTERM)
+	clustertest.Eventually(t, "the mount is detached", func() bool {
+		table, _ := os.ReadFile("/proc/self/mounts")
+		return !strings.Contains(string(table), c.Mount(2))
+	})
+	if _, err := reader.Stat(); err == nil {
+		t.Fatal("the kernel still answers fstat, and nobody would tell it of a change")
+	}
+}

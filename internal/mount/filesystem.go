@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -43,8 +42,7 @@ type filesystem struct {
 	number     uint64 // of its device
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
 	mapsDirectFiles bool
-	// stopping says that nothing more may be lent to the kernel, since nobody would recall it.
-	stopping atomic.Bool
+	loans           loans
 }
 
 func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {

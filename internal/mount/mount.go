@@ -24,7 +24,6 @@ const (
 	// maxBackground bounds the kernel's read-ahead and write-back requests.
 	maxBackground = 64
 	// lingerFor is how long Run waits for the kernel to let go of a mount that it has detached.
-	// A file that is still open would be answered from the kernel's attributes, so those must have lapsed by then.
 	lingerFor = cache.LongestLoan
 )
 
@@ -76,7 +75,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return err
 	case <-ctx.Done():
 	}
-	fs.stopping.Store(true)
+	time.Sleep(time.Until(fs.loans.stop()))
 	if fs.isInPlace() {
 		fs.takeAllStores()
 	}

@@ -1,0 +1,40 @@
+package mount
+
+import (
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/cache"
+)
+
+// loans knows how long the kernel may go on answering from the names and attributes that it was given.
+// It does so even after a forced unmount, when nobody can recall them, so a mount that stops waits for them first.
+type loans struct {
+	mu      sync.Mutex
+	lapse   time.Time
+	stopped bool
+}
+
+// make returns the timeout for a reply, which is none once the mount is stopping.
+func (l *loans) make(timeout time.Duration) time.Duration {
+	if timeout == 0 {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stopped {
+		return 0
+	}
+	if lapse := time.Now().Add(timeout + cache.Slack); lapse.After(l.lapse) {
+		l.lapse = lapse
+	}
+	return timeout
+}
+
+// stop returns when the last loan lapses.
+func (l *loans) stop() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stopped = true
+	return l.lapse
+}
