@@ -16,6 +16,10 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | The same two at `eb273d4`, with other clusters running and a load of 100 | Both had been judged and had a clean fsck, and were killed half a minute later, at the 270 s that a command gets. Under the race detector one torture keeps 14 cores busy, and two take over 100 s on an idle machine, at `f7c9a75` too. The fixes add work for its disks. A hang after the fsck is not excluded. | Nothing: **the system was not made faster, and these two can fail on a busy machine.** By themselves the five took 139 s. Running them apart was tried, and undone when a second reader found it less strict. |
 | Torture seed 635540526, at a load of 270 | A mount took 24 s to rejoin. | The drain was shortened in `3480a0c`. The seed has held since, which does not prove the cause. |
 | The case `trial-restore-spares-the-original`, once | Its copy did not come up in 30 s, on a busy machine and before `bedfac1`. | Nothing. The cause is not known. |
+| The same two at `3ee4259`, on a machine that ran nothing else | Their disks and links are served by the torture's own process, which waited ten times as long for a processor as it ran. [Witnessing](bug-witnessing-overloaded-slow-disks.md) had added to its work. | That was made cheaper, and so was the race detector (below). |
+| Torture seed 513727967 at `3ee4259`, at a load of 230 | Probably [slow reads held up a rejoin](bug-a-slow-read-held-up-a-rejoin.md). | Fixed. |
+| `TestAStoppedMountLeavesTheKernelNoAttributes`, once | [The fix that it tests was incomplete.](bug-a-forced-unmount-left-attributes-in-the-kernel.md) | Fixed. |
+| `TestVisitorsNeedNoLockOfTheRoot`, once | [A deadlock, once the kernel has shed its names.](bug-a-forgotten-name-deadlocked-futimens.md) | Fixed. |
 
 ## Changed
 
@@ -33,3 +37,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain` | It expected a sweep to free, before fsck, what the lost history wrote in a spare arena. It now requires that to be kept, and still that the disks empty in the end. |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
+| Every test that starts a cluster | The race detector is told to clear its own memory in place, and not to remap it. It finds the same, with a third of the system time. No limit, load or seed changes. |
