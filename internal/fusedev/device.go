@@ -39,6 +39,7 @@ const (
 	opOpenDir     = 27
 	opReadDir     = 28
 	opFsyncDir    = 30
+	opDestroy     = 38
 	opIoctl       = 39
 	opReadDirPlus = 44
 	opSyncFS      = 50
@@ -207,8 +208,11 @@ func (d *Device) answer(r request, reply []byte) {
 	if r.borrowed != nil {
 		defer d.larges.Put(r.borrowed)
 	}
-	if r.header().Opcode == opSyncFS {
-		r = asFsyncDir(r)
+	switch r.header().Opcode {
+	case opSyncFS:
+		r = asFsyncDir(r, WholeFilesystem)
+	case opDestroy:
+		r = asFsyncDir(r, Unmounting)
 	}
 	if isBulky(r.header().Opcode) {
 		borrowed := d.larges.Get().(*large)

@@ -3,6 +3,7 @@ package fusedev
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -17,8 +18,13 @@ import (
 // passes them on for type fuseblk, which is meant for local disks. So root mounts that type, on an empty loop
 // device that nothing reads and that goes away with the mount.
 
-// WholeFilesystem is the handle in an FsyncDir that stands for syncfs(2) or sync(2), which go-fuse has no method for.
-const WholeFilesystem = 0
+// These handles in an FsyncDir stand for requests that go-fuse has no method for.
+const (
+	// WholeFilesystem is syncfs(2) or sync(2).
+	WholeFilesystem = 0
+	// Unmounting is the end of a filesystem of type fuseblk. umount(2) waits for the answer.
+	Unmounting = math.MaxUint64
+)
 
 // maxLoopTries is large because all who start together are offered the same loop device, and only one gets it.
 const maxLoopTries = 1000
@@ -27,9 +33,9 @@ var mountAttributes = map[string]int{
 	"ro": unix.MOUNT_ATTR_RDONLY, "nosuid": unix.MOUNT_ATTR_NOSUID, "nodev": unix.MOUNT_ATTR_NODEV, "noexec": unix.MOUNT_ATTR_NOEXEC,
 }
 
-// asFsyncDir turns a SYNCFS request into the one that stands for it, which can be interrupted like any other.
-func asFsyncDir(syncfs request) request {
-	in := &fuse.FsyncIn{InHeader: *syncfs.header(), Fh: WholeFilesystem}
+// asFsyncDir turns a SYNCFS or DESTROY request into the one that stands for it, which can be interrupted like any other.
+func asFsyncDir(r request, handle uint64) request {
+	in := &fuse.FsyncIn{InHeader: *r.header(), Fh: handle}
 	in.Opcode, in.Length = opFsyncDir, uint32(unsafe.Sizeof(*in))
 	return request{frame: unsafe.Slice((*byte)(unsafe.Pointer(in)), in.Length)}
 }

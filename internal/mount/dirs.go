@@ -42,14 +42,14 @@ func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 
 // FsyncDir has nothing to do for a directory, as a change to one is durable when it returns.
 func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if in.Fh != fusedev.WholeFilesystem {
+	if in.Fh != fusedev.WholeFilesystem && in.Fh != fusedev.Unmounting {
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	if r.thread().MayBeIn(unix.SYS_SYNCFS) {
+	if in.Fh == fusedev.WholeFilesystem && r.thread().MayBeIn(unix.SYS_SYNCFS) {
 		return r.endChange(fs.client.Sync(r.ctx))
 	}
-	return r.endChange(fs.client.FlushAll(r.ctx)) // sync(2) returns no error, so it must not use up the report of a loss
+	return r.endChange(fs.client.FlushAll(r.ctx)) // sync(2) and umount(2) tell of no error, so they must not use up the report of a loss
 }
 
 func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) { fs.dirs.remove(in.Fh) }

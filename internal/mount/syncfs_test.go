@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -59,4 +61,35 @@ func TestAMountThatIsKilledAsTheLastProcessOfItsMountNamespaceExits(t *testing.T
 	var ended atomic.Bool
 	go func() { mount.Wait(); ended.Store(true) }()
 	clustertest.Eventually(t, "it has exited", ended.Load)
+}
+
+// The last reference is the map's, so no close waits for the stores.
+func TestUnmountingWaitsUntilMappedStoresArePublished(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	if childsFile() == "" { // or another test's mount namespace could get a copy of the mount, and keep it from ending
+		child := inChild(t, "none")
+		child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		return
+	}
+	c, place := smallCluster(t, "--mounts", "1"), t.TempDir()
+	needSyncs(t, c)
+	process := mountAt(t, c, place, "leaving")
+	put(t, place, "f", []byte("old"))
+	f := open(t, place, "f", os.O_RDWR)
+	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, errors.Join(err, f.Close()))
+	copy(mapped, "new")
+	c.Pause("block1")
+	block := c.Node("block1")
+	defer time.AfterFunc(2*time.Second, func() { block.Signal(syscall.SIGCONT) }).Reset(0)
+	must(t, unix.Munmap(mapped))
+	clustertest.Eventually(t, "nothing uses the mount", func() bool { return unix.Unmount(place, 0) == nil })
+	process.Signal(syscall.SIGKILL)
+	expectContent(t, c.Mount(1), "f", []byte("new"))
 }
