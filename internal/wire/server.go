@@ -33,6 +33,7 @@ type method struct {
 	Served
 	run      func(context.Context, []byte) (Message, error)
 	buffered bool // its request
+	bulky    bool // its reply is buffered
 }
 
 // A Server answers calls. Methods may be added while it runs; until then their callers are told ErrBusy.
@@ -134,12 +135,27 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 			}
 			s.spawn(serving, func() {
 				defer end()
-				message, err := s.run(ctx, peer, h.method, body)
-				queueReply(l, h, message, err)
+				s.answer(ctx, l, calls, h, body)
 				l.flushNow()
 			})
 		}
 	}
+}
+
+// answer runs a call, and queues its reply.
+func (s *Server) answer(ctx context.Context, l *link, calls *underWay, h header, body payload) {
+	if (*s.methods.Load())[h.method].bulky {
+		select {
+		case calls.bulkReplies <- struct{}{}:
+			defer func() { <-calls.bulkReplies }()
+		case <-ctx.Done():
+			body.buffer.Free()
+			queueReply(l, h, nil, paddock.ErrBusy)
+			return
+		}
+	}
+	message, err := s.run(ctx, PeerOf(ctx), h.method, body)
+	queueReply(l, h, message, err)
 }
 
 func (s *Server) allows(peer Peer, id uint16) bool {

@@ -15,6 +15,8 @@ const (
 	// If waiters could take all the room, two servers would refuse each other the calls that end the wait.
 	reservedCallsPerMethod = 128
 	reservedBytesPerMethod = 2 << 20
+	// A reply of file data takes up to 1 MiB, however short its request. Only this many are made or waiting to leave at once.
+	maxBulkRepliesPerConnection = maxBytesPerConnection >> 20
 	// A call that was given up has cancelGrace to finish. Cancelling is for calls that wait, and the rest are better left to end whole.
 	cancelGrace = time.Second
 )
@@ -30,10 +32,13 @@ type underWay struct {
 	total    load
 	byMethod map[uint16]load
 	cancels  map[uint32]context.CancelFunc // by call number
+	// bulkReplies holds a value for each call that may have a reply of file data in memory.
+	bulkReplies chan struct{}
 }
 
 func newUnderWay() *underWay {
-	return &underWay{byMethod: map[uint16]load{}, cancels: map[uint32]context.CancelFunc{}}
+	return &underWay{byMethod: map[uint16]load{}, cancels: map[uint32]context.CancelFunc{},
+		bulkReplies: make(chan struct{}, maxBulkRepliesPerConnection)}
 }
 
 // admit returns the context for a call's handler and a function that ends the call, or false if there is no room.

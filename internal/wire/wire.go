@@ -134,7 +134,7 @@ func (m Method[Request, Reply]) Notify(c *Client, request *Request) bool {
 // The handler owns the request, unless that embeds a Buffer.
 func (m Method[Request, Reply]) Handle(s *Server, handler func(context.Context, *Request) (*Reply, error)) {
 	s.register(m.ID, method{Served: Served{Method[Empty, Empty](m), reflect.TypeFor[Request](), reflect.TypeFor[Reply]()},
-		buffered: isBuffered[Request](),
+		buffered: isBuffered[Request](), bulky: isBuffered[Reply](),
 		run: func(ctx context.Context, body []byte) (Message, error) {
 			request, err := decode[Request](m.Name, body)
 			if err != nil {
