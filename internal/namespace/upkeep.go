@@ -30,8 +30,8 @@ func (n node) erase(tx store.Tx) {
 	if n.IsDir() {
 		tx.Delete(schema.ChangeTimeKey(n.id))
 	}
-	for _, xattr := range n.scanXattrs(tx) {
-		tx.Delete(xattr.Key)
+	for _, key := range n.xattrKeys(tx) {
+		tx.Delete(key)
 	}
 	if key := schema.LocksKey(n.id); tx.Get(key) != nil {
 		tx.Delete(key)

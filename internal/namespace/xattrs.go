@@ -38,8 +38,8 @@ func (c *Call) ListXattrs(r *api.XattrRequest) (*api.XattrNames, error) {
 		return nil, err
 	}
 	reply := &api.XattrNames{}
-	for _, xattr := range n.scanXattrs(c.Tx) {
-		if name := schema.Name(xattr.Key); access.ListsXattr(&c.Caller, name) {
+	for _, key := range n.xattrKeys(c.Tx) {
+		if name := schema.Name(key); access.ListsXattr(&c.Caller, name) {
 			reply.Names = append(reply.Names, name)
 		}
 	}
@@ -102,9 +102,9 @@ func (c *Call) findXattr(id paddock.Inode, name string, want uint32) (node, *sch
 	return n, schema.Get[schema.Xattr](c.Tx, schema.XattrKey(id, name)), nil
 }
 
-func (n node) scanXattrs(tx store.Tx) []store.Pair {
+func (n node) xattrKeys(tx store.Tx) []store.Key {
 	if n.Xattrs == 0 {
 		return nil
 	}
-	return tx.Scan(schema.Xattrs.Of(n.id), maxXattrs)
+	return store.ScanKeys(tx, schema.Xattrs.Of(n.id), maxXattrs)
 }

@@ -75,6 +75,8 @@ type readRequest struct {
 	From, To  Key
 	Limit     int
 	Ticket    ticket
+	// KeysOnly lets a scan leave out the values.
+	KeysOnly bool
 }
 
 type readReply struct {

@@ -1165,8 +1165,8 @@ func (z *readReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, uint16(z.Partition))
 	o = msgp.AppendString(o, string(z.From))
 	o = msgp.AppendString(o, string(z.To))
@@ -1175,6 +1175,7 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Ticket.Since)
 	o = msgp.AppendUint64(o, z.Ticket.Nonce)
+	o = msgp.AppendBool(o, z.KeysOnly)
 	return
 }
 
@@ -1265,6 +1266,14 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeysOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeysOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1279,7 +1288,7 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(string(z.From)) + msgp.StringPrefixSize + len(string(z.To)) + msgp.IntSize + 1 + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(string(z.From)) + msgp.StringPrefixSize + len(string(z.To)) + msgp.IntSize + 1 + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

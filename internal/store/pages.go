@@ -14,6 +14,26 @@ func ScanAll(tx Tx, r Range, visit func(Key, []byte)) {
 	}
 }
 
+// A KeyScanner is a Tx that can scan without copying the values.
+type KeyScanner interface {
+	ScanKeys(r Range, limit int) []Key
+}
+
+// ScanKeys is Scan for a caller that needs no values, which may be large.
+func ScanKeys(tx Tx, r Range, limit int) []Key {
+	if scanner, ok := tx.(KeyScanner); ok {
+		return scanner.ScanKeys(r, limit)
+	}
+	return keysIn(tx.Scan(r, limit))
+}
+
+func keysIn(rows []Pair) (keys []Key) {
+	for _, row := range rows {
+		keys = append(keys, row.Key)
+	}
+	return keys
+}
+
 // ViewAll visits every row of r, with a transaction for each page. So the rows are
 // not all from one moment, and a range that keeps changing is still read to its end.
 func ViewAll(ctx context.Context, db DB, r Range, visit func(Key, []byte)) error {

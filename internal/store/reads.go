@@ -132,6 +132,10 @@ func (l *leader) readFailure(err error) error {
 
 // loadRange returns the first pairs of r, and where it stopped.
 func (l *leader) loadRange(r Range, limit int) (pairs []pair, end Key, _ error) {
+	return l.loadRows(r, limit, false)
+}
+
+func (l *leader) loadRows(r Range, limit int, keysOnly bool) (pairs []pair, end Key, _ error) {
 	d := l.term.Disk
 	if err := d.Hold(); err != nil {
 		return nil, "", err
@@ -143,7 +147,10 @@ func (l *leader) loadRange(r Range, limit int) (pairs []pair, end Key, _ error) 
 	}
 	end = r.To
 	for size, more := 0, iter.First(); more; more = iter.Next() {
-		p := pair{Key(iter.Key()), bytes.Clone(iter.Value())}
+		p := pair{Key: Key(iter.Key())}
+		if !keysOnly {
+			p.Value = bytes.Clone(iter.Value())
+		}
 		// Stopping here, before the next step, spares a walk over whatever tombstones follow.
 		if pairs, size = append(pairs, p), size+len(p.Key)+len(p.Value); len(pairs) >= limit || size >= scanBytes {
 			end = p.Key + "\x00"
@@ -168,7 +175,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 	reply.Read.At = l.term.Committed()
 	unapplied := l.unapplied(reply.Read, reply.Read.At)
 	l.mu.Unlock()
-	reply.Pairs, reply.Read.To, err = l.loadRange(Range{request.From, request.To}, request.Limit)
+	reply.Pairs, reply.Read.To, err = l.loadRows(Range{request.From, request.To}, request.Limit, request.KeysOnly)
 	reply.Pairs = overlay(reply.Pairs, unapplied, Range{request.From, reply.Read.To})
 	return reply, err
 }

@@ -154,13 +154,17 @@ func (t *tx) record(p *part, term uint64, r read, err error) {
 	p.Term, p.Reads = term, append(p.Reads, r)
 }
 
-func (t *tx) Scan(r Range, limit int) (pairs []Pair) {
+func (t *tx) Scan(r Range, limit int) []Pair { return t.scan(r, limit, false) }
+
+func (t *tx) ScanKeys(r Range, limit int) []Key { return keysIn(t.scan(r, limit, true)) }
+
+func (t *tx) scan(r Range, limit int, keysOnly bool) (pairs []Pair) {
 	if r.From >= r.To {
 		return nil
 	}
 	p := t.partOf(r.From)
 	for p != nil && len(pairs) < limit && r.From < r.To {
-		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: limit - len(pairs)})
+		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: limit - len(pairs), KeysOnly: keysOnly})
 		if reply == nil {
 			return nil
 		}
