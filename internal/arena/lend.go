@@ -19,6 +19,8 @@ import (
 const (
 	// maxOrders share one transaction.
 	maxOrders = 256
+	// maxTenures bounds the work of one epoch's fence. A writer has a few, or hundreds while its writes keep failing.
+	maxTenures = 2048
 	// openTimeout is short, because Open does not touch the disk and a writer is waiting.
 	openTimeout = 500 * time.Millisecond
 )
@@ -46,7 +48,7 @@ type order struct {
 //
 // A tenure whose Open fails, or whose reply is lost, ends with the epoch's next seal.
 func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.TakeArenaReply, error) {
-	if err := t.Holders.Check(ctx, request.Epoch); err != nil {
+	if err := t.mayBorrow(ctx, request.Epoch); err != nil {
 		return nil, err
 	}
 	site, err := t.findSite(request.Avoid, block.MayUseReserve(wire.PeerOf(ctx)))
@@ -72,6 +74,28 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 		reply.Addrs = append(reply.Addrs, m.record.Addr)
 	}
 	return reply, nil
+}
+
+// mayBorrow has an epoch with too many tenures wait until it has sealed some.
+func (t *term) mayBorrow(ctx context.Context, e paddock.Epoch) error {
+	if err := t.Holders.Check(ctx, e); err != nil {
+		return err
+	}
+	if wire.PeerOf(ctx).ReadOnly {
+		return syscall.EROFS
+	}
+	var tenures []store.Pair
+	err := t.view(ctx, func(tx store.Tx) error {
+		tenures = tx.Scan(schema.TenuresOf(e), maxTenures)
+		return nil
+	})
+	if err != nil || len(tenures) < maxTenures {
+		return err
+	}
+	if t.AskToSeal != nil { // its writer knows nothing of those whose Open failed
+		t.AskToSeal(e, schema.Number[paddock.Token](tenures[maxTenures-1].Key, 1))
+	}
+	return fmt.Errorf("epoch %d has too many arenas: %w", e, paddock.ErrBusy)
 }
 
 // open marks a server that fails, so that the caller's next try goes elsewhere.
