@@ -25,7 +25,7 @@ var (
 	Leave = wire.Method[LeaveRequest, wire.Empty]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
 	// Fence ends a mount's epoch, and returns once the fence is recorded.
 	Fence = wire.Method[FenceRequest, FenceReply]{ID: 303, Name: "Fence", Roles: paddock.RoleAdmin}
-	// Epochs lists every live or fencing epoch, and those that were fenced lately.
+	// Epochs lists every live or fencing epoch, and as many as fit of those that were fenced lately.
 	Epochs = wire.Method[wire.Empty, EpochsReply]{ID: 304, Name: "Epochs", Roles: paddock.RoleAdmin | paddock.RoleServer}
 	// Census says which inodes are open anywhere. It returns once every epoch has
 	// either reported what it holds, later than this call began, or been fenced.

@@ -160,11 +160,12 @@ func (t *term) record(e paddock.Epoch) error {
 
 // forgetOldEpochs drops the records of epochs that are long fenced and hold no
 // arena. Their Standings stay for good. A failure only leaves them for next time.
-func (t *term) forgetOldEpochs() {
+// It reports whether there may be more.
+func (t *term) forgetOldEpochs() (more bool) {
 	const atMost = 1000
-	cutoff := time.Now().Add(-rememberFor).UnixNano()
+	cutoff, forgotten := time.Now().Add(-rememberFor).UnixNano(), 0
 	err := t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
-		forgotten := 0
+		forgotten = 0
 		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
 			if forgotten == atMost || record.State != schema.Fenced || record.Ended > cutoff || len(tx.Scan(schema.TenuresOf(e), 1)) > 0 {
 				return
@@ -180,4 +181,5 @@ func (t *term) forgetOldEpochs() {
 	if err != nil {
 		t.Log.Debug("old epochs kept", "error", err)
 	}
+	return err == nil && forgotten == atMost
 }

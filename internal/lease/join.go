@@ -22,6 +22,8 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 		return nil, fmt.Errorf("malformed request to join: %w", syscall.EINVAL)
 	case request.Purpose != schema.ForMount && peer.Role == paddock.RoleMount:
 		return nil, fmt.Errorf("%s may only join as a mount: %w", peer.Name, paddock.ErrDenied)
+	case t.crowdsList(peer.Name, request.Name):
+		return nil, fmt.Errorf("%s has too many mounts: %w", peer.Name, syscall.EUSERS)
 	}
 	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce}
 	epoch, displaced, err := t.admitInTurn(ctx, record, request.Follows)
@@ -49,6 +51,19 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	}
 	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot,
 		Time: time.Now().UnixNano()}, nil
+}
+
+// crowdsList reports whether the credential's epochs of other names have used up its share of the list.
+func (t *term) crowdsList(holder, name string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	bytes := 0
+	for _, tenant := range t.tenants {
+		if tenant.holder == holder && tenant.name != name {
+			bytes += listedBytes(tenant.name)
+		}
+	}
+	return bytes >= maxListBytesPerHolder
 }
 
 func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows paddock.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {

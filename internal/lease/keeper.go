@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,6 +115,17 @@ func eachEpoch(tx store.Tx, from paddock.Epoch, visit func(paddock.Epoch, *schem
 	store.ScanAll(tx, epochs, func(k store.Key, value []byte) { visit(schema.Number[paddock.Epoch](k, 0), schema.EpochIn(value)) })
 }
 
+// The list of epochs must fit in one message, since "paddock fence" needs it.
+const (
+	// maxListBytes leaves room for the held mounts.
+	maxListBytes = wire.MaxMessageBytes / 2
+	// maxListBytesPerHolder is for the unfenced epochs of one credential: some 20,000 with usual names.
+	maxListBytesPerHolder = wire.MaxMessageBytes / 8
+)
+
+// listedBytes returns the most that an epoch takes in the list.
+func listedBytes(name string) int { return len(name) + 64 }
+
 func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error) {
 	var reply api.EpochsReply
 	return &reply, t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
@@ -123,8 +135,23 @@ func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error
 				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
 			})
 		})
-		reply.Epochs = t.withHeld(tx, reply.Epochs)
+		reply.Epochs = t.withHeld(tx, withoutOldest(reply.Epochs))
 		return nil
+	})
+}
+
+// withoutOldest leaves out fenced epochs, the oldest first, while the list is too long.
+func withoutOldest(epochs []api.EpochStatus) []api.EpochStatus {
+	excess := -maxListBytes
+	for _, e := range epochs {
+		excess += listedBytes(e.Name)
+	}
+	return slices.DeleteFunc(epochs, func(e api.EpochStatus) bool {
+		if excess <= 0 || e.State != schema.Fenced.String() {
+			return false
+		}
+		excess -= listedBytes(e.Name)
+		return true
 	})
 }
 

@@ -119,7 +119,11 @@ func (t *term) run() {
 				t.tick()
 			}
 		case <-forgetting.C:
-			t.forgetOldEpochs()
+			if t.forgetOldEpochs() {
+				forgetting.Reset(t.Length)
+			} else {
+				forgetting.Reset(rememberFor / 4)
+			}
 		case <-t.ctx.Done():
 			return
 		}
