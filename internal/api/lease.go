@@ -72,6 +72,9 @@ type RenewRequest struct {
 	Open []paddock.Inode
 	// Nonce is that of the join, or zero from an older release.
 	Nonce uint64
+	// PartRoll stands in for Roll if Open may lack files that are being made. It then holds for all partitions but the Unsure.
+	PartRoll uint64
+	Unsure   []paddock.Partition
 }
 
 // A RenewReply carries a number that dates the next report.

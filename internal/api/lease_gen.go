@@ -932,8 +932,8 @@ func (z *RenewReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -949,6 +949,15 @@ func (z *RenewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendUint64(o, z.PartRoll)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsure)))
+	for za0002 := range z.Unsure {
+		o, err = z.Unsure[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsure", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1010,6 +1019,39 @@ func (z *RenewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PartRoll, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartRoll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsure")
+			return
+		}
+		if zb0003 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unsure) >= int(zb0003) {
+			z.Unsure = (z.Unsure)[:zb0003]
+		} else {
+			z.Unsure = make([]paddock.Partition, zb0003)
+		}
+		for za0002 := range z.Unsure {
+			bts, err = z.Unsure[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsure", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1028,6 +1070,9 @@ func (z *RenewRequest) Msgsize() (s int) {
 	for za0001 := range z.Open {
 		s += z.Open[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Unsure {
+		s += z.Unsure[za0002].Msgsize()
+	}
 	return
 }

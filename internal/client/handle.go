@@ -108,7 +108,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 		return nil, 0, err
 	}
 	c.habits.wrote(dir)
-	defer c.files.creating()()
+	defer c.files.creating(dir.Partition())()
 	reply, err := changeUnder(ctx, c, under, who, dir.Partition(), api.Make, &api.MakeRequest{
 		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0})
 	if err != nil {

@@ -48,7 +48,7 @@ func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 // join takes an epoch. Follows is nil the first time.
 func (c *Client) join(ctx context.Context, follows *lease.Lease) (*life, error) {
 	l, err := lease.Take(ctx, c.router, lease.Request{
-		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Log: c.config.Log, Follows: follows})
+		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Unsure: c.files.unsure, Log: c.config.Log, Follows: follows})
 	if err != nil {
 		return nil, err
 	}

@@ -17,11 +17,11 @@ import (
 type openFiles struct {
 	mu        sync.Mutex
 	byInode   map[paddock.Inode]*file
-	creations map[*time.Time]struct{} // when each create that is under way began
+	creations map[*time.Time]paddock.Partition // when each create that is under way began, and where
 }
 
 func newOpenFiles() *openFiles {
-	return &openFiles{byInode: map[paddock.Inode]*file{}, creations: map[*time.Time]struct{}{}}
+	return &openFiles{byInode: map[paddock.Inode]*file{}, creations: map[*time.Time]paddock.Partition{}}
 }
 
 // hold counts one more use of the inode.
@@ -53,12 +53,12 @@ func (o *openFiles) isShared(f *file) bool {
 	return f.uses > 1
 }
 
-// creating notes that a create has begun. Call held once its file is counted, or it has failed.
-func (o *openFiles) creating() (held func()) {
+// creating notes that a create has begun in p. Call held once its file is counted, or it has failed.
+func (o *openFiles) creating(p paddock.Partition) (held func()) {
 	began := new(time.Now())
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.creations[began] = struct{}{}
+	o.creations[began] = p
 	return func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
@@ -88,4 +88,16 @@ func (o *openFiles) report(asOf time.Time) (open []paddock.Inode, complete bool)
 		complete = complete && began.After(asOf)
 	}
 	return slices.Collect(maps.Keys(o.byInode)), complete
+}
+
+// unsure implements lease.Request.Unsure.
+func (o *openFiles) unsure(asOf time.Time) (partitions []paddock.Partition) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for began, p := range o.creations {
+		if !began.After(asOf) && !slices.Contains(partitions, p) {
+			partitions = append(partitions, p)
+		}
+	}
+	return partitions
 }

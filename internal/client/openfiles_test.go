@@ -11,7 +11,7 @@ import (
 func TestAReportIsIncompleteWhileAnEarlierCreateHasNoNumber(t *testing.T) {
 	files := newOpenFiles()
 	before := time.Now().Add(-time.Second)
-	held := files.creating()
+	held := files.creating(0)
 	after := time.Now()
 	if _, complete := files.report(before); !complete {
 		t.Error("a later create held up the report")

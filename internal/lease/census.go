@@ -41,7 +41,7 @@ func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, awa
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, tenant := range t.tenants {
-		if e <= newest && tenant.roll < roll {
+		if e <= newest && tenant.roll < roll && !tenant.partial.answers(roll, p) {
 			return nil, t.ticked
 		}
 	}
@@ -54,9 +54,23 @@ func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, awa
 	}
 	for _, tenant := range t.tenants {
 		open = appendThoseIn(p, open, tenant.open)
+		if tenant.roll < roll {
+			open = appendThoseIn(p, open, tenant.partial.open)
+		}
 	}
 	slices.Sort(open)
 	return slices.Compact(open), nil
+}
+
+// A partialReport is from a mount whose creates wait for some partitions. A new file lies in its directory's, so it is whole for the rest.
+type partialReport struct {
+	roll   uint64
+	open   []paddock.Inode
+	unsure []paddock.Partition
+}
+
+func (r partialReport) answers(roll uint64, p paddock.Partition) bool {
+	return r.roll >= roll && !slices.Contains(r.unsure, p)
 }
 
 func appendThoseIn(p paddock.Partition, list, inodes []paddock.Inode) []paddock.Inode {

@@ -34,7 +34,9 @@ type Request struct {
 	// Open lists the inodes that must not be freed. It may be nil. The list is
 	// complete if it lacks no file whose opening had begun by the time asOf.
 	Open func(asOf time.Time) (open []paddock.Inode, complete bool)
-	Log  *slog.Logger
+	// Unsure, if not nil, names the only partitions in which a later list may be incomplete as of that time.
+	Unsure func(asOf time.Time) []paddock.Partition
+	Log    *slog.Logger
 	// Follows is the last lease of a mount that is rejoining, or nil.
 	Follows *Lease
 }
@@ -178,13 +180,7 @@ func (l *Lease) keepAlive() {
 		case <-l.ctx.Done():
 			return
 		}
-		complete := true
-		if l.request.Open != nil {
-			request.Open, complete = l.request.Open(rolledAt)
-		}
-		if complete {
-			request.Roll = roll
-		}
+		l.report(request, roll, rolledAt)
 		reply, err := route.Call(l.ctx, l.router, paddock.Control, api.Renew, request)
 		if l.Notice(err) != nil {
 			continue
@@ -221,4 +217,22 @@ func (l *Lease) Leave(ctx context.Context) error {
 	l.Abandon()
 	_, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
 	return err
+}
+
+// report puts the open files in a renewal, as the answer to a roll that was heard at rolledAt.
+func (l *Lease) report(request *api.RenewRequest, roll uint64, rolledAt time.Time) {
+	var unsure []paddock.Partition
+	if l.request.Unsure != nil {
+		unsure = l.request.Unsure(rolledAt) // first, so that a file whose create ends in between is in one list or the other
+	}
+	complete := true
+	if l.request.Open != nil {
+		request.Open, complete = l.request.Open(rolledAt)
+	}
+	request.PartRoll, request.Unsure = 0, nil
+	if complete {
+		request.Roll = roll
+	} else if len(unsure) > 0 {
+		request.PartRoll, request.Unsure = roll, unsure
+	}
 }

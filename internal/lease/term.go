@@ -44,6 +44,7 @@ type tenant struct {
 	noted        uint8  // the SilentQuarters that are in its record, or on their way there
 	roll         uint64 // of the report that listed open
 	open         []paddock.Inode
+	partial      partialReport
 	sealThrough  paddock.Token
 	ending       bool
 	fenced       chan struct{} // closed once the fence is recorded
@@ -179,6 +180,12 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	tenant.silentTicks = 0
 	if tenant.roll <= request.Roll && request.Roll <= t.roll {
 		tenant.roll, tenant.open = request.Roll, request.Open
+	}
+	if tenant.partial.roll <= tenant.roll {
+		tenant.partial = partialReport{}
+	}
+	if max(tenant.partial.roll, 1) <= request.PartRoll && request.PartRoll <= t.roll {
+		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
 	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending}
 	tenant.sealThrough = 0
