@@ -87,6 +87,9 @@ type Client struct {
 	losses     losses
 	heard      uint64 // of losses, by Sync
 
+	// listedEntries is how many the open directories keep.
+	listedEntries atomic.Int64
+
 	writeBuffers *buffers
 	squashRoot   atomic.Bool
 	drain        atomic.Pointer[func(context.Context) error] // see OnRejoin

@@ -17,7 +17,12 @@ const (
 	keptEntries = 4096
 	// maxBookmarks bounds what it remembers beyond that.
 	maxBookmarks = 1024
+	// A listing of fewEntries is kept whatever the others have taken.
+	fewEntries = 64
 )
+
+// maxListedEntries is for all of a mount's open directories together, and takes 40 MB at most. Tests lower it.
+var maxListedEntries int64 = 1 << 17
 
 // A Dir is an open directory. It is not safe for concurrent use.
 //
@@ -34,6 +39,7 @@ type Dir struct {
 	after     string // the last name that was fetched
 	finished  bool
 	bookmarks []bookmark
+	counted   int // in the client's listedEntries
 }
 
 // A bookmark says which name came before the entry with that number.
@@ -69,6 +75,39 @@ func (d *Dir) Read(ctx context.Context, number uint64) ([]api.Listed, error) {
 		}
 	}
 	return d.entries[number-d.first:], nil
+}
+
+// Gave says how many entries of the last Read, which was for number, were passed on. If the
+// mount's listings keep too much, this one keeps only those, among which its reader will go on.
+func (d *Dir) Gave(number uint64, count int) {
+	if d.recount() > maxListedEntries && len(d.entries) > fewEntries && number >= d.first {
+		d.keepOnly(number, number+uint64(count))
+		d.recount()
+	}
+}
+
+// Close may be left out by a caller that has never called Gave.
+func (d *Dir) Close() {
+	d.entries = nil
+	d.recount()
+}
+
+func (d *Dir) recount() (total int64) {
+	more := len(d.entries) - d.counted
+	d.counted += more
+	return d.client.listedEntries.Add(int64(more))
+}
+
+// keepOnly forgets the entries outside a stretch. What follows is fetched again by name, so none is skipped or repeated.
+func (d *Dir) keepOnly(from, to uint64) {
+	end := d.first + uint64(len(d.entries))
+	// It keeps a real name at least, since "." and ".." are no place to go on from.
+	if to = min(max(to, from+1, 3), end); to < end {
+		d.after, d.finished = d.entries[to-1-d.first].Name, false
+		d.bookmarks = slices.DeleteFunc(d.bookmarks, func(b bookmark) bool { return b.number >= to })
+	}
+	from = min(from, to)
+	d.first, d.entries = from, slices.Clone(d.entries[from-d.first:to-d.first])
 }
 
 func (d *Dir) goBack(number uint64) {

@@ -32,11 +32,14 @@ func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
 	entries, err := dir.Read(r.ctx, in.Offset)
+	given := 0
 	for _, entry := range entries {
 		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type}) {
 			break
 		}
+		given++
 	}
+	dir.Gave(in.Offset, given)
 	return r.end(err)
 }
 
@@ -52,4 +55,10 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 	return r.endChange(fs.client.FlushAll(r.ctx)) // sync(2) and umount(2) tell of no error, so they must not use up the report of a loss
 }
 
-func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) { fs.dirs.remove(in.Fh) }
+func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) {
+	if dir := fs.dirs.remove(in.Fh); dir != nil {
+		dir.mu.Lock()
+		defer dir.mu.Unlock()
+		dir.Close()
+	}
+}
