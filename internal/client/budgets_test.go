@@ -16,3 +16,9 @@ func KeptEntries(dirs []*Dir) (count int) {
 }
 
 func (c *Client) ListedEntries() int64 { return c.listedEntries.Load() }
+
+func SetMaxOpenFiles(users, root int) (restore func()) {
+	usualUsers, usualRoot := maxOpenFiles, maxOpenFilesForRoot
+	maxOpenFiles, maxOpenFilesForRoot = users, root
+	return func() { maxOpenFiles, maxOpenFilesForRoot = usualUsers, usualRoot }
+}

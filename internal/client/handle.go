@@ -46,6 +46,9 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 			return nil, err
 		}
 	}
+	if err := c.files.admit(who, inode); err != nil {
+		return nil, err
+	}
 	f, asked := c.files.hold(c, inode), time.Now()
 	if err := f.open(ctx, under, who, Wants(flags)); err != nil {
 		c.files.release(f)
@@ -104,7 +107,7 @@ func (c *Client) Create(ctx context.Context, who Caller, dir paddock.Inode, name
 // makeOrFind returns a handle on a new file, or else the file that has the name.
 func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, name string, permissions uint32, flags int) (made *Handle, found paddock.Inode, err error) {
 	under, err := c.live(ctx)
-	if err = cmp.Or(err, c.mayChange(who)); err != nil {
+	if err = cmp.Or(err, c.mayChange(who), c.files.admit(who, 0)); err != nil {
 		return nil, 0, err
 	}
 	c.habits.wrote(dir)

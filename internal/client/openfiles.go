@@ -4,10 +4,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
 )
+
+// A report of over 1<<20 files is refused, and its lease is not renewed. The rest is for the opens that are under way. Tests lower these.
+var maxOpenFiles, maxOpenFilesForRoot = 1_000_000, 1_016_000
 
 // openFiles counts the uses of each file on this mount, and reports them so that none is freed.
 //
@@ -22,6 +26,20 @@ type openFiles struct {
 
 func newOpenFiles() *openFiles {
 	return &openFiles{byInode: map[paddock.Inode]*file{}, creations: map[*time.Time]paddock.Partition{}}
+}
+
+// admit fails with ENFILE if there are too many to hold the inode as well, or a new one if that is 0.
+func (o *openFiles) admit(who Caller, inode paddock.Inode) error {
+	most := maxOpenFiles
+	if who.UID == 0 {
+		most = maxOpenFilesForRoot
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.byInode)+len(o.creations) >= most && o.byInode[inode] == nil {
+		return syscall.ENFILE
+	}
+	return nil
 }
 
 // hold counts one more use of the inode.
