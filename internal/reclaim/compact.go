@@ -270,37 +270,65 @@ func (c *compactor) moveFromAnyCopy(ctx context.Context, l arena.Layout, p paddo
 // move writes the fetched bytes end to end, and repoints each piece that is wholly among them.
 // Relocate compares their checksums with the first writer's, and gives EINVAL if they differ.
 func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.ArenaRanges, fetched *block.FetchReply) error {
-	written, err := c.writer.Store(ctx, fetched.Data)
-	for errors.Is(err, syscall.ENOSPC) && wait.For(ctx, time.Second) { // the room of what has just moved is on its way back
-		written, err = c.writer.Store(ctx, fetched.Data)
-	}
+	written, err := c.write(ctx, fetched.Data)
 	if err != nil {
 		return err
 	}
 	defer c.writer.Settle(written)
-	request := &relocateRequest{Partition: p, Epoch: c.epoch, Arena: load.Arena}
+	var moves []move
 	for _, piece := range load.Ranges {
 		if at, ok := positionIn(fetched, piece); ok {
 			bytes := fetched.Data[at : at+piece.To-piece.From]
-			request.Moves = append(request.Moves, move{From: piece.From, To: api.Write{Token: written.Token, Piece: schema.Piece{
+			moves = append(moves, move{From: piece.From, To: api.Write{Token: written.Token, Piece: schema.Piece{
 				Arena: written.Piece.Arena, Offset: written.Piece.Offset + at, Length: uint32(len(bytes)), Sums: schema.Sums(bytes),
 			}}})
 		}
 	}
-	if len(request.Moves) > 0 && !c.store.IsWhole(ctx) {
-		notes, err := c.writer.Store(ctx, forwardingNotes(load.Arena, request.Moves))
+	if err := inHalves(moves, func(some []move) error { return c.repoint(ctx, p, load.Arena, some) }); err != nil {
+		return err
+	}
+	c.movedBytes += uint64(len(fetched.Data))
+	c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
+	return nil
+}
+
+// write waits for room, since that of what has just moved is on its way back.
+func (c *compactor) write(ctx context.Context, bytes []byte) (api.Write, error) {
+	for {
+		written, err := c.writer.Store(ctx, bytes)
+		if !errors.Is(err, syscall.ENOSPC) || !wait.For(ctx, time.Second) {
+			return written, err
+		}
+	}
+}
+
+// repoint commits the moves in one transaction, with their notes if a replica is down.
+func (c *compactor) repoint(ctx context.Context, p paddock.Partition, from paddock.ArenaID, moves []move) error {
+	request := &relocateRequest{Partition: p, Epoch: c.epoch, Arena: from, Moves: moves}
+	if len(moves) > 0 && !c.store.IsWhole(ctx) {
+		notes, err := c.write(ctx, forwardingNotes(from, moves))
 		if err != nil {
 			return err
 		}
 		defer c.writer.Settle(notes)
 		request.Notes = notes
 	}
-	if _, err := route.Call(ctx, c.store.Router(), p, relocate, request); err != nil {
+	_, err := route.Call(ctx, c.store.Router(), p, relocate, request)
+	return err
+}
+
+// inHalves splits moves that are too much for one transaction. A piece that is in too many extents even by itself stays where it is.
+func inHalves(moves []move, commit func([]move) error) error {
+	switch err := commit(moves); {
+	case !errors.Is(err, syscall.E2BIG):
+		return err
+	case len(moves) < 2:
+		return nil
+	}
+	if err := inHalves(moves[:len(moves)/2], commit); err != nil {
 		return err
 	}
-	c.movedBytes += uint64(len(fetched.Data))
-	c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
-	return nil
+	return inHalves(moves[len(moves)/2:], commit)
 }
 
 // relocate skips the pieces that have died or moved since they were listed, and so is safe to repeat.
