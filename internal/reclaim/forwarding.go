@@ -97,7 +97,7 @@ func (f Forwarding) Search(ctx context.Context, router *route.Router, partitions
 }
 
 func (f Forwarding) searchArena(ctx context.Context, pool *wire.Pool, addr string, id paddock.ArenaID, owned []block.Range) error {
-	survey, err := callPatiently(ctx, pool, addr, block.Survey, &block.SurveyRequest{Arena: id})
+	survey, err := callPatiently(ctx, pool, addr, block.FullSurvey, &block.SurveyRequest{Arena: id})
 	if err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (f Forwarding) searchArena(ctx context.Context, pool *wire.Pool, addr strin
 	return nil
 }
 
-func callPatiently[Request, Reply any](ctx context.Context, pool *wire.Pool, addr string, method wire.Method[Request, Reply], request *Request) (*Reply, error) {
+func callPatiently[Request, Reply any](ctx context.Context, pool *wire.Pool, addr string, method wire.Caller[Request, Reply], request *Request) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
 	defer cancel()
 	return method.Call(ctx, pool.To(addr), request)
