@@ -1,6 +1,7 @@
 # Finding the end of a `write`
 
 **Choice:** read the kernel's count of the calling thread's finished writes, `syscw` in `/proc/TID/io`, while a part is in hand.
+Where that does not count the call, [take the inode's lock](bug-the-end-of-a-call-was-guessed.md).
 
 ## The problem
 
@@ -30,12 +31,12 @@ lock too, and so come between calls. A thread that sends any other request is no
 | Read `syscw` from `/proc/TID/io` | exact | exact | one `pread` of a file that is kept open |
 | Take the inode's lock from the mount itself | exact | exact | a mount that is killed while it waits for itself never exits |
 
-We built the second and the fourth, and ruled out the others on paper.
+We built the second and the fourth, and later the fifth, on a thread that has no share in the FUSE device and so cannot keep the mount from exiting.
 
 The kernel raises `syscw` as a call returns. So parts that saw the same count are of one call, and whoever wants to publish reads it
 again: if it has moved, or the thread is gone, the call is over. Most files never need the second reading, because the thread that wrote is the one that closes.
 
-The odd `max_write` stays, for callers whose count cannot be read, and for io_uring, `io_submit` and `splice`, which are not counted.
+The odd `max_write` stays, as the last resort of a mount that cannot reach its own files.
 It costs a 1 MiB write one more request, of 4,095 bytes.
 
 A `pwritev2` with `RWF_DSYNC` must be published before the count moves, so for that call alone the mount adds up the caller's buffers, from `/proc/TID/mem`.

@@ -13,8 +13,8 @@ import (
 //
 // A publication takes the pieces before a cut (publish.go), and a cut is made only between
 // calls. That is what makes each write(2) wholly visible or absent. The end of a
-// call shows in one of three ways (write.go): its last part says so, a part of another call
-// arrives, or whoever wants a cut asks Call.Returned.
+// call shows in one of four ways (write.go): its last part says so, a part of another call
+// arrives, the mount says Between, or whoever wants a cut asks Call.Returned.
 //
 // A draft that fails stays failed, and so do the handles that share it. Opening
 // the file again starts a new one.

@@ -44,7 +44,7 @@ type Call struct {
 	// Parts that differ in Thread or Serial are of different calls.
 	Thread uint32
 	Serial uint64
-	// Returned reports whether the call is known to be over. It may be slow.
+	// Returned reports whether the call is known to be over. It may be slow, or leave it to a later Between to tell.
 	// awaited says that a read of the file's pages is waiting for the call, which may in turn be waiting for the read.
 	Returned func(awaited bool) bool
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
@@ -90,7 +90,12 @@ func (d *draft) endCallBefore(part *Part) (crowded bool) {
 		}
 		d.call = nil
 	}
-	crowded = d.call == nil && (len(d.pieces) >= crowdedPieces || d.overwritesMuch()) || len(d.pieces) >= overfullPieces
+	long := len(d.pieces) >= crowdedPieces || d.overwritesMuch()
+	if long && d.call != nil && !d.cutWanted {
+		d.cutWanted = true
+		d.publishLate() // this may be a run of calls that look alike, whose ends show only to one who asks
+	}
+	crowded = long && d.call == nil || len(d.pieces) >= overfullPieces
 	if crowded || d.call == nil && d.cutWanted {
 		d.send(d.cut())
 	}

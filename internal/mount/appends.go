@@ -4,6 +4,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // The kernel sends an append with the end of the file as it knows that, which other nodes may have moved.
@@ -14,10 +16,9 @@ const rwfNoAppend = 0x20
 
 // appends reports whether a write belongs at the end of the file. A request has only its descriptor's
 // flags, and pwritev2(2) can overrule them either way. If the call cannot be seen, they are all that there is to go by.
-func (fs *filesystem) appends(r *request, descriptorFlags uint32) (bool, error) {
-	call, err := fs.callIn(r)
+func appends(call proc.Call, descriptorFlags uint32) bool {
 	callFlags := call.WriteFlags()
-	return callFlags&unix.RWF_APPEND != 0 || descriptorFlags&syscall.O_APPEND != 0 && callFlags&rwfNoAppend == 0, err
+	return callFlags&unix.RWF_APPEND != 0 || descriptorFlags&syscall.O_APPEND != 0 && callFlags&rwfNoAppend == 0
 }
 
 // syncsThroughPages reports whether a file that is being opened must be written through the kernel's pages.

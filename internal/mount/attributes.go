@@ -135,6 +135,10 @@ func (fs *filesystem) readySize(ctx context.Context, attr api.Attr) error {
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if fs.visitors.of(&in.InHeader) != nil {
+		fs.client.Between(fs.nodes.inode(in.NodeId), 0)
+		return fuse.Status(errLockTaken)
+	}
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,56 +22,92 @@ const (
 )
 
 const (
-	// When nothing shows whether a call is over, it is taken to be after this long with no part.
-	countedSilence   = 30 * time.Second
-	uncountedSilence = 2 * time.Second
+	// Where the end of a call has to be guessed, it is taken to be this long after a full part.
+	fullPartSilence = 2 * time.Second
+	// And this long after a shorter one, if a read waits for it.
+	shortPartSilence = 50 * time.Millisecond
+	// maxProbes bounds the threads that wait for files' locks.
+	maxProbes = 1024
 )
 
 // callOf returns the call that a part of the given length belongs to, or nil if the part must be its last.
-// No FUSE request says where a write(2) ends, and one through the page cache may be cut anywhere.
+// No FUSE request says where a write(2) ends. A vectored one may be cut at any length, as may one through the page cache.
 //
-// The kernel counts each thread's finished write calls in /proc. The count is read
-// while a part is in hand. Parts with one count are of one call, and that call
-// has returned once the count has moved. This is exact for write, pwrite, writev,
-// pwritev, sendfile and copy_file_range. Where there is no count to read, a part
-// that is not full ends its call, which is exact for write and pwrite.
-func (fs *filesystem) callOf(writer proc.Thread, length int, direct bool) *client.Call {
-	if direct && length < maxPartPages {
+// The kernel counts each thread's finished write calls in /proc. The count is read while a part is in hand.
+// Parts with one count are of one call, and that call has returned once the count has moved.
+// But io_uring, aio and splice are not counted, and /proc does not show every caller. Those take a probe.
+func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, length int) *client.Call {
+	if f.direct && length < maxPartPages {
 		return nil
 	}
-	short, began := direct && length < maxPartBytes, time.Now()
+	short := f.direct && length < maxPartBytes
 	count, err := fs.threads.WritesBefore(writer)
-	switch {
-	case err == nil:
-		return &client.Call{Thread: uint32(writer), Serial: count, Returned: func(awaited bool) bool {
-			silence := time.Since(began)
-			return fs.returned(writer, count, short, silence) || awaited && heldUpByRead(writer, short, silence)
-		}}
-	case short:
-		return nil
-	}
-	return &client.Call{Thread: uint32(writer), Returned: func(bool) bool { return time.Since(began) > uncountedSilence }}
+	return &client.Call{Thread: uint32(writer), Serial: count, Returned: func(awaited bool) bool {
+		switch {
+		case err == nil && fs.countHasMoved(writer, count), awaited && heldUpByRead(writer, short, f.parts.silence()):
+			return true
+		case err == nil && in.IsCounted():
+			now, _, blocked := writer.BlockedIn()
+			return blocked && now.Number != in.Number // another thread has its number
+		}
+		return !fs.probe(f) && (short || f.parts.silence() > fullPartSilence)
+	}}
 }
 
-// returned reports whether the call that the writer made after count others is over.
-func (fs *filesystem) returned(writer proc.Thread, count uint64, short bool, silence time.Duration) bool {
+func (fs *filesystem) countHasMoved(writer proc.Thread, count uint64) bool {
 	now, err := fs.threads.Writes(writer)
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && now != count {
-		return true
-	}
-	// The call may be of a kind that is never counted: io_uring, aio or splice.
-	call, _, blocked := writer.BlockedIn()
-	if blocked && call.IsWrite() {
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && now != count
+}
+
+// probe has a visitor take the kernel's lock of the file, which a write holds from its first part to its last.
+// The visitor asks for a change of nothing, and that request ends the call (see SetAttr).
+//
+// It does not wait, since the lock's holder may be waiting for us. It reports false
+// if the last visitor could not get to the file, as when the mount point is covered.
+func (fs *filesystem) probe(f *openFile) (works bool) {
+	if fs.device.Severed() {
 		return false
 	}
-	return blocked && short || silence > countedSilence
+	if !f.probing.Swap(true) {
+		go func() {
+			defer f.probing.Store(false)
+			fs.probes <- struct{}{}
+			defer func() { <-fs.probes }()
+			f.unreachable.Store(fs.takeLock(f.Handle) != nil)
+		}()
+	}
+	return !f.unreachable.Load()
 }
 
 // heldUpByRead reports whether the writer has sent its last part, and cannot return.
 // A direct write ends by dropping the cached pages that it covers, and for that it
 // sleeps until no READ has one locked. With a signal pending, waiting for us is as deep a sleep.
 func heldUpByRead(writer proc.Thread, short bool, silence time.Duration) bool {
-	return (short || silence > uncountedSilence) && writer.Uninterruptible() && !writer.AwaitsAnswer()
+	if writer == 0 {
+		return short && silence > shortPartSilence || silence > fullPartSilence
+	}
+	return (short || silence > fullPartSilence) && writer.Uninterruptible() && !writer.AwaitsAnswer()
+}
+
+// A partClock knows for how long a writer has sent no part. The time that we take over one does not count.
+type partClock struct {
+	inHand   atomic.Int32
+	answered atomic.Pointer[time.Time]
+}
+
+func (c *partClock) begin() { c.inHand.Add(1) }
+
+func (c *partClock) end() {
+	c.answered.Store(new(time.Now()))
+	c.inHand.Add(-1)
+}
+
+// silence must not be called before a part has begun.
+func (c *partClock) silence() time.Duration {
+	if c.inHand.Load() > 0 {
+		return 0
+	}
+	return time.Since(*c.answered.Load())
 }
 
 // A syncedCall finds the last part of a direct write that must be published before it returns, which

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
 )
 
 // Closing a duplicate of the descriptor publishes the file at any moment, and another mount watches its size.
@@ -39,6 +41,41 @@ func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
 		watchCalls(t, open(t, here, "f", os.O_CREATE|os.O_WRONLY), filepath.Join(there, "f"), slices.Collect(slices.Chunk(memory[:3000], 3)), unix.RWF_DSYNC)
 	}
 	runScenarios(t, scenarios)
+}
+
+func TestCallsThatAreNotCounted(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	for way, launcher := range map[string][]string{
+		"by handle": inOwnPIDNamespace,
+		"by name":   slices.Concat(withoutHandles, inOwnPIDNamespace),
+	} {
+		t.Run("an unseen writev is whole "+way, func(t *testing.T) {
+			f := open(t, mountThrough(t, c, launcher), way, os.O_CREATE|os.O_WRONLY)
+			watchCalls(t, f, c.Mount(1, way), slices.Collect(slices.Chunk(randomBytes(3000), 3)), 0)
+		})
+	}
+	t.Run("an idle splice is published", func(t *testing.T) { idleSpliceIsPublished(t, c.Mount(1)) })
+}
+
+func idleSpliceIsPublished(t *testing.T, here string) {
+	f, pipe := open(t, here, "spliced", os.O_CREATE|os.O_WRONLY), make([]int, 2)
+	must(t, unix.Pipe2(pipe, unix.O_CLOEXEC))
+	fd := int(f.Fd())
+	var splicer sync.WaitGroup
+	defer splicer.Wait()
+	defer unix.Close(pipe[1])
+	splicer.Go(func() {
+		runtime.LockOSThread()
+		defer unix.Close(pipe[0])
+		for n, err := int64(1), error(nil); n > 0 || err == unix.EINTR; {
+			n, err = unix.Splice(pipe[0], nil, fd, nil, 1<<16, 0)
+		}
+	})
+	_, err := unix.Write(pipe[1], randomBytes(1000))
+	must(t, err)
+	clustertest.Eventually(t, "the splice has written", func() bool { return stat(t, here, "spliced").Size() == 1000 })
+	closeDuplicate(t, fd, f.Name()) // which fails unless it publishes
 }
 
 func writeBuffers(fd int, buffers [][]byte, flags int) (int, error) {

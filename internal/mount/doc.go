@@ -34,7 +34,7 @@
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours
 //	ends.go      a read of pages waits until the kernel knows where the file ends
 //	refusals.go  the error of a refused page is kept from programs that open the file later
-//	visitors.go  our own threads open a file to drop its pages, or stat it to see its size
+//	visitors.go  our own threads open a file to drop its pages, stat it to see its size, or take its lock to see a write end
 //	routes.go    how they get to it without a lock that a program may hold
 //
 // # Rules for a new request

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,7 +19,12 @@ type openFile struct {
 	*client.Handle
 	direct bool
 	reads  bool // so it can be mapped, or spliced from; see growth
-	synced syncedCall
+
+	// These find the ends of its calls; see calls.go.
+	synced      syncedCall
+	parts       partClock
+	probing     atomic.Bool
+	unreachable atomic.Bool // to the last probe
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -137,13 +143,16 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	f := fs.files.get(in.Fh)
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
 	if !part.Mapped {
-		var err error
-		if part.Append, err = fs.appends(&r, in.Flags); err != nil {
+		f.parts.begin()
+		defer f.parts.end()
+		call, err := fs.callIn(&r)
+		if err != nil {
 			return 0, r.endChange(err)
 		}
+		part.Append = appends(call, in.Flags)
 		part.Cached = !f.direct && in.Flags&syscall.O_DIRECT == 0
 		part.Synced = in.Flags&syscall.O_DSYNC != 0
-		part.Call = fs.callOf(proc.Thread(in.Pid), len(data), f.direct)
+		part.Call = fs.callOf(f, r.thread(), call, len(data))
 	}
 	if part.Cached {
 		fs.noteStorable(r.inode)

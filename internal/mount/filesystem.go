@@ -21,6 +21,7 @@ type filesystem struct {
 	device  *fusedev.Device
 	log     *slog.Logger
 	threads *proc.Threads
+	probes  chan struct{} // holds a value for each that is under way
 	takers  *takers
 	files   table[*openFile]
 	dirs    table[*openDir]
@@ -51,6 +52,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		client:        c,
 		log:           log,
 		threads:       proc.NewThreads(),
+		probes:        make(chan struct{}, maxProbes),
 		nodes:         newNodes(),
 		trails:        newTrails(),
 		retries:       newRetries(),

@@ -12,7 +12,7 @@ import (
 )
 
 // visitors are threads of the mount that use one of its files as any program would. That is how
-// it makes the kernel drop a file's pages and take in its size, and sees what the kernel holds.
+// it makes the kernel drop a file's pages and take in its size, sees what the kernel holds, and waits for a write to end.
 //
 // FUSE has a notice to drop pages, but that sleeps on a page whose read is waiting for us, and on all
 // but the latest kernels no signal wakes it. A mount that is killed just then never ends, because the
@@ -35,15 +35,25 @@ func (vs *visitors) of(in *fuse.InHeader) visit {
 
 // visit runs use on a visitor, with a route to the file. By the time that the file is open, the kernel has been offered its attributes.
 func (fs *filesystem) visit(inode paddock.Inode, v visit, use func(route) error) error {
+	return fs.approach(inode, v, func(held int) error {
+		if held < 0 {
+			return use(fs.byName)
+		}
+		return use(byHandle(inode, held))
+	})
+}
+
+// approach runs use on a visitor, with an O_PATH descriptor of the file, or -1 if it has no way there by handle.
+func (fs *filesystem) approach(inode paddock.Inode, v visit, use func(held int) error) error {
 	return fs.asVisitor(v, func() error {
 		if leave, err := fs.enterRoot(); err == nil {
 			defer leave()
 			if fd, err := openByHandle(inode, unix.O_PATH); err == nil {
 				defer unix.Close(fd)
-				return use(byHandle(inode, fd))
+				return use(fd)
 			}
 		}
-		return use(fs.byName)
+		return use(-1)
 	})
 }
 
@@ -89,6 +99,26 @@ func (fs *filesystem) reopen(handle *client.Handle) {
 		fs.log.Warn("a file could not be opened through the mount point", "inode", handle.Inode(), "error", err)
 		fs.device.DropPages(uint64(handle.Inode()))
 	}
+}
+
+// errLockTaken answers a visitor's SETATTR. An error keeps the kernel from telling inotify of a change.
+const errLockTaken = unix.EALREADY
+
+// takeLock returns once a visitor has made a request under the kernel's lock of the file.
+// By handle it offers no attributes, which could put it to sleep on a page whose read waits for it.
+func (fs *filesystem) takeLock(handle *client.Handle) error {
+	return fs.approach(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil }, func(fd int) (err error) {
+		if fd < 0 {
+			if fd, err = fs.byName(unix.O_PATH); err != nil {
+				return err
+			}
+			defer unix.Close(fd)
+		}
+		if err := unix.Fchownat(fd, "", -1, -1, unix.AT_EMPTY_PATH); err != errLockTaken {
+			return err
+		}
+		return nil
+	})
 }
 
 // peek offers the kernel a file's attributes, and returns those that it then holds.

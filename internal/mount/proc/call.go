@@ -99,10 +99,10 @@ func (c Call) ChecksUnderLock() bool {
 		unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR, unix.SYS_REMOVEXATTRAT}, c.Number)
 }
 
-// IsWrite reports whether the call is one that can write to a file.
-func (c Call) IsWrite() bool {
+// IsCounted reports whether the call is a write that is known to move the count of Threads.Writes as it returns.
+func (c Call) IsCounted() bool {
 	return slices.Contains([]int{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
-		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_IO_SUBMIT}, c.Number)
+		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE}, c.Number)
 }
 
 // WriteFlags returns the flags of a pwritev2(2), and 0 for any other call.
