@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
 // Allocate is fallocate(2). Every write goes to fresh space, so there is none to
@@ -15,21 +16,21 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	if err = firstOf(err, checkAllocation(r)); err != nil {
 		return nil, err
 	}
+	if c.Cursor == afterOwnChange {
+		return c.resumeCut(file)
+	}
 	if err := c.markWritten(file); err != nil {
 		return nil, err
 	}
 	end := r.Offset + r.Length
 	if r.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
-		budget := extentsPerStep
-		if reached := file.punch(c.Tx, max(r.Offset, c.Cursor), end, &budget); reached < end {
-			return nil, c.pauseAt(file, reached)
-		}
+		file.Cut = &schema.Cut{From: r.Offset, To: end}
+		file.narrowCut(c.Tx)
 	}
 	if r.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 		file.Size = max(file.Size, end)
 	}
-	file.save(c.Tx)
-	return file.attr(), nil
+	return c.endStep(file)
 }
 
 func checkAllocation(r *api.AllocateRequest) error {

@@ -57,6 +57,16 @@ func (f *file) read() []uint64 {
 		for i := range uint64(e.Length) {
 			held[e.Start+i] += e.Piece.Offset + uint64(e.Skip) + i
 		}
+	}
+	var record *schema.Inode
+	f.update(func(tx store.Tx) { record = schema.Get[schema.Inode](tx, schema.InodeKey(f.id)) })
+	if record.Cut != nil { // the counts include what it hides
+		extents, attr.Allocated = nil, record.Allocated
+		for _, pair := range f.table(schema.Extents) {
+			extents = append(extents, *schema.Decoded[schema.Extent](pair.Value))
+		}
+	}
+	for _, e := range extents {
 		live[e.Piece.Offset] += e.Length
 		allocated += uint64(e.Length)
 	}
@@ -132,12 +142,55 @@ func TestAFileOfManyExtentsShrinksFromItsEndInBoundedSteps(t *testing.T) {
 	steps := 0
 	_, err := runSteps(f.tree, (*Call).SetAttr, api.SetAttrRequest{Inode: f.id, Set: api.SetSize, Size: 4}, func(step *spy) {
 		steps++
-		if left := f.read(); len(step.written) > 4*extentsPerStep+2 || !slices.Equal(left, whole[:len(left)]) {
-			t.Fatalf("a step wrote %d keys and left %d bytes, which must be a prefix", len(step.written), len(left))
+		if left := f.read(); len(step.written) > 4*extentsPerStep+2 || !slices.Equal(left, whole[:4]) {
+			t.Fatalf("a step wrote %d keys and left %d bytes, which must be the first 4", len(step.written), len(left))
 		}
 	})
 	if left := f.read(); err != nil || len(left) != 4 || steps < 4 {
 		t.Errorf("%d bytes are left after %d steps, want 4: %v", len(left), steps, err)
+	}
+}
+
+func TestALongCutTakesEffectOnceAndAtOnce(t *testing.T) {
+	const size, from, to = 9 * extentsPerStep, 4, 9*extentsPerStep - 5 // both within an extent
+	for name, cut := range map[string]struct {
+		step  func(*Call, paddock.Inode) (*api.Attr, error)
+		model func([]uint64) []uint64
+	}{
+		"truncation": {
+			func(c *Call, id paddock.Inode) (*api.Attr, error) {
+				return c.SetAttr(&api.SetAttrRequest{Inode: id, Set: api.SetSize, Size: from})
+			},
+			func(whole []uint64) []uint64 { return whole[:from] },
+		},
+		"punch": {
+			func(c *Call, id paddock.Inode) (*api.Attr, error) {
+				return c.Allocate(&api.AllocateRequest{Inode: id, Mode: unix.FALLOC_FL_ZERO_RANGE, Offset: from, Length: to - from})
+			},
+			func(whole []uint64) []uint64 { clear(whole[from:to]); return whole },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFile(t)
+			var writes []api.Write
+			for start := uint64(0); start < size; start += 3 {
+				writes = append(writes, f.store(start, 3))
+			}
+			f.must(f.publish(writes...))
+			want := cut.model(f.read())
+			_, err := runSteps(f.tree, func(c *Call, id *paddock.Inode) (*api.Attr, error) { return cut.step(c, *id) }, f.id, func(*spy) {
+				if got := f.read(); !slices.Equal(got, want) {
+					t.Fatalf("after the first step the file has %d bytes, and not the %d that were asked for", len(got), len(want))
+				}
+				w := f.store(size/2, 1)
+				f.must(f.publish(w))
+				want = resized(want, max(len(want), size/2+1))
+				want[size/2] = w.Piece.Offset
+			})
+			if err != nil || !slices.Equal(f.read(), want) {
+				t.Fatalf("a write between the steps was undone, or brought old bytes back: %v", err)
+			}
+		})
 	}
 }
 

@@ -15,7 +15,7 @@
 //   - An inode with no Links, other than the root, is listed as Unlinked, and
 //     if it is a directory it has no entries.
 //   - Following Links from any named directory leads to the root.
-//   - A file's extents do not overlap or pass its size, and add up to Allocated.
+//   - A file's extents do not overlap or pass its size, and add up to Allocated. Readers see less while it has a Cut.
 //   - A piece has an Owner, whose Live adds up its extents, until it is Dead.
 //   - A change to a file's bytes or attributes writes its Inode key, and a change
 //     to a directory's entries writes its ChangeTime key. Caches depend on this.
@@ -135,6 +135,10 @@ func (n node) attrValue() api.Attr {
 	}
 	if n.IsDir() && !n.unlinked() {
 		a.Links = 2
+	}
+	if n.Cut != nil {
+		a.Size = n.visibleSize()
+		a.Allocated = min(a.Allocated, a.Size)
 	}
 	return a
 }

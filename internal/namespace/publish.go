@@ -76,11 +76,16 @@ func (c *Call) checkPiece(w *api.Write) error {
 }
 
 // markWritten does to a file's record what every change to its bytes does, unless the caller's credential forbids the change.
+// If an earlier change has left a Cut, it takes a step of that instead, and returns ErrUnfinished.
 func (c *Call) markWritten(file node) (err error) {
 	if c.Squashed {
 		if err := access.WriteSquashed(file.attr()); err != nil {
 			return err
 		}
+	}
+	if file.Cut != nil {
+		file.narrowCut(c.Tx)
+		return c.pauseAt(file, beforeOwnChange)
 	}
 	file.Version++
 	file.Mtime, file.Ctime = c.Now, c.Now

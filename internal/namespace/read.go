@@ -82,15 +82,16 @@ func (c *Call) Extents(r *api.ExtentsRequest) (*api.ExtentsReply, error) {
 	return n.extentsReply(c.Tx, r.From), nil
 }
 
-func (n node) extentsReply(tx store.Tx, from uint64) *api.ExtentsReply {
-	reply := &api.ExtentsReply{Attr: *n.stat(tx), Through: max(from, n.Size)}
-	rows := n.scanExtents(tx, from, n.Size, extentsPerReply)
+func (n node) extentsReply(tx store.Tx, offset uint64) *api.ExtentsReply {
+	from, to := n.visibleSpan(offset)
+	reply := &api.ExtentsReply{Attr: *n.stat(tx), Through: max(offset, to)}
+	rows := n.scanExtents(tx, from, to, extentsPerReply)
 	reply.Extents = make([]schema.Extent, len(rows))
 	for i, row := range rows {
-		reply.Extents[i] = *row.Record
+		reply.Extents[i] = n.visiblePart(*row.Record)
 	}
 	if len(rows) == extentsPerReply {
-		reply.Through = rows[len(rows)-1].Record.End()
+		reply.Through = reply.Extents[len(rows)-1].End()
 	}
 	return reply
 }

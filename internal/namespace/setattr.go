@@ -19,6 +19,9 @@ func (c *Call) SetAttr(r *api.SetAttrRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.Cursor == afterOwnChange {
+		return c.resumeCut(n)
+	}
 	if err := firstOf(c.mayTruncate(n, r), c.maySetTimes(n, r.Set)); err != nil {
 		return nil, err
 	}
@@ -29,6 +32,9 @@ func (c *Call) SetAttr(r *api.SetAttrRequest) (*api.Attr, error) {
 		return nil, err
 	}
 	c.setTimes(n, r)
+	if r.Set&api.SetSize != 0 {
+		return c.endStep(n)
+	}
 	n.save(c.Tx)
 	return n.stat(c.Tx), nil
 }
@@ -53,10 +59,11 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if r.Set&api.SetSize == 0 {
 		return nil
 	}
-	if err := c.markWritten(n); err != nil || n.resize(c.Tx, r.Size) {
+	if err := c.markWritten(n); err != nil {
 		return err
 	}
-	return c.pauseAt(n, n.Size)
+	n.shorten(c.Tx, r.Size)
+	return nil
 }
 
 func (c *Call) maySetTimes(n node, set api.Field) error {

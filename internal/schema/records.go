@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Inode Link Entry Piece Extent Xattr Lock Locks Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer Scrub ScrubCursor ScrubPass
+//msgp:vartuple Inode Cut Link Entry Piece Extent Xattr Lock Locks Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer Scrub ScrubCursor ScrubPass
 
 // Fields are stored by position. Add new ones at the end of a record, and never
 // remove one. Times are nanoseconds since 1970.
@@ -33,6 +33,15 @@ type Inode struct {
 	Freeing bool
 	// SizeCopy is Size plus one, or zero if it was not recorded. Nothing else can tell a damaged size from a hole at the end.
 	SizeCopy uint64
+	// Cut is nil unless a truncation or a punch has taken effect, and has yet to drop some of its extents.
+	Cut *Cut
+}
+
+// A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
+type Cut struct {
+	From, To uint64
+	// Shortens says that the file ends at From. Otherwise the cut is a hole.
+	Shortens bool
 }
 
 // IsDir reports whether the inode is a directory.
