@@ -32,5 +32,5 @@ Images of up to 1,024 pages (4 MiB) for each file that is open for writing and r
 ## After a reading
 
 A write-back could be cut at every fourth byte, which would have stalled the file for minutes. A range with eight runs or more is now left out whole
-(`TestAPageOfSmallNumbersIsNotCutAtEach`), so a store over such a write, before it returns, can still be lost. So can one in a page that a direct write has
+(`TestAPageOfSmallNumbersIsNotCutAtEach`), so a store over such a write, before it returns, could still be lost, until [a later fix](bug-a-store-into-a-synced-page-was-lost.md). One still can in a page that a direct write has
 overtaken. This fix has been read by someone else, and not attacked on a real mount.

@@ -32,6 +32,7 @@ Someone who had not written them read all of these. Where that reader found one 
 | The sabotage of the epoch check and of the metadata's sync | The named scenario has the old patch. The seeded schedules also lose a new safeguard, which would hide the lack of the first. |
 | Tests of the page cache | They load pages by `sendfile`, since reads no longer do. `logCanBeReadAsItIsAppended` **is looser**: it sends only the log's first 64 KiB, and compares only what it reads. |
 | `TestAFileOfManyExtentsShrinksFromItsEndInBoundedSteps` | Between steps it allowed any prefix of the file, and now only the one that was asked for. While a cut hides extents, its helper `read` checks the counts against the stored ones. |
+| `TestAPageOfSmallNumbersIsNotCutAtEach` | It called a function that is gone, and allowed eight parts of any content. It now requires one part, with every store and every written byte. |
 | `TestFoundersMayStartInAnyOrder…` | Founding waits for every founder. The old order needs an operator to vouch, and has a test of its own. |
 | `TestRepairCanBeKilledAfterAnyStep` | It required that a file with another's bytes was not listed, which was wrong. It now requires that the file is listed, and no other. |
 | `TestSoundCopyIsNotDropped…`, `loseACommitUnseen` | Their set-ups are now refused or noticed, so they store the same state by hand. |

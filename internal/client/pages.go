@@ -13,9 +13,6 @@ import (
 // maxPagesTracked bounds the memory for one file's pages. Beyond it they are in doubt, and so are soon dropped.
 const maxPagesTracked = 1 << 20
 
-// maxRunsPerRange bounds the parts into which a write-back is cut. A range that has more is left out whole.
-const maxRunsPerRange = 8
-
 // maxPagesImaged is how many tracked pages a file may have before further ones go without an image.
 const maxPagesImaged = 1024
 
@@ -45,7 +42,8 @@ type Pages struct {
 // A write through the pages has the same race. The kernel copies it into a page and unlocks that before it
 // sends the write, so an open can drop the page and a store load it again. See wroteThrough.
 //
-// A page may have the write after all, and a later store on top of it. So bytes that differ from the page's image are never left out.
+// A page may have the write after all, and a later store on top of it. So where the page has an image, bytes
+// that differ from it are kept, and the written ones are put in place of the others.
 type pageLog struct {
 	Pages
 	// tracked has the pages that were loaded once the file had been opened for writing, by index. That open dropped all others.
@@ -67,6 +65,8 @@ type trackedPage struct {
 // A pageImage is what a page would hold if nothing had been stored to it since its last read or write-back.
 type pageImage struct {
 	data []byte // nil until the read has ended
+	// written has what the file holds in the page's overtaken ranges.
+	written []byte
 }
 
 // at returns the image's bytes for a range within its page, or nil if they are not known.
@@ -77,25 +77,32 @@ func (i *pageImage) at(r stretch) []byte {
 	return i.data[r.start%pageBytes:][:r.end-r.start]
 }
 
-// unchanged returns the runs of r in which the part may hold no store.
-func (i *pageImage) unchanged(part *Part, r stretch) (runs []stretch) {
+// overtake notes a write that the page may lack.
+func (p *trackedPage) overtake(part *Part, r stretch) {
+	p.overtaken = append(without(p.overtaken, r), r)
+	if p.image == nil {
+		return
+	}
+	if p.image.written == nil {
+		p.image.written = make([]byte, pageBytes)
+	}
+	copy(p.image.written[r.start%pageBytes:], part.at(r))
+}
+
+// mend puts the file's bytes into an overtaken range of a write-back, wherever nothing has been stored. It fails if it cannot tell where that is.
+func (i *pageImage) mend(into []byte, r stretch) bool {
 	before := i.at(r)
-	if before == nil {
-		return []stretch{r}
+	if before == nil || i.written == nil {
+		return false
 	}
-	start := r.start
-	for n, b := range part.at(r) {
-		if at := r.start + uint64(n); b != before[n] {
-			if start < at {
-				runs = append(runs, stretch{start, at})
-			}
-			start = at + 1
-		}
-		if len(runs) >= maxRunsPerRange {
-			return []stretch{r}
+	written := i.written[r.start%pageBytes:]
+	for n, b := range into {
+		if b != before[n] {
+			written[n] = b
 		}
 	}
-	return slices.DeleteFunc(append(runs, stretch{start, r.end}), stretch.isEmpty)
+	copy(into, written)
+	return true
 }
 
 type stretch struct{ start, end uint64 }
@@ -154,7 +161,7 @@ func (l *pageLog) awaitImages(r stretch) map[uint64]*pageImage {
 	}
 	images := map[uint64]*pageImage{}
 	for index := range r.pages {
-		if page := l.tracked[index]; page != nil {
+		if page := l.tracked[index]; page != nil && len(page.overtaken) == 0 {
 			page.image = &pageImage{}
 			images[index] = page.image
 		}
@@ -167,21 +174,16 @@ func (l *pageLog) wrote(part *Part) {
 	switch {
 	case part.Cached:
 		l.wroteThrough(part)
-	case part.Mapped:
-		for index, r := range part.stretch().pages {
-			if page := l.tracked[index]; page != nil {
-				copy(page.image.at(r), part.at(r))
-			}
-		}
-	case part.Append:
+	case part.Mapped, part.Append:
 	default:
 		for index, r := range part.stretch().pages {
 			if page := l.tracked[index]; page != nil {
-				page.overtaken, l.Doubted = append(without(page.overtaken, r), r), l.Loaded
+				l.Doubted = l.Loaded
 				// Unless its read met this write, whatever the page holds here is older than the write.
 				if given := page.image.at(r); given != nil && !bytes.Equal(given, part.at(r)) {
 					page.image = nil
 				}
+				page.overtake(part, r)
 			}
 		}
 	}
@@ -205,8 +207,8 @@ func (l *pageLog) wroteThrough(part *Part) {
 	}
 	l.load(part.stretch(), false, true)
 	for index, r := range missed {
-		page := l.tracked[index]
-		page.overtaken, l.Doubted, l.Missed = append(page.overtaken, r), l.Loaded, l.Loaded
+		l.tracked[index].overtake(part, r)
+		l.Doubted, l.Missed = l.Loaded, l.Loaded
 	}
 }
 
@@ -216,14 +218,15 @@ func (l *pageLog) mayLack(page *trackedPage, r stretch) bool {
 	return page.read && page.load > l.settled && (!page.first || r.end-r.start == pageBytes)
 }
 
-// unspoilt returns the part, less any bytes of a memory map that a write has overtaken.
+// unspoilt returns the part, without any old bytes of a memory map that a write has overtaken.
 func (f *file) unspoilt(part Part) (parts []Part) {
 	if !part.Mapped {
 		return []Part{part}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	ranges := []stretch{part.stretch()}
+	ranges, given := []stretch{part.stretch()}, part
+	part.Data = slices.Clone(part.Data)
 	for index, within := range part.stretch().pages {
 		page := f.pages.tracked[index]
 		if page == nil {
@@ -231,13 +234,11 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 		}
 		for _, r := range page.overtaken {
 			r = stretch{max(r.start, within.start), min(r.end, within.end)}
-			if r.isEmpty() {
-				continue
-			}
-			for _, hole := range page.image.unchanged(&part, r) {
-				ranges = without(ranges, hole)
+			if !r.isEmpty() && !page.image.mend(part.at(r), r) {
+				ranges = without(ranges, r)
 			}
 		}
+		copy(page.image.at(within), given.at(within))
 	}
 	for _, r := range ranges {
 		rest := part
