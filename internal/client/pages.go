@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/paddockfs/paddock"
 )
@@ -52,6 +53,8 @@ type pageLog struct {
 	settled uint64
 	// complete says that no page has left tracked since then.
 	complete bool
+	// clearing is being made a hole, which the kernel's pages do not show yet.
+	clearing stretch
 }
 
 type trackedPage struct {
@@ -226,6 +229,9 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	ranges, given := []stretch{part.stretch()}, part
+	if !f.pages.clearing.isEmpty() {
+		ranges = without(ranges, f.pages.clearing)
+	}
 	part.Data = slices.Clone(part.Data)
 	for index, within := range part.stretch().pages {
 		page := f.pages.tracked[index]
@@ -292,6 +298,28 @@ func (h *Handle) PagesDropped(load uint64) {
 	l.Dropped = max(l.Dropped, load)
 	l.complete = false
 	maps.DeleteFunc(l.tracked, func(_ uint64, page *trackedPage) bool { return page.load <= load })
+}
+
+// Clearing must come before a hole is made. The kernel clears its pages only afterwards, so write-backs leave
+// the range out until the result is called. The caller holds the kernel's lock of the file, and drops the pages before that.
+func (h *Handle) Clearing(ctx context.Context, offset, length uint64) (cleared func(), err error) {
+	if h.draft == nil {
+		return nil, syscall.EBADF
+	}
+	select {
+	case h.draft.writing <- struct{}{}: // a write-back that is in hand gets into the draft first
+		defer func() { <-h.draft.writing }()
+	case <-ctx.Done():
+		return nil, gaveUp(ctx)
+	}
+	h.file.setClearing(stretch{offset, offset + length})
+	return func() { h.file.setClearing(stretch{}) }, nil
+}
+
+func (f *file) setClearing(r stretch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pages.clearing = r
 }
 
 // PagesSettled says that no write through the pages is under way. The caller holds the kernel's lock of the file.

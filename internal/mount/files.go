@@ -216,11 +216,27 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.sizes.resizing(r.inode)()
-	err := fs.files.get(in.Fh).Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length)
+	err := fs.allocate(&r, fs.files.get(in.Fh), in)
 	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 		fs.extended(r.inode, in.Offset+in.Length, false)
 	}
 	return r.endChange(err)
+}
+
+// allocate keeps a memory map from writing back the old bytes of a hole.
+func (fs *filesystem) allocate(r *request, f *openFile, in *fuse.FallocateIn) error {
+	if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) == 0 {
+		return f.Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length)
+	}
+	cleared, err := f.Clearing(r.ctx, in.Offset, in.Length)
+	if err != nil {
+		return err
+	}
+	defer cleared()
+	if err := f.Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length); err != nil {
+		return err
+	}
+	return fs.takeStores(r)
 }
 
 // Lseek is asked only for SEEK_DATA and SEEK_HOLE.
