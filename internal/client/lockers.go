@@ -23,7 +23,6 @@ import (
 type locker struct {
 	key    lockerKey
 	number uint64
-	pid    uint32
 	file   *file
 	life   *life
 	since  time.Time              // when it first asked for a lock
@@ -74,6 +73,7 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
 		if len(held) == 0 {
 			l.desertions.Store(l.file.client.desertions.Load())
 		}
+		l.askedBy(lock.PID)
 		l.hold(l.holding.with(lock))
 		err := l.send(ctx, lock, false)
 		if _, refused := errors.AsType[syscall.Errno](err); refused || err != nil && l.life.ended() != nil {
@@ -188,7 +188,7 @@ func (ls *lockers) enrol(h *Handle, under *life, lock schema.Lock) *locker {
 	i := slices.IndexFunc(list, func(l *locker) bool { return l.key == key })
 	if i < 0 {
 		ls.last++
-		i, list = len(list), append(list, &locker{key: key, number: ls.last, pid: lock.PID, file: h.file, life: under, since: time.Now(),
+		i, list = len(list), append(list, &locker{key: key, number: ls.last, file: h.file, life: under, since: time.Now(),
 			heard: h.file.client.losses.count(), turn: make(chan struct{}, 1)})
 	}
 	ls.byInode[h.Inode()] = list

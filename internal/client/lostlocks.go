@@ -37,6 +37,7 @@ type holding struct {
 	mu     sync.Mutex
 	ranges []byteRange // replaced, and never changed in place
 	taker  Taker       // nil while there are none
+	pid    uint32      // of the taker
 }
 
 type byteRange struct{ first, last uint64 }
@@ -75,6 +76,27 @@ func (h *holding) with(lock schema.Lock) (kept []byteRange) {
 	return append(kept, added)
 }
 
+// askedBy makes the process the locker's taker from its next hold on, unless it has a live one.
+// Processes that share a descriptor share its locker.
+func (l *locker) askedBy(pid uint32) {
+	h := &l.holding
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.taker != nil {
+		if pid == h.pid || h.taker.Alive() {
+			return
+		}
+		h.taker.Forget()
+	}
+	h.taker, h.pid = nil, pid
+}
+
+func (h *holding) takenBy() (Taker, uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.taker, h.pid
+}
+
 // hold sets what the locker holds.
 func (l *locker) hold(ranges []byteRange) {
 	h, takers := &l.holding, l.file.client.takers
@@ -83,7 +105,7 @@ func (l *locker) hold(ranges []byteRange) {
 	h.ranges = ranges
 	switch {
 	case len(ranges) > 0 && h.taker == nil && takers != nil:
-		h.taker = takers.Note(l.pid, l.file.inode)
+		h.taker = takers.Note(h.pid, l.file.inode)
 	case len(ranges) == 0 && h.taker != nil:
 		h.taker.Forget()
 		h.taker = nil
@@ -96,10 +118,8 @@ func (l *locker) isLost() bool { return l.life.ended() != nil && l.holding.any()
 // isOf reports whether the caller took the locker's locks, or descends from whoever did.
 // Those that the mount cannot see are all process 0, and so each answers for the locks of the others.
 func (l *locker) isOf(who Caller) bool {
-	l.holding.mu.Lock()
-	taker := l.holding.taker
-	l.holding.mu.Unlock()
-	return taker != nil && who.Within != nil && who.Within(l.pid) && taker.Alive()
+	taker, pid := l.holding.takenBy()
+	return taker != nil && who.Within != nil && who.Within(pid) && taker.Alive()
 }
 
 // mayChange refuses a process that has lost a lock. Call it after choosing the life for the change.
@@ -136,7 +156,10 @@ func (h *Handle) MayRead(ctx context.Context, who Caller) error {
 	if err := h.file.confirmLocks(ctx); err != nil {
 		return err
 	}
-	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool { return l.handle.Load() == h || l.pid != 0 && l.isOf(who) })
+	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool {
+		_, pid := l.holding.takenBy()
+		return l.handle.Load() == h || pid != 0 && l.isOf(who)
+	})
 }
 
 // confirmLocks has the mount learn of its fence, if that could explain a change to a file that it has locked.
