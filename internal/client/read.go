@@ -58,24 +58,46 @@ func (f *file) appendsBefore(end uint64) bool {
 	return f.draft != nil && f.draft.failure() == nil && slices.ContainsFunc(f.draft.pieces, func(p *piece) bool { return p.appended && p.start < end })
 }
 
-func (f *file) readMapped(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (n int, err error) {
-	for n < len(into) {
-		from := offset + uint64(n)
-		p, ok := f.plan(span{from, into[n:]})
-		switch {
-		case !ok:
-			err = f.fetchWindow(ctx, from)
-		case p.length == 0:
-			return n, nil
-		default:
-			err = p.carryOut(ctx, f.client, ahead)
-		}
+// readMapped reads one state of the file.
+func (f *file) readMapped(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
+	for ctx.Err() == nil {
+		p, older, err := f.planWhole(ctx, span{offset, into})
 		if err != nil {
 			return 0, err
 		}
-		n += p.length
+		// A piece never comes back. So if the older part is still the same, it was so at the version of the rest.
+		again, _, err := f.planWhole(ctx, span{offset, into[:older.length]})
+		if err != nil {
+			return 0, err
+		}
+		if again.length == older.length && slices.EqualFunc(again.fetches, older.fetches, fetch.isLike) {
+			return p.length, p.carryOut(ctx, f.client, ahead)
+		}
 	}
-	return n, nil
+	return 0, gaveUp(ctx)
+}
+
+// planWhole covers the span up to the end of the file, a window at a time. The file may change
+// meanwhile, so it also returns the start of the plan that is from older versions than the rest.
+func (f *file) planWhole(ctx context.Context, s span) (whole, older plan, err error) {
+	for whole.length < len(s.into) {
+		rest := s.within(s.from+uint64(whole.length), s.end())
+		p, ok := f.plan(rest)
+		if !ok {
+			if err := f.fetchWindow(ctx, rest.from); err != nil {
+				return plan{}, plan{}, err
+			}
+			continue
+		}
+		if p.version != whole.version {
+			older = whole
+		}
+		if p.length == 0 {
+			break
+		}
+		whole = plan{whole.length + p.length, p.version, append(whole.unclaimed, p.unclaimed...), append(whole.fetches, p.fetches...)}
+	}
+	return whole, older, nil
 }
 
 // A span is the place for some bytes of a file.
@@ -96,6 +118,7 @@ func (s span) within(start, end uint64) span {
 // A plan says where each byte of a read comes from. The newest write to a byte claims it, and what nothing claims is a hole.
 type plan struct {
 	length    int
+	version   uint64 // of the file
 	unclaimed []span
 	fetches   []fetch
 }
@@ -104,6 +127,11 @@ type plan struct {
 type fetch struct {
 	span
 	extent schema.Extent
+}
+
+func (f fetch) isLike(other fetch) bool {
+	a, b := &f.extent, &other.extent
+	return f.from == other.from && f.end() == other.end() && a.Piece.Arena == b.Piece.Arena && a.Piece.Offset == b.Piece.Offset
 }
 
 // plan covers as much of the span as the file and one window do. It fails if it needs a window that is not at hand.
@@ -126,7 +154,7 @@ func (f *file) plan(s span) (p plan, ok bool) {
 		end = w.through
 	}
 	s = s.within(0, end)
-	p = plan{length: len(s.into), unclaimed: []span{s}}
+	p = plan{length: len(s.into), version: f.attr.Version, unclaimed: []span{s}}
 	for _, piece := range slices.Backward(pieces) {
 		p.claimForPiece(piece)
 	}
