@@ -51,3 +51,20 @@ func TestAStoreThatRestoresWhatASyncedWriteReplacedIsKept(t *testing.T) {
 		b.expectPublished("f", []byte("........"))
 	})
 }
+
+func TestPagesThatShowADroppedWriteAreStale(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+		reader := b.create("f", os.O_RDONLY)
+		b.Must(h.WriteAt(ctx, []byte("dropped"), 0))
+		_, err := reader.ReadPages(ctx, make([]byte, 8), 0)
+		b.Must(err)
+		b.loseWrites(func() {})
+		if h.Close(ctx) == nil {
+			t.Fatal("the write was published")
+		}
+		if pages := reader.Pages(); pages.Stale < pages.Loaded {
+			t.Fatalf("the pages are believed: %+v", pages)
+		}
+	})
+}
