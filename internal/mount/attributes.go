@@ -120,7 +120,7 @@ func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err erro
 	if err != nil {
 		return attr, err
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, lockedPatience)
+	ctx, cancel := context.WithTimeout(r.ctx, fs.client.Patience())
 	defer cancel()
 	return attr, fs.readySize(ctx, attr)
 }

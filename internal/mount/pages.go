@@ -26,8 +26,7 @@ const (
 	// watchers is how many files are seen to at once, and watchPatience how long one may hold up the next round.
 	watchers      = 64
 	watchPatience = 2 * time.Second
-	// lockedPatience is the deadline of a request that holds a file's lock while its pages are dropped. The visitor has visitorPatience of that.
-	lockedPatience  = 13 * time.Second
+	// visitorPatience is how long a request that holds a file's lock leaves the dropping of its pages to a visitor.
 	visitorPatience = 3 * time.Second
 	// lastStoresPatience is how long a mount that is stopping waits for the pages of memory maps.
 	lastStoresPatience = 5 * time.Second
@@ -80,28 +79,29 @@ func (fs *filesystem) readDirect(ctx context.Context, handle *client.Handle, int
 
 // dropMissedPages ends a synced write through the pages, which may have been read again without it. The caller holds the file's lock.
 func (fs *filesystem) dropMissedPages(r *request) error {
-	return fs.dropLockedPages(r.inode, missedPages)
+	return fs.dropLockedPages(r, missedPages)
 }
 
 // dropLockedPages is dropPages for a request that holds the file's lock. A rename in the root may be
 // waiting for that, while the visitor waits for the root's (see route). Only the kernel's notice gets past both.
-func (fs *filesystem) dropLockedPages(inode paddock.Inode, pick func(client.Pages) uint64) error {
+func (fs *filesystem) dropLockedPages(r *request, pick func(client.Pages) uint64) error {
 	visiting, cancel := context.WithTimeout(context.Background(), visitorPatience)
 	defer cancel()
-	if fs.dropPages(visiting, inode, pick) == nil {
+	if fs.dropPages(visiting, r.inode, pick) == nil {
 		return nil
 	}
 	dropped := make(chan struct{})
 	go func() {
 		defer close(dropped)
-		fs.device.DropPages(uint64(inode))
+		fs.device.DropPages(uint64(r.inode))
 	}()
 	select {
 	case <-dropped:
 		return nil
-	case <-time.After(lockedPatience - visitorPatience):
-		return paddock.ErrUnavailable
+	case <-r.ctx.Done():
+	case <-time.After(fs.client.Patience()): // a page's read may be waiting for the servers
 	}
+	return paddock.ErrUnavailable
 }
 
 // takeStores has the kernel hand over what has been stored to the file's memory maps. The caller holds the file's lock.
@@ -109,7 +109,7 @@ func (fs *filesystem) takeStores(r *request) error {
 	if !fs.client.Writes(r.inode) {
 		return nil
 	}
-	return fs.dropLockedPages(r.inode, allPages)
+	return fs.dropLockedPages(r, allPages)
 }
 
 // takeAllStores is takeStores for a mount that is about to detach, which makes the kernel discard its dirty pages.

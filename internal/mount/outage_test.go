@@ -1,0 +1,33 @@
+package mount_test
+
+import (
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
+)
+
+// The chmod waits for a page whose read waits for the block server.
+func TestACallBesideAPageReadOutlastsAShortOutage(t *testing.T) {
+	const outage = 15 * time.Second
+	t.Parallel()
+	c := smallCluster(t)
+	put(t, c.Mount(2), "f", []byte("bytes"))
+	fd := int(open(t, c.Mount(1), "f", os.O_RDWR).Fd())
+	c.Pause("block1")
+	defer c.Resume("block1")
+	clustertest.Eventually(t, "the block server has stopped", func() bool { return isStopped(c.Node("block1").Pid()) })
+	must(t, unix.Fadvise(fd, 0, 0, unix.FADV_WILLNEED))
+	time.Sleep(time.Second) // if the read has not arrived by then, the test only shows less
+	var calls sync.WaitGroup
+	var err error
+	calls.Go(func() { err = unix.Fchmod(fd, 0o600) })
+	time.Sleep(outage)
+	c.Resume("block1")
+	calls.Wait()
+	must(t, err)
+}
