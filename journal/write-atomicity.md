@@ -17,7 +17,7 @@ Publishing only at `fsync` and `close` does not settle it:
 
 ## What is certain
 
-The kernel holds the inode's lock for a whole call, so the parts of two calls never interleave. `FSYNC`, `SETATTR` and `FALLOCATE` take that
+The kernel holds the inode's lock for a whole call, so the parts of two calls never interleave ([copies are the exception](bug-a-copy-was-published-in-steps.md)). `FSYNC`, `SETATTR` and `FALLOCATE` take that
 lock too, and so come between calls. A thread that sends any other request is not in a write. A direct write is cut only when a request is full: at
 `max_write` bytes, or at 256 runs of memory, each within a page. A part under 256 bytes is therefore the last.
 

@@ -399,3 +399,21 @@ func TestAWriteOverMoreExtentsThanOneTransactionDropsIsSeenWholeOrNotAtAll(t *te
 		b.expectPublished("f", fresh)
 	})
 }
+
+func TestACopyThatAnotherCallHasEndedTakesNoMoreParts(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+		step := func(serial, offset uint64, data string) error {
+			call := &client.Call{Thread: 7, Serial: serial, Stepwise: true, Returned: func(bool) bool { return false }}
+			return h.WritePart(ctx, client.Part{Data: []byte(data), Offset: offset, Call: call})
+		}
+		b.Must(errors.Join(step(1, 0, "a"), step(1, 1, "b")))
+		b.client.Between(h.Inode(), 0)
+		b.Must(h.Sync(ctx))
+		b.expectErrno("the step after a sync", step(1, 2, "?"), syscall.EINTR)
+		b.Must(errors.Join(step(2, 2, "c"), h.WriteAt(ctx, []byte("d"), 3)))
+		b.expectErrno("the step after another's write", step(2, 3, "?"), syscall.EINTR)
+		b.Must(h.Close(ctx))
+		b.expectPublished("f", []byte("abcd"))
+	})
+}

@@ -43,6 +43,8 @@ type draft struct {
 	cutPieces  int    // pieces[:cutPieces] are whole calls
 	cutParts   uint64 // parts, as of that cut
 	cutWanted  bool
+	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.
+	endedCopies map[uint32]step
 
 	// See commit.go for these.
 	lastCommit     *commit

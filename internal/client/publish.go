@@ -97,7 +97,7 @@ func (d *draft) tryCut(parts uint64, returned *Call) (tail *piece, open *Call, d
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	if d.call == returned {
-		d.call = nil
+		d.endCall()
 	}
 	switch {
 	case d.cutParts >= parts || d.err != nil:

@@ -49,7 +49,13 @@ type Call struct {
 	Returned func(awaited bool) bool
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
+	// Stepwise marks a copy within the kernel, which lets other calls in between its steps.
+	// One that does come ends it: its next part is refused, and it returns a short count that is true.
+	Stepwise bool
 }
+
+// A step is where a Stepwise call would go on.
+type step struct{ serial, offset uint64 }
 
 func (d *draft) write(ctx context.Context, part Part) error {
 	select {
@@ -57,6 +63,9 @@ func (d *draft) write(ctx context.Context, part Part) error {
 		defer func() { <-d.writing }()
 	case <-ctx.Done():
 		return gaveUp(ctx)
+	}
+	if d.isOfEndedCopy(&part) {
+		return syscall.EINTR
 	}
 	if d.endCallBefore(&part) {
 		if err := d.await(ctx, d.publishCut); err != nil {
@@ -77,6 +86,29 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	return nil
 }
 
+// endCall needs file.mu.
+func (d *draft) endCall() {
+	if d.call != nil && d.call.Stepwise {
+		if d.endedCopies == nil {
+			d.endedCopies = map[uint32]step{}
+		}
+		d.endedCopies[d.call.Thread] = step{d.call.Serial, d.callOffset}
+	}
+	d.call = nil
+}
+
+// isOfEndedCopy reports whether the part would continue a Stepwise call that has been ended.
+func (d *draft) isOfEndedCopy(part *Part) bool {
+	if part.Call == nil {
+		return false
+	}
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	next, ended := d.endedCopies[part.Call.Thread]
+	delete(d.endedCopies, part.Call.Thread)
+	return ended && part.Call.Stepwise && next == step{part.Call.Serial, part.Offset}
+}
+
 // endCallBefore ends the open call unless part may belong to it. It reports
 // whether the draft is so long that it has been cut, and must be published first.
 func (d *draft) endCallBefore(part *Part) (crowded bool) {
@@ -88,7 +120,7 @@ func (d *draft) endCallBefore(part *Part) (crowded bool) {
 			d.cutShort = true
 			return false
 		}
-		d.call = nil
+		d.endCall()
 	}
 	long := len(d.pieces) >= crowdedPieces || d.overwritesMuch()
 	if long && d.call != nil && !d.cutWanted {
@@ -116,7 +148,7 @@ func (d *draft) overwritesMuch() bool {
 }
 
 func (d *draft) mayContinue(part *Part) bool {
-	sameCall := part.Call == nil || part.Call.Thread == d.call.Thread && part.Call.Serial == d.call.Serial
+	sameCall := part.Call == nil && !d.call.Stepwise || part.Call != nil && part.Call.Thread == d.call.Thread && part.Call.Serial == d.call.Serial
 	return sameCall && part.Offset == d.callOffset
 }
 
@@ -197,6 +229,6 @@ func (c *Client) Between(inode paddock.Inode, thread uint32) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if d := f.draft; d != nil && d.call != nil && (thread == 0 || d.call.Thread == thread) {
-		d.call = nil
+		d.endCall()
 	}
 }

@@ -37,12 +37,12 @@ const (
 // Parts with one count are of one call, and that call has returned once the count has moved.
 // But io_uring, aio and splice are not counted, and /proc does not show every caller. Those take a probe.
 func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, length int) *client.Call {
-	if f.direct && length < maxPartPages {
+	if f.direct && length < maxPartPages && !in.IsCopy() {
 		return nil
 	}
 	short := f.direct && length < maxPartBytes
 	count, err := fs.threads.WritesBefore(writer)
-	return &client.Call{Thread: uint32(writer), Serial: count, Returned: func(awaited bool) bool {
+	return &client.Call{Thread: uint32(writer), Serial: count, Stepwise: err == nil && in.IsCopy(), Returned: func(awaited bool) bool {
 		switch {
 		case err == nil && fs.countHasMoved(writer, count), awaited && heldUpByRead(writer, short, f.parts.silence()):
 			return true

@@ -101,8 +101,13 @@ func (c Call) ChecksUnderLock() bool {
 
 // IsCounted reports whether the call is a write that is known to move the count of Threads.Writes as it returns.
 func (c Call) IsCounted() bool {
-	return slices.Contains([]int{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
-		unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE}, c.Number)
+	return slices.Contains([]int{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, c.Number) || c.IsCopy()
+}
+
+// IsCopy reports whether a call that is writing to a file is sendfile(2) or copy_file_range(2).
+func (c Call) IsCopy() bool {
+	i386 := []int{187, 239, 377} // no call of amd64 that writes has these
+	return c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE || runtime.GOARCH == "amd64" && slices.Contains(i386, c.Number)
 }
 
 // WriteFlags returns the flags of a pwritev2(2), and 0 for any other call.
