@@ -55,6 +55,8 @@ func (l *locker) own(lock schema.Lock) schema.Lock {
 	return lock
 }
 
+var errRetired = errors.New("its owner has closed a descriptor of the file")
+
 var wholeFile = schema.Lock{Last: math.MaxInt64}
 
 func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
@@ -67,7 +69,7 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
 	}
 	return l.inTurn(ctx, func() error {
 		if l.retired {
-			return syscall.EBADF
+			return errRetired
 		}
 		held := l.holding.get()
 		if len(held) == 0 {

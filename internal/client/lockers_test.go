@@ -3,7 +3,9 @@ package client_test
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
@@ -30,5 +32,19 @@ func TestALockIsNotedForWhoeverTookItLast(t *testing.T) {
 		if !slices.Equal(noted, deadTakers{1, 2, 3}) {
 			t.Fatalf("the takers that were noted are %v", noted)
 		}
+	})
+}
+
+func TestALockThatACloseOvertakesIsTaken(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h, lock := b.Context(), b.create("f", os.O_RDWR), schema.Lock{Owner: 1, Exclusive: true}
+		b.Must(h.WriteAt(ctx, []byte("x"), 0))
+		heal, locked := b.cutOffBlocks(), make(chan error)
+		go func() { locked <- h.TryLock(ctx, lock) }()
+		time.Sleep(time.Second) // it waits for the write to be published
+		b.Must(b.create("f", os.O_RDONLY).DropLocks(ctx, lock.Owner))
+		heal()
+		b.Must(<-locked)
+		b.expectErrno("a rival's lock", h.TryLock(ctx, schema.Lock{Owner: 2}), syscall.EAGAIN)
 	})
 }

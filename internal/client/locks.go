@@ -56,7 +56,11 @@ func (h *Handle) takeLock(ctx context.Context, lock schema.Lock) error {
 	if err = cmp.Or(err, h.err()); err != nil {
 		return err
 	}
-	if err := c.lockers.enrol(h, under, lock).lock(ctx, lock); err != nil {
+	// If another thread's close overtakes the lock, that comes after it, with a new locker.
+	for err = errRetired; err == errRetired; {
+		err = c.lockers.enrol(h, under, lock).lock(ctx, lock)
+	}
+	if err != nil {
 		return err
 	}
 	_, err = c.GetAttr(ctx, h.Inode())
