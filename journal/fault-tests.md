@@ -30,7 +30,7 @@ Someone who had not written them read all of these. Where that reader found one 
 | Every test that fences a mount | It rejoins, or mounts with `--on-fence resume`. The seeded schedules, the torture and the audit therefore never run a held mount. |
 | `TestLostMountIsFencedAndItsWritersFail` | It runs both held and resuming. **It is looser**: a mount now has 2 s to rejoin, where it had to take a change at once. |
 | The sabotage of the epoch check and of the metadata's sync | The named scenario has the old patch. The seeded schedules also lose a new safeguard, which would hide the lack of the first. |
-| Tests of the page cache | They load pages by `sendfile`, since reads no longer do. `logCanBeReadAsItIsAppended` **is looser**: it sends only the log's first 64 KiB, and compares only what it reads. |
+| Tests of the page cache | They load pages by `sendfile`, since reads no longer do. `logCanBeReadAsItIsAppended` follows the whole log both ways, and compares both. |
 | `TestAFileOfManyExtentsShrinksFromItsEndInBoundedSteps` | Between steps it allowed any prefix of the file, and now only the one that was asked for. While a cut hides extents, its helper `read` checks the counts against the stored ones. |
 | `TestAPageOfSmallNumbersIsNotCutAtEach` | It called a function that is gone, and allowed eight parts of any content. It now requires one part, with every store and every written byte. |
 | `TestFoundersMayStartInAnyOrder…` | Founding waits for every founder. The old order needs an operator to vouch, and has a test of its own. |

@@ -80,15 +80,21 @@ func logCanBeReadAsItIsAppended(t *testing.T, here, _ string) {
 			time.Sleep(100 * time.Microsecond)
 		}
 	})
+	copies := t.TempDir()
+	sink := open(t, copies, "sent", os.O_CREATE|os.O_WRONLY)
 	var got bytes.Buffer
-	for got.Len() < len(want) && !t.Failed() {
-		sent(t, follower) // which, unlike a read, goes through the kernel's pages
+	for offset := int64(0); (offset < int64(len(want)) || got.Len() < len(want)) && !t.Failed(); {
+		// Unlike a read, this goes through the kernel's pages.
+		if _, err := unix.Sendfile(int(sink.Fd()), int(follower.Fd()), &offset, len(want)); err != unix.EINTR {
+			must(t, err)
+		}
 		_, err := got.ReadFrom(follower)
 		must(t, err)
 	}
 	if !bytes.Equal(got.Bytes(), want) {
 		t.Fatal("the follower read other bytes")
 	}
+	expectContent(t, copies, "sent", want)
 }
 
 func openLogCanBeFollowed(t *testing.T, here, there string) {
