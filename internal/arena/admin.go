@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -55,6 +56,9 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	status.AtRiskArenas, status.HealedArenas, status.PendingArenas = t.healer.atRisk, t.healer.healed, t.healer.pending
 	status.HostsShared = t.hostsShared
 	status.HeldUp, status.UnsoundArenas = t.healer.heldUp, t.healer.unsound
+	if slices.ContainsFunc(fleet, func(m member) bool { return m.up && m.behind() }) {
+		status.UnsoundArenas = 0 // its stray copies may yet make them whole
+	}
 	return status, nil
 }
 

@@ -50,14 +50,15 @@ func (p *pass) leapVersion(id paddock.ArenaID, version uint64) error {
 
 // offer gives the listed copies whatever only the server has, and proves them.
 func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena, proof Proof) error {
-	for _, name := range without(record.Copies, from.name) {
+	err := errors.Join(inParallel(without(record.Copies, from.name), func(_ int, name string) error {
 		m := p.member(name)
 		if !m.up {
 			return fmt.Errorf("%s is down", name)
 		}
-		if err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}}); err != nil {
-			return err
-		}
+		return p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}})
+	})...)
+	if err != nil {
+		return err
 	}
 	// A merge copies rot as faithfully as data, and replaces none that it finds in place.
 	proof.Stray = from.record.Addr
@@ -73,11 +74,21 @@ func (p *pass) dismissStrays(m member) error {
 		} else if !slices.Contains(record.Copies, m.name) && p.isShort(record) {
 			first = cmp.Or(first, fmt.Errorf("arena %d has too few copies to give one up", listed.Arena))
 		} else if !slices.Contains(record.Copies, m.name) {
-			first = cmp.Or(first, p.dismiss(m, listed.Arena, record))
+			first = cmp.Or(first, p.countHealed(p.dismiss(m, listed.Arena, record)))
 		}
 		return p.ctx.Err() == nil
 	})
 	return errors.Join(err, first, p.ctx.Err())
+}
+
+// countHealed shows work that no plan has counted as progress, since fsck waits only while there is some.
+func (p *pass) countHealed(outcome error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if outcome == nil {
+		p.healer.healed++
+	}
+	return outcome
 }
 
 // eachCopy visits what the server holds, with the arena's record or nil, for as long as visit returns true.

@@ -12,9 +12,16 @@ import (
 //
 // Block servers still have the arenas and tokens that were forgotten, so their numbers are skipped.
 // An arena that seems spare may have been written beyond its seal since, so none is lent again.
+// Copies may have moved since, so every block server has to catch up.
 func Salvaged(tx store.Tx, leap store.Leap) {
 	schema.LastToken.Set(tx, paddock.Control, leap(schema.LastToken.Read(tx, paddock.Control)))
 	skipThrough(tx, leap(schema.LastArena.Read(tx, paddock.Control)))
+	store.ScanAll(tx, schema.BlockServers.In(paddock.Control), func(k store.Key, value []byte) {
+		if record := schema.Decoded[schema.BlockServer](value); record != nil {
+			record.Boot = 0
+			schema.Put(tx, k, record)
+		}
+	})
 	store.ScanAll(tx, schema.Spares.In(paddock.Control), func(k store.Key, _ []byte) {
 		id := schema.Number[paddock.ArenaID](k, 0)
 		tx.Delete(k)

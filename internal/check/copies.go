@@ -18,6 +18,8 @@ type sighting struct {
 	holding
 	arena.Layout
 	path string
+	// salvaged says that the file's partition has gone back in time, and has not been repaired since.
+	salvaged bool
 }
 
 func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err error) {
@@ -25,7 +27,7 @@ func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err err
 		s = nil
 		q := e.inquire(tx)
 		if h, ok := q.holdingUnder(k); ok {
-			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode)}
+			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), schema.Salvaged.Read(tx, k.Partition()) != 0}
 		}
 		return nil
 	})

@@ -152,6 +152,9 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	}
 	// What every copy has discarded belongs to a deleted file that a restore brought back. No disk will bring its bytes.
 	excused := s.owner.Lost || dead == len(proof.Listed)
+	if s.salvaged && !proof.Away && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.held }) {
+		excused = true // likewise, once its whole arena was dropped; fsck will name the file
+	}
 	for _, f := range flaws {
 		// The piece may have been given up over a read error, on the server that is now away.
 		excused = excused && !(proof.Away && f.held)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -305,6 +306,57 @@ func TestNotesOfMovesGoOnceEveryReplicaHasCaughtUp(t *testing.T) {
 		}
 		restart()
 		c.Await("the file alone is left", time.Minute, func() bool { return c.LiveBytes() == 2*uint64(len("old")) })
+	})
+}
+
+func TestNoServerHasCaughtUpAfterASalvageUntilMovedCopiesAreBack(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block = 4
+	Run(t, shape, func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		_, piece := c.extentOf(m, "old")
+		c.unmountAll()
+		salvage := c.backUpMetadata()
+		var holders []string
+		c.Tamper(paddock.Control, func(tx store.Tx) { holders = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+		for _, name := range holders {
+			c.Must(c.setState(name, schema.Draining))
+			c.Await("the copy has moved", time.Minute, func() bool { return !c.holdsBytes(name) })
+		}
+		var slowed atomic.Bool
+		defer c.Watch(func(a Answer) {
+			if a.Method == "block.List" && !slowed.Load() {
+				time.Sleep(10 * time.Second)
+				slowed.Store(true)
+			}
+		})()
+		salvage() // which waits until none is catching up
+		if slowed.Store(true); !c.holdsBytes(holders[0]) || !c.holdsBytes(holders[1]) {
+			t.Fatal("every server has caught up, and the listed ones lack the file")
+		}
+	})
+}
+
+func TestCatchingUpEndsAfterASalvageThatBringsBackADeletedFile(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block = 2
+	Run(t, shape, func(c *Cluster) {
+		c.Must(c.Mounts[0].WriteFile("deleted", []byte("deleted")))
+		c.unmountAll()
+		salvage := c.backUpMetadata()
+		c.remountAll()
+		c.RemoveEverything()
+		c.unmountAll()
+		time.Sleep(5 * time.Second)
+		c.Blocks[0].Kill()()
+		salvage() // which waits until none is catching up
+		report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: true})
+		if c.Must(err); !slices.Equal(report.DamagedPaths, []string{"/deleted"}) {
+			t.Fatalf("%q are listed", report.DamagedPaths)
+		}
 	})
 }
 
