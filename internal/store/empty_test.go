@@ -60,6 +60,25 @@ func TestAMajorityOfEmptyDirectoriesFoundsNoFilesystem(t *testing.T) {
 	}
 }
 
+// A leader that has lost its majority goes on claiming its partition for a moment.
+func TestAQuickStartOnEmptyDirectoriesDoesNotMakeTheRealDisksOld(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.put(key(0, "k"), "v")
+		followers := c.except(c.leader(0))
+		c.crash(followers...)
+		mounts := []func(){c.unmount(followers[0]), c.unmount(followers[1])}
+		c.start(followers...)
+		time.Sleep(5 * time.Second)
+		for _, mount := range mounts {
+			mount()
+		}
+		c.expect(key(0, "k"), "v")
+		c.awaitHealth()
+	})
+}
+
 func TestServersThatHaveRunFoundNothingThoughEveryDirectoryIsEmpty(t *testing.T) {
 	t.Parallel()
 	for _, founders := range []int{1, 3} {

@@ -105,17 +105,29 @@ func (n *node) standBy(mark uint64) error {
 	return err
 }
 
-// considerReplacing runs at each tick. A partition that has a leader has a majority without this server's last disk.
+// considerReplacing runs at each tick. A partition whose leader has a majority can do without this server's last disk.
+// The claim alone does not show that, since a leader is slow to learn that its followers are gone.
 func (n *node) considerReplacing() {
 	if !n.standingBy {
 		return
 	}
-	for p := range n.slots {
-		if n.leaderOf(paddock.Partition(p)) == nil {
+	for p := range paddock.Partition(len(n.slots)) {
+		if leader := n.leaderOf(p); leader == nil || !n.hearsMajority(p, leader.Members.Voters) {
 			return
 		}
 	}
 	n.replace.Ring()
+}
+
+// hearsMajority reports whether most of the voters have told this start that their servers still hold them.
+func (n *node) hearsMajority(p paddock.Partition, voters []uint64) bool {
+	alive := 0
+	for _, voter := range voters {
+		if n.isAlive(p, voter) {
+			alive++
+		}
+	}
+	return 2*alive > len(voters)
 }
 
 // endStandBy gives up the server's last disk for this older copy, which a salvage is about to use.
