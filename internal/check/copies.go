@@ -55,24 +55,39 @@ func (x *examination) judgeCopies(ctx context.Context, k store.Key) error {
 	if err != nil {
 		return err
 	}
+	inParts := len(v.sound) == 0 && len(v.unsound) > 1 && len(v.lacking) == 0 && x.isSoundInParts(ctx, before)
 	s, err := x.sight(ctx, k)
 	if s == nil || err != nil || !slices.Equal(before.FullCopies(id), s.FullCopies(id)) {
 		return err
 	}
-	switch lost := len(v.unsound) == len(s.FullCopies(id)); {
+	switch lost := !inParts && len(v.unsound) == len(s.FullCopies(id)); {
 	case lost && s.owner.Lost:
 		x.report(s.finding(KnownLoss, "are on no block server"))
 	case lost:
 		f := s.finding(LostData, "are sound on no block server")
 		f.Loss = true
 		x.report(f)
-	case len(v.sound) > 0 && len(v.unsound) > 0 && s.Arenas[id] != nil:
+	case (len(v.sound) > 0 || inParts) && len(v.unsound) > 0 && s.Arenas[id] != nil:
 		slices.Sort(v.unsound)
 		f := s.finding(BadCopy, "are missing or corrupt on %v", v.unsound)
 		f.Sound, f.Unsound = v.sound, v.unsound
 		x.report(f)
 	}
 	return nil
+}
+
+// isSoundInParts reports whether each checksum of the piece is matched on some copy, which is all that a reader needs.
+func (x *examination) isSoundInParts(ctx context.Context, s *sighting) bool {
+	return !slices.ContainsFunc(x.verdicts(ctx, s.Layout, partsOf(*s.piece)), func(v verdict) bool { return len(v.sound) == 0 })
+}
+
+// partsOf cuts a piece at its checksums.
+func partsOf(piece schema.Piece) (parts []schema.Piece) {
+	for i := range piece.Sums {
+		skipped := uint32(i * schema.SumBytes)
+		parts = append(parts, schema.Piece{Arena: piece.Arena, Offset: piece.Offset + uint64(skipped), Length: min(piece.Length-skipped, schema.SumBytes), Sums: piece.Sums[i : i+1]})
+	}
+	return parts
 }
 
 // settledVerdict leaves out a server that lacks the piece while it is catching up, or while one that the arena

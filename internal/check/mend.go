@@ -100,19 +100,27 @@ func (e *examiner) mendCopies(ctx context.Context, f *Finding) (*mendReply, erro
 	if err != nil {
 		return nil, err
 	}
-	request, reply := &block.MendRequest{Piece: f.Piece}, &mendReply{}
-	for _, server := range f.Sound {
-		request.Sources = append(request.Sources, l.Addrs[server])
+	parts, sources, reply := []schema.Piece{f.Piece}, f.Sound, &mendReply{}
+	if len(sources) == 0 { // the copies are rotten in different places
+		parts, sources = partsOf(f.Piece), f.Unsound
 	}
 	for _, server := range f.Unsound {
 		if l.Arenas[f.Piece.Arena] == nil || !slices.Contains(l.FullCopies(f.Piece.Arena), server) {
 			continue
 		}
-		mended, err := ask(ctx, e.pool, l, server, block.Mend, request)
-		if err != nil {
-			return nil, final(server, err)
+		var addrs []string
+		for _, source := range sources {
+			if source != server {
+				addrs = append(addrs, l.Addrs[source])
+			}
 		}
-		reply.Mended = reply.Mended || mended.Mended
+		for _, part := range parts {
+			mended, err := ask(ctx, e.pool, l, server, block.Mend, &block.MendRequest{Piece: part, Sources: addrs})
+			if err != nil {
+				return nil, final(server, err)
+			}
+			reply.Mended = reply.Mended || mended.Mended
+		}
 	}
 	return reply, nil
 }

@@ -148,9 +148,7 @@ func (r *Rescuer) mendPiece(ctx context.Context, addr string, piece schema.Piece
 	case len(piece.Sums) <= 1:
 		return []schema.Piece{piece}, nil
 	}
-	for i := range piece.Sums {
-		skipped := uint32(i * schema.SumBytes)
-		part := schema.Piece{Arena: piece.Arena, Offset: piece.Offset + uint64(skipped), Length: min(piece.Length-skipped, schema.SumBytes), Sums: piece.Sums[i : i+1]}
+	for _, part := range partsOf(piece) {
 		left, err := r.mendPiece(ctx, addr, part, sources)
 		if err != nil {
 			return nil, err
