@@ -18,6 +18,8 @@ type Map struct {
 	Servers []string
 	// Leads has an element for each partition.
 	Leads []Lead
+	// Site has addresses from the server's own description of the cluster. Servers of one cluster have some in common.
+	Site []string
 }
 
 // A Lead is the last known leader of a partition. Of two, the one with the greater term is newer.

@@ -67,8 +67,8 @@ func (z Lead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
 	for za0001 := range z.Servers {
 		o = msgp.AppendString(o, z.Servers[za0001])
@@ -79,6 +79,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.Leads[za0002].Addr)
 		o = msgp.AppendUint64(o, z.Leads[za0002].Term)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Site)))
+	for za0003 := range z.Site {
+		o = msgp.AppendString(o, z.Site[za0003])
 	}
 	return
 }
@@ -168,6 +172,31 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Site")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Site) >= int(zb0005) {
+			z.Site = (z.Site)[:zb0005]
+		} else {
+			z.Site = make([]string, zb0005)
+		}
+		for za0003 := range z.Site {
+			z.Site[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Site", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -189,6 +218,10 @@ func (z *Map) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Leads {
 		s += 1 + msgp.StringPrefixSize + len(z.Leads[za0002].Addr) + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Site {
+		s += msgp.StringPrefixSize + len(z.Site[za0003])
 	}
 	return
 }

@@ -27,7 +27,10 @@ const (
 type Router struct {
 	pool *wire.Pool
 
+	seeds []string
+
 	mu          sync.Mutex
+	site        []string // of the last map that was believed
 	servers     []string
 	leads       []Lead
 	changed     chan struct{} // closed, and replaced, when leads change
@@ -39,7 +42,7 @@ type Router struct {
 
 // New returns a router that starts from the addresses of some metadata servers.
 func New(pool *wire.Pool, seeds []string) *Router {
-	return &Router{pool: pool, servers: slices.Clone(seeds), changed: make(chan struct{}), asking: map[string]bool{}}
+	return &Router{pool: pool, seeds: slices.Clone(seeds), servers: slices.Clone(seeds), changed: make(chan struct{}), asking: map[string]bool{}}
 }
 
 // Call calls the method on p's leader. It tries again after transient failures
@@ -150,7 +153,7 @@ func (r *Router) ask(addr string) {
 	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
 	defer cancel()
 	m, err := GetMap.Call(ctx, r.pool.To(addr), &wire.Empty{})
-	if err == nil {
+	if err == nil && r.believes(addr, m) {
 		r.Learn(m)
 	}
 	r.mu.Lock()
@@ -159,10 +162,23 @@ func (r *Router) ask(addr string) {
 	r.lastErr = err
 }
 
+// believes reports whether the map is of the cluster that the seeds belong to. A trial of a
+// backup names the servers that were added to its original, at the addresses where they still run.
+func (r *Router) believes(addr string, m *Map) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	isShared := func(listed string) bool { return slices.Contains(r.site, listed) }
+	// An older server does not say.
+	return len(m.Site) == 0 || len(r.site) == 0 || slices.Contains(r.seeds, addr) || slices.ContainsFunc(m.Site, isShared)
+}
+
 // Learn takes from m whatever is newer than what the router knows.
 func (r *Router) Learn(m *Map) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(m.Site) > 0 {
+		r.site = m.Site
+	}
 	for _, addr := range m.Servers {
 		if !slices.Contains(r.servers, addr) {
 			r.servers = append(r.servers, addr)

@@ -30,6 +30,8 @@ type group struct {
 	lead    route.Lead
 	verdict error
 	calls   int
+	// foreign is a server that belongs to another cluster, and leads there.
+	foreign string
 }
 
 func inGroup(t *testing.T, seeds []string, test func(*testing.T, *group)) {
@@ -52,7 +54,10 @@ func (g *group) serve(t *testing.T, addr string) {
 	route.GetMap.Handle(server, func(context.Context, *wire.Empty) (*route.Map, error) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		return &route.Map{Servers: servers, Leads: []route.Lead{g.lead}}, nil
+		if addr == g.foreign {
+			return &route.Map{Servers: servers, Leads: []route.Lead{{Addr: addr, Term: 100}}, Site: []string{"elsewhere"}}, nil
+		}
+		return &route.Map{Servers: servers, Leads: []route.Lead{g.lead}, Site: []string{"here"}}, nil
 	})
 	whoLeads.Handle(server, func(context.Context, *wire.Empty) (*route.Lead, error) {
 		g.mu.Lock()
@@ -147,4 +152,13 @@ func TestAnOlderMapIsIgnored(t *testing.T) {
 	if first, second := router.Leader(0), router.Leader(1); first != "b" || second != "a" {
 		t.Errorf("the leaders are %q and %q", first, second)
 	}
+}
+
+// A copy of a backup remembers an added server at the address where the original still runs it.
+func TestAServerOfAnotherSiteLeadsNoCallAstray(t *testing.T) {
+	inGroup(t, []string{"a"}, func(t *testing.T, g *group) {
+		g.foreign = "c"
+		time.AfterFunc(10*time.Second, func() { g.elect("b", nil) })
+		g.mustReach(t, "b")
+	})
 }
