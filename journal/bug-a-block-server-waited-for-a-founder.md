@@ -10,4 +10,4 @@
 
 **Test.** `cmd/paddock`: `TestServersRestartWhenOnlyAddedMetadataServersAreUp`. Case: `block-server-restarts-without-a-founder`.
 
-**Cost.** The address travels in the TLS handshake, as `addr1:`, which older servers ignore. A revoked metadata server that calls first can open a block server that missed its revocation.
+**Cost.** The address travels in the TLS handshake, as `addr1:`, which older servers ignore. It let [a revoked metadata server open a block server](bug-a-revoked-server-opened-a-block-server.md).

@@ -36,7 +36,7 @@ type Network struct {
 	Save func(*Revocations) error
 	// Discover, if it is set before use, asks a server which others Keep should compare with. It is for servers.
 	Discover func(context.Context, *wire.Client) ([]string, error)
-	// Wary, if it is set before use, admits no caller until a server has said what is revoked.
+	// Wary, if it is set before use, admits no caller until servers have said what is revoked. See noteInformant.
 	Wary bool
 
 	path       string
@@ -46,7 +46,7 @@ type Network struct {
 	refusals   atomic.Uint64
 	complaints rate.Sometimes
 	learning   sync.Mutex // keeps saves in order
-	// informed ends when Compare has first learnt what a server knows.
+	// informed ends when Compare has learnt what enough servers know.
 	informed context.Context
 	inform   context.CancelFunc
 
@@ -54,8 +54,10 @@ type Network struct {
 	open    map[*conn]bool
 	revoked map[string]Revocation
 	digest  uint64 // the sum of their times
-	// caller is the address of the last server that called while the network was shut.
-	caller string
+	// While the network is shut, callers has the address that each server which called has given, by its name.
+	// Dialled has the name at each address, and informants the names of those that have said what is revoked.
+	callers, dialled map[string]string
+	informants       map[string]bool
 }
 
 // NewNetwork returns a network that shows the credential in the file at path.
@@ -67,6 +69,7 @@ func NewNetwork(path string) (*Network, error) {
 	n := &Network{
 		Log: slog.New(slog.DiscardHandler), path: path, door: newDoor(), complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		open: map[*conn]bool{}, revoked: map[string]Revocation{},
+		callers: map[string]string{}, dialled: map[string]string{}, informants: map[string]bool{},
 	}
 	n.informed, n.inform = context.WithCancel(context.Background())
 	n.own.Store(own)
@@ -104,6 +107,7 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		c.Close()
 		return nil, err
 	}
+	n.noteWhileShut(n.dialled, addr, c.peer.Name)
 	return c, nil
 }
 

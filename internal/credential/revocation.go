@@ -99,7 +99,7 @@ func (n *Network) Compare(ctx context.Context, server *wire.Client) error {
 	}
 	// The only other failure is to save them, and they hold all the same.
 	if err = n.Learn(theirs.List); !errors.Is(err, paddock.ErrDenied) {
-		n.inform()
+		n.noteInformant(server.Addr())
 	}
 	if err != nil {
 		return err

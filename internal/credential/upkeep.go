@@ -3,6 +3,7 @@ package credential
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	hurriedPeriod = 100 * time.Millisecond
 	hurryFor      = 5 * time.Second
 	shutPatience  = 500 * time.Millisecond
+	// secondOpinionWait is long enough for a leader that is not among the founders to call.
+	secondOpinionWait = 2 * time.Second
 )
 
 // Keep runs until ctx ends. Once in each period it compares revocations with the servers, and with those
@@ -33,12 +36,15 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 	daily := rate.Sometimes{Interval: 24 * time.Hour}
 	known, began := servers, time.Now()
 	for ctx.Err() == nil {
-		known = n.withCaller(known)
+		known = n.withCallers(known)
 		named, answers := n.compareAll(ctx, known)
 		unheard := answers < len(known)
 		if answers > 0 {
 			known = slices.Compact(slices.Sorted(slices.Values(slices.Concat(servers, named))))
 			unheard = answers < len(known)
+		}
+		if time.Since(began) > secondOpinionWait || len(known) == 1 && !unheard {
+			n.settleForOne()
 		}
 		n.hangUpOnLapsed()
 		if own := n.Credential(); time.Until(own.Expires) < WarningPeriod {
@@ -84,7 +90,7 @@ func (n *Network) compareAndDiscover(ctx context.Context, server *wire.Client) (
 	return n.Discover(ctx, server)
 }
 
-// isShut reports whether callers are kept out because no server has yet said what is revoked.
+// isShut reports whether callers are kept out because too few servers have yet said what is revoked.
 func (n *Network) isShut() bool { return n.Wary && n.informed.Err() == nil }
 
 // addrPrefix marks the protocol name in which a metadata server gives its address to those that it calls.
@@ -100,21 +106,39 @@ func addrAmong(protocols []string) string {
 	return ""
 }
 
-func (n *Network) noteCaller(addr string) {
+func (n *Network) noteWhileShut(notes map[string]string, key, value string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if addr != "" && n.isShut() {
-		n.caller = addr
+	if n.isShut() {
+		notes[key] = value
 	}
 }
 
-func (n *Network) withCaller(known []string) []string {
+func (n *Network) withCallers(known []string) []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.caller == "" || !n.isShut() || slices.Contains(known, n.caller) {
+	if !n.isShut() {
 		return known
 	}
-	return append(slices.Clone(known), n.caller)
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(known), maps.Values(n.callers)))))
+}
+
+// noteInformant opens the network once two servers have said what is revoked, since one may be revoked itself.
+func (n *Network) noteInformant(addr string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.informants[n.dialled[addr]] = true; len(n.informants) > 1 {
+		n.inform()
+	}
+}
+
+// settleForOne opens the network on the word of a single server, if there has been one.
+func (n *Network) settleForOne() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.informants) > 0 {
+		n.inform()
+	}
 }
 
 // awaitRevocations holds a caller while the network is shut, for long enough that a start goes unnoticed.

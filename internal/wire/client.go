@@ -67,6 +67,9 @@ func NewClient(network Network, addr string) *Client {
 	return c
 }
 
+// Addr returns the address that the client calls.
+func (c *Client) Addr() string { return c.addr }
+
 // Close fails every call, now and later.
 func (c *Client) Close() { c.cancel(errClosed) }
 

@@ -1,0 +1,37 @@
+package credential
+
+import (
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+func TestOneServersWordDoesNotOpenANetwork(t *testing.T) {
+	a := must(NewAuthority("farm"))
+	server := func(name string) *Network {
+		return join(t, a, wire.Peer{Name: name, Role: paddock.RoleServer}, time.Hour)
+	}
+	thief, honest, block := server("meta1"), server("meta2"), server("block1")
+	if err := honest.Learn([]Revocation{must(a.Revoke("meta1", time.Now()))}); err != nil {
+		t.Fatal(err)
+	}
+	block.Wary = true
+	compareWith := func(n *Network) {
+		addr, _ := serve(t, n)
+		for answers := 0; answers == 0; {
+			_, answers = block.compareAll(t.Context(), []string{addr})
+		}
+	}
+	compareWith(thief)
+	compareWith(thief) // at another address
+	if !block.isShut() {
+		t.Fatal("a revoked server has opened the network")
+	}
+	if compareWith(honest); block.isShut() {
+		t.Fatal("two servers have not")
+	}
+	addr, _ := serve(t, block)
+	wantRefusal(t, greet(t, thief, addr), "revoked")
+}
