@@ -41,6 +41,17 @@ func TestServersThatHoldNothingAreNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestServersThatWereNeverGivenAReplicaAreNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	simulate(t, 5, 1, func(t *testing.T, c *cluster) {
+		c.config.Replicas, c.config.Grace = 3, time.Hour
+		c.boot()
+		c.put(key(0, "k"), "old")
+		c.crash(c.servers[2:]...)
+		c.put(key(0, "k"), "new")
+	})
+}
+
 // Only A and the block servers know of B's last mark. The two spares and C are a majority of all the seats, and must not do for B's start.
 func TestSparesThatComeBackDoNotPassAnOldCopy(t *testing.T) {
 	t.Parallel()
@@ -72,13 +83,13 @@ func TestSparesThatComeBackDoNotPassAnOldCopy(t *testing.T) {
 // B can reach only A and the block servers, which are half of the new seats but not of the former. A start on an older copy might ask neither.
 func TestNoServerIsExcusedBeforeOlderCopiesAreKnownForOld(t *testing.T) {
 	t.Parallel()
-	simulate(t, 5, 1, func(t *testing.T, c *cluster) {
+	simulate(t, 5, 2, func(t *testing.T, c *cluster) { // with one partition, two servers would be excused from the start
 		c.config.Replicas, c.config.Grace = 3, 5*time.Second
 		c.boot()
-		a, b, third := c.servers[0], c.servers[1], c.servers[2]
+		a, b, third := c.servers[0], c.servers[2], c.servers[4] // which hold partition 0
 		mend := c.net.Cut(b.name, c.servers[3].name)
 		c.net.Cut(b.name, third.name)
-		c.crash(c.servers[4])
+		c.crash(c.servers[1])
 		time.Sleep(c.config.Grace + 10*time.Second)
 		c.crash(third)
 		if err := a.store().Update(within(t, 3*time.Second), 0, put(key(0, "k"), "unwitnessed")); !paddock.Transient(err) {

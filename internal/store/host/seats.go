@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/witness"
 )
 
-// Servers that are lost or drained hold nothing, so changes must not wait for them as witnesses. They are
+// Servers that are lost, drained or left over hold nothing, so changes must not wait for them as witnesses. They are
 // *excused*: half of the seats that are left without them may attest, as may half of all the seats.
 //
 // A start must then ask a majority of those fewer seats too. But it may be on an old copy of the disk, whose
@@ -65,7 +65,8 @@ func (n *node) newRecorder() *witness.Recorder {
 // spares returns the IDs of the servers that are in the roster, and are to hold no replica.
 func (r *Roster) spares() (ids numbers) {
 	for i, s := range r.Servers {
-		if !s.Removed && (s.Lost || s.Draining) {
+		holds := func(place []ServerID) bool { return slices.Contains(place, ServerID(i+1)) }
+		if !s.Removed && (s.Lost || s.Draining || !slices.ContainsFunc(r.Placement, holds)) {
 			ids = append(ids, uint64(i+1))
 		}
 	}
