@@ -24,6 +24,7 @@ func TestInitRefusesOrWarnsOfALayoutThatOneFailureWouldBreak(t *testing.T) {
 		{"m:1,m:2,n:1", "a:1,b:1", false, "meta1 and meta2 share"},
 		{"m:1,n:1@rack,o:1@rack", "a:1,b:1", false, "meta2 and meta3 share"},
 		{"m:1,m:2,n:1,n:2,o:1", "a:1,a:2,b:1", false, ""},
+		{"m:1", "a:1@block1,a:2@block2", false, ""},
 		{"m:1", "a:1@disk1,a:2@disk2", false, ""},
 	} {
 		result := clustertest.Run(t, "init", "--dir", filepath.Join(t.TempDir(), "new"), "--meta", test.meta, "--block", test.block)

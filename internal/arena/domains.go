@@ -10,12 +10,11 @@ import (
 )
 
 // DomainOf returns a server's failure domain: the one that it was given, or else its host.
-// A block server that was given none registers with its own name for one.
 //
 // A server that only its own machine can reach is a domain by itself. Such a cluster is for trying
 // things out, and its processes stand for hosts.
 func DomainOf(name, addr, given string) string {
-	if given != "" && given != name {
+	if given != "" {
 		return given
 	}
 	host, _, err := net.SplitHostPort(addr)
@@ -38,6 +37,9 @@ func IsLocal(addr string) bool {
 func (m *Manager) resolveDomains(records map[string]schema.BlockServer) (hostsShared bool) {
 	byHost := map[string]schema.BlockServer{}
 	for name, record := range records {
+		if record.Domain == name && !record.DomainGiven {
+			record.Domain = ""
+		}
 		record.Domain = DomainOf(name, record.Addr, record.Domain)
 		byHost[name] = record
 	}

@@ -47,6 +47,16 @@ func TestAServersDomainIsItsHost(t *testing.T) {
 	})
 }
 
+func TestADomainMayHaveItsServersName(t *testing.T) {
+	inFarm(t, 0, 2, func(f *farm) {
+		f.start("block1", memdisk.New(diskBytes), func(c *block.Config) { c.Addr, c.Domain = "big:1", "block1" })
+		f.await("it has joined", func() bool { return f.server("block1").Up })
+		if got := f.server("block1").Domain; got != "block1" {
+			f.Errorf("it is in %q", got)
+		}
+	})
+}
+
 func TestCopiesShareAHostOnlyUntilThereIsAnother(t *testing.T) {
 	inFarm(t, 0, 2, func(f *farm) {
 		f.tooFewHosts = true

@@ -119,7 +119,7 @@ func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*w
 		if record == nil {
 			record = &schema.BlockServer{Disk: request.Disk, Owed: true}
 		}
-		record.Addr, record.Domain = request.Addr, request.Domain
+		record.Addr, record.Domain, record.DomainGiven = request.Addr, request.Domain, request.DomainGiven
 		schema.Put(tx, schema.BlockServerKey(request.Name), record)
 		return nil
 	})

@@ -101,6 +101,8 @@ type RegisterRequest struct {
 	Disk               uint64
 	// Origin is the witness.Founding that the disk belongs to. The leader answers EXDEV if it is of another.
 	Origin uint64
+	// DomainGiven is as in schema.BlockServer.
+	DomainGiven bool
 }
 
 // A Description is a server's account of itself.

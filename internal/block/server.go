@@ -154,6 +154,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 // It fails only if the disk has another filesystem's arenas, which that leader's orders would destroy.
 func (s *server) register(ctx context.Context, config Config, router *route.Router) error {
 	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name), Disk: s.volume.diskID}
+	request.DomainGiven = config.Domain != ""
 	for {
 		attempt, cancel := context.WithTimeout(ctx, registerPause)
 		request.Origin = uint64(s.witness.Founding())

@@ -224,7 +224,7 @@ type Tenure struct {
 // A BlockServer is a member of the data plane.
 type BlockServer struct {
 	Addr string
-	// Domain is its failure domain. Copies of an arena go to different ones. The server's own name stands for none given.
+	// Domain is its failure domain. Copies of an arena go to different ones. The server's own name stands for none, unless DomainGiven.
 	Domain string
 	// State is what the operator wants of it, and Orders how often that has been said.
 	State  ServerState
@@ -233,6 +233,8 @@ type BlockServer struct {
 	Boot, Disk uint64
 	// Owed says that it has yet to be given its share of the data.
 	Owed bool
+	// DomainGiven says that an operator chose Domain.
+	DomainGiven bool
 }
 
 // A ServerState is what the operator wants of a block server.
