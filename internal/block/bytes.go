@@ -12,6 +12,9 @@ import (
 
 var errFull = fmt.Errorf("the block server is full: %w", syscall.ENOSPC)
 
+// isFull reports whether a write failed only for lack of room.
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 // claim waits until nobody else is changing r on the disk. It is called with the
 // lock held, gives it up while it waits, and must be followed by release.
 func (v *volume) claim(arena paddock.ArenaID, r Range) *holding {
@@ -68,7 +71,7 @@ func (v *volume) place(arena paddock.ArenaID, h *holding, reserve uint64, ranges
 
 func (v *volume) writeSpans(spans []span, data []byte) error {
 	for _, s := range spans {
-		if _, err := v.disk.WriteAt(data[:s.length], s.offset); errors.Is(err, syscall.ENOSPC) {
+		if _, err := v.disk.WriteAt(data[:s.length], s.offset); isFull(err) {
 			return errFull
 		} else if err != nil {
 			return v.fail(err)

@@ -140,7 +140,7 @@ func (v *volume) extendJournal() chunk {
 func (v *volume) writePatiently(data []byte, offset int64) error {
 	for {
 		_, err := v.disk.WriteAt(data, offset)
-		if !errors.Is(err, syscall.ENOSPC) || !wait.For(v.life, fullDiskPause) {
+		if !isFull(err) || !wait.For(v.life, fullDiskPause) {
 			return err
 		}
 	}
@@ -185,7 +185,7 @@ func (v *volume) rewriteJournal() error {
 		return err
 	}
 	if drops > 0 { // were the new head damaged, the old would lead back to the dropped copies
-		if err := v.copyHead(); errors.Is(err, syscall.ENOSPC) {
+		if err := v.copyHead(); isFull(err) {
 			drops, withheld = 0, 0
 		} else if err = errors.Join(err, v.sync()); err != nil {
 			return err
@@ -217,7 +217,7 @@ func (v *volume) yieldWithheld() error {
 	if roomy {
 		return nil
 	}
-	if err := v.setMilestone(); errors.Is(err, syscall.ENOSPC) { // a filesystem that copies on write
+	if err := v.setMilestone(); isFull(err) { // a filesystem that copies on write
 		return nil
 	} else if err != nil {
 		return err

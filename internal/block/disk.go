@@ -6,7 +6,7 @@ import "io"
 type Disk interface {
 	// ReadAt gives zeros for what was never written.
 	io.ReaderAt
-	// WriteAt fails with ENOSPC when there is no room.
+	// WriteAt fails with ENOSPC or EDQUOT when there is no room.
 	io.WriterAt
 	// Sync makes every write that has returned survive a loss of power.
 	Sync() error

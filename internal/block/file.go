@@ -237,7 +237,7 @@ func (f *File) Trim(offset, length int64) error {
 	for {
 		switch err := unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length); err {
 		case unix.EINTR:
-		case unix.EOPNOTSUPP, unix.ENOSPC:
+		case unix.EOPNOTSUPP, unix.ENOSPC, unix.EDQUOT:
 			return nil
 		default:
 			return os.NewSyscallError("fallocate", err)

@@ -122,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 func (s *server) openDisk(ctx context.Context, config Config) (err error) {
 	for warned := false; ; warned = true {
 		s.volume, err = openVolume(config.Disk, config.Filesystem, config.Name, config.CapacityBytes, s.metrics)
-		if !errors.Is(err, syscall.ENOSPC) || !wait.For(ctx, fullDiskPause) {
+		if !isFull(err) || !wait.For(ctx, fullDiskPause) {
 			return err
 		}
 		if !warned {

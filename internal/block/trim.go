@@ -1,8 +1,6 @@
 package block
 
 import (
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -131,7 +129,7 @@ func (v *volume) upkeep() (waiting bool, err error) {
 		waiting = len(v.pool.warm)+len(v.ragged.queue)+v.drops > 0
 		v.mu.Unlock()
 
-		if rewrite && errors.Is(v.copyHead(), syscall.ENOSPC) { // any other failure is left for the rewrite to find
+		if rewrite && isFull(v.copyHead()) { // any other failure is left for the rewrite to find
 			rewrite, waiting = false, true
 		}
 		if !rewrite && len(ragged)+len(runs) == 0 {

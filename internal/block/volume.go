@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -111,7 +110,7 @@ func (v *volume) load(filesystem, name string) (err error) {
 		if err = v.copyHead(); err == nil {
 			err = v.disk.Sync()
 		}
-		if err != nil && !errors.Is(err, syscall.ENOSPC) {
+		if err != nil && !isFull(err) {
 			return err
 		}
 	}

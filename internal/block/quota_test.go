@@ -1,0 +1,44 @@
+package block
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/block/memdisk"
+)
+
+// A rationed disk refuses every write while its quota is used up, as one that copies on write does.
+type rationed struct {
+	*memdisk.Disk
+	usedUp atomic.Bool
+}
+
+func (d *rationed) WriteAt(data []byte, offset int64) (int, error) {
+	if d.usedUp.Load() {
+		return 0, syscall.EDQUOT
+	}
+	return d.Disk.WriteAt(data, offset)
+}
+
+func TestADiskAtItsQuotaIsFullAndHasNotFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, first, second := &rationed{Disk: memdisk.New(diskBytes)}, Range{0, 5000}, Range{8192, 9000}
+		v := openTestVolume(t, disk)
+		if err := v.append(1, first, contents(1, first)); err != nil {
+			t.Fatal(err)
+		}
+		disk.usedUp.Store(true)
+		if err := v.append(1, second, contents(1, second)); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("a write gave %v", err)
+		}
+		v.bury(1, []Range{first})
+		time.AfterFunc(time.Minute, func() { disk.usedUp.Store(false) })
+		if err := errors.Join(v.sync(), v.append(1, second, contents(1, second))); err != nil {
+			t.Error(err)
+		}
+	})
+}
