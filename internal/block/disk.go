@@ -22,3 +22,9 @@ type Disk interface {
 	// Trim gives back the room of some whole pages of a sparse disk.
 	Trim(offset, length int64) error
 }
+
+// A boundedDisk has room for less than its Size. If it is not sparse, it is used like a device of that capacity.
+type boundedDisk interface {
+	// Capacity returns the room that it has taken, and could yet take.
+	Capacity() (int64, error)
+}

@@ -41,6 +41,8 @@ type File struct {
 	reached atomic.Int64
 	size    int64
 	sparse  bool
+	// solid says that the file's filesystem cannot punch holes, so that room once taken stays with the file.
+	solid bool
 }
 
 // OpenFile opens the block device or the file at path. Otherwise path is a directory, and
@@ -62,6 +64,9 @@ func OpenFile(path string) (_ *File, err error) {
 	}
 	if err == nil {
 		f.bulk, err = os.OpenFile(f.file.Name(), os.O_RDWR, 0)
+	}
+	if err == nil && f.sparse {
+		err = f.probeHoles()
 	}
 	if err == nil {
 		// What follows a chunk is another arena's, and mounts do their own reading ahead.
@@ -104,6 +109,19 @@ func (f *File) openSparse(path string) (err error) {
 		return err // a directory that we cannot read is not one that we added to
 	}
 	return syncDir(dir)
+}
+
+// probeHoles punches beyond the end, which changes nothing so long as no other server can be writing.
+func (f *File) probeHoles() error {
+	end, err := f.file.Seek(0, io.SeekEnd)
+	if err == nil {
+		f.solid = f.punch(int64(roundUp(uint64(end), chunkBytes)), pageBytes) == unix.EOPNOTSUPP
+	}
+	return err
+}
+
+func (f *File) punch(offset, length int64) error {
+	return unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
 
 func syncDir(path string) error {
@@ -208,7 +226,20 @@ func (f *File) DropCache() error {
 func (f *File) Size() int64 { return f.size }
 
 // Sparse implements Disk.
-func (f *File) Sparse() bool { return f.sparse }
+func (f *File) Sparse() bool { return f.sparse && !f.solid }
+
+// Capacity implements boundedDisk.
+func (f *File) Capacity() (int64, error) {
+	free, err := f.Free()
+	if err != nil || !f.sparse {
+		return free, err
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.file.Fd()), &stat); err != nil {
+		return 0, os.NewSyscallError("fstat", err)
+	}
+	return stat.Blocks*512 + free, nil
+}
 
 // Free implements Disk.
 func (f *File) Free() (int64, error) {
@@ -226,7 +257,7 @@ func (f *File) Free() (int64, error) {
 	return max(0, int64(host.Bavail)*host.Bsize-margin), nil
 }
 
-// Trim implements Disk. Where no hole can be punched, the room stays with the file and is used again.
+// Trim implements Disk.
 func (f *File) Trim(offset, length int64) error {
 	info, err := f.file.Stat()
 	if err != nil || offset >= info.Size() {
@@ -235,7 +266,7 @@ func (f *File) Trim(offset, length int64) error {
 	// A hole that passed the filesystem's longest file would be refused.
 	length = min(length, info.Size()-offset+pageBytes)
 	for {
-		switch err := unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length); err {
+		switch err := f.punch(offset, length); err {
 		case unix.EINTR:
 		case unix.EOPNOTSUPP, unix.ENOSPC, unix.EDQUOT:
 			return nil

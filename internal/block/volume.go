@@ -61,6 +61,7 @@ type volume struct {
 	restsUntil    time.Time // before which drops do not call for one
 
 	diskFree     uint64
+	capacity     uint64    // in chunks: those of the disk's Size, or fewer if its host could not hold them
 	writingBytes uint64    // admitted, and not yet synced
 	progressAt   time.Time // when writing last began or a sync last ended
 	writtenAt    time.Time // when a mount last wrote
@@ -207,14 +208,14 @@ func (v *volume) reserveBytes() uint64 {
 	if v.disk.Sparse() {
 		return 0
 	}
-	return min(uint64(v.disk.Size())/reserveShare, maxReserveBytes)
+	return min(v.capacity*chunkBytes/reserveShare, maxReserveBytes)
 }
 
 // freeBytes returns how much more data may be written, leaving reserve. Enough is also kept back
 // for the journal to grow and be rewritten, so that a full disk can still record discards.
 func (v *volume) freeBytes(reserve uint64) uint64 {
-	chunks := v.pool.count()
-	chunks -= min(chunks, uint64(v.disk.Size())/chunkBytes/discardShare)
+	chunks := v.spareChunks()
+	chunks -= min(chunks, v.capacity/discardShare)
 	free := min(v.room(), chunks*chunkBytes)
 	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes+reserve)
 	free = min(free, v.limit-min(v.limit, v.heldBytes))
@@ -223,18 +224,28 @@ func (v *volume) freeBytes(reserve uint64) uint64 {
 
 // room returns how much more the disk can take, of data and journal together.
 func (v *volume) room() uint64 {
-	free := v.pool.count() * chunkBytes
+	free := v.spareChunks() * chunkBytes
 	if v.disk.Sparse() {
 		free = min(free, v.diskFree+uint64(len(v.pool.warm))*chunkBytes)
 	}
 	return free
 }
 
+// spareChunks returns how many of the pool's the disk has room for. A chunk
+// beyond all that were ever used is taken last, so those are the ones that it lacks.
+func (v *volume) spareChunks() uint64 {
+	return v.pool.count() - min(v.pool.count(), uint64(v.disk.Size())/chunkBytes-v.capacity)
+}
+
 func (v *volume) measureFree() error {
 	free, err := v.disk.Free()
+	capacity := v.disk.Size()
+	if bounded, ok := v.disk.(boundedDisk); ok && err == nil && !v.disk.Sparse() {
+		capacity, err = bounded.Capacity()
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.diskFree = uint64(free)
+	v.diskFree, v.capacity = uint64(free), uint64(min(capacity, v.disk.Size()))/chunkBytes
 	return err
 }
 
