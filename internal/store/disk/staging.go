@@ -25,6 +25,8 @@ type Staging struct {
 	from   []byte // where the open table's share begins
 	end    []byte
 	filled int
+	// endedBytes is the size of the tables before the open one.
+	endedBytes uint64
 }
 
 // Stage begins to replace the keys from start up to end. The name must be unique among open stagings.
@@ -46,6 +48,7 @@ func (s *Staging) beginTable() {
 }
 
 func (s *Staging) endTable(before []byte) error {
+	s.endedBytes = s.Bytes()
 	err := errors.Join(s.table.DeleteRange(s.from, before), s.table.Close())
 	s.table, s.from = nil, slices.Clone(before)
 	return errors.Join(err, s.disk.Err())
@@ -62,6 +65,9 @@ func (s *Staging) Add(key, value []byte) error {
 	s.filled += len(key) + len(value)
 	return s.table.Set(key, value)
 }
+
+// Bytes returns about how much room the staging has taken. It must not follow Commit.
+func (s *Staging) Bytes() uint64 { return s.endedBytes + s.table.Raw().EstimatedSize() }
 
 // Commit replaces the span, atomically and durably.
 func (s *Staging) Commit() error {

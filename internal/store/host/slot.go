@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,8 +21,9 @@ type slot struct {
 	digest atomic.Pointer[digest]
 
 	// Whoever has filled receiving owns arrival.
-	receiving chan struct{}
-	arrival   *arrival
+	receiving  chan struct{}
+	arrival    *arrival
+	restsUntil time.Time // before which a nearly full server stages no snapshot
 
 	// The rest belongs to the loop.
 

@@ -21,6 +21,8 @@ const (
 	chunkTimeout = 30 * time.Second
 	// snapshotRetryPause keeps a snapshot that fails at once from being tried in a tight loop.
 	snapshotRetryPause = 200 * time.Millisecond
+	// A nearly full server that has found a snapshot too large rests this many times as long as that took.
+	refusalRest = 9
 )
 
 var errUnwanted = errors.New("snapshot is not wanted")
@@ -99,6 +101,7 @@ func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error
 type arrival struct {
 	stream, next uint64
 	staging      *disk.Staging
+	began        time.Time
 	// stopWatching calls off the dropping of it when its sender's connection ends.
 	stopWatching func() bool
 }
@@ -153,10 +156,14 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 	if wanted, err := ask(ctx, n, func() bool { return n.wants(c) }); !wanted {
 		return errors.Join(errUnwanted, err)
 	}
+	if n.full.Load() && time.Now().Before(slot.restsUntil) || !n.affords(c.Partition, 0) {
+		slot.discardArrival()
+		return errUnwanted
+	}
 	if c.Number == 0 {
 		start, end := stateSpan(c.Partition)
 		slot.discardArrival()
-		slot.arrival = &arrival{stream: c.Stream, staging: n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)}
+		slot.arrival = &arrival{stream: c.Stream, began: time.Now(), staging: n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)}
 		slot.arrival.stopWatching = context.AfterFunc(wire.Lasting(ctx), func() { slot.dropArrival(c.Stream) })
 	}
 	a := slot.arrival
@@ -168,6 +175,11 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 		slot.discardArrival()
 		return err
 	}
+	if !n.affords(c.Partition, a.staging.Bytes()) {
+		slot.restsUntil = time.Now().Add(max(flushInterval, refusalRest*time.Since(a.began)))
+		slot.discardArrival()
+		return errUnwanted
+	}
 	if !c.Last {
 		return nil
 	}
@@ -178,7 +190,7 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 // It may come from any leader of any term, since a state holds only what was committed.
 func (n *node) wants(c *chunk) bool {
 	g := n.slots[c.Partition].group
-	return g != nil && g.id == c.Progress.Replica && !g.leading && !n.full.Load() &&
+	return g != nil && g.id == c.Progress.Replica && !g.leading &&
 		c.Progress.Members.has(g.id) && c.Progress.Applied.Index > g.log.hard.commit
 }
 

@@ -18,7 +18,7 @@ const flushInterval = 2 * time.Second
 func (n *node) watchSpace() error {
 	for flushedAt := time.Now(); ; {
 		total, free := n.disk.Usage()
-		reserve := min(total/4, n.Disk.MemoryBytes+total/100)
+		reserve := n.reserve(total)
 		full := free < reserve
 		if !n.full.Swap(full) && full {
 			n.Log.Warn("the disk is nearly full, so this server's partitions refuse to grow", "free_bytes", free, "wanted_bytes", reserve)
@@ -37,6 +37,21 @@ func (n *node) watchSpace() error {
 			return nil
 		}
 	}
+}
+
+func (n *node) reserve(totalBytes int64) int64 {
+	return min(totalBytes/4, n.Disk.MemoryBytes+totalBytes/100)
+}
+
+// affords reports whether a snapshot may go on arriving. A nearly full disk takes one only while it is smaller than the state
+// that it replaces, and leaves half of the reserve. Deletes can reach a replica that the log has left behind in no other way.
+func (n *node) affords(p paddock.Partition, stagedBytes uint64) bool {
+	if !n.full.Load() {
+		return true
+	}
+	total, free := n.disk.Usage()
+	replaced, err := n.disk.State.EstimateDiskUsage(stateSpan(p))
+	return err == nil && stagedBytes <= replaced && free >= n.reserve(total)/2
 }
 
 // givenRoom repeats a step of opening the disk for as long as it finds no room, and ctx lasts.
