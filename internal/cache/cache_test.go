@@ -181,44 +181,6 @@ func TestWatchThatLapsedInAnOutageHoldsUpNoLaterLeader(t *testing.T) {
 	})
 }
 
-// lend uses the input until it is lent.
-func lend(c *cache.Cache) (loan time.Duration) {
-	for loan == 0 {
-		time.Sleep(100 * time.Millisecond)
-		c.Read(func(tx *cache.Tx) { loan = tx.Lend(input) })
-	}
-	return loan
-}
-
-func TestLoanHoldsUpNoOtherKeyAndOutlastsItsLeader(t *testing.T) {
-	onFarm(t, func(f *farm) {
-		c := f.mount("a")
-		c.Want(output, true)
-		loan := lend(c)
-		ends := time.Now().Add(loan + cache.Slack)
-		impatient, cancel := context.WithTimeout(f.Context(), 10*time.Millisecond)
-		defer cancel()
-		if f.store.Update(impatient, 0, func(tx store.Tx) error { tx.Delete(input); return nil }) == nil {
-			f.Fatal("a key changed while it was lent")
-		}
-		f.wantPrompt("a change to another cached key", f.put(output, "x"))
-		f.elect()
-		if f.replace(c); time.Now().Before(ends) {
-			f.Error("the new leader did not wait for the loan")
-		}
-	})
-}
-
-func TestRecallWaitsOutALoan(t *testing.T) {
-	onFarm(t, func(f *farm) {
-		c := f.mount("a")
-		loan := lend(c)
-		if took := f.replace(c); took < loan+cache.Slack {
-			f.Errorf("a key that was lent for %v changed after %v", loan, took)
-		}
-	})
-}
-
 func TestRecallThatOvertakesAnAnswerIsMadeAgain(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		c := f.mount("a")
@@ -240,22 +202,6 @@ func TestRecallDoesNotWaitForABorrowerThatHasLongForgotten(t *testing.T) {
 		c.Read(func(tx *cache.Tx) { tx.Lasts(input) })
 		time.Sleep(cache.Slack)
 		f.wantPrompt("the change", f.replace(c))
-	})
-}
-
-func TestKeyThatIsUsedInBurstsIsNeverLent(t *testing.T) {
-	onFarm(t, func(f *farm) {
-		c := f.mount("a")
-		for i := range 1000 {
-			if time.Sleep(time.Millisecond); i%100 == 0 {
-				time.Sleep(time.Second)
-			}
-			c.Read(func(tx *cache.Tx) {
-				if loan := tx.Lend(input); loan > 0 {
-					f.Errorf("lent for %v", loan)
-				}
-			})
-		}
 	})
 }
 

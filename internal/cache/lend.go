@@ -1,10 +1,8 @@
 package cache
 
 import (
-	"maps"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -12,15 +10,10 @@ import (
 const (
 	// Slack is how long after a loan is made its borrower may start counting.
 	Slack = 500 * time.Millisecond
-	// maxLoan, with Slack, bounds how long a recall has to wait for a borrower.
+	// maxLoan, with Slack, bounds how long a borrower keeps a key that is not recalled.
 	maxLoan = 2 * time.Second
 	// LongestLoan is how long after its last loan a borrower may still be using a key.
 	LongestLoan = maxLoan + Slack
-
-	// A key is lent only once it has been in steady use for minStreak. A gap
-	// ends the streak if it is a quarter as long, or these bounds at least and at most.
-	minStreak      = time.Second
-	minGap, maxGap = 200 * time.Millisecond, time.Second
 )
 
 // An item is a granted key.
@@ -33,42 +26,8 @@ type item struct {
 	complete bool
 	// record is the value decoded, once a rule has needed it.
 	record any
-	// lentUntil is when no borrower can be using it any more.
-	lentUntil time.Time
 	// arrivesBy is when the last answer that rests on it has surely reached its borrower.
 	arrivesBy time.Time
-	// A streak is known to go on until its last use, or the end of the loan that hides its uses.
-	streakBegan, streakLasts time.Time
-}
-
-// Lend passes on what the transaction has read to a borrower that cannot be made to
-// give it back, and returns for how long. The kernel's cache of names is such a
-// borrower: taking a name out of it needs a lock that the very call which causes the
-// recall may hold, and misses look-ups that are on their way. So the change simply waits.
-//
-// To keep that rare, the loan grows with the time for which k has been in steady
-// use. A directory that is made, filled and renamed in a moment is never lent,
-// and nor is one that is only visited now and then, as by a recursive delete.
-func (tx *Tx) Lend(k store.Key) time.Duration {
-	if tx.Get(k); tx.err != nil {
-		return 0
-	}
-	it := tx.read[len(tx.read)-1]
-	if tx.now.Sub(it.streakLasts) > min(max(it.streakLasts.Sub(it.streakBegan)/4, minGap), maxGap) {
-		it.streakBegan = tx.now
-	}
-	it.streakLasts = later(it.streakLasts, tx.now)
-	streak := tx.now.Sub(it.streakBegan)
-	loan := min(streak/2, tx.longestLoan())
-	if streak < minStreak || loan == 0 {
-		return 0
-	}
-	it.streakLasts = tx.now.Add(loan)
-	until := tx.now.Add(loan + Slack)
-	for _, it := range tx.read {
-		it.lentUntil = later(it.lentUntil, until)
-	}
-	return loan
 }
 
 // Lasts returns how long a borrower that heeds recalls may keep the key.
@@ -105,22 +64,6 @@ func (c *Cache) takeBack(dropped map[store.Key]*item) bool {
 		recalled(k)
 	}
 	return true
-}
-
-// linger notes the loans of the dropped items, and returns those of the recalled keys
-// that are still running. A key may be recalled again meanwhile, by a new leader.
-func (w *watch) linger(recalled []string, dropped map[store.Key]*item) (lingering []grant.Lingerer) {
-	now := time.Now()
-	for k, it := range dropped {
-		w.lent[k] = later(w.lent[k], it.lentUntil)
-	}
-	maps.DeleteFunc(w.lent, func(_ store.Key, until time.Time) bool { return !until.After(now) })
-	for _, k := range recalled {
-		if until, ok := w.lent[store.Key(k)]; ok {
-			lingering = append(lingering, grant.Lingerer{Key: k, For: until.Sub(now)})
-		}
-	}
-	return lingering
 }
 
 func later(a, b time.Time) time.Time {

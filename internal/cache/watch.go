@@ -30,7 +30,6 @@ type watch struct {
 	cancel    context.CancelFunc
 	wake      wait.Bell // keys are wanted
 
-	lent   map[store.Key]time.Time // when the loans of recalled keys end; only the poller uses it
 	items  map[store.Key]*item
 	closes time.Time // of the window
 	used   time.Time
@@ -50,7 +49,7 @@ func newWatch(c *Cache, p paddock.Partition) *watch {
 	rand.Read(id[:])
 	ctx, cancel := context.WithCancel(c.ctx)
 	return &watch{cache: c, ctx: ctx, cancel: cancel, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
-		lent: map[store.Key]time.Time{}, items: map[store.Key]*item{}, used: time.Now(), shelves: map[store.Key]*shelf{},
+		items: map[store.Key]*item{}, used: time.Now(), shelves: map[store.Key]*shelf{},
 		wanted: map[store.Key]grant.Wanted{}, begun: make(chan struct{}), fetches: map[paddock.Inode]*fetch{}}
 }
 
@@ -97,8 +96,7 @@ func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
 		return false
 	}
 	dropped, keep := w.heed(reply, sent, request.Stage == grant.Begin)
-	request.Done, request.Lingering = reply.Position, w.linger(reply.Recalled, dropped)
-	request.Unwanted = w.idleShelves()
+	request.Done, request.Unwanted = reply.Position, w.idleShelves()
 	return keep && w.cache.takeBack(dropped)
 }
 

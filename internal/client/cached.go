@@ -18,10 +18,9 @@ import (
 // An Answer is an inode's attributes, and how long the kernel may go on trusting them.
 type Answer struct {
 	api.Attr
-	// AttrLasts holds unless the function given to OnRecall is told otherwise. NameLasts holds regardless.
-	// Both must start to run within cache.Slack of the call.
-	AttrLasts, NameLasts time.Duration
-	partial              bool // see Walk
+	// AttrLasts holds unless the function given to OnRecall is told otherwise. It must start to run within cache.Slack of the call.
+	AttrLasts time.Duration
+	partial   bool // see Walk
 }
 
 // Caches reports whether the client may assume anything of time. See Config.NoCache.
@@ -38,8 +37,7 @@ func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
 // Walk is Lookup as one step along a path. Of a directory it may leave out the
 // times and the link count, which change with every create in it.
 //
-// Only the names of directories are lent to the kernel. A file's name is looked up
-// here at each use, so replacing a file never has to wait for a kernel.
+// No name is lent to the kernel. It could be taken back only under its directory's lock, or by detaching what is mounted beneath it.
 func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
 	asked := time.Now()
 	answer, err := c.walk(ctx, who, dir, name)
@@ -77,9 +75,6 @@ func (c *Client) walkCached(who Caller, dir paddock.Inode, name string) (answer 
 		}
 		if answer.partial = answer.Attr.IsDir(); !answer.partial {
 			answer.AttrLasts = tx.Lasts(schema.InodeKey(child))
-		} else if parent, _ := call.Record(dir); parent.Mode&0o111 == 0o111 {
-			// The kernel does not know that root may be squashed, so the names that it holds must be everybody's to see.
-			answer.NameLasts = tx.Lend(schema.EntryKey(dir, name))
 		}
 		return nil
 	})

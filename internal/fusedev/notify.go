@@ -31,23 +31,6 @@ func (d *Device) DropPages(node uint64) {
 	d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, allPages))
 }
 
-// forgetLentName takes back a name, even if its reply is still on its way to the kernel's cache.
-//
-// The notice for one name waits for the directory's lock, whose holder may be waiting for us. A process
-// that is killed just then never ends, and never closes the device. So since Linux 6.16 all names go, which waits for nothing.
-func (d *Device) forgetLentName(dir uint64, name string) {
-	if d.notify(-fuse.NOTIFY_INC_EPOCH, nil) {
-		return
-	}
-	body := binary.NativeEndian.AppendUint64(nil, dir)
-	body = binary.NativeEndian.AppendUint32(body, uint32(len(name)))
-	body = binary.NativeEndian.AppendUint32(body, 0)
-	body = append(append(body, name...), 0)
-	d.notify(-fuse.NOTIFY_INVAL_ENTRY, body)
-	time.Sleep(revokeAgainAfter)
-	d.notify(-fuse.NOTIFY_INVAL_ENTRY, body)
-}
-
 // notify fails only if the kernel has nothing to forget, or does not know the notice.
 func (d *Device) notify(code int32, body []byte) (heeded bool) {
 	frame := append(appendOutHeader(nil, outHeaderBytes+len(body), code, 0), body...)
@@ -58,7 +41,7 @@ func (d *Device) notify(code int32, body []byte) (heeded bool) {
 	return heeded
 }
 
-// revoke undoes the timeouts in a reply. Whoever set them checked that it was in
+// revoke undoes the timeout of the attributes in a reply. Whoever set it checked that it was in
 // good time, so the process must have been stopped in the instant before it was written.
 func (d *Device) revoke(r request, reply []byte) {
 	switch header := r.header(); header.Opcode {
@@ -71,9 +54,6 @@ func (d *Device) revoke(r request, reply []byte) {
 		if entry.AttrTimeout() > 0 && !d.ForgetAttributes(entry.NodeId) {
 			time.Sleep(revokeAgainAfter)
 			d.ForgetAttributes(entry.NodeId)
-		}
-		if entry.EntryTimeout() > 0 {
-			d.forgetLentName(header.NodeId, string(r.frame[inHeaderBytes:len(r.frame)-1]))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -20,8 +21,6 @@ type racer struct {
 	device *Device
 	size   atomic.Uint64
 	heeded atomic.Bool
-	// A mkdir sends on this as it starts, and again to end.
-	making chan struct{}
 }
 
 func (r *racer) attr() fuse.Attr {
@@ -45,14 +44,8 @@ func (r *racer) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut)
 	return fuse.OK
 }
 
-func (r *racer) Mkdir(<-chan struct{}, *fuse.MkdirIn, string, *fuse.EntryOut) fuse.Status {
-	r.making <- struct{}{}
-	r.making <- struct{}{}
-	return fuse.EPERM
-}
-
 func mountRacer(t *testing.T) (_ *racer, dir string) {
-	r, dir := &racer{RawFileSystem: fuse.NewDefaultRawFileSystem(), making: make(chan struct{})}, t.TempDir()
+	r, dir := &racer{RawFileSystem: fuse.NewDefaultRawFileSystem()}, t.TempDir()
 	var err error
 	if r.device, err = Mount(dir, r, &fuse.MountOptions{FsName: "racer", Name: "racer", MaxWrite: 1 << 17}); err != nil {
 		t.Fatal(err)
@@ -88,32 +81,19 @@ func TestForgettingAttributesSaysWhetherItCameTooEarly(t *testing.T) {
 	}
 }
 
-func TestALentNameIsTakenBackWhileItsDirectoryIsLocked(t *testing.T) {
+// The kernel detaches what is mounted beneath a name that it is made to drop.
+func TestALateReplyMakesTheKernelDropNoName(t *testing.T) {
 	r, dir := mountRacer(t)
-	waitsForTheLock := !r.device.notify(-fuse.NOTIFY_INC_EPOCH, nil) // before Linux 6.16
 	lookUps := func() uint64 {
 		syscall.Access(filepath.Join(dir, "file"), 0)
 		return r.size.Load()
 	}
-	if first := lookUps(); lookUps() != first {
-		t.Fatal("the name was not lent")
-	}
-	go syscall.Mkdir(filepath.Join(dir, "new"), 0)
-	<-r.making
-	forgotten := make(chan struct{})
-	go func() {
-		defer close(forgotten)
-		r.device.forgetLentName(fuse.FUSE_ROOT_ID, "file")
-	}()
-	if !waitsForTheLock {
-		select {
-		case <-forgotten:
-		case <-time.After(time.Minute):
-			t.Error("the notice waits for a request that waits for the mount")
-		}
-	}
-	<-r.making
-	if <-forgotten; lookUps() != 2 {
-		t.Error("the kernel kept the name")
+	before := lookUps()
+	asked := request{frame: append(make([]byte, inHeaderBytes), "other\x00"...)}
+	*asked.header() = fuse.InHeader{Opcode: opLookup, NodeId: fuse.FUSE_ROOT_ID}
+	late := fuse.EntryOut{NodeId: theFile + 1, EntryValid: 1}
+	r.device.revoke(asked, unsafe.Slice((*byte)(unsafe.Pointer(&late)), unsafe.Sizeof(late)))
+	if lookUps() != before {
+		t.Error("the kernel dropped another name")
 	}
 }

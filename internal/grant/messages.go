@@ -51,7 +51,7 @@ type PollRequest struct {
 	Stage     Stage
 	// Done is that of the last reply whose recalls have all taken effect.
 	Done Position
-	// Lingering lists the exceptions. Waiting for them here would hold up every later recall.
+	// Lingering lists the exceptions. Only mounts of earlier releases, which lent names to their kernels, send any.
 	Lingering []Lingerer
 	// Unwanted asks for keys to be recalled. Simply handing them back could cross with a fetch of them.
 	Unwanted []string

@@ -49,7 +49,6 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	case fs.linked.needsSpare(r.thread(), &answer.Attr):
 		out.Nlink++
 	case r.prompt():
-		out.SetEntryTimeout(fs.loans.make(answer.NameLasts))
 		out.SetAttrTimeout(fs.loans.make(answer.AttrLasts))
 	}
 }

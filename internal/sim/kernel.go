@@ -21,7 +21,7 @@ import (
 )
 
 // A kernel does for one client what Linux would: it walks paths, splits writes,
-// and keeps the writes of one inode apart. It keeps names for as long as it is told that it may.
+// and keeps the writes of one inode apart.
 type kernel struct {
 	ctx    context.Context
 	client *client.Client
@@ -30,20 +30,14 @@ type kernel struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	locks  map[paddock.Inode]chan struct{}
-	names  map[schema.Link]dentry
 	calls  uint64
 	// underWay has a channel for each call on a path, which closes when it returns.
 	underWay map[chan struct{}]bool
 }
 
-type dentry struct {
-	inode paddock.Inode
-	until time.Time
-}
-
 func newKernel(ctx context.Context, joined *client.Client, c *Cluster) *kernel {
 	k := &kernel{ctx: ctx, client: joined, dawdle: c.Shape.Dawdle, random: c.fork(),
-		locks: map[paddock.Inode]chan struct{}{}, names: map[schema.Link]dentry{}, underWay: map[chan struct{}]bool{}}
+		locks: map[paddock.Inode]chan struct{}{}, underWay: map[chan struct{}]bool{}}
 	joined.OnRejoin(k.drain)
 	return k
 }
@@ -118,17 +112,7 @@ func (k *kernel) walk(name string) (inode paddock.Inode, err error) {
 }
 
 func (k *kernel) lookUp(dir paddock.Inode, name string) (paddock.Inode, error) {
-	key := schema.Link{Dir: dir, Name: name}
-	k.mu.Lock()
-	known := k.names[key]
-	k.mu.Unlock()
-	if time.Now().Before(known.until) {
-		return known.inode, nil
-	}
 	answer, err := k.client.Walk(k.ctx, root, dir, name)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.names[key] = dentry{answer.Inode, time.Now().Add(answer.NameLasts)}
 	return answer.Inode, err
 }
 
