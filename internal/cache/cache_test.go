@@ -41,7 +41,7 @@ func onFarm(t *testing.T, test func(*farm)) {
 		node := f.net.Node("meta1", paddock.RoleServer)
 		server := wire.NewServer(node)
 		f.grantor = grant.NewGrantor(server, window)
-		f.store = storetest.Start(t, 1, func(c *store.Config) { c.Server, c.Gate = server, f.grantor })
+		f.store = storetest.Start(t, 1, func(c *store.Config) { c.Server, c.Gate = server, f })
 		listener, _ := node.Listen("meta1")
 		var serving sync.WaitGroup
 		serving.Go(func() { server.Serve(t.Context(), listener) })
@@ -50,6 +50,11 @@ func onFarm(t *testing.T, test func(*farm)) {
 		defer func() { f.depose() }()
 		test(f)
 	})
+}
+
+// Enter makes the farm the store's gate, so that the grantor can be replaced.
+func (f *farm) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, origin uint64) (func(), error) {
+	return f.grantor.Enter(ctx, p, keys, origin)
 }
 
 func (f *farm) elect() {
@@ -178,6 +183,17 @@ func TestWatchThatLapsedInAnOutageHoldsUpNoLaterLeader(t *testing.T) {
 		time.Sleep(window / 20)
 		f.elect()
 		f.wantPrompt("the change", f.replace(c))
+	})
+}
+
+func TestLeaderWithAShorterLeaseWaitsOutTheWindowThatWasGiven(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		defer f.net.Isolate("a")()
+		f.depose()
+		f.grantor = grant.NewGrantor(wire.NewServer(f.net.Node("meta2", paddock.RoleServer)), window/4)
+		f.elect()
+		f.replace(c)
 	})
 }
 

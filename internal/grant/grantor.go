@@ -13,8 +13,11 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
+// maxWindow is the longest window that any leader gives, whatever its lease.
+const maxWindow = 4 * time.Second
+
 // Window returns how long grants outlast the last word from their holder, which is always less than a lease.
-func Window(lease time.Duration) time.Duration { return min(4*time.Second, lease*3/4) }
+func Window(lease time.Duration) time.Duration { return min(maxWindow, lease*3/4) }
 
 // Cacheable reports whether k is of a table that mounts may cache.
 func Cacheable(k store.Key) bool {
@@ -34,7 +37,7 @@ type Grantor struct {
 	opened  chan struct{} // closed, and replaced, when a ledger is added
 }
 
-// NewGrantor returns a grantor whose methods are on the server. Every server must be given the same window.
+// NewGrantor returns a grantor whose methods are on the server.
 func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
 	g := &Grantor{window: window, ledgers: map[paddock.Partition]*ledger{}, opened: make(chan struct{})}
 	Poll.Handle(server, func(ctx context.Context, r *PollRequest) (*PollReply, error) {

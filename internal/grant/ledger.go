@@ -73,11 +73,12 @@ func newLedger(ctx context.Context, db store.DB, p paddock.Partition, window tim
 func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }
 
 // inherit takes over from earlier leaders. Whatever window they gave, they gave it
-// from a moment at which they still led, so it closes within one window from now.
+// from a moment at which they still led, so it closes within maxWindow from now.
+// Their lease, and so their window, may have been longer than ours.
 func (l *ledger) inherit() error {
 	err := l.eachMark(schema.WatchMarks, func(mark store.Pair) {
 		id := schema.Number[WatchID](mark.Key, 0)
-		l.watches[id] = newWatch(id, string(mark.Value), time.Now().Add(l.window))
+		l.watches[id] = newWatch(id, string(mark.Value), time.Now().Add(maxWindow))
 		l.watches[id].inherited = true
 	})
 	if err != nil {
