@@ -20,6 +20,7 @@
 // # The kernel decides things from the names that it holds
 //
 //	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
+//	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
 //	trails.go    each thread's last look-ups, for twins
 //	specials.go  the last attributes of FIFOs, sockets and devices, which may be freed while in use
 //	twins.go     a second node for a file, so that only one of two racing renames succeeds

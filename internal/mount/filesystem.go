@@ -27,11 +27,12 @@ type filesystem struct {
 	dirs    table[*openDir]
 
 	// What the kernel believes of names.
-	nodes    *nodes
-	retries  retries
-	trails   trails
-	linked   linked
-	specials specials
+	nodes     *nodes
+	retries   retries
+	trails    trails
+	linked    linked
+	specials  specials
+	submounts submounts
 
 	// What it believes of pages and sizes.
 	growth   growth

@@ -14,26 +14,44 @@ import (
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	at := place{in.NodeId, name}
 	if v := fs.visitors.of(in); v != nil {
-		return fs.lookUpVisited(v, in.NodeId, out)
+		return fs.lookUpVisited(v, at, out)
 	}
-	r, at := fs.begin(cancel, in), place{in.NodeId, name}
-	var answer client.Answer
-	var err error
+	if at.parent == lobbyNode || at == (place{fuse.FUSE_ROOT_ID, lobbyName}) {
+		return fuse.Status(errRefused) // a bearer may be parked there
+	}
+	had := fs.nodes.at(at)
+	if fs.fillPinned(had, out) {
+		return fuse.OK
+	}
+	r := fs.begin(cancel, in)
+	answer, err := fs.find(&r, name)
+	if fs.fillPinned(had, out) {
+		return r.end(nil)
+	}
+	if failure := fs.spareBearers(&r, at, had, answer.Inode, err); failure != nil {
+		return r.end(failure)
+	}
+	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: schema.Link{Dir: r.inode, Name: name}, target: answer.Target})
+	if err == nil {
+		fs.fillFound(&r, at, &answer, fs.needsTwin(&r, earlier, &answer.Attr), out)
+	}
+	return r.end(err)
+}
+
+// find is Walk, but for a call's second try.
+func (fs *filesystem) find(r *request, name string) (answer client.Answer, err error) {
 	if fs.retries.underWay(r.thread()) {
-		answer, err = fs.walkAndKeep(&r, name)
+		answer, err = fs.walkAndKeep(r, name)
 	} else {
 		answer, err = fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	}
 	link := schema.Link{Dir: r.inode, Name: name}
 	if occupant := fs.retries.follow(r.thread(), link, answer.IsDir()); occupant != nil && errors.Is(err, syscall.ENOENT) {
-		answer, err = client.Answer{Attr: *occupant}, nil
+		return client.Answer{Attr: *occupant}, nil
 	}
-	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: link, target: answer.Target})
-	if err == nil {
-		fs.fillFound(&r, at, &answer, fs.needsTwin(&r, earlier, &answer.Attr), out)
-	}
-	return r.end(err)
+	return answer, err
 }
 
 // fillFound gives no timeouts to an answer that is bent for one thread, since the kernel would give it to others.
@@ -120,11 +138,8 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	r := fs.begin(cancel, &in.InHeader)
 	fs.trails.end(r.thread())
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
-	err := fs.client.Rename(r.ctx, r.caller, request)
-	if err == nil {
-		fs.nodes.renamed(place{in.NodeId, from}, place{in.Newdir, to}, in.Flags)
-	}
-	return r.endChange(err)
+	source, target := place{in.NodeId, from}, place{in.Newdir, to}
+	return r.endChange(fs.rename(&r, source, target, request))
 }
 
 func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

@@ -21,12 +21,15 @@ const (
 // only one place in its tree, and to follow a move by another mount it must take locks
 // that it will not wait for: it fails the call with ESTALE instead. To the kernel, then, a
 // moved directory is a new one. The old alias still works for whoever has it open or works in it.
+// The exception is a directory that has mounts beneath it. See submounts.
 type nodes struct {
 	mu      sync.RWMutex
 	last    uint64
 	aliases map[uint64]*alias
 	// placed has the latest alias at each place. It is always safe to leave one out.
 	placed map[place]*alias
+	// latest has the alias that each directory was last found as.
+	latest map[paddock.Inode]*alias
 }
 
 // A place is a name in one of the kernel's nodes.
@@ -41,10 +44,20 @@ type alias struct {
 	place place
 	// held counts the replies that named it, less those that the kernel has forgotten.
 	held uint64
+	// attr is what the latest look-up found.
+	attr api.Attr
+	// vacated says that a look-up has since found it gone from its place, so the kernel has dropped the name.
+	vacated bool
+	// roams says that it has been parked, and so stands for its directory in every place.
+	roams bool
+	// pins counts the beginnings and ends of its renames as a bearer.
+	pins uint64
 }
 
+func (a *alias) pinned() bool { return a.pins%2 == 1 }
+
 func newNodes() *nodes {
-	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}}
+	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{}}
 }
 
 func isAlias(node uint64) bool { return node&aliasBit != 0 }
@@ -72,12 +85,95 @@ func (n *nodes) found(attr *api.Attr, at place) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.placed[at]
-	if a == nil || a.inode != attr.Inode {
+	if latest := n.latest[attr.Inode]; latest != nil && latest.roams && !latest.pinned() {
+		a = latest
+	} else if a == nil || a.inode != attr.Inode {
 		a = n.add(attr.Inode, aliasBit)
-		n.put(a, at)
 	}
+	n.put(a, at)
+	n.latest[attr.Inode], a.attr = a, *attr
 	a.held++
 	return a.id
+}
+
+// get returns a copy of the alias, or the zero alias. So do at and elsewhere.
+func (n *nodes) get(node uint64) alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.aliases[node]; a != nil {
+		return *a
+	}
+	return alias{}
+}
+
+// at returns the directory that the kernel has at the place.
+func (n *nodes) at(at place) alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.placed[at]; a != nil && !a.vacated {
+		return *a
+	}
+	return alias{}
+}
+
+// elsewhere returns the directory, if the kernel has it under another name that is neither pinned nor in the lobby.
+func (n *nodes) elsewhere(dir paddock.Inode, than place) alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.latest[dir]; a != nil && a.place != than && a.place.parent != lobbyNode && !a.vacated && !a.pinned() {
+		return *a
+	}
+	return alias{}
+}
+
+// path returns where the kernel has a directory, from the root.
+func (n *nodes) path(node uint64) (path string, known bool) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for range len(n.aliases) + 1 {
+		switch a := n.aliases[node]; {
+		case node == uint64(paddock.Root):
+			return path, true
+		case node == lobbyNode:
+			return "/" + lobbyName + path, true
+		case a == nil:
+			return "", false
+		default:
+			path, node = "/"+a.place.name+path, a.place.parent
+		}
+	}
+	return "", false
+}
+
+// update reports false if the kernel has forgotten the node.
+func (n *nodes) update(node uint64, change func(*alias)) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.aliases[node]
+	if a != nil {
+		change(a)
+	}
+	return a != nil
+}
+
+// hold counts one more reply that names the node.
+func (n *nodes) hold(node uint64) bool { return n.update(node, func(a *alias) { a.held++ }) }
+
+func (n *nodes) vacate(at place, node uint64) {
+	n.update(node, func(a *alias) { a.vacated = a.vacated || a.place == at })
+}
+
+func (n *nodes) parked(node uint64, spot place) {
+	n.update(node, func(a *alias) {
+		n.put(a, spot)
+		n.latest[a.inode], a.roams = a, true
+	})
+}
+
+func (n *nodes) togglePins(nodes ...uint64) {
+	for _, node := range nodes {
+		n.update(node, func(a *alias) { a.pins++ })
+	}
 }
 
 // twin returns an alias for a file, for one reply only. See twins.go.
@@ -125,6 +221,9 @@ func (n *nodes) forget(node, replies uint64) {
 	if n.placed[a.place] == a {
 		delete(n.placed, a.place)
 	}
+	if n.latest[a.inode] == a {
+		delete(n.latest, a.inode)
+	}
 }
 
 func (n *nodes) add(inode paddock.Inode, kind uint64) *alias {
@@ -134,4 +233,9 @@ func (n *nodes) add(inode paddock.Inode, kind uint64) *alias {
 	return a
 }
 
-func (n *nodes) put(a *alias, at place) { a.place, n.placed[at] = at, a }
+func (n *nodes) put(a *alias, at place) {
+	if n.placed[a.place] == a {
+		delete(n.placed, a.place)
+	}
+	a.place, a.vacated, n.placed[at] = at, false, a
+}

@@ -75,10 +75,10 @@ func (fs *filesystem) byName(flags int) (int, error) {
 	return unix.Open(filepath.Join(fs.lobby(), strconv.Itoa(unix.Gettid())), flags|unix.O_CLOEXEC, 0)
 }
 
-// lobby has a name that is too long to be any file's.
-func (fs *filesystem) lobby() string {
-	return filepath.Join(fs.mountpoint, strings.Repeat("_", namespace.MaxNameBytes+1))
-}
+// lobbyName is too long to be any file's.
+var lobbyName = strings.Repeat("_", namespace.MaxNameBytes+1)
+
+func (fs *filesystem) lobby() string { return filepath.Join(fs.mountpoint, lobbyName) }
 
 func lobbyAttr() fuse.Attr { return fuse.Attr{Ino: lobbyNode, Mode: unix.S_IFDIR | 0o111, Nlink: 1} }
 

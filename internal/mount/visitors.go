@@ -66,13 +66,18 @@ func (fs *filesystem) asVisitor(v visit, work func() error) error {
 	})
 }
 
-func (fs *filesystem) lookUpVisited(v visit, dir uint64, out *fuse.EntryOut) (status fuse.Status) {
-	if dir == lobbyNode {
+func (fs *filesystem) lookUpVisited(v visit, at place, out *fuse.EntryOut) (status fuse.Status) {
+	if at.parent == lobbyNode {
 		status = fs.statVisited(v, &out.Attr)
 	} else {
 		out.Attr = lobbyAttr()
 	}
 	out.NodeId = out.Ino
+	if node := parkedNode(at.name); node != 0 {
+		if out.NodeId = node; !fs.nodes.hold(node) {
+			return fuse.ENOENT
+		}
+	}
 	return status
 }
 

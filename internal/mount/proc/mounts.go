@@ -1,0 +1,101 @@
+package proc
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// namespaceLasts is how long a process is taken to stay in its mount namespace. To ask each of thousands takes a while.
+const namespaceLasts = time.Second
+
+// Mounts finds what is mounted on a filesystem, in each mount namespace that has a process which this user may trace.
+type Mounts struct {
+	mu         sync.Mutex
+	namespaces map[string]string // by process
+	since      time.Time
+}
+
+// Beneath reports whether anything is mounted on or beneath one of the directories, given by their paths from the device's root.
+func (m *Mounts) Beneath(device uint64, dirs ...string) bool {
+	for _, table := range m.tables() {
+		text, _ := os.ReadFile(table) // its process may have ended
+		for _, covered := range coveredPaths(string(text), device) {
+			if slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(covered+"/", dir+"/") }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// tables returns the path of one mount table for each namespace.
+func (m *Mounts) tables() (paths []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.since) > namespaceLasts {
+		m.namespaces, m.since = map[string]string{}, time.Now()
+	}
+	seen := map[string]bool{"": true}
+	for _, pid := range append([]string{"self"}, processes()...) {
+		namespace, known := m.namespaces[pid]
+		if !known {
+			namespace, _ = os.Readlink("/proc/" + pid + "/ns/mnt")
+			m.namespaces[pid] = namespace
+		}
+		if !seen[namespace] {
+			seen[namespace], paths = true, append(paths, "/proc/"+pid+"/mountinfo")
+		}
+	}
+	return paths
+}
+
+// processes lists /proc by number, so that a container's first process comes before its others.
+func processes() []string {
+	dir, err := os.Open("/proc")
+	if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0)
+	return names
+}
+
+// coveredPaths reads a mountinfo table, and returns the device's paths that have something mounted on them.
+func coveredPaths(table string, device uint64) (covered []string) {
+	const id, parent, number, root, mountpoint = 0, 1, 2, 3, 4
+	ours := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	if !strings.Contains(table, " "+ours+" ") {
+		return nil
+	}
+	mounts := map[string][]string{}
+	for line := range strings.Lines(table) {
+		if fields := strings.Split(line, " "); len(fields) > mountpoint {
+			mounts[fields[id]] = fields
+		}
+	}
+	for _, mount := range mounts {
+		if on := mounts[mount[parent]]; on != nil && on[number] == ours {
+			covered = append(covered, unescape(path.Join(on[root], strings.TrimPrefix(mount[mountpoint], on[mountpoint]))))
+		}
+	}
+	return covered
+}
+
+// unescape undoes the kernel's three octal digits for a space, a backslash and the like.
+func unescape(field string) string {
+	parts := strings.Split(field, `\`)
+	for i := 1; i < len(parts); i++ {
+		if code, err := strconv.ParseUint(parts[i][:min(3, len(parts[i]))], 8, 8); err == nil {
+			parts[i] = string([]byte{byte(code)}) + parts[i][min(3, len(parts[i])):]
+		}
+	}
+	return strings.Join(parts, "")
+}

@@ -1,0 +1,243 @@
+package mount
+
+import (
+	"errors"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+const (
+	// pinTimeout is how long the kernel believes a pinned name, unless it is told sooner to ask again.
+	pinTimeout = 2 * time.Second
+	// stragglerPause lets the look-ups arrive that found a directory just before it was lent or parked.
+	stragglerPause = 10 * time.Millisecond
+	// parkingPatience bounds the tries, each of which fails if a lock that it needs is taken.
+	parkingPatience = 30 * time.Second
+
+	// The only two failures of a look-up after which the kernel keeps the name.
+	errTryAgain = syscall.EINTR
+	errRefused  = syscall.ENOMEM
+)
+
+// submounts keeps what is mounted on or beneath a directory. Such a directory is a bearer.
+//
+// The kernel checks a name by looking it up again, under no lock. If that fails or finds another
+// node, it detaches those mounts in every namespace, and writes then reach what they covered. So:
+//
+//   - While this mount renames a bearer, both names are pinned. They are answered as the kernel has them, and with
+//     a timeout, since a check that was sent just before the kernel made the move could not be told from a later look-up.
+//   - A bearer that another mount has moved is parked in the lobby, mounts and all, and the call that
+//     met it is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
+//   - Any other failure to find a bearer is given as ENOMEM.
+//
+// None of this is done for other directories, since each departs from the truth for a moment.
+type submounts struct {
+	mounts proc.Mounts
+	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
+	parking sync.Map
+	// undecided has, for each node that is being renamed, what pinIfBearer returned, until that knows.
+	undecided sync.Map
+}
+
+// isBearer reports whether any of the directories is one.
+func (fs *filesystem) isBearer(dirs ...alias) bool {
+	var paths []string
+	for _, dir := range dirs {
+		if path, known := fs.nodes.path(dir.id); known {
+			paths = append(paths, path)
+		}
+	}
+	return len(paths) > 0 && fs.submounts.mounts.Beneath(fs.number, paths...)
+}
+
+// rename makes a rename, and pins its names if either is a bearer's. That is found out meanwhile, since it takes as long.
+func (fs *filesystem) rename(r *request, from, to place, request api.RenameRequest) error {
+	source, target := fs.nodes.at(from), fs.nodes.at(to)
+	bears := func() bool { return false }
+	if source.id != 0 || target.id != 0 {
+		bears = fs.pinIfBearer(source, target)
+	}
+	err := fs.client.Rename(r.ctx, r.caller, request)
+	if bears() {
+		fs.lend(source, target)
+		defer fs.takeBack(from, to)
+		defer fs.nodes.togglePins(source.id, target.id)
+	}
+	if err == nil {
+		fs.nodes.renamed(from, to, request.Flags)
+	}
+	return err
+}
+
+// pinIfBearer returns at once, with a function that waits to say whether it has.
+func (fs *filesystem) pinIfBearer(source, target alias) (pinned func() bool) {
+	pinned = sync.OnceValue(func() bool {
+		defer fs.submounts.undecided.Delete(source.id)
+		defer fs.submounts.undecided.Delete(target.id)
+		if !fs.isBearer(source, target) {
+			return false
+		}
+		fs.nodes.togglePins(source.id, target.id)
+		return true
+	})
+	fs.submounts.undecided.Store(source.id, pinned)
+	fs.submounts.undecided.Store(target.id, pinned)
+	go pinned()
+	return pinned
+}
+
+// lend sees to it that the kernel has the pinned names with their timeouts.
+func (fs *filesystem) lend(dirs ...alias) {
+	for _, dir := range dirs {
+		if dir.id != 0 { // to look up any other name would take the lock that the rename holds
+			fs.brieflyAsOutsider(func() error { return touch(fs.pathTo(dir.place)) })
+		}
+	}
+	time.Sleep(stragglerPause)
+}
+
+// takeBack ends the timeouts. Its link cannot succeed, but waits for the rename's lock, and then looks the name up regardless.
+func (fs *filesystem) takeBack(places ...place) {
+	for _, at := range places {
+		go fs.device.AsOutsider(func() error { return unix.Link("/", fs.pathTo(at)) })
+	}
+}
+
+func (fs *filesystem) pathTo(at place) string {
+	parent, _ := fs.nodes.path(at.parent)
+	return filepath.Join(fs.mountpoint, parent, at.name)
+}
+
+func (fs *filesystem) brieflyAsOutsider(work func() error) {
+	done := make(chan error, 1)
+	go func() { done <- fs.device.AsOutsider(work) }()
+	select {
+	case <-done:
+	case <-time.After(lobbyPatience):
+	}
+}
+
+// touch has the kernel look up a path.
+func touch(path string) error {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// fillPinned answers a look-up if the directory that the kernel had there as it began has been pinned since.
+func (fs *filesystem) fillPinned(had alias, out *fuse.EntryOut) bool {
+	if had.id == 0 {
+		return false
+	}
+	if pinned, undecided := fs.submounts.undecided.Load(had.id); undecided {
+		pinned.(func() bool)()
+	}
+	if !had.pinned() && fs.nodes.get(had.id).pins == had.pins || !fs.nodes.hold(had.id) {
+		return false
+	}
+	out.NodeId = had.id
+	fillAttr(&out.Attr, &had.attr)
+	out.SetEntryTimeout(pinTimeout)
+	return true
+}
+
+// spareBearers returns the failure that must take the place of a look-up's outcome, if any.
+func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddock.Inode, err error) error {
+	if had.inode == found {
+		return nil
+	}
+	if had.id != 0 {
+		if err := fs.spareMissing(r, at, had, err); err != nil {
+			return err
+		}
+	}
+	if dir := fs.nodes.elsewhere(found, at); dir.id != 0 && (fs.isParking(dir) || fs.isBearer(dir)) {
+		if fs.park(dir); fs.isParking(dir) {
+			return errTryAgain
+		}
+	}
+	return nil
+}
+
+// spareMissing is for a look-up that has not found the directory which the kernel had there.
+func (fs *filesystem) spareMissing(r *request, at place, had alias, err error) error {
+	switch now := fs.nodes.get(had.id); {
+	case err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE):
+		if r.ctx.Err() == nil && fs.isBearer(had) {
+			fs.log.Warn("a directory that has mounts beneath it could not be looked up", "inode", had.inode, "error", err)
+			return errRefused
+		}
+	case now.roams && now.place != at: // it was parked meanwhile
+		return errTryAgain
+	case fs.isParking(had) || fs.exists(r, had) && fs.isBearer(had):
+		fs.park(had)
+		return errTryAgain
+	default:
+		fs.nodes.vacate(at, had.id)
+	}
+	return nil
+}
+
+// exists is true in doubt.
+func (fs *filesystem) exists(r *request, dir alias) bool {
+	attr, err := fs.client.GetAttr(r.ctx, dir.inode)
+	return err == nil && attr.Links > 0 || err != nil && !errors.Is(err, syscall.ESTALE)
+}
+
+func (fs *filesystem) isParking(dir alias) bool {
+	_, parking := fs.submounts.parking.Load(dir.id)
+	return parking
+}
+
+// park returns after the first try, since the lock that stopped it may be the caller's own.
+func (fs *filesystem) park(dir alias) {
+	tried, begun := fs.submounts.parking.LoadOrStore(dir.id, make(chan struct{}))
+	if !begun {
+		go fs.moveToLobby(dir, sync.OnceFunc(func() { close(tried.(chan struct{})) }))
+	}
+	select {
+	case <-tried.(chan struct{}):
+	case <-time.After(lobbyPatience):
+	}
+}
+
+// moveToLobby has a visitor find the directory's node in the lobby, which the kernel takes for a move.
+func (fs *filesystem) moveToLobby(dir alias, tried func()) {
+	defer tried()
+	defer fs.submounts.parking.Delete(dir.id)
+	spot := place{lobbyNode, strconv.FormatUint(dir.id, 10)}
+	for began := time.Now(); ; tried() {
+		err := fs.asVisitor(func() (api.Attr, error) { return dir.attr, nil },
+			func() error { return touch(filepath.Join(fs.lobby(), spot.name)) })
+		time.Sleep(stragglerPause)
+		switch {
+		case err == nil:
+			fs.nodes.parked(dir.id, spot)
+			return
+		case !errors.Is(err, syscall.ESTALE) || time.Since(began) > parkingPatience:
+			fs.log.Warn("a directory has moved, and what is mounted beneath it cannot follow", "inode", dir.inode, "error", err)
+			fs.nodes.vacate(dir.place, dir.id)
+			return
+		}
+	}
+}
+
+// parkedNode returns the node that a name in the lobby stands for, or 0.
+func parkedNode(name string) uint64 {
+	if node, _ := strconv.ParseUint(name, 10, 64); isAlias(node) {
+		return node
+	}
+	return 0
+}

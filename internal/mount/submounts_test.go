@@ -1,0 +1,34 @@
+package mount_test
+
+import (
+	"strconv"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestWhatIsMountedBeneathADirectoryStays(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	// The mounts are in a namespace of their own, which the mount may take a second to notice.
+	const prepare = `mkdir -p "$1/$3/a b/scratch" && cd "$1/$3" && there="$2/$3"
+		mount -t tmpfs none "a b/scratch" && touch "a b/scratch/local" && sleep 1.1
+		ask() { for _ in {1..100}; do stat "$1" 2>&1 | grep -q Interrupted || break; done; }
+		`
+	for name, script := range map[string]string{
+		"moved away and back": `mv "$there/a b" "$there/held"; ask "a b"; test ! -e "a b"
+			mv "$there/held" "$there/a b"; test -e "a b/scratch/local"`,
+		"found under its new name": `mv "$there/a b" "$there/new"; ask new; test -e new/scratch/local; test ! -e "a b"
+			mv "$there/new" "$there/newer"; ask new; ask newer; test -e newer/scratch/local`,
+		"its old name is used again": `mv "$there/a b" "$there/new"; mkdir "a b" || { ask "a b"; mkdir "a b"; }
+			test ! -e "a b/scratch"; test -e new/scratch/local`,
+		"exchanged beside look-ups": `mkdir new; exec 3< <(exec perl -e '$| = 1; print "polling\n"; stat "a b" while 1'); trap "kill $!" EXIT; read -u 3
+			exchange() { perl -e 'my @names = ("a b", "new"); syscall(` + strconv.Itoa(unix.SYS_RENAMEAT2) + `, -100, $names[0], -100, $names[1], 2) == 0 or die $!'; }
+			for _ in {1..10}; do exchange; test -e new/scratch/local; exchange; test -e "a b/scratch/local"; done`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withOwnMounts(t, prepare+script, c.Mount(1), c.Mount(2), name)
+		})
+	}
+}
