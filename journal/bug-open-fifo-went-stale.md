@@ -15,11 +15,11 @@ The kernel opens FIFOs and devices without telling the mount, so they are not re
 ## Fix
 
 The mount keeps the last attributes of each FIFO, socket and device until the kernel forgets it, and answers with those, and no links, once it has been freed.
-Directories, and regular files that only an `O_PATH` descriptor or a bind mount holds, are still freed under their users.
+Directories, and regular files that only an `O_PATH` descriptor or a bind mount holds, came [later](bug-a-bound-file-was-freed.md).
 
 ## Test
 
-`TestAnOpenFIFOOutlastsItsName` in `internal/mount`. The two uses of a FIFO in `cases/open-nameless-nodes-stay` now work; its other three still fail.
+`TestAnOpenFIFOOutlastsItsName` in `internal/mount`.
 
 ## Cost
 

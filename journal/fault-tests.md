@@ -42,3 +42,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
 | Every test that starts a cluster | The race detector is told to clear its own memory in place, and not to remap it. It finds the same, with a third of the system time. No limit, load or seed changes. |
 | `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |
+| `awaitFreeing`, `TestAFenceCostsAReaderOnly…` | They saw that a file was freed by an `O_PATH` descriptor going stale, [which was a bug](bug-a-bound-file-was-freed.md). They watch a symbolic link instead, and assert the same. |

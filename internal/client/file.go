@@ -116,9 +116,11 @@ func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) e
 		f.see(&attr) // the extents can wait for a read
 		return f.client.May(who, &attr, want)
 	}
+	held := f.client.files.isKept(f.inode, under)
 	f.mu.Lock()
-	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: f.heldUnder == under && under.ended() == nil, TrustClocks: !f.client.config.NoCache}
+	held = held || f.heldUnder == under
 	f.mu.Unlock()
+	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: held && under.ended() == nil, TrustClocks: !f.client.config.NoCache}
 	reply, err := askAs(ctx, f.client, who, f.inode.Partition(), api.Open, request, &request.Caller)
 	if err == nil {
 		f.addWindow(0, reply)

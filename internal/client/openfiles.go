@@ -21,11 +21,12 @@ var maxOpenFiles, maxOpenFilesForRoot = 1_000_000, 1_016_000
 type openFiles struct {
 	mu        sync.Mutex
 	byInode   map[paddock.Inode]*file
+	kept      map[paddock.Inode]keptFile
 	creations map[*time.Time]paddock.Partition // when each create that is under way began, and where
 }
 
 func newOpenFiles() *openFiles {
-	return &openFiles{byInode: map[paddock.Inode]*file{}, creations: map[*time.Time]paddock.Partition{}}
+	return &openFiles{byInode: map[paddock.Inode]*file{}, kept: map[paddock.Inode]keptFile{}, creations: map[*time.Time]paddock.Partition{}}
 }
 
 // admit fails with ENFILE if there are too many to hold the inode as well, or a new one if that is 0.
@@ -105,7 +106,13 @@ func (o *openFiles) report(asOf time.Time) (open []paddock.Inode, complete bool)
 	for began := range o.creations {
 		complete = complete && began.After(asOf)
 	}
-	return slices.Collect(maps.Keys(o.byInode)), complete
+	open = slices.Collect(maps.Keys(o.byInode))
+	for inode := range o.kept {
+		if o.byInode[inode] == nil && len(open) < maxOpenFilesForRoot {
+			open = append(open, inode)
+		}
+	}
+	return open, complete
 }
 
 // unsure implements lease.Request.Unsure.

@@ -31,6 +31,18 @@ func (d *Device) DropPages(node uint64) {
 	d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, allPages))
 }
 
+// Prune makes the kernel forget those of the nodes that nothing is using. It waits for no request. It reports false before Linux 6.18.
+func (d *Device) Prune(nodes ...uint64) (heeded bool) {
+	const padding, spare = 0, 0
+	body := binary.NativeEndian.AppendUint32(nil, uint32(len(nodes)))
+	body = binary.NativeEndian.AppendUint32(body, padding)
+	body = binary.NativeEndian.AppendUint64(body, spare)
+	for _, node := range nodes {
+		body = binary.NativeEndian.AppendUint64(body, node)
+	}
+	return d.notify(-fuse.NOTIFY_PRUNE, body)
+}
+
 // notify fails only if the kernel has nothing to forget, or does not know the notice.
 func (d *Device) notify(code int32, body []byte) (heeded bool) {
 	frame := append(appendOutHeader(nil, outHeaderBytes+len(body), code, 0), body...)

@@ -47,7 +47,8 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		}
 	} else {
 		answer, err = fs.stat(&r)
-		answer.Attr, err = fs.specials.outlast(r.inode, answer.Attr, err)
+		answer.Attr, err = fs.holds.outlast(r.inode, answer.Attr, err)
+		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.mayBeShort(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
@@ -162,7 +163,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		fs.extended(r.inode, in.Size, false)
 	}
 	if err == nil {
-		fs.specials.update(&attr)
+		fs.holds.update(&attr)
 	}
 	fs.tell(&attr)
 	fillAttr(&out.Attr, &attr)

@@ -22,7 +22,7 @@
 //	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
 //	trails.go    each thread's last look-ups, for twins
-//	specials.go  the last attributes of FIFOs, sockets and devices, which may be freed while in use
+//	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a second node for a file, so that only one of two racing renames succeeds
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     a spare name in a file's count, so that link(2) is not refused unasked

@@ -56,11 +56,12 @@ func TestAFenceCostsAReaderOnlyTheFilesThatHadNoNameBeforeItsMountWasBack(t *tes
 		put(t, c.Mount(2), name, []byte(name))
 		held[name] = open(t, c.Mount(1), name, os.O_RDONLY)
 	}
-	epoch, watched := c.Status().Live("mount1"), open(t, c.Mount(2), "lost", unix.O_PATH)
+	epoch := c.Status().Live("mount1")
 	c.Pause("mount1")
 	must(t, os.Remove(c.Mount(2, "lost")))
 	c.Must("fence", "mount1")
-	clustertest.Eventually(t, "the file is freed", func() bool { _, err := watched.Stat(); return err != nil })
+	awaitFreeing(t, c, 2)
+	awaitFreeing(t, c, 2) // the first marker may have been freed just ahead of the file
 	c.Resume("mount1")
 	c.Rejoin(1)
 	clustertest.Eventually(t, "the mount has a new epoch", func() bool { return c.Status().Live("mount1") > epoch })

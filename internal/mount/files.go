@@ -84,7 +84,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 		attr = handle.LastAttr()
 		fs.tell(&attr)
 	}
-	fs.fillEntry(&out.EntryOut, &attr, at)
+	fs.fillEntry(r, &out.EntryOut, &attr, at)
 	fs.opened(r, handle, flags, &out.OpenOut)
 	return nil
 }

@@ -31,7 +31,7 @@ type filesystem struct {
 	retries   retries
 	trails    trails
 	linked    linked
-	specials  specials
+	holds     holds
 	submounts submounts
 
 	// What it believes of pages and sizes.
@@ -67,6 +67,9 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.mountpoint, fs.number = resolve(config.Mountpoint), number
 	fs.device, device.Overdue = device, cache.Slack
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	if device.Prune() {
+		fs.holds.client = fs.client
+	}
 	fs.takers = newTakers(fs.mountpoint, number, fs.log)
 	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(func(ctx context.Context) error { return device.Drain(ctx, isDir) })

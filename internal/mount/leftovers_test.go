@@ -66,3 +66,23 @@ func TestAnOpenFIFOOutlastsItsName(t *testing.T) {
 		t.Errorf("it has mode %o and %d links", got.Mode, got.Nlink)
 	}
 }
+
+func TestWhatTheKernelHoldsWithoutAnOpenOutlastsItsName(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t, "--partitions", "1")
+	isFreed := func(witness *os.File) bool {
+		_, err := unix.Listxattr("/proc/self/fd/"+strconv.Itoa(int(witness.Fd())), nil)
+		return err == syscall.ESTALE
+	}
+	shell(t, `cd "$1"; echo old > config; mkdir dir; mkfifo later`, c.Mount(2))
+	file, dir := open(t, c.Mount(1), "config", unix.O_PATH), open(t, c.Mount(1), "dir", os.O_RDONLY)
+	stat(t, c.Mount(1), "config") // in case the first look-up was too slow to show that the file was held in time
+	witness := open(t, c.Mount(1), "later", unix.O_PATH)
+	shell(t, `cd "$1"; rm config; rmdir dir; rm later`, c.Mount(2))
+	clustertest.Eventually(t, "what was removed last has been freed", func() bool { return isFreed(witness) && isFreed(dir) })
+	expectContent(t, "/proc/self/fd", strconv.Itoa(int(file.Fd())), []byte("old\n"))
+	var got unix.Stat_t
+	if err := unix.Fstat(int(dir.Fd()), &got); err != nil || got.Nlink != 0 {
+		t.Errorf("the directory has %d links (%v)", got.Nlink, err)
+	}
+}

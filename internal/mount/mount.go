@@ -64,6 +64,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go fs.watch(watching)
+	go fs.pruneIdle(watching)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
 	fs.findLobby()

@@ -59,10 +59,10 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	if fs.tell(&answer.Attr) {
 		answer.AttrLasts = 0
 	}
-	fs.fillEntry(out, &answer.Attr, at)
+	fs.fillEntry(r, out, &answer.Attr, at)
 	switch {
 	case twin:
-		fs.specials.forget(out.NodeId, 1)
+		fs.holds.forget(out.NodeId, 1)
 		out.NodeId = fs.nodes.twin(answer.Inode)
 	case fs.linked.needsSpare(r.thread(), &answer.Attr):
 		out.Nlink++
@@ -72,15 +72,15 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 }
 
 // fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
-func (fs *filesystem) fillEntry(out *fuse.EntryOut, attr *api.Attr, at place) {
+func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
-	fs.specials.found(attr)
+	fs.holds.found(attr, r.ctx.began)
 	fillAttr(&out.Attr, attr)
 }
 
 func (fs *filesystem) Forget(node, replies uint64) {
 	fs.refused.Delete(paddock.Inode(node))
-	fs.specials.forget(node, replies)
+	fs.holds.forget(node, replies)
 	fs.nodes.forget(node, replies)
 }
 
@@ -101,7 +101,7 @@ func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.M
 	node.Dir = r.inode
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
 	if err == nil {
-		fs.fillEntry(out, &attr, place{in.NodeId, node.Name})
+		fs.fillEntry(&r, out, &attr, place{in.NodeId, node.Name})
 	}
 	return r.endChange(err)
 }
@@ -118,7 +118,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	}
 	if err == nil {
 		fs.tell(&attr)
-		fs.fillEntry(out, &attr, place{in.NodeId, name})
+		fs.fillEntry(&r, out, &attr, place{in.NodeId, name})
 	}
 	return r.endChange(err)
 }

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"errors"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -44,7 +46,7 @@ type alias struct {
 	place place
 	// held counts the replies that named it, less those that the kernel has forgotten.
 	held uint64
-	// attr is what the latest look-up found.
+	// attr is what the latest look-up or stat found.
 	attr api.Attr
 	// vacated says that a look-up has since found it gone from its place, so the kernel has dropped the name.
 	vacated bool
@@ -158,6 +160,22 @@ func (n *nodes) update(node uint64, change func(*alias)) bool {
 
 // hold counts one more reply that names the node.
 func (n *nodes) hold(node uint64) bool { return n.update(node, func(a *alias) { a.held++ }) }
+
+// outlast passes on the outcome of a stat, unless that found a directory freed. It may still be open, or be worked in.
+func (n *nodes) outlast(node uint64, attr api.Attr, err error) (api.Attr, error) {
+	if !isDir(node) {
+		return attr, err
+	}
+	n.update(node, func(a *alias) {
+		if err == nil {
+			a.attr = attr
+		} else if errors.Is(err, syscall.ESTALE) {
+			attr, err = a.attr, nil
+			attr.Links = 0
+		}
+	})
+	return attr, err
+}
 
 func (n *nodes) vacate(at place, node uint64) {
 	n.update(node, func(a *alias) { a.vacated = a.vacated || a.place == at })

@@ -21,8 +21,8 @@ import (
 // The thread has then been given ESTALE by the watching mount.
 func awaitFreeing(t *testing.T, c *clustertest.Cluster, watcher int) {
 	t.Helper()
-	put(t, c.Mount(2), "marker", nil)
-	marker := int(open(t, c.Mount(watcher), "marker", unix.O_PATH).Fd())
+	must(t, os.Symlink("nowhere", c.Mount(2, "marker"))) // a descriptor would keep a regular file
+	marker := int(open(t, c.Mount(watcher), "marker", unix.O_PATH|unix.O_NOFOLLOW).Fd())
 	must(t, os.Remove(c.Mount(2, "marker")))
 	clustertest.Eventually(t, "the marker is freed", func() bool { return unix.Fstat(marker, new(unix.Stat_t)) == unix.ESTALE })
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -68,7 +69,9 @@ func (fs *filesystem) asVisitor(v visit, work func() error) error {
 
 func (fs *filesystem) lookUpVisited(v visit, at place, out *fuse.EntryOut) (status fuse.Status) {
 	if at.parent == lobbyNode {
-		status = fs.statVisited(v, &out.Attr)
+		if status = fs.statVisited(v, &out.Attr); status.Ok() {
+			fs.holds.found(&api.Attr{Inode: paddock.Inode(out.Ino), Mode: out.Mode}, time.Time{})
+		}
 	} else {
 		out.Attr = lobbyAttr()
 	}
