@@ -37,6 +37,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.statVisited(v, &out.Attr)
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	if isDir(in.NodeId) {
+		fs.trails.step(r.thread())
+	}
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).

@@ -22,6 +22,7 @@ func TestChangesAreJudgedByWhatIsThereAndNotByWhatTheKernelBelieves(t *testing.T
 		"a rename leads through its target":    aRenameLeadsThroughItsTarget,
 		"a file keeps its size through rename": aFileKeepsItsSizeThroughARename,
 		"create finds the end of a grown file": createFindsTheEndOfAFileThatGrewUnderAReader,
+		"a directory is renamed onto itself":   aDirectoryIsRenamedOntoItselfThroughItsParentsOldAndNewPlaces,
 		"a refused open truncates nothing":     aRefusedOpenTruncatesNothing,
 		"a refused unlink leaves no doubt":     anUnlinkThatTheKernelRefusesFailsNoLaterCall,
 	})
@@ -135,5 +136,16 @@ func aRefusedOpenTruncatesNothing(t *testing.T, here, there string) {
 	expectErrno(t, "opening a running program", err, syscall.ETXTBSY)
 	if left := stat(t, there, "renderer").Size(); left != size {
 		t.Errorf("%d of its %d bytes are left", left, size)
+	}
+}
+
+func aDirectoryIsRenamedOntoItselfThroughItsParentsOldAndNewPlaces(t *testing.T, here, there string) {
+	shell(t, `cd "$1"; mkdir -p old/shot; touch old/shot/frame`, here)
+	parent := open(t, here, "old", os.O_RDONLY)
+	shell(t, `cd "$1"; mv old new`, there)
+	shot := open(t, here, "new/shot", os.O_RDONLY)
+	must(t, syscall.Renameat(int(parent.Fd()), "shot", int(parent.Fd()), shot.Name()))
+	if names, err := shot.Readdirnames(0); len(names) != 1 {
+		t.Errorf("it lists %q, %v", names, err)
 	}
 }

@@ -21,9 +21,9 @@
 //
 //	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
-//	trails.go    each thread's last look-ups, for twins
+//	trails.go    each thread's last look-ups, which show a rename
 //	holds.go     the files that it holds without an open, which must outlast their names
-//	twins.go     a second node for a file, so that only one of two racing renames succeeds
+//	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     a spare name in a file's count, so that link(2) is not refused unasked
 //

@@ -30,6 +30,7 @@ type filesystem struct {
 	nodes     *nodes
 	retries   retries
 	trails    trails
+	unseen    *unseen
 	linked    linked
 	holds     holds
 	submounts submounts
@@ -56,6 +57,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		probes:        make(chan struct{}, maxProbes),
 		nodes:         newNodes(),
 		trails:        newTrails(),
+		unseen:        newUnseen(),
 		retries:       newRetries(),
 		linked:        newLinked(),
 		sizes:         newSizes(),

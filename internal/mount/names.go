@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -30,12 +31,16 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if fs.fillPinned(had, out) {
 		return r.end(nil)
 	}
-	if failure := fs.spareBearers(&r, at, had, answer.Inode, err); failure != nil {
-		return r.end(failure)
-	}
-	earlier := fs.trails.follow(r.thread(), sighting{inode: answer.Inode, name: schema.Link{Dir: r.inode, Name: name}, target: answer.Target})
+	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, isDir: answer.IsDir(), target: answer.Target}
+	source, how := fs.trails.follow(r.thread(), now), undisguised
 	if err == nil {
-		fs.fillFound(&r, at, &answer, fs.needsTwin(&r, earlier, &answer.Attr), out)
+		how = fs.disguise(&r, source, now, &answer.Attr)
+	}
+	if how == hidden {
+		answer, err = client.Answer{}, syscall.ENOENT
+	}
+	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), err); err == nil {
+		fs.fillFound(&r, at, &answer, how == twinned, out)
 	}
 	return r.end(err)
 }
@@ -125,7 +130,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	fs.trails.end(r.thread())
+	fs.unseen.changed(schema.Link{Dir: r.inode, Name: name})
 	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
 }
 
@@ -136,8 +141,9 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	fs.trails.end(r.thread())
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
+	fs.unseen.changed(schema.Link{Dir: request.FromDir, Name: from})
+	fs.unseen.changed(schema.Link{Dir: request.ToDir, Name: to})
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}
 	return r.endChange(fs.rename(&r, source, target, request))
 }

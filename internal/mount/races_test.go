@@ -300,3 +300,55 @@ func TestALinkThatWasJustFoundCanBeReadOnceItIsFreed(t *testing.T) {
 		t.Fatalf("got %q, %v", target, err)
 	}
 }
+
+// raceRenames has two mounts make one rename of each of some files, the second a little later each time.
+func raceRenames(t *testing.T, here, there string, rename func(from, to string) error) {
+	for round := range 60 {
+		from, to := fmt.Sprint("todo", round), fmt.Sprint("taken", round)
+		put(t, here, from, nil)
+		var errs [2]error
+		var racers sync.WaitGroup
+		for i, dir := range []string{here, there} {
+			racers.Go(func() {
+				time.Sleep(time.Duration(i*round) * 100 * time.Microsecond)
+				errs[i] = rename(filepath.Join(dir, from), filepath.Join(dir, to))
+			})
+		}
+		racers.Wait()
+		if (errs[0] == nil) == (errs[1] == nil) || !errors.Is(errors.Join(errs[:]...), fs.ErrNotExist) {
+			t.Fatalf("round %d: the renames gave %v", round, errs)
+		}
+	}
+}
+
+func TestTheLoserOfTwoRenamesThatReplaceNothingIsToldThatItsSourceIsGone(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	raceRenames(t, c.Mount(1), c.Mount(2), func(from, to string) error {
+		return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
+	})
+}
+
+func TestAMountThatCannotSeeItsCallersTellsARenameFromOtherLookUps(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	place := mountThrough(t, c, inOwnPIDNamespace)
+	must(t, os.Mkdir(c.Mount(1, "elsewhere"), 0o755))
+	put(t, c.Mount(1), "draft", []byte("settings"))
+	stat(t, place, "draft")
+	must(t, os.Rename(c.Mount(1, "draft"), c.Mount(1, "config")))
+	bound := open(t, place, "config", unix.O_PATH)
+	if _, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", bound.Fd())); err != nil {
+		t.Errorf("a file that was renamed into place: %v", err)
+	}
+	var done atomic.Bool
+	var bystander sync.WaitGroup
+	defer bystander.Wait()
+	defer done.Store(true)
+	bystander.Go(func() {
+		for i := 0; !done.Load(); i++ {
+			os.Stat(fmt.Sprint(place, "/elsewhere/absent", i%7))
+		}
+	})
+	raceRenames(t, c.Mount(1), place, syscall.Rename)
+}

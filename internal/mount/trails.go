@@ -11,20 +11,26 @@ import (
 // watchedRenamers is more threads than look anything up between the two look-ups of one rename.
 const watchedRenamers = 4096
 
-// trails has each thread's last look-ups. A rename makes two, and twins must know the first to answer the second.
+// trails has each thread's last look-ups, which show whether it is in a rename.
+//
+// Before each step along a path the kernel asks for the directory's attributes, to check a permission.
+// Only a rename looks up two names with no such request between them: its source, and then its target.
 type trails struct {
 	threads *lru.Cache[proc.Thread, trail]
 }
 
-// A trail is the last two names that a thread looked up. The kernel asks for a
-// name twice running if it held another node there, and the answers may differ.
 type trail struct {
-	earlier, latest sighting
+	// The kernel asks for a name twice running if it held another node there, so source outlasts that.
+	source, latest sighting
+	// stepped says that a directory's attributes have been asked for since.
+	stepped bool
 }
 
 type sighting struct {
-	inode paddock.Inode
+	at    place
 	name  schema.Link
+	inode paddock.Inode // 0 if nothing was found
+	isDir bool
 	// target is a symbolic link's.
 	target string
 }
@@ -39,16 +45,23 @@ func (t trails) of(by proc.Thread) trail {
 	return seen
 }
 
-// follow notes a look-up, and returns the thread's last one of another name.
-func (t trails) follow(by proc.Thread, now sighting) (earlier sighting) {
-	seen := t.of(by)
-	if seen.latest.name != now.name {
-		seen.earlier = seen.latest
+// step notes a request for a directory's attributes.
+func (t trails) step(by proc.Thread) {
+	if seen, known := t.threads.Peek(by); known && !seen.stepped {
+		seen.stepped = true
+		t.threads.Add(by, seen)
 	}
-	seen.latest = now
-	t.threads.Add(by, seen)
-	return seen.earlier
 }
 
-// end is for a thread whose last look-ups cannot be those of a rename that is still to come.
-func (t trails) end(by proc.Thread) { t.threads.Remove(by) }
+// follow notes a look-up. If that is of a rename's target, it returns what was found at the source.
+func (t trails) follow(by proc.Thread, now sighting) (source sighting) {
+	switch seen := t.of(by); {
+	case seen.stepped || by == 0: // callers that the mount cannot see share one trail
+	case seen.latest.at == now.at:
+		source = seen.source
+	default:
+		source = seen.latest
+	}
+	t.threads.Add(by, trail{source: source, latest: now})
+	return source
+}

@@ -1,28 +1,93 @@
 package mount
 
 import (
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
-// Twins keep the kernel from answering the rename of a file by itself.
+// A rename looks up its source and then its target, and the kernel may answer it from those alone: with
+// success if both are one file, or with EEXIST, EISDIR or ENOTDIR. If another mount has renamed the source
+// in between, that answer was never true, and two nodes would both win. So the kernel must be made to ask us.
 //
-// A rename looks up its source and then its target. If another mount makes the same
-// rename in between, the kernel finds one file under both names, takes that for a
-// rename onto itself, and reports success: both would win. So when a thread meets a
-// file that has just moved, it is given a twin, which is another node id for the
-// file, and the kernel asks us after all. The next look-up of that name sets the id right.
+// For that the target is hidden, where that is known to be safe. Otherwise a file is given a twin, which is
+// another node id for it. The next look-up of that name sets the id right.
+type disguise int
 
-// needsTwin reports whether the answer to a look-up must be a twin.
-func (fs *filesystem) needsTwin(r *request, earlier sighting, attr *api.Attr) bool {
-	if attr.Inode == 0 || attr.IsDir() || attr.Inode != earlier.inode || !r.thread().MayBeIn(unix.SYS_RENAMEAT2) {
+const (
+	undisguised disguise = iota
+	hidden
+	twinned
+)
+
+// disguise says how to answer a look-up that has found something.
+func (fs *filesystem) disguise(r *request, source, now sighting, found *api.Attr) disguise {
+	switch {
+	case r.thread() == 0 && !found.IsDir() && fs.mayBeRenaming(r, now.name, found):
+		return twinned
+	case source.inode == 0:
+		return undisguised
+	case source.name == now.name && found.IsDir():
+		return hidden // two aliases of one directory, and the kernel would take the second for replaced
+	}
+	return fs.disguiseTarget(r, source, found)
+}
+
+func (fs *filesystem) disguiseTarget(r *request, source sighting, target *api.Attr) disguise {
+	call, _ := r.thread().AwaitBlocked()
+	flags, seen := call.Args[4], call.Number == unix.SYS_RENAMEAT2
+	same := source.inode == target.Inode
+	if seen && flags&unix.RENAME_NOREPLACE == 0 && !same && source.isDir == target.IsDir() {
+		return undisguised // the kernel will ask
+	}
+	still, err := fs.client.Walk(r.ctx, r.caller, source.name.Dir, source.name.Name)
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		return hidden // and if the kernel then refuses an exchange, that is true
+	case err == nil && still.Inode == source.inode && (!same || hasBothNames(&still.Attr, target)):
+		return undisguised
+	case seen && flags&unix.RENAME_EXCHANGE == 0:
+		return hidden
+	case same && !target.IsDir():
+		return twinned
+	}
+	return undisguised
+}
+
+// hasBothNames reports whether two look-ups found one file, and no rename came between them.
+func hasBothNames(a, b *api.Attr) bool {
+	return a.Inode == b.Inode && a.Links > 1 && a.Ctime == b.Ctime
+}
+
+// mayBeRenaming is for a caller that has no trail. Any name under which such a caller has found the file may
+// be its source, unless the kernel can let go of the file, since a rename would hold on to it.
+func (fs *filesystem) mayBeRenaming(r *request, name schema.Link, found *api.Attr) bool {
+	others := slices.DeleteFunc(fs.unseen.note(name, found.Inode), func(other schema.Link) bool {
+		if found.Links == 1 {
+			return false
+		}
+		still, err := fs.client.Walk(r.ctx, r.caller, other.Dir, other.Name)
+		return err == nil && hasBothNames(&still.Attr, found)
+	})
+	if len(others) == 0 {
 		return false
 	}
-	// If the file really has both names, the kernel's answer is the right one.
-	still, err := fs.client.Walk(r.ctx, r.caller, earlier.name.Dir, earlier.name.Name)
-	return err != nil || still.Inode != attr.Inode
+	if node := uint64(found.Inode); fs.device.Prune(node) && !fs.device.ForgetAttributes(node) {
+		fs.unseen.drop(found.Inode, cache.Slack) // a later answer may not have reached the kernel yet
+		return false
+	}
+	return true
 }
 
 // refusesTwin is for a request that counts on the kernel having one node for the file. If it
@@ -31,7 +96,65 @@ func (fs *filesystem) refusesTwin(node uint64, by proc.Thread) bool {
 	if !isTwin(node) {
 		return false
 	}
-	fs.trails.end(by)
+	fs.unseen.drop(fs.nodes.inode(node), 0)
 	fs.retries.spend(by)
 	return true
+}
+
+const (
+	// sourcesKept bounds the names that are remembered of one file, and sourceLasts how long a rename may be held up between its look-ups.
+	sourcesKept = 4
+	sourceLasts = time.Minute
+)
+
+// unseen has the names under which files were lately found by callers that the mount cannot tell apart.
+type unseen struct {
+	mu    sync.Mutex
+	names *lru.Cache[paddock.Inode, []foundName]
+	files *lru.Cache[schema.Link, paddock.Inode]
+}
+
+type foundName struct {
+	schema.Link
+	when time.Time
+}
+
+func newUnseen() *unseen {
+	names, _ := lru.New[paddock.Inode, []foundName](watchedRenamers) // fails only for a size below 1
+	files, _ := lru.New[schema.Link, paddock.Inode](watchedRenamers)
+	return &unseen{names: names, files: files}
+}
+
+// note returns the file's other names.
+func (u *unseen) note(name schema.Link, inode paddock.Inode) (others []schema.Link) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	names := u.without(inode, func(n foundName) bool { return n.Link == name || time.Since(n.when) > sourceLasts })
+	for _, other := range names {
+		others = append(others, other.Link)
+	}
+	u.names.Add(inode, append(names[max(len(names)+1-sourcesKept, 0):], foundName{name, time.Now()}))
+	u.files.Add(name, inode)
+	return others
+}
+
+// drop forgets the file's names that were found at least so long ago.
+func (u *unseen) drop(inode paddock.Inode, age time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.names.Add(inode, u.without(inode, func(n foundName) bool { return time.Since(n.when) >= age }))
+}
+
+// changed is for a rename or an unlink. That holds the directory's lock, so no other rename has the name for its source.
+func (u *unseen) changed(name schema.Link) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if inode, known := u.files.Peek(name); known {
+		u.names.Add(inode, u.without(inode, func(n foundName) bool { return n.Link == name }))
+	}
+}
+
+func (u *unseen) without(inode paddock.Inode, drop func(foundName) bool) []foundName {
+	names, _ := u.names.Peek(inode)
+	return slices.DeleteFunc(names, drop)
 }
