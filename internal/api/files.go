@@ -204,6 +204,9 @@ type RemoveRequest struct {
 	Dir   paddock.Inode
 	Name  string
 	IsDir bool
+	// Believed, unless 0, is the directory that the caller takes to have the name, and will mark as removed.
+	// If that has another name by now, the call fails with ESTALE.
+	Believed paddock.Inode
 }
 
 // A RenameRequest is renameat2(2).
@@ -214,6 +217,7 @@ type RenameRequest struct {
 	ToDir    paddock.Inode
 	ToName   string
 	Flags    uint32
+	Believed paddock.Inode // at ToName, as in RemoveRequest
 }
 
 // Affected lists the inodes that lost or changed a name.

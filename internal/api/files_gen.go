@@ -1826,8 +1826,8 @@ func (z *PublishRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -1847,6 +1847,11 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBool(o, z.IsDir)
+	o, err = z.Believed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Believed")
+		return
+	}
 	return
 }
 
@@ -1917,6 +1922,14 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Believed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Believed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1931,15 +1944,15 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RemoveRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize
+	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Believed.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -1965,6 +1978,11 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.ToName)
 	o = msgp.AppendUint32(o, z.Flags)
+	o, err = z.Believed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Believed")
+		return
+	}
 	return
 }
 
@@ -2051,6 +2069,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Believed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Believed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2065,7 +2091,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size
+	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size + z.Believed.Msgsize()
 	return
 }
 

@@ -111,7 +111,7 @@ func (l *library) Rmdir(name string) error {
 	if err != nil {
 		return err
 	}
-	return l.client.Rmdir(l.ctx, superuser, dir, base)
+	return l.client.Rmdir(l.ctx, superuser, dir, base, 0)
 }
 
 func (l *library) Size(name string) (int64, error) {

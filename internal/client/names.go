@@ -80,9 +80,9 @@ func (c *Client) Unlink(ctx context.Context, who Caller, dir paddock.Inode, name
 	return err
 }
 
-// Rmdir is rmdir(2).
-func (c *Client) Rmdir(ctx context.Context, who Caller, dir paddock.Inode, name string) error {
-	_, err := change(ctx, c, who, dir.Partition(), api.Remove, &api.RemoveRequest{Dir: dir, Name: name, IsDir: true})
+// Rmdir is rmdir(2). Believed is as in api.RemoveRequest.
+func (c *Client) Rmdir(ctx context.Context, who Caller, dir paddock.Inode, name string, believed paddock.Inode) error {
+	_, err := change(ctx, c, who, dir.Partition(), api.Remove, &api.RemoveRequest{Dir: dir, Name: name, IsDir: true, Believed: believed})
 	return err
 }
 

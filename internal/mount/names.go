@@ -136,7 +136,21 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	return r.endChange(fs.client.Rmdir(r.ctx, r.caller, r.inode, name))
+	at := place{in.NodeId, name}
+	err := fs.client.Rmdir(r.ctx, r.caller, r.inode, name, fs.believedAt(&r, at))
+	if err == nil {
+		fs.nodes.removed(at)
+	}
+	return r.endChange(err)
+}
+
+// believedAt returns the directory that the kernel will mark as removed if the place is emptied, so that it lists as empty for good.
+// If that is the wrong one, ESTALE has the kernel look again. So on a second try it returns 0.
+func (fs *filesystem) believedAt(r *request, at place) paddock.Inode {
+	if fs.retries.underWay(r.thread()) {
+		return 0
+	}
+	return fs.nodes.at(at).inode
 }
 
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
@@ -145,6 +159,9 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	fs.unseen.changed(schema.Link{Dir: request.FromDir, Name: from})
 	fs.unseen.changed(schema.Link{Dir: request.ToDir, Name: to})
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}
+	if in.Flags == 0 {
+		request.Believed = fs.believedAt(&r, target)
+	}
 	return r.endChange(fs.rename(&r, source, target, request))
 }
 

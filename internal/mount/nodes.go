@@ -214,6 +214,13 @@ func (n *nodes) renamed(from, to place, flags uint32) {
 	}
 }
 
+// removed follows an rmdir through this mount, after which the kernel's node is dead whichever directory was removed.
+func (n *nodes) removed(at place) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.placed, at)
+}
+
 // lift empties a place, and returns a function that puts what it held at another.
 func (n *nodes) lift(from place) (put func(to place)) {
 	dir := n.placed[from]

@@ -109,7 +109,7 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.mayVacate(p, n, r.IsDir); err != nil {
+	if err := firstOf(c.checkBelief(p, r.Believed), c.mayVacate(p, n, r.IsDir)); err != nil {
 		return nil, err
 	}
 	if err := c.checkEmpty(n); err != nil {
@@ -119,6 +119,17 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 	c.saveNames(n)
 	c.stamp(p.dir)
 	return affected(n), nil
+}
+
+// checkBelief refuses to empty a place if the caller would then take a directory that lives on elsewhere for removed.
+func (c *Call) checkBelief(p place, believed paddock.Inode) error {
+	if believed == 0 || p.entry != nil && p.entry.Inode == believed {
+		return nil
+	}
+	if n, err := load(c.Tx, believed); err != nil || n.unlinked() {
+		return nil
+	}
+	return syscall.ESTALE
 }
 
 func affected(nodes ...node) *api.Affected {

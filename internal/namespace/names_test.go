@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -249,4 +250,17 @@ func TestExtendedAttributesAreBounded(t *testing.T) {
 	tr.expect("a new value", set("user.0", maxXattrBytes), nil)
 	do(tr, (*Call).RemoveXattr, api.SetXattrRequest{Inode: paddock.Root, Name: "user.1"})
 	tr.expect("once there is room", set("user.more", 0), nil)
+}
+
+func TestACallerIsNotLeftToTakeAMovedDirectoryForRemoved(t *testing.T) {
+	tr := newTree(t, "shot/", "shot/frame", "next/", "other/")
+	shot := tr.resolve("shot")
+	do(tr, (*Call).Rename, tr.renaming("shot", "next", unix.RENAME_EXCHANGE))
+	remove := api.RemoveRequest{Dir: paddock.Root, Name: "shot", IsDir: true, Believed: shot}
+	replace := tr.renaming("other", "shot", 0)
+	replace.Believed = shot
+	tr.expect("rmdir", try(tr, (*Call).Remove, remove), syscall.ESTALE)
+	tr.expect("rename", try(tr, (*Call).Rename, replace), syscall.ESTALE)
+	tr.must(errors.Join(tr.remove("next/frame"), try(tr, (*Call).Remove, api.RemoveRequest{Dir: paddock.Root, Name: "next", IsDir: true})))
+	tr.expect("rmdir, once that has been removed", try(tr, (*Call).Remove, remove), nil)
 }

@@ -24,6 +24,9 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkBelief(to, r.Believed); err != nil {
+		return nil, err
+	}
 	if to.entry == nil && r.Flags != unix.RENAME_EXCHANGE {
 		return c.move(from, to, source)
 	}

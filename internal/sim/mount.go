@@ -107,7 +107,9 @@ func (m *Mount) Mkdir(name string) error {
 
 // Rmdir implements history.FS.
 func (m *Mount) Rmdir(name string) error {
-	return m.inParent(name, func(k *kernel, dir paddock.Inode, base string) error { return k.client.Rmdir(k.ctx, root, dir, base) })
+	return m.inParent(name, func(k *kernel, dir paddock.Inode, base string) error {
+		return k.client.Rmdir(k.ctx, root, dir, base, 0)
+	})
 }
 
 // Unlink implements history.FS.
