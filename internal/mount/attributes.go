@@ -54,7 +54,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
-	if fs.linked.mayBeShort(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
+	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
 	}
 	status := r.end(err)

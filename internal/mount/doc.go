@@ -25,7 +25,7 @@
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
-//	links.go     a spare name in a file's count, so that link(2) is not refused unasked
+//	links.go     link(2) is not refused unasked, nor because its source has just been replaced
 //
 // # The kernel keeps pages and sizes that another mount has made stale
 //

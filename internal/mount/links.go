@@ -1,6 +1,10 @@
 package mount
 
 import (
+	"errors"
+	"syscall"
+	"time"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
@@ -36,3 +40,33 @@ func (l linked) needsSpare(by proc.Thread, attr *api.Attr) bool {
 
 // mayBeShort reports whether one subtraction too many would leave the kernel with a count of zero.
 func (l linked) mayBeShort(attr *api.Attr) bool { return attr.Links == 1 && l.Contains(attr.Inode) }
+
+// looksUnlinked reports whether the kernel might refuse link(2) by these attributes, and not ask.
+func (l linked) looksUnlinked(attr *api.Attr) bool {
+	return l.mayBeShort(attr) || attr.Links == 0 && attr.Mode&unix.S_IFMT == unix.S_IFREG
+}
+
+// link gives the name to the source or, if that has been replaced since it was looked up, to what has replaced it.
+// The kernel would look again only once. It takes any regular file for the answer.
+func (fs *filesystem) link(r *request, source paddock.Inode, name string) (api.Attr, error) {
+	attr, err := fs.client.Link(r.ctx, r.caller, source, r.inode, name)
+	found := fs.trails.of(r.thread()).file
+	if !errors.Is(err, syscall.ESTALE) || found.inode != source || !linksByName(r.thread()) {
+		return attr, err
+	}
+	for errors.Is(err, syscall.ESTALE) && time.Since(r.ctx.began) < fs.client.Patience() {
+		next, failure := fs.client.Walk(r.ctx, r.caller, found.name.Dir, found.name.Name)
+		if failure != nil || next.Inode == source || next.Mode&unix.S_IFMT != unix.S_IFREG {
+			break
+		}
+		source = next.Inode
+		attr, err = fs.client.Link(r.ctx, r.caller, source, r.inode, name)
+	}
+	return attr, err
+}
+
+// linksByName reports whether the thread is seen to link a path's last name. With flags it may mean a descriptor's file.
+func linksByName(by proc.Thread) bool {
+	call, _ := by.AwaitBlocked()
+	return call.Number == unix.SYS_LINKAT && uint32(call.Args[4]) == 0
+}

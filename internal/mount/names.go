@@ -31,7 +31,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if fs.fillPinned(had, out) {
 		return r.end(nil)
 	}
-	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, isDir: answer.IsDir(), target: answer.Target}
+	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target}
 	source, how := fs.trails.follow(r.thread(), now), undisguised
 	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
@@ -117,7 +117,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	second := !fs.retries.renew(r.thread()) && r.thread() != 0
-	attr, err := fs.client.Link(r.ctx, r.caller, fs.nodes.inode(in.Oldnodeid), r.inode, name)
+	attr, err := fs.link(&r, fs.nodes.inode(in.Oldnodeid), name)
 	if second && errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
 	}

@@ -352,3 +352,22 @@ func TestAMountThatCannotSeeItsCallersTellsARenameFromOtherLookUps(t *testing.T)
 	})
 	raceRenames(t, c.Mount(1), place, syscall.Rename)
 }
+
+func TestLinkSucceedsWhileItsSourceKeepsBeingReplaced(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	put(t, c.Mount(2), "latest", nil)
+	var done atomic.Bool
+	var replacer sync.WaitGroup
+	defer replacer.Wait()
+	defer done.Store(true)
+	replacer.Go(func() {
+		for !done.Load() {
+			syscall.Mknod(c.Mount(2, "next"), syscall.S_IFREG|0o644, 0)
+			syscall.Rename(c.Mount(2, "next"), c.Mount(2, "latest"))
+		}
+	})
+	for i := range 100 {
+		must(t, os.Link(c.Mount(1, "latest"), c.Mount(1, fmt.Sprint("kept", i))))
+	}
+}

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"syscall"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
@@ -22,6 +24,8 @@ type trails struct {
 type trail struct {
 	// The kernel asks for a name twice running if it held another node there, so source outlasts that.
 	source, latest sighting
+	// file is the latest that found a regular file.
+	file sighting
 	// stepped says that a directory's attributes have been asked for since.
 	stepped bool
 }
@@ -30,7 +34,7 @@ type sighting struct {
 	at    place
 	name  schema.Link
 	inode paddock.Inode // 0 if nothing was found
-	isDir bool
+	kind  uint32        // the type in its mode
 	// target is a symbolic link's.
 	target string
 }
@@ -55,13 +59,17 @@ func (t trails) step(by proc.Thread) {
 
 // follow notes a look-up. If that is of a rename's target, it returns what was found at the source.
 func (t trails) follow(by proc.Thread, now sighting) (source sighting) {
-	switch seen := t.of(by); {
+	seen := t.of(by)
+	switch {
 	case seen.stepped || by == 0: // callers that the mount cannot see share one trail
 	case seen.latest.at == now.at:
 		source = seen.source
 	default:
 		source = seen.latest
 	}
-	t.threads.Add(by, trail{source: source, latest: now})
+	if now.kind == syscall.S_IFREG {
+		seen.file = now
+	}
+	t.threads.Add(by, trail{source: source, latest: now, file: seen.file})
 	return source
 }

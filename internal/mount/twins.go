@@ -48,7 +48,7 @@ func (fs *filesystem) disguiseTarget(r *request, source sighting, target *api.At
 	call, _ := r.thread().AwaitBlocked()
 	flags, seen := call.Args[4], call.Number == unix.SYS_RENAMEAT2
 	same := source.inode == target.Inode
-	if seen && flags&unix.RENAME_NOREPLACE == 0 && !same && source.isDir == target.IsDir() {
+	if seen && flags&unix.RENAME_NOREPLACE == 0 && !same && (source.kind == syscall.S_IFDIR) == target.IsDir() {
 		return undisguised // the kernel will ask
 	}
 	still, err := fs.client.Walk(r.ctx, r.caller, source.name.Dir, source.name.Name)
