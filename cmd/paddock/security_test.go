@@ -100,6 +100,19 @@ func TestASquashedRootIsNobody(t *testing.T) {
 	}
 }
 
+func TestASquashedRootIsNotToldThatItMayWriteRootsFile(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
+	c.Must("credential", "issue", "desk", "--squash-root")
+	must(t, remount(t, c, "desk"))
+	must(t, os.WriteFile(c.Mount(1, "roots"), nil, 0o644))
+	const read, write = 4, 2
+	must(t, syscall.Access(c.Mount(2, "roots"), read))
+	if err := syscall.Access(c.Mount(2, "roots"), write); os.Geteuid() == 0 && err != syscall.EACCES {
+		t.Errorf("access gave %v", err)
+	}
+}
+
 func TestARevokedMountIsFencedAndStaysOutAfterEveryServerRestarts(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t)

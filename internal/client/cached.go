@@ -143,6 +143,9 @@ func (c *Client) fromCache(who Caller, sent *api.Caller, rule func(*namespace.Ca
 	return hit, err
 }
 
+// SquashesRoot reports whether the servers take root for nobody.
+func (c *Client) SquashesRoot() bool { return c.squashRoot.Load() }
+
 // countsAs returns who the servers would take the caller for.
 func (c *Client) countsAs(caller api.Caller) api.Caller {
 	if c.squashRoot.Load() {
@@ -153,9 +156,10 @@ func (c *Client) countsAs(caller api.Caller) api.Caller {
 
 // seenFor is seen for an answer from the cache. What this mount has yet to publish is not lent.
 // Nor is a file that has locks here, or the kernel would read its pages to a process that has lost one.
+// Nor is any where root is squashed, or the kernel would answer root's access(2) by itself.
 func (c *Client) seenFor(answer Answer, err error) (Answer, error) {
 	attr, err := c.seen(&answer.Attr, err)
-	if attr != answer.Attr || c.lockers.any(attr.Inode) {
+	if attr != answer.Attr || c.lockers.any(attr.Inode) || c.SquashesRoot() {
 		answer.AttrLasts = 0
 	}
 	answer.Attr = attr

@@ -53,6 +53,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		answer.Attr, err = fs.holds.outlast(r.inode, answer.Attr, err)
 		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
 	}
+	if err == nil {
+		err = fs.checkSquashedAccess(&r, &answer.Attr)
+	}
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
@@ -62,6 +65,18 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.SetTimeout(fs.loans.make(answer.AttrLasts))
 	}
 	return status
+}
+
+// checkSquashedAccess fails the request with which the kernel prepares to answer access(2), since it would allow root everything.
+// A directory's is left alone. It may be for a step along the path.
+func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {
+	if !fs.client.SquashesRoot() || r.caller.UID != 0 && r.caller.GID != 0 || attr.IsDir() {
+		return nil
+	}
+	if call, _ := r.thread().AwaitBlocked(); call.AsksAccess() != 0 {
+		return fs.client.May(r.caller, attr, call.AsksAccess())
+	}
+	return nil
 }
 
 // stat returns attributes once the kernel can be trusted with their size.

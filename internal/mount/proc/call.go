@@ -66,6 +66,7 @@ func (t Thread) IsIn(number int) bool {
 // Calls that amd64 still has, and newer architectures only in their *at forms.
 const (
 	sysOpen      = 2
+	sysAccess    = 21
 	sysRename    = 82
 	sysLink      = 86
 	sysUtime     = 132
@@ -82,6 +83,8 @@ func (c Call) modern() Call {
 	case runtime.GOARCH != "amd64":
 	case c.Number == sysOpen:
 		return Call{unix.SYS_OPENAT, [6]uint64{cwd, a[0], a[1], a[2]}}
+	case c.Number == sysAccess:
+		return Call{unix.SYS_FACCESSAT, [6]uint64{cwd, a[0], a[1]}}
 	case c.Number == sysRename:
 		return Call{unix.SYS_RENAMEAT2, [6]uint64{cwd, a[0], cwd, a[1]}}
 	case c.Number == sysLink:
@@ -108,6 +111,14 @@ func (c Call) IsCounted() bool {
 func (c Call) IsCopy() bool {
 	i386 := []int{187, 239, 377} // no call of amd64 that writes has these
 	return c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE || runtime.GOARCH == "amd64" && slices.Contains(i386, c.Number)
+}
+
+// AsksAccess returns the permissions that an access(2) asks about, and 0 for any other call.
+func (c Call) AsksAccess() uint32 {
+	if c.Number == unix.SYS_FACCESSAT || c.Number == unix.SYS_FACCESSAT2 {
+		return uint32(c.Args[2])
+	}
+	return 0
 }
 
 // WriteFlags returns the flags of a pwritev2(2), and 0 for any other call.
