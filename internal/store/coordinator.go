@@ -44,7 +44,7 @@ func (id txID) key(p paddock.Partition, table byte) Key {
 	return ownKey(p, table, rest...)
 }
 
-func (l *leader) coordinate(ctx context.Context, request commitRequest, leave func()) error {
+func (l *leader) coordinate(ctx context.Context, request commitRequest, entered pass) error {
 	home, others := &request.Parts[0], request.Parts[1:]
 	ready := func(p *part) error {
 		return l.store.clear(ctx, &partRequest{Part: *p, Ticket: request.Ticket, Origin: request.Origin})
@@ -52,7 +52,7 @@ func (l *leader) coordinate(ctx context.Context, request commitRequest, leave fu
 	// One partition must not sit prepared while another waits at its gate, or for a leader.
 	if len(others) > 1 {
 		if err := eachPart(others, ready); err != nil {
-			leave()
+			l.stayOrLeave(entered)
 			return err
 		}
 	}
@@ -69,7 +69,7 @@ func (l *leader) coordinate(ctx context.Context, request commitRequest, leave fu
 	}
 	if err == nil {
 		return l.awaitEntry(ctx, entry, func() {
-			leave()
+			entered.leave()
 			settled()
 			if entry.Wait(context.Background()) == nil {
 				l.store.crossings.Inc()
@@ -77,7 +77,7 @@ func (l *leader) coordinate(ctx context.Context, request commitRequest, leave fu
 			}
 		})
 	}
-	leave()
+	l.stayOrLeave(entered)
 	settled()
 	l.spawn(func() { l.abort(id, d) })
 	if err != errConflict && !paddock.Transient(err) {

@@ -29,6 +29,7 @@ type DB interface {
 type Gate interface {
 	// Enter returns once the keys may change. The store calls leave when reads can
 	// no longer see their old values without waiting, or the change is known to have failed.
+	// It may do so a few seconds later, to keep the keys for another attempt (gate.go).
 	// Origin is whatever WithOrigin put in the context of the Update.
 	Enter(ctx context.Context, p paddock.Partition, keys []Key, origin uint64) (leave func(), err error)
 }

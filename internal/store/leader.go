@@ -19,6 +19,8 @@ type leader struct {
 	term  *host.Term
 	ctx   context.Context
 	tasks sync.WaitGroup
+	// stays has the *pass, by passID, of each part that is in the gate between two attempts.
+	stays sync.Map
 
 	mu     sync.Mutex
 	over   bool // the term has ended, and tasks takes no more
@@ -120,37 +122,26 @@ func (l *leader) lose(ctx context.Context, o obstacle) error {
 
 func (l *leader) commit(ctx context.Context, request commitRequest) error {
 	home := &request.Parts[0]
-	leave, err := l.enterGate(ctx, home, request.Origin)
+	entered, err := l.enterGate(ctx, home, request.Origin)
 	if err != nil {
 		return err
 	}
 	if len(request.Parts) > 1 {
-		return l.coordinate(ctx, request, leave)
+		return l.coordinate(ctx, request, entered)
 	}
 	entry, o, err := l.admit(ctx, home, request.Ticket, nil)
 	if err != nil {
-		if leave(); err == errConflict {
+		l.stayOrLeave(entered)
+		if err == errConflict {
 			return l.lose(ctx, o)
 		}
 		return err
 	}
-	return l.awaitEntry(ctx, entry, leave)
+	return l.awaitEntry(ctx, entry, entered.leave)
 }
 
 func (l *leader) serveCommit(ctx context.Context, request *commitRequest) (*verdict, error) {
 	return judge(l.commit(ctx, *request))
-}
-
-func (l *leader) enterGate(ctx context.Context, p *part, origin uint64) (leave func(), _ error) {
-	gate := l.store.config.Gate
-	if gate == nil || len(p.Changes) == 0 {
-		return func() {}, nil
-	}
-	keys := make([]Key, len(p.Changes))
-	for i := range keys {
-		keys[i] = p.Changes[i].Key
-	}
-	return gate.Enter(ctx, p.Partition, keys, origin)
 }
 
 // awaitEntry calls then once the entry is committed or the term is over, even if ctx ends first.

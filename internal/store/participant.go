@@ -14,11 +14,11 @@ const inquiryDelay = 250 * time.Millisecond
 
 // serveClear does whatever waiting a part would otherwise have to do while others were prepared.
 func (l *leader) serveClear(ctx context.Context, request *partRequest) (*verdict, error) {
-	leave, err := l.enterGate(ctx, &request.Part, request.Origin)
+	entered, err := l.enterGate(ctx, &request.Part, request.Origin)
 	if err != nil {
 		return nil, err
 	}
-	leave()
+	l.stayOrLeave(entered)
 	l.mu.Lock()
 	o, blocked := l.obstacleTo(&request.Part, l.window.latest, request.Ticket, true)
 	l.mu.Unlock()
@@ -30,12 +30,12 @@ func (l *leader) serveClear(ctx context.Context, request *partRequest) (*verdict
 
 // servePrepare never waits for a key, because the transaction may be prepared elsewhere already.
 func (l *leader) servePrepare(ctx context.Context, request *partRequest) (*verdict, error) {
-	leave, err := l.enterGate(ctx, &request.Part, request.Origin)
+	entered, err := l.enterGate(ctx, &request.Part, request.Origin)
 	if err != nil {
 		return nil, err
 	}
 	entry, err := l.prepare(ctx, request)
-	leave() // reads of the keys now wait
+	l.stayOrLeave(entered) // reads of the keys now wait, but the attempt may yet be aborted
 	if err != nil {
 		return judge(err)
 	}
@@ -113,6 +113,9 @@ func (l *leader) serveFinish(ctx context.Context, o *outcome) (*wire.Empty, erro
 	entry, err := l.finish(h, o)
 	if err != nil {
 		return nil, err
+	}
+	if o.Committed {
+		l.endStay(h.part.passID())
 	}
 	// The changes count from the decision on, so the keys stay locked until reads can see them.
 	return nil, l.awaitEntry(ctx, entry, func() {
