@@ -68,6 +68,35 @@ func TestReadsSeeTheTransactionsOwnPutsAndDeletes(t *testing.T) {
 	})
 }
 
+func TestAScanPassesItsOwnDeletesInFewReads(t *testing.T) {
+	t.Parallel()
+	const deleted = 1000
+	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
+		row := func(i int) Key { return key(0, fmt.Sprintf("%04d", i)) }
+		c.update(0, func(tx Tx) error {
+			for i := range 2 * deleted {
+				tx.Put(row(i), []byte("old"))
+			}
+			return nil
+		})
+		time.Sleep(time.Second) // until they are applied
+		c.must(s.Update(t.Context(), 0, func(running Tx) error {
+			for i := range deleted {
+				running.Put(row(i+1), []byte("new"))
+				running.Delete(row(i))
+			}
+			want := []Pair{{row(deleted), []byte("new")}, {row(deleted + 1), []byte("old")}}
+			if got := running.Scan(table(0), 2); fmt.Sprint(got) != fmt.Sprint(want) {
+				t.Errorf("scanned %q, want %q", got, want)
+			}
+			if reads := len(running.(*tx).parts[0].Reads); reads > 20 {
+				t.Errorf("that took %d reads", reads)
+			}
+			return nil
+		}))
+	})
+}
+
 func TestAKeyIsAbsentWhicheverServerDeletedIt(t *testing.T) {
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
 		k := key(0, "doomed")

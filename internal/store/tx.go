@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 
@@ -163,36 +164,51 @@ func (t *tx) scan(r Range, limit int, keysOnly bool) (pairs []Pair) {
 		return nil
 	}
 	p := t.partOf(r.From)
-	for p != nil && len(pairs) < limit && r.From < r.To {
-		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: limit - len(pairs), KeysOnly: keysOnly})
+	// Each read asks for as many more as our own deletes have hidden so far, so that a long run of them takes few reads.
+	for hidden := 0; p != nil && len(pairs) < limit && r.From < r.To; {
+		if hidden > 0 && t.ctx.Err() != nil {
+			t.broken = paddock.Interrupted(t.ctx)
+			return nil
+		}
+		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: min(limit-len(pairs), math.MaxInt-hidden) + hidden, KeysOnly: keysOnly})
 		if reply == nil {
 			return nil
 		}
-		pairs = slices.Grow(pairs, len(reply.Pairs))
-		for _, stored := range overlay(reply.Pairs, p.Changes, Range{r.From, reply.Read.To}) {
+		visible := overlay(reply.Pairs, p.Changes, Range{r.From, reply.Read.To})
+		pairs = slices.Grow(pairs, len(visible))
+		for _, stored := range visible {
 			pairs = append(pairs, Pair(stored))
 		}
-		r.From = reply.Read.To
+		r.From, hidden = reply.Read.To, hidden+max(len(reply.Pairs)-len(visible), 0)
 	}
 	return pairs[:max(min(len(pairs), limit), 0)]
 }
 
 // overlay returns the stored pairs of a range as some puts and deletes leave them.
 func overlay(pairs []pair, changes []change, r Range) []pair {
+	var puts []pair
 	for i := range changes {
-		c := &changes[i]
-		if c.Op != opPut || !r.Contains(c.Key) {
-			continue
-		}
-		at, stored := slices.BinarySearchFunc(pairs, c.Key, func(p pair, k Key) int { return cmp.Compare(p.Key, k) })
-		if stored {
-			pairs = slices.Delete(pairs, at, at+1)
-		}
-		if c.Value != nil {
-			pairs = slices.Insert(pairs, at, pair{c.Key, c.Value})
+		if c := &changes[i]; c.Op == opPut && r.Contains(c.Key) {
+			puts = append(puts, pair{c.Key, c.Value})
 		}
 	}
-	return pairs
+	if puts == nil {
+		return pairs
+	}
+	slices.SortStableFunc(puts, func(a, b pair) int { return cmp.Compare(a.Key, b.Key) })
+	merged := make([]pair, 0, len(pairs)+len(puts))
+	for _, put := range puts {
+		for len(pairs) > 0 && pairs[0].Key <= put.Key {
+			merged, pairs = append(merged, pairs[0]), pairs[1:]
+		}
+		if last := len(merged) - 1; last >= 0 && merged[last].Key == put.Key {
+			merged = merged[:last]
+		}
+		if put.Value != nil {
+			merged = append(merged, put)
+		}
+	}
+	return append(merged, pairs...)
 }
 
 func (t *tx) Put(k Key, value []byte) {
