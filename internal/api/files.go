@@ -262,6 +262,8 @@ type PublishRequest struct {
 	IfVersion uint64
 	// IfUnwritten says that the file must be at version zero.
 	IfUnwritten bool
+	// OrIfExtents lets one write go ahead at any other version too, if it lies within the file and covers just these extents.
+	OrIfExtents []schema.Extent
 }
 
 // A publication that is refused for these reasons has changed nothing.

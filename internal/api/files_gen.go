@@ -1677,8 +1677,8 @@ func (z *OpenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -1706,6 +1706,14 @@ func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.IfVersion)
 	o = msgp.AppendBool(o, z.IfUnwritten)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OrIfExtents)))
+	for za0002 := range z.OrIfExtents {
+		o, err = z.OrIfExtents[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OrIfExtents", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1801,6 +1809,31 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrIfExtents")
+			return
+		}
+		if zb0004 > ze7f625aelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.OrIfExtents) >= int(zb0004) {
+			z.OrIfExtents = (z.OrIfExtents)[:zb0004]
+		} else {
+			z.OrIfExtents = make([]schema.Extent, zb0004)
+		}
+		for za0002 := range z.OrIfExtents {
+			bts, err = z.OrIfExtents[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OrIfExtents", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1819,7 +1852,10 @@ func (z *PublishRequest) Msgsize() (s int) {
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.OrIfExtents {
+		s += z.OrIfExtents[za0002].Msgsize()
+	}
 	return
 }
 

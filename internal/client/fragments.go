@@ -29,7 +29,8 @@ func (d *draft) joinExtentsUnder(author Caller, writes []api.Write) (err error) 
 	return nil
 }
 
-// joinPatiently is join, tried again while the file changes under it.
+// joinPatiently is join, tried again while the file changes under it. Each
+// try takes half as much, so that it gets past a spot that another mount keeps writing.
 func (d *draft) joinPatiently(author Caller, from, end uint64) (uint64, error) {
 	ctx, cancel := d.file.client.patiently(d.life.lease.Context())
 	defer cancel()
@@ -38,6 +39,9 @@ func (d *draft) joinPatiently(author Caller, from, end uint64) (uint64, error) {
 		reached, err := d.join(ctx, author, from, end)
 		if !errors.Is(err, api.ErrChanged) && !errors.Is(err, paddock.ErrGone) {
 			return reached, err
+		}
+		if errors.Is(err, api.ErrChanged) && reached > from {
+			end = from + (reached-from+1)/2
 		}
 		if !wait.For(ctx, staleMapPause) {
 			return 0, fmt.Errorf("joining the extents of a file that keeps changing: %w", gaveUp(ctx))
@@ -71,6 +75,7 @@ func (d *draft) join(ctx context.Context, author Caller, from, end uint64) (reac
 	}
 	defer d.life.writer.Settle(write)
 	write.Start = from
-	_, err = f.client.seen(d.commit(author, &api.PublishRequest{Inode: f.inode, Writes: []api.Write{write}, IfVersion: w.version}))
+	request := &api.PublishRequest{Inode: f.inode, Writes: []api.Write{write}, IfVersion: w.version, OrIfExtents: extents}
+	_, err = f.client.seen(d.commit(author, request))
 	return end, err
 }

@@ -225,6 +225,35 @@ func TestAConditionalPublicationDoesNotUndoAnother(t *testing.T) {
 	do(f.tree, (*Call).Publish, request)
 }
 
+func TestAJoinGoesAheadOnlyOverTheExtentsThatWereRead(t *testing.T) {
+	truncate := func(f *file, size uint64) {
+		do(f.tree, (*Call).SetAttr, api.SetAttrRequest{Inode: f.id, Set: api.SetSize, Size: size})
+	}
+	for name, test := range map[string]struct {
+		meanwhile func(*file)
+		want      error
+	}{
+		"a write beyond it":        {func(f *file) { f.must(f.publish(f.store(40, 5))) }, nil},
+		"a write to a whole one":   {func(f *file) { f.must(f.publish(f.store(20, 10))) }, api.ErrChanged},
+		"a write between them":     {func(f *file) { f.must(f.publish(f.store(15, 1))) }, api.ErrChanged},
+		"a write to its last byte": {func(f *file) { f.must(f.publish(f.store(39, 5))) }, api.ErrChanged},
+		"a cut of its last hole":   {func(f *file) { truncate(f, 39) }, api.ErrChanged},
+		"a cut that grows back":    {func(f *file) { truncate(f, 29); truncate(f, 50) }, api.ErrChanged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFile(t)
+			f.must(f.publish(f.store(0, 10), f.store(20, 10)))
+			truncate(f, 50)
+			extents, read := f.extents()
+			test.meanwhile(f)
+			request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(0, 40)}, IfVersion: read.Version, OrIfExtents: extents}
+			if err := try(f.tree, (*Call).Publish, request); err != test.want {
+				t.Errorf("the join gave %v", err)
+			}
+		})
+	}
+}
+
 func TestAHugeSparseFileIsPunchedAndFreed(t *testing.T) {
 	f := newFile(t)
 	writes := []api.Write{f.store(math.MaxInt64-1, 1)}

@@ -3,6 +3,7 @@ package namespace
 import (
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -25,7 +26,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if (r.IfVersion != 0 || r.IfUnwritten) && r.IfVersion != file.Version {
+	if (r.IfVersion != 0 || r.IfUnwritten) && r.IfVersion != file.Version && !c.coversExpectedExtents(file, r) {
 		return nil, api.ErrChanged
 	}
 	if err := c.markWritten(file); err != nil {
@@ -39,6 +40,22 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	}
 	file.save(c.Tx)
 	return file.attr(), nil
+}
+
+// coversExpectedExtents reports whether the bytes that r would replace are still those that its sender read.
+func (c *Call) coversExpectedExtents(file node, r *api.PublishRequest) bool {
+	if len(r.OrIfExtents) == 0 || len(r.Writes) != 1 {
+		return false
+	}
+	w := &r.Writes[0]
+	if w.Append || w.Start > file.Size || uint64(w.Piece.Length) > file.Size-w.Start {
+		return false
+	}
+	rows := file.scanExtents(c.Tx, w.Start, w.Start+uint64(w.Piece.Length), len(r.OrIfExtents)+1)
+	return slices.EqualFunc(rows, r.OrIfExtents, func(row schema.Row[schema.Extent], expected schema.Extent) bool {
+		e := row.Record
+		return e.Start == expected.Start && e.Skip == expected.Skip && e.Length == expected.Length && e.Piece.Equal(&expected.Piece)
+	})
 }
 
 // write puts the piece in the file, and takes the extents that it overwrites from the budget.
