@@ -33,8 +33,10 @@ type watch struct {
 	// pending has the recalls after the first done. The first sent have been in a reply.
 	pending    []store.Key
 	done, sent uint64
-	news       event // a recall was added
-	progress   event // done rose, or the watch ended
+	// owed is how many recalls there had been when the window was last extended.
+	owed     uint64
+	news     event // a recall was added
+	progress event // done rose, or the watch ended
 }
 
 func newWatch(id WatchID, holder string, closes time.Time) *watch {
@@ -233,6 +235,7 @@ func (l *ledger) confirm() error {
 }
 
 // answer lists the recalls, and extends the window of a watch that has confirmed all the earlier ones.
+// Those that did not fit in a reply count too, or a change could wait behind them for any number of windows.
 func (l *ledger) answer(ctx context.Context, r *PollRequest, received time.Time) *PollReply {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -241,8 +244,8 @@ func (l *ledger) answer(ctx context.Context, r *PollRequest, received time.Time)
 		return &PollReply{Lapsed: true}
 	}
 	reply := &PollReply{}
-	if closes := l.confirmed.Add(l.window); w.done == w.sent {
-		w.closes = later(w.closes, closes)
+	if closes := l.confirmed.Add(l.window); w.done == w.sent && w.done >= w.owed {
+		w.closes, w.owed = later(w.closes, closes), w.recalls()
 		// The request was sent before it was received, so the mount's window closes first.
 		reply.Window = closes.Sub(received) * (100 - driftPercent) / 100
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 	"unsafe"
 
@@ -31,5 +32,34 @@ func TestLeaderThatWasSuspendedAsksItsPeersBeforeItExtendsAWindow(t *testing.T) 
 	l.confirmed = beforeSuspension(time.Minute)
 	if reply, err := l.poll(t.Context(), &PollRequest{}); !errors.Is(err, paddock.ErrNotLeader) {
 		t.Errorf("it answered %+v, %v", reply, err)
+	}
+}
+
+// leading is the store of a leader that nobody has replaced.
+type leading struct{ store.DB }
+
+func (leading) View(context.Context, paddock.Partition, func(store.Tx) error) error { return nil }
+
+func TestAHolderMustConfirmAllItsRecallsWithinAWindow(t *testing.T) {
+	const window = 4 * time.Second
+	for pause, wantLapse := range map[time.Duration]bool{window / 20: false, window * 3 / 4: true} {
+		synctest.Test(t, func(t *testing.T) {
+			l, w := newLedger(t.Context(), leading{}, 0, window), newWatch(1, "", time.Now().Add(window))
+			l.watches[w.id] = w
+			for range 8 * maxRecallsPerReply {
+				w.recall("key")
+			}
+			request := &PollRequest{Watch: w.id, Stage: Continue}
+			for began := time.Now(); time.Since(began) < 2*window; time.Sleep(pause) {
+				reply, err := l.poll(t.Context(), request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				request.Done = reply.Position
+			}
+			if lapsed := !l.stands(w, time.Now()); lapsed != wantLapse {
+				t.Errorf("with a reply confirmed every %v, %d recalls are left, and lapsed is %v", pause, len(w.pending), lapsed)
+			}
+		})
 	}
 }
