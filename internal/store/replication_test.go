@@ -127,6 +127,32 @@ func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
 	})
 }
 
+func TestALeaderWhoseDiskStallsBeforeItsTermBeginsHandsOver(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		first, stall := c.leader(0), make(chan struct{})
+		defer close(stall)
+		c.crash(first)
+		c.leader(0)
+		c.start(first)
+		// It is handed its lead back. The first sync after it has won is that of its term's first entry.
+		var stalled atomic.Bool
+		first.onSync.Store(new(func() error {
+			if time.Sleep(100 * time.Millisecond); first.store().Router().Leader(0) == first.name {
+				stalled.Store(true)
+				<-stall
+			}
+			return nil
+		}))
+		c.eventually("its disk stalled", stalled.Load)
+		if first.store().Leads(0) {
+			t.Fatal("its term had begun")
+		}
+		c.must(c.except(first)[0].store().Update(within(t, 10*time.Second), 0, put(key(0, "k"), "v")))
+	})
+}
+
 func TestAFailedSyncStopsTheServerAndConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 1, func(t *testing.T, c *cluster) {

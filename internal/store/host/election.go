@@ -102,6 +102,8 @@ func (g *group) tick() {
 	if g.term != nil {
 		g.term.probeVoters(true)
 		g.steer()
+	} else {
+		g.giveWayUnbegun()
 	}
 }
 

@@ -48,6 +48,8 @@ type group struct {
 	term    *Term // nil until a leader has caught up
 	// deferredAt is when this term's lead was first due to be handed over, if that has lately been put off.
 	deferredAt tick
+	// unwellTicks counts how long the server has been unwell while this term waits to begin.
+	unwellTicks tick
 
 	stopped     bool
 	stopApplier context.CancelFunc
@@ -299,7 +301,7 @@ func (g *group) beginTerm() {
 }
 
 func (g *group) endTerm() {
-	g.deferredAt = 0
+	g.deferredAt, g.unwellTicks = 0, 0
 	if g.term != nil {
 		g.slot.term.Store(nil)
 		g.term.end()

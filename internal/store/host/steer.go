@@ -12,6 +12,9 @@ const (
 	handOverPause = second / 2
 	// longestDeferral bounds how long one of those waits for its leader to finish what it is busy with.
 	longestDeferral = 10 * second
+	// unbegunPatience is how long a leader may be unwell before it gives up a term that has not begun.
+	// It is long, or servers that are all slow would pass the lead round and none would begin.
+	unbegunPatience = 4 * second
 )
 
 // steer takes the leader's next step from the members that it has towards those
@@ -22,10 +25,24 @@ func (g *group) steer() {
 	if g.log.progress.Applied.Index < g.members().Index || g.node.now%2 != 0 || g.raw.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	lagging := g.lagging()
-	fit := func(id uint64) bool { return g.node.isAlive(g.partition, id) && !slices.Contains(lagging, id) }
+	fit := g.fitness()
 	if !g.enlist() && !g.settleLearners(fit) && !g.dismiss(fit) {
 		g.considerHandingOver(fit)
+	}
+}
+
+// fitness returns a test of whether a member is up and keeping up.
+func (g *group) fitness() func(uint64) bool {
+	lagging := g.lagging()
+	return func(id uint64) bool { return g.node.isAlive(g.partition, id) && !slices.Contains(lagging, id) }
+}
+
+// giveWayUnbegun runs at each tick of a leader whose term has not begun.
+func (g *group) giveWayUnbegun() {
+	if !g.node.isUnwell() {
+		g.unwellTicks = 0
+	} else if g.unwellTicks++; g.unwellTicks > unbegunPatience && g.raw.BasicStatus().LeadTransferee == raft.None {
+		g.considerHandingOver(g.fitness())
 	}
 }
 
