@@ -71,6 +71,8 @@ type server struct {
 
 	ledgerFails, ledgerStalls atomic.Bool
 	ledgerSync                slowness
+	// stateIsFull leaves room for the log alone, as a full disk does while the log reuses its files.
+	stateIsFull atomic.Bool
 	// joined is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
 	joined atomic.Bool
 }
@@ -141,6 +143,9 @@ func (c *cluster) newServer() *server {
 
 func (s *server) MaybeError(op errorfs.Op) error {
 	if usage := s.usage.Load(); usage != nil && usage.AvailBytes == 0 && op.Kind == errorfs.OpFileWrite {
+		return syscall.ENOSPC
+	}
+	if s.stateIsFull.Load() && strings.HasSuffix(op.Path, ".sst") && strings.Contains(op.Path, "state") && op.Kind == errorfs.OpFileWrite {
 		return syscall.ENOSPC
 	}
 	if s.ledgerFails.Load() && strings.Contains(op.Path, "witness") && op.Kind == errorfs.OpFileSync {

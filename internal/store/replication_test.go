@@ -418,6 +418,21 @@ func TestAServerWithNoRoomAtAllWaitsForSome(t *testing.T) {
 	})
 }
 
+func TestALeaderWithRoomForItsLogAloneHandsOver(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		full := c.leader(0)
+		full.stateIsFull.Store(true)
+		defer full.stateIsFull.Store(false)
+		for i := range 24 {
+			c.put(key(0, i%4), string(make([]byte, 64<<10)))
+		}
+		c.eventually("another server led", func() bool { return c.leader(0) != full })
+		c.put(key(0, "k"), "v")
+	})
+}
+
 func TestAServerThatStartsOnAFullDiskWaitsForRoom(t *testing.T) {
 	t.Parallel()
 	for _, emptied := range []bool{false, true} {

@@ -21,6 +21,8 @@ const (
 	// and a leader up to maxCheckpoints for a follower that is catching up.
 	keptCheckpoints = 4
 	maxCheckpoints  = 64
+	// applyStallTimeout is how long one batch may take before the server gives up its leads. It may include a flush.
+	applyStallTimeout = 10 * second
 )
 
 // An applyJob is committed entries to apply, or else a position up to which the log may go.
@@ -101,12 +103,25 @@ func (g *group) apply(ctx context.Context) {
 		jobs = g.applyJobs.take(jobs)
 		err := g.noticeMarker(ctx, jobs)
 		if err == nil {
+			g.applierSteps.Add(1)
 			err = g.applyAll(jobs, &gathered)
+			g.applierSteps.Add(1)
 		}
 		if err != nil {
 			g.node.disk.Fail(err)
 			return
 		}
+	}
+}
+
+// watchApplier notices a state that takes no writes, as when it has no room to flush. The log may
+// go on syncing into files that it reuses, but Raft commits only so far ahead of the applier.
+func (g *group) watchApplier() {
+	n := g.node
+	if steps := g.applierSteps.Load(); steps%2 == 0 || steps != g.seenSteps {
+		g.seenSteps, g.applierMovedAt = steps, n.now
+	} else if n.now-g.applierMovedAt > applyStallTimeout {
+		n.beUnwellFor(second)
 	}
 }
 

@@ -84,6 +84,7 @@ func (g *group) tick() {
 	if (g.node.now+tick(g.partition))%lazyTicks == 0 {
 		g.wakeApplier()
 	}
+	g.watchApplier()
 	g.trimLog()
 	if !g.leading {
 		g.considerStanding()

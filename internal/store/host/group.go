@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -38,6 +39,10 @@ type group struct {
 	unappliedBytes  int
 	checkpoints     []position
 	sinceCheckpoint int
+	// applierSteps rises as each batch begins and ends. The loop last saw the applier idle, or moving, at applierMovedAt.
+	applierSteps   atomic.Uint64
+	seenSteps      uint64
+	applierMovedAt tick
 	// streams has the replicas that are being sent a snapshot.
 	streams map[uint64]bool
 

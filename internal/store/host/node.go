@@ -86,6 +86,8 @@ type node struct {
 	// hears counts the peers that are up. At heardAllAt, none of them heard more.
 	hears      int
 	heardAllAt tick
+	// unwellUntil is when the server may lead again, for all that beUnwellFor has been told.
+	unwellUntil tick
 	// handedOverAt is when this server last gave away a lead that it was fit to keep.
 	handedOverAt tick
 	// announce asks for a report at the end of this turn.

@@ -110,8 +110,10 @@ func (n *node) judgePeers() {
 // disk has stalled, or it cannot hear a server that others can. Raft would let it
 // lead on, while transactions that need both servers waited for the cut to heal.
 func (n *node) isUnwell() bool {
-	return n.syncing.Load() && n.now-n.syncBeganAt > stallTimeout || n.now-n.heardAllAt > electionTimeout
+	return n.syncing.Load() && n.now-n.syncBeganAt > stallTimeout || n.now-n.heardAllAt > electionTimeout || n.now < n.unwellUntil
 }
+
+func (n *node) beUnwellFor(ticks tick) { n.unwellUntil = max(n.unwellUntil, n.now+ticks) }
 
 // adopt takes up a roster if it is newer, and saves it so that a restart can find the other servers.
 func (n *node) adopt(roster *Roster) {
