@@ -75,6 +75,8 @@ type RenewRequest struct {
 	// PartRoll stands in for Roll if Open may lack files that are being made. It then holds for all partitions but the Unsure.
 	PartRoll uint64
 	Unsure   []paddock.Partition
+	// Lease is the length that the holder renews in time for: the least that it has been told, or zero.
+	Lease time.Duration
 }
 
 // A RenewReply carries a number that dates the next report.
@@ -85,6 +87,8 @@ type RenewReply struct {
 	SealThrough paddock.Token
 	// Ending says that the epoch's fence has begun.
 	Ending bool
+	// Lease is the server's length, which may have changed since the join, or zero from an older release.
+	Lease time.Duration
 }
 
 // A HeldRequest has the mount's name, since the record of its epoch is not kept for long.

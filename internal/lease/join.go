@@ -25,7 +25,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	case t.crowdsList(peer.Name, request.Name):
 		return nil, fmt.Errorf("%s has too many mounts: %w", peer.Name, syscall.EUSERS)
 	}
-	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce}
+	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length)}
 	epoch, displaced, err := t.admitInTurn(ctx, record, request.Follows)
 	for err == nil && epoch == 0 {
 		// Until its fence is recorded, the earlier mount could undo what the new one does.

@@ -167,7 +167,7 @@ func (l *Lease) keepAlive() {
 	defer close(l.stopped)
 	ticker := time.NewTicker(l.granted.Lease / renewalsPerLease)
 	defer ticker.Stop()
-	request := &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce}
+	request := &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce, Lease: l.granted.Lease}
 	var roll uint64
 	var rolledAt time.Time
 	var soon <-chan time.Time
@@ -186,6 +186,10 @@ func (l *Lease) keepAlive() {
 			continue
 		}
 		l.clock.Store(&reading{reply.Time, time.Now()})
+		if 0 < reply.Lease && reply.Lease < request.Lease {
+			request.Lease = reply.Lease
+			ticker.Reset(reply.Lease / renewalsPerLease)
+		}
 		if reply.SealThrough != 0 && len(l.seals) == 0 {
 			l.seals <- reply.SealThrough
 		}

@@ -137,6 +137,24 @@ func TestOnlyTheSilentMountIsFenced(t *testing.T) {
 	})
 }
 
+func TestAShorterLeaseHoldsForAMountOnceItHasHeardOfIt(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		restartWith := func(lease time.Duration) {
+			f.depose()
+			f.keeper.Length = lease
+			f.elect()
+		}
+		restartWith(12 * length)
+		l := f.mount("a")
+		restartWith(length)
+		time.Sleep(3 * length)
+		f.expect(l, schema.Live)
+		defer f.net.Isolate("a")()
+		time.Sleep(length + time.Second)
+		f.expect(l, schema.Fenced)
+	})
+}
+
 func TestOutageOfTheStoreEndsNoLease(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		l := f.mount("a")

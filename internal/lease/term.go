@@ -40,6 +40,7 @@ type term struct {
 type tenant struct {
 	name, holder string
 	nonce        uint64
+	lease        time.Duration // that it renews in time for, which may be longer than the keeper's
 	silentTicks  int
 	noted        uint8  // the SilentQuarters that are in its record, or on their way there
 	roll         uint64 // of the report that listed open
@@ -97,7 +98,7 @@ func (t *term) catchUp(ctx context.Context) error {
 		if e <= t.newest || record.State == schema.Fenced {
 			continue
 		}
-		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, fenced: make(chan struct{}),
+		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, lease: time.Duration(record.LeaseNanoseconds), fenced: make(chan struct{}),
 			silentTicks: int(min(record.SilentQuarters, mostQuarters)) * ticksPerQuarter, noted: record.SilentQuarters}
 		if record.State == schema.Fencing {
 			t.end(e, record.Reason)
@@ -135,7 +136,7 @@ func (t *term) tick() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, tenant := range t.tenants {
-		if tenant.silentTicks++; tenant.silentTicks > ticksPerLease {
+		if tenant.silentTicks++; tenant.silentTicks > int(ticksPerLease*max(tenant.lease, t.Length)/t.Length) {
 			t.end(e, reasonExpired)
 		}
 	}
@@ -178,6 +179,9 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tenant.silentTicks = 0
+	if request.Lease > 0 {
+		tenant.lease = min(tenant.lease, request.Lease)
+	}
 	if tenant.roll <= request.Roll && request.Roll <= t.roll {
 		tenant.roll, tenant.open = request.Roll, request.Open
 	}
@@ -187,7 +191,7 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 	if max(tenant.partial.roll, 1) <= request.PartRoll && request.PartRoll <= t.roll {
 		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
-	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending}
+	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length}
 	tenant.sealThrough = 0
 	return reply, nil
 }

@@ -190,6 +190,8 @@ type Epoch struct {
 	Ended  int64
 	// SilentQuarters of a lease have passed since it last renewed, as far as a leader has noted.
 	SilentQuarters uint8
+	// LeaseNanoseconds is the length that it was told at its join, or zero from an older release.
+	LeaseNanoseconds int64
 }
 
 // An Arena is an append-only stretch of file data.
