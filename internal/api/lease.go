@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
 //msgp:vartuple JoinRequest JoinReply RenewRequest RenewReply LeaveRequest FenceRequest FenceReply EpochsReply EpochStatus CensusRequest CensusReply
-//msgp:vartuple HeldRequest HeldReply ReleaseRequest
+//msgp:vartuple HeldRequest HeldReply ReleaseRequest RenewForRequest
 
 // These calls go to the leader of the control partition. All are safe to repeat.
 var (
@@ -21,6 +21,8 @@ var (
 	Join = wire.Method[JoinRequest, JoinReply]{ID: 300, Name: "Join", Roles: paddock.AnyRole}
 	// Renew extends a lease, or fails with ErrFenced.
 	Renew = wire.Method[RenewRequest, RenewReply]{ID: 301, Name: "Renew", Roles: paddock.AnyRole}
+	// RenewFor is a Renew that another server passes on.
+	RenewFor = wire.Method[RenewForRequest, RenewReply]{ID: 319, Name: "RenewFor", Roles: paddock.RoleServer}
 	// Leave ends the caller's own epoch, and returns once its fence is recorded.
 	Leave = wire.Method[LeaveRequest, wire.Empty]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
 	// Fence ends a mount's epoch, and returns once the fence is recorded.
@@ -77,6 +79,14 @@ type RenewRequest struct {
 	Unsure   []paddock.Partition
 	// Lease is the length that the holder renews in time for: the least that it has been told, or zero.
 	Lease time.Duration
+	// Relay asks a server that does not lead to pass the request on.
+	Relay bool
+}
+
+// A RenewForRequest has the name in the credential that Request came with.
+type RenewForRequest struct {
+	Holder  string
+	Request RenewRequest
 }
 
 // A RenewReply carries a number that dates the next report.

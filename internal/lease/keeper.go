@@ -19,6 +19,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -29,6 +30,8 @@ import (
 type Config struct {
 	DB     store.DB
 	Server *wire.Server
+	// Router, if not nil, lets this server pass renewals on to the leader.
+	Router *route.Router
 	// Length is how long an epoch may go without renewing.
 	Length time.Duration
 	// FenceArenas installs a fence on the block servers that are up.
@@ -51,7 +54,8 @@ func NewKeeper(cfg Config) *Keeper {
 	k.recorded = promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "paddock_fences_total", Help: "Fences that this server has recorded."}, []string{"reason"})
 	handle(k, api.Join, (*term).join)
-	handle(k, api.Renew, (*term).renew)
+	api.Renew.Handle(k.Server, k.renewOrRelay)
+	handle(k, api.RenewFor, (*term).renew)
 	handle(k, api.Leave, (*term).leave)
 	handle(k, api.Fence, (*term).fenceOnRequest)
 	handle(k, api.Epochs, (*term).list)
@@ -157,8 +161,12 @@ func withoutOldest(epochs []api.EpochStatus) []api.EpochStatus {
 
 // checkHolder refuses a caller whose credential did not take the epoch.
 func checkHolder(ctx context.Context, e paddock.Epoch, holder string) error {
-	if peer := wire.PeerOf(ctx); peer.Name != holder {
-		return fmt.Errorf("%s does not hold epoch %d: %w", peer.Name, e, paddock.ErrDenied)
+	return checkName(wire.PeerOf(ctx).Name, e, holder)
+}
+
+func checkName(name string, e paddock.Epoch, holder string) error {
+	if name != holder {
+		return fmt.Errorf("%s does not hold epoch %d: %w", name, e, paddock.ErrDenied)
 	}
 	return nil
 }

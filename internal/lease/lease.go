@@ -181,7 +181,7 @@ func (l *Lease) keepAlive() {
 			return
 		}
 		l.report(request, roll, rolledAt)
-		reply, err := route.Call(l.ctx, l.router, paddock.Control, api.Renew, request)
+		reply, err := l.renew(*request)
 		if l.Notice(err) != nil {
 			continue
 		}

@@ -164,7 +164,8 @@ func (t *term) find(ctx context.Context, e paddock.Epoch) (*tenant, error) {
 }
 
 // renew touches neither the log nor any queue.
-func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.RenewReply, error) {
+func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.RenewReply, error) {
+	request := &renewal.Request
 	tenant, err := t.find(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
@@ -173,7 +174,7 @@ func (t *term) renew(ctx context.Context, request *api.RenewRequest) (*api.Renew
 		// The store has been put back to a copy from before the caller joined.
 		return nil, fmt.Errorf("epoch %d has been given to another: %w", request.Epoch, paddock.ErrFenced)
 	}
-	if err := checkHolder(ctx, request.Epoch, tenant.holder); err != nil {
+	if err := checkName(renewal.Holder, request.Epoch, tenant.holder); err != nil {
 		return nil, err
 	}
 	t.mu.Lock()

@@ -120,6 +120,27 @@ func (r *Router) Leader(p paddock.Partition) string {
 	return addr
 }
 
+// ToLeader returns a client of p's last known leader, or nil.
+func (r *Router) ToLeader(p paddock.Partition) *wire.Client {
+	if addr := r.Leader(p); addr != "" {
+		return r.pool.To(addr)
+	}
+	return nil
+}
+
+// Others returns a client of each known server but p's leader.
+func (r *Router) Others(p paddock.Partition) (others []*wire.Client) {
+	leader := r.Leader(p)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, addr := range r.servers {
+		if addr != leader {
+			others = append(others, r.pool.To(addr))
+		}
+	}
+	return others
+}
+
 func (r *Router) leader(p paddock.Partition) (addr string, changed <-chan struct{}, whyNot error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -230,6 +230,18 @@ func TestMountCutOffFromOnlyBlockServersWaitsAndKeepsItsLease(t *testing.T) {
 	})
 }
 
+func TestMountCutOffFromOnlyTheLeaderKeepsItsLease(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		f := c.beginWriting(a, "frame")
+		mend := c.Net.Partition([]string{a.Name}, []string{c.Leader(paddock.Control).Name})
+		time.Sleep(2 * Usual().Lease)
+		mend()
+		c.Must(f.Write(contentOf("more"), 0))
+		c.Must(f.Close())
+		c.expectBytes(b, "frame", slices.Concat(contentOf("frame"), contentOf("more")))
+	})
+}
+
 func TestFenceHoldsWhenAServerDiesAtAnyStep(t *testing.T) {
 	for name, victim := range map[string]func(c *Cluster, m *Mount, file string) *Node{
 		"the leader":     func(c *Cluster, _ *Mount, _ string) *Node { return c.Leader(paddock.Control).Node },
