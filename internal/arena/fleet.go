@@ -22,7 +22,10 @@ import (
 // and is not told, because what matters is whether its own calls get through.
 const probePause = 500 * time.Millisecond
 
-var errForeign = fmt.Errorf("its disk is from another founding of this filesystem: %w", syscall.EXDEV)
+var (
+	errForeign   = fmt.Errorf("its disk is from another founding of this filesystem: %w", syscall.EXDEV)
+	errCrashLoop = errors.New("it keeps stopping before it has caught up")
+)
 
 func (t *term) member(name string) member {
 	t.mu.Lock()
@@ -167,10 +170,17 @@ func (t *term) probe(ctx context.Context, name string) {
 			return
 		}
 		before := *m
+		if err == nil {
+			m.runs.note(said.Boot, said.Boot == m.record.Boot, askedAt, t.Grace)
+		}
+		looping := m.runs.looping(t.Grace)
+		if looping && err == nil {
+			err = errCrashLoop
+		}
 		if m.saidAt, m.up = askedAt, err == nil; m.up {
 			m.said, m.upAt = *said, askedAt
 		}
-		m.overdue = !m.up && time.Since(m.upAt) > t.Grace
+		m.overdue = looping || !m.up && time.Since(m.upAt) > t.Grace
 		t.notice(before, m, err)
 	})
 }

@@ -76,6 +76,24 @@ func TestALostServersCopiesAreRebuiltAndItIsRefilledOnItsReturn(t *testing.T) {
 	})
 }
 
+func TestTheCopiesOfAServerInACrashLoopAreRebuilt(t *testing.T) {
+	inFarm(t, 3, 2, func(f *farm) {
+		tenure := f.mount("mount1").fill(1)[0]
+		sick := tenure.Addrs[0]
+		mend := f.net.Partition([]string{sick}, tenure.Addrs[1:]) // so that no run catches up
+		for began := time.Now(); time.Since(began) < 2*grace; time.Sleep(time.Second) {
+			f.start(sick, f.kill(sick))
+		}
+		if copies := f.record(tenure.Arena).Copies; slices.Contains(copies, sick) || len(copies) != 2 {
+			f.Fatalf("%s keeps stopping, and the copies are on %v", sick, copies)
+		}
+		mend()
+		f.await("its last run has lasted", func() bool { return f.server(sick).Up })
+		f.awaitHealth()
+		f.checkEveryCopy()
+	})
+}
+
 func TestAnEmptyDiskIsNoSourceForARebuild(t *testing.T) {
 	inFarm(t, 3, 2, func(f *farm) {
 		tenure := f.mount("mount1").fill(1)[0]

@@ -25,6 +25,7 @@ type member struct {
 	upAt    time.Time // when it last answered well, or the term began
 	up      bool
 	overdue bool // it has been down for longer than the grace
+	runs    runs
 	// turns counts the times that it has gone down or come up.
 	turns int
 	// firstToken is the first that this term has lent on its present run, or 0. No later one was open on an earlier run.
@@ -93,3 +94,29 @@ func (m member) roomy() bool {
 }
 
 func (m member) capacity() uint64 { return m.said.UsedBytes + m.said.FreeBytes }
+
+// loopStarts is how many runs in a row must end early before a server is taken to be in a crash loop.
+const loopStarts = 5
+
+// runs notices a server that answers after each start, and stops again before it has caught up. It is never
+// down for the grace, and yet its copies are of little use. So it counts as lost until a run has lasted.
+type runs struct {
+	boot    uint64
+	beganAt time.Time // when that run first answered
+	// starts counts the runs since the server was last whole, or had lasted. That was at soundAt.
+	starts  int
+	soundAt time.Time
+}
+
+func (r *runs) note(boot uint64, whole bool, now time.Time, grace time.Duration) {
+	if boot != r.boot {
+		r.boot, r.beganAt, r.starts = boot, now, r.starts+1
+	}
+	if whole || now.Sub(r.beganAt) > grace/2 || r.soundAt.IsZero() {
+		r.starts, r.soundAt = 0, now
+	}
+}
+
+func (r runs) looping(grace time.Duration) bool {
+	return r.starts >= loopStarts && time.Since(r.soundAt) > grace
+}
