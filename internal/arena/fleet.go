@@ -65,10 +65,7 @@ func (t *term) reload(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	records := map[string]schema.BlockServer{}
-	err := t.scan(ctx, schema.BlockServers, func(k store.Key, value []byte) {
-		records[schema.BlockServerName(k)] = *schema.BlockServerIn(value)
-	})
+	records, err := t.readServers(ctx)
 	if err != nil {
 		return err
 	}
@@ -151,19 +148,28 @@ func (t *term) probeAll(ctx context.Context) {
 	})
 }
 
+// describe asks a block server how it is, and fails unless it is fit for use.
+func (m *Manager) describe(ctx context.Context, name, addr string) (*block.Description, error) {
+	said, err := ask(ctx, m.Pool.To(addr), block.Describe, &wire.Empty{})
+	switch {
+	case err != nil:
+		return nil, err
+	case said.Name != name:
+		return nil, fmt.Errorf("%s answers at its address", said.Name)
+	case m.Store.Origin().Conflicts(witness.Founding(said.Origin)):
+		return nil, errForeign
+	case said.Stalled:
+		return nil, fmt.Errorf("its disk is stalled: %w", paddock.ErrBusy)
+	}
+	return said, nil
+}
+
 // probe asks the server how it is, and tells the healer of any news.
 func (t *term) probe(ctx context.Context, name string) {
 	askedAt := time.Now()
-	said, err := ask(ctx, t.client(t.member(name)), block.Describe, &wire.Empty{})
-	switch {
-	case ctx.Err() != nil:
+	said, err := t.describe(ctx, name, t.member(name).record.Addr)
+	if ctx.Err() != nil {
 		return
-	case err == nil && said.Name != name:
-		err = fmt.Errorf("%s answers at its address", said.Name)
-	case err == nil && t.Store.Origin().Conflicts(witness.Founding(said.Origin)):
-		err = errForeign
-	case err == nil && said.Stalled:
-		err = fmt.Errorf("its disk is stalled: %w", paddock.ErrBusy)
 	}
 	t.change(name, func(m *member) {
 		if askedAt.Before(m.saidAt) {

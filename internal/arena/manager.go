@@ -90,6 +90,7 @@ func New(config Config) *Manager {
 	handle(m, block.Register, (*term).register)
 	handle(m, GetStatus, (*term).status)
 	handle(m, SetState, (*term).setState)
+	getReach.Handle(m.Server, m.reach)
 	config.Store.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {
 			m.lead(ctx)
@@ -143,6 +144,7 @@ func (m *Manager) lead(ctx context.Context) {
 	t.spawn(t.lendLoop)
 	t.spawn(t.reviewLoop)
 	t.spawn(t.healLoop)
+	t.spawn(t.reachLoop)
 	t.mu.Unlock()
 
 	<-ctx.Done()

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Status ServerStatus SetStateRequest
+//msgp:vartuple Status ServerStatus SetStateRequest Reach
 //msgp:replace schema.ServerState with:uint8
 
 // The operator's calls. They go to the leader of the control partition, and are safe to repeat.
@@ -21,6 +21,12 @@ var (
 	// ENOENT for an unknown one, and with EINVAL if too few would be left for the copies.
 	SetState = wire.Method[SetStateRequest, wire.Empty]{ID: 521, Name: "arena.SetState", Roles: paddock.RoleAdmin}
 )
+
+// getReach goes to any metadata server.
+var getReach = wire.Method[wire.Empty, Reach]{ID: 529, Name: "arena.GetReach", Roles: paddock.RoleServer}
+
+// A Reach counts the failure domains in which an active block server has just answered a metadata server.
+type Reach struct{ Domains int }
 
 // A Status describes the block servers and the state of healing.
 type Status struct {

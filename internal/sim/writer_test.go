@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/paddockfs/paddock"
 )
 
 // Mounts have come and gone, as on any farm, so arenas on every server wait to be handed on.
@@ -35,5 +37,23 @@ func TestWriterGoesBackToAServerThatFailedLongAgoIfThereIsNoOther(t *testing.T) 
 		c.publish(a, "first")
 		time.AfterFunc(2*time.Second, c.Blocks[1].Pause())
 		c.publish(a, "second")
+	})
+}
+
+func TestALeaderThatAloneCannotReachTheBlockServersGivesWay(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		defer c.Net.Partition([]string{c.Leader(paddock.Control).Name}, Names(c.Blocks))()
+		time.Sleep(3 * time.Second)
+		c.within(20*time.Second, "a write", func() { c.publish(a, "frame") })
+	})
+}
+
+func TestBlockServersThatNobodyCanReachMoveNoLead(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, _, _ *Mount) {
+		leader := c.Leader(paddock.Control)
+		defer c.Net.Partition(Names(c.Metas), Names(c.Blocks))()
+		if time.Sleep(20 * time.Second); c.Leader(paddock.Control) != leader {
+			c.Error("the lead moved")
+		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -102,6 +103,9 @@ func (s *Store) Router() *route.Router { return s.router }
 
 // Leads reports whether this server believes that it leads p, and has caught up. It is a hint.
 func (s *Store) Leads(p paddock.Partition) bool { return s.leader(p) != nil }
+
+// StandAside has this server hand its leads to others that are well, and be given none, for that long.
+func (s *Store) StandAside(length time.Duration) { s.host.StandAside(length) }
 
 func (s *Store) leader(p paddock.Partition) *leader {
 	if int(p) >= len(s.leaders) {

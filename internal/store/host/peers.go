@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -114,6 +115,12 @@ func (n *node) isUnwell() bool {
 }
 
 func (n *node) beUnwellFor(ticks tick) { n.unwellUntil = max(n.unwellUntil, n.now+ticks) }
+
+// StandAside makes this server count as unwell for that long.
+func (h *Host) StandAside(length time.Duration) {
+	n := h.node.Load()
+	n.post(func() { n.beUnwellFor(tick(length / tickInterval)) })
+}
 
 // adopt takes up a roster if it is newer, and saves it so that a restart can find the other servers.
 func (n *node) adopt(roster *Roster) {
