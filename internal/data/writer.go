@@ -31,10 +31,15 @@ const (
 	// A copy that takes this long, or several times what is usual, is taken for failed.
 	minPatience    = 700 * time.Millisecond
 	patienceFactor = 5
+	// A piece's patience doubles with each failure, in case it is merely slow. A server that it has not tried
+	// before and that sends nothing at all is probably out of reach, so it takes this many of those to double it.
+	silencesPerDoubling = 8
 	// maxFullArenas is how often a piece may be refused for lack of space by servers that have failed it before, until
 	// the caller hears of it. The leader gives a writer such servers only if it has no others.
 	maxFullArenas = 2
 )
+
+var errSilent = errors.New("nothing came from it")
 
 // A Writer stores pieces for one epoch.
 //
@@ -84,13 +89,13 @@ func (w *Writer) Close() {
 func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 	sums := schema.Sums(bytes)
 	var culprits, avoided []string
-	for failures, full := 0, 0; ; failures++ {
+	for failures, silences, full := 0, 0, 0; ; failures++ {
 		t, offset, patience, err := w.reserve(ctx, len(bytes))
 		if err != nil {
 			return api.Write{}, err
 		}
 		request := &block.WriteRequest{Arena: t.Arena, Token: t.Token, Offset: offset, Data: bytes, Sums: sums}
-		took, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures, 4))
+		took, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures-silences+silences/silencesPerDoubling, 4))
 		if err == nil {
 			w.confirm(t, len(bytes), took)
 			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: offset, Length: uint32(len(bytes)), Sums: sums}}, nil
@@ -111,7 +116,9 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 		w.abandon(t, len(bytes), culprit)
 		isFull := errors.Is(err, syscall.ENOSPC)
 		if culprit != "" && !slices.Contains(culprits, culprit) {
-			culprits = append(culprits, culprit)
+			if culprits = append(culprits, culprit); errors.Is(err, errSilent) {
+				silences++
+			}
 		} else if isFull {
 			full++
 		}
@@ -143,12 +150,17 @@ func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	calls := make([]wire.Pending[wire.Empty], len(addrs))
+	received := make([]int64, len(addrs))
 	for i, addr := range addrs {
-		calls[i] = block.Write.Start(ctx, w.pool.To(addr), request)
+		server := w.pool.To(addr)
+		received[i] = server.Received()
+		calls[i] = block.Write.Start(ctx, server, request)
 	}
 	for i, call := range calls {
 		if _, failure := call.Wait(ctx); failure != nil && err == nil {
-			culprit, err = addrs[i], failure
+			if culprit, err = addrs[i], failure; ctx.Err() != nil && w.pool.To(culprit).Received() <= received[i] {
+				err = fmt.Errorf("%w: %w", errSilent, err)
+			}
 			cancel()
 		}
 		elapsed := time.Since(start)

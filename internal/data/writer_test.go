@@ -68,3 +68,31 @@ func TestAWriterSaysThatTheDisksAreFullOnlyIfAllAre(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriterSoonPassesManyServersThatItCannotReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := simnet.New()
+		var servers []string
+		for i := range 13 {
+			servers = append(servers, fmt.Sprint("block", i))
+			block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*wire.Empty, error) { return nil, nil })
+		}
+		serveLeader(t, net, servers)
+		defer net.Partition([]string{"mount"}, servers[:12])()
+		pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
+		defer pool.Close()
+		router := route.New(pool, []string{"meta"})
+		l, err := lease.Take(t.Context(), router, lease.Request{Name: "mount"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Abandon()
+		writer := data.NewWriter(l, router, pool, slog.New(slog.DiscardHandler))
+		defer writer.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		if _, err := writer.Store(ctx, []byte("frame")); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -73,6 +73,24 @@ func (c *Client) Addr() string { return c.addr }
 // Close fails every call, now and later.
 func (c *Client) Close() { c.cancel(errClosed) }
 
+// Received returns how many bytes the peer has sent over the present connection, or zero if there is none.
+func (c *Client) Received() int64 {
+	c.mu.Lock()
+	conn := c.current
+	c.mu.Unlock()
+	if conn == nil {
+		return 0
+	}
+	select {
+	case <-conn.ready:
+		if conn.link != nil {
+			return conn.link.received.Load()
+		}
+	default:
+	}
+	return 0
+}
+
 func (c *Client) connection() *connection {
 	c.mu.Lock()
 	defer c.mu.Unlock()

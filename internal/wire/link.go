@@ -63,13 +63,14 @@ var errBehind = errors.New("peer is far behind")
 
 // A link is one end of a connection.
 type link struct {
-	conn   net.Conn
-	in     *bufio.Reader
-	heard  atomic.Bool // set whenever bytes arrive
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	wake   chan struct{}
-	head   [headerSize]byte
+	conn     net.Conn
+	in       *bufio.Reader
+	heard    atomic.Bool  // set whenever bytes arrive
+	received atomic.Int64 // counts them
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	wake     chan struct{}
+	head     [headerSize]byte
 	// bulkTurn holds a value while a bulky message waits for room, so that they go in order.
 	bulkTurn chan struct{}
 
@@ -96,6 +97,7 @@ func (l *link) Read(p []byte) (int, error) {
 	n, err := l.conn.Read(p)
 	if n > 0 {
 		l.heard.Store(true)
+		l.received.Add(int64(n))
 	}
 	return n, err
 }
