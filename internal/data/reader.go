@@ -21,7 +21,10 @@ import (
 
 const (
 	// readPatience is how long one copy gets before the next is asked. It doubles with each round.
-	readPatience     = 300 * time.Millisecond
+	readPatience = 300 * time.Millisecond
+	// A copy gets its patience again, maxExtensions times at most, if its server has sent minProgressBytes meanwhile.
+	maxExtensions    = 8
+	minProgressBytes = 16 << 10
 	placementsCached = 1 << 14
 	roundsRemembered = 1 << 10
 )
@@ -151,9 +154,15 @@ func (r *Reader) report(ctx context.Context, part schema.Piece) {
 }
 
 func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, patience time.Duration) (*block.ReadReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reply, err := block.Read.Call(ctx, r.pool.To(addr), &block.ReadRequest{Arena: part.Arena, Offset: part.Offset, Length: part.Length})
+	server := r.pool.To(addr)
+	received := server.Received()
+	defer time.AfterFunc(patience, func() {
+		r.waitWhileSending(ctx, addr, received, patience)
+		cancel()
+	}).Stop()
+	reply, err := block.Read.Call(ctx, server, &block.ReadRequest{Arena: part.Arena, Offset: part.Offset, Length: part.Length})
 	if err != nil {
 		return nil, err
 	}
@@ -161,6 +170,21 @@ func (r *Reader) fetchFrom(ctx context.Context, addr string, part schema.Piece, 
 		return nil, paddock.ErrCorrupt
 	}
 	return reply, nil
+}
+
+// waitWhileSending lets a late read go on while replies are coming in, since it is probably queued behind them on a slow link.
+// To ask again would put the same bytes on that link twice. Later reads try the other copies first, in case those are quicker.
+func (r *Reader) waitWhileSending(ctx context.Context, addr string, received int64, patience time.Duration) {
+	for range maxExtensions {
+		before := received
+		if received = r.pool.To(addr).Received(); received-before < minProgressBytes {
+			return
+		}
+		r.suspect(ctx, addr)
+		if !wait.For(ctx, patience) {
+			return
+		}
+	}
 }
 
 // order spreads reads over the copies, a few megabytes at a time, and puts suspects last.

@@ -3,6 +3,9 @@ package data_test
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,6 +62,42 @@ func TestASlowCopyIsWaitedForWhileTheOtherLacksTheBytes(t *testing.T) {
 		}
 		if err != nil || string(into) != string(frame) {
 			t.Errorf("got %q, %v", into, err)
+		}
+	})
+}
+
+func TestAReadThatIsQueuedBehindOthersIsNotSentAgain(t *testing.T) {
+	const readers, sendTime = 8, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		net, piece := simnet.New(), make([]byte, 64<<10)
+		link, asked := make(chan struct{}, 1), atomic.Int32{}
+		for _, name := range []string{"block1", "block2"} {
+			block.Read.Handle(serve(t, net, name), func(context.Context, *block.ReadRequest) (*block.ReadReply, error) {
+				asked.Add(1)
+				link <- struct{}{}
+				defer func() { <-link }()
+				time.Sleep(sendTime)
+				return &block.ReadReply{Data: slices.Clone(piece)}, nil
+			})
+		}
+		pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
+		defer pool.Close()
+		reader := data.NewReader(route.New(pool, nil), pool)
+		reader.Learn([]api.Placement{{Arena: 1, Addrs: []string{"block1", "block2"}}})
+		extent := schema.Extent{Piece: schema.Piece{Arena: 1, Length: uint32(len(piece)), Sums: schema.Sums(piece)}}
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var reading sync.WaitGroup
+		for range readers {
+			reading.Go(func() {
+				if err := reader.Read(ctx, extent, 0, make([]byte, len(piece))); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if reading.Wait(); asked.Load() != readers {
+			t.Errorf("%d reads took %d calls", readers, asked.Load())
 		}
 	})
 }
