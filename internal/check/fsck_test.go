@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -144,6 +145,30 @@ func TestAPopulatedFilesystemIsSoundEvenIfItIsLoadedTwice(t *testing.T) {
 		f.unmount()
 		if report := f.fsck(check.Options{VerifyData: true}); report.Problems > 0 || report.Files != 4000+9 {
 			t.Fatalf("%d files, and:%s", report.Files, findingsOf(report))
+		}
+	})
+}
+
+func TestFsckVerifiesEveryPieceOnASlowDisk(t *testing.T) {
+	const pieces = 100
+	withFarm(t, 1, func(f *farm) {
+		file, err := f.mount.Open("table", os.O_WRONLY|os.O_CREATE)
+		f.Must(err)
+		for i := range int64(pieces) {
+			f.Must(file.Write(fmt.Appendf(nil, "<piece %02d>", i), 100*i))
+		}
+		f.Must(file.Close())
+		f.unmount()
+		for _, server := range f.Blocks {
+			server.Disk().SetReadTime(time.Second)
+		}
+		for _, server := range f.Blocks {
+			if server.Disk().Rot([]byte("<piece 99>")) > 0 {
+				break
+			}
+		}
+		if report := f.fsck(check.Options{VerifyData: true}); len(report.Findings) != 1 {
+			t.Errorf("the last piece is rotten, and fsck found:%s", findingsOf(report))
 		}
 	})
 }

@@ -30,6 +30,7 @@ type Disk struct {
 	// they were written, and no later sync writes them unless they are changed again.
 	unwritten map[int64]*page
 	syncTime  time.Duration
+	readTime  time.Duration
 	failSyncs bool
 	scratch   []byte
 	resumed   chan struct{} // non-nil while the disk is stalled
@@ -93,6 +94,13 @@ func (d *Disk) resume() {
 		close(d.resumed)
 		d.resumed = nil
 	}
+}
+
+// SetReadTime sets how long a read takes.
+func (d *Disk) SetReadTime(t time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readTime = t
 }
 
 // SetSyncTime sets how long a sync takes, which is how long writes are at risk.
@@ -184,6 +192,10 @@ func (d *Disk) get(n int64) *page {
 
 // ReadAt implements block.Disk.
 func (d *Disk) ReadAt(into []byte, offset int64) (done int, err error) {
+	d.mu.Lock()
+	readTime := d.readTime
+	d.mu.Unlock()
+	time.Sleep(readTime)
 	err = d.do(func() error {
 		for done < len(into) {
 			at := offset + int64(done)
