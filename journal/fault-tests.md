@@ -38,6 +38,7 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestSoundCopyIsNotDropped…`, `loseACommitUnseen` | Their set-ups are now refused or noticed, so they store the same state by hand. |
 | `TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain` | It expected a sweep to free, before fsck, what the lost history wrote in a spare arena. It now requires that to be kept, and still that the disks empty in the end. |
 | `TestNoServerIsExcusedBeforeOlderCopiesAreKnownForOld` | It has a second partition, since servers that hold nothing are now excused from the start. It still fails without the step that it guards. |
+| The judge in `internal/history`, and the simulation's test of health | Both are stricter: see [the judges](judges.md#blind-spots). |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
 | Every test that starts a cluster | The race detector is told to clear its own memory in place, and not to remap it. It finds the same, with a third of the system time. No limit, load or seed changes. |

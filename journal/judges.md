@@ -58,6 +58,21 @@ This found two faults in the judges themselves.
 - The scenario for a late publication passed without the epoch check. Its zombie was killed first, and a server drops the calls of a connection that has closed.
   The zombie now lives, and each refusal must be the fence's.
 
+## Blind spots
+
+An independent test gave the judge five bad histories that it passed.
+
+| History | Now |
+|---|---|
+| A read beside its own mount's write gets zeros, or misses another's closed write | If it saw only published writes it is judged like any read. Otherwise it must have no zeros, and in a log every write that was confirmed before it. Those reads are not counted as judged. |
+| Every move of a directory gives `ESTALE` | Twenty in a room where nothing changed are a violation. Fewer, or those beside changes, still pass. |
+| A fenced node's call lands under its next epoch | A violation. |
+| Two renames of one file both win, when the torture is not run as root | Still allowed there, since that bug is open where a mount cannot trace its callers. |
+| A healthy mount hangs beside faults that do not concern it | Still allowed while any fault lasts. The bounds of 2 s and 15 s are not held on real mounts, since a starved machine breaks them. |
+
+It also found two changes that had eased the simulation unrecorded. `839853b` had stopped counting each partition's replicas in the test of health, and that is restored.
+`RemoveEverything` sleeps out the cache's window before it deletes, because its mount gives up sooner than a dead reader's grants end. That stays: the wait is by design.
+
 ## The model
 
 `model/fence.pml` has two epochs, two partitions, two copies, two leaders, a sweep, and power loss on each block server. Spin finds no

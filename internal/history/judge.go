@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -36,6 +37,7 @@ type Violation struct {
 
 // A Verdict is what the judge found.
 type Verdict struct {
+	// Calls leaves out the dirty reads, which are held only to a few rules.
 	Calls      int         `json:"calls"`
 	Unknown    int         `json:"unknown_outcomes"`
 	Errors     int         `json:"errors"`
@@ -62,7 +64,8 @@ func (r *Record) Judge(patience time.Duration) *Verdict {
 		}
 	}
 	for _, subject := range slices.Sorted(maps.Keys(subjects)) {
-		v.judgeSubject(subject, withoutDirtyReads(subjects[subject]), patience)
+		v.judgeSubject(subject, v.withoutDirtyReads(subjects[subject]), patience)
+		v.judgeStaleness(subject, subjects[subject])
 	}
 	for _, c := range r.Complaints {
 		v.judgeComplaint(c)
@@ -70,14 +73,21 @@ func (r *Record) Judge(patience time.Duration) *Verdict {
 	return v
 }
 
-// withoutDirtyReads drops what a mount saw of a file while it was writing it. That
-// rightly includes unpublished bytes, which others cannot see and which may be lost.
-func withoutDirtyReads(calls []*Call) []*Call {
-	return slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool {
-		return !c.isEdit() && slices.ContainsFunc(calls, func(w *Call) bool {
-			return w.isEdit() && w.Mount == c.Mount && w.overlaps(c)
-		})
-	})
+// judgeStaleness keeps a room in which nothing can be changed from passing, as each ESTALE by itself may have met another's change.
+func (v *Verdict) judgeStaleness(subject string, calls []*Call) {
+	const tooMany = 20
+	stale := 0
+	for _, c := range calls {
+		if c.needsEpoch() {
+			return
+		}
+		if c.Errno == syscall.ESTALE {
+			stale++
+		}
+	}
+	if stale >= tooMany {
+		v.broke(Unexcused, "%s: %d calls gave ESTALE, though nothing in it changed", subject, stale)
+	}
 }
 
 // A move is a call as Porcupine sees it.

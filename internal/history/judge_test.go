@@ -105,6 +105,17 @@ func TestJudgeTellsGoodHistoriesFromBad(t *testing.T) {
 		{"half a write is seen", "append-1/log", Whole, Record{Calls: inTurn(Call{Verb: verbRead, Garbled: "half"})}},
 		{"a writer's mount sees unpublished bytes", "append-1/log", "", Record{
 			Calls: []Call{on("m1", 1, 9, lost(write(one))), on("m1", 2, 3, read(one)), on("m2", 4, 5, read())}}},
+		{"a writer's mount misses another's closed append", "append-1/log", Linearizable, Record{
+			Calls: []Call{on("m2", 1, 2, write(two)), on("m1", 3, 9, lost(write(one))), on("m1", 4, 5, read(one)), on("m2", 10, 11, read(two))}}},
+		{"a writer's mount sees too small a size", "append-1/log", Linearizable, Record{
+			Calls: []Call{on("m2", 1, 2, write(two)), on("m1", 3, 9, lost(write(one))), on("m1", 4, 5, Call{Verb: verbStat}), on("m2", 10, 11, read(two))}}},
+		{"a writer's mount sees part of its own write", "append-1/log", "", Record{
+			Calls: []Call{on("m1", 1, 9, lost(write(one))), on("m1", 2, 3, Call{Verb: verbRead, Garbled: "half"})}}},
+		{"a writer's mount sees zeros", "append-1/log", Whole, Record{
+			Calls: []Call{on("m1", 1, 9, lost(write(one))), on("m1", 2, 3, Call{Verb: verbRead, Garbled: "half", Zeros: true})}}},
+		{"a writer's mount sees bytes that were replaced", "overwrite-1/file", Linearizable, Record{
+			Calls: []Call{on("m2", 1, 2, write(one)), on("m2", 3, 4, write(two)), on("m1", 5, 9, write(makeStamp(3, 16))), on("m1", 6, 7, read(one))}}},
+		{"no directory can be moved", "ring-1", Unexcused, Record{Calls: inTurn(slices.Repeat([]Call{refused(syscall.ESTALE, named(verbMoveIn, "x"))}, 20)...)}},
 		{"a read straddles a write", "overwrite-1/file", "", Record{
 			Calls: []Call{on("m1", 1, 2, write(one)), on("m1", 3, 6, write(two)), on("m2", 4, 5, read(one)), on("m2", 4, 5, read(two))}}},
 		{"a file stays torn", "overwrite-1/file", Linearizable, Record{

@@ -19,6 +19,8 @@ type workload struct {
 	brief bool
 	// needsKernel says that it is played only on two or more mounts, each a KernelFS.
 	needsKernel bool
+	// onlyGrows says that its files are logs.
+	onlyGrows bool
 	// furnish makes what a new room starts with.
 	furnish func(*visit) error
 	step    func(*visit)

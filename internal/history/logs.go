@@ -12,13 +12,13 @@ import (
 const logName = "log"
 
 func appendWorkload() *workload {
-	return &workload{name: "append", workers: 2, step: stepAppend, model: logModel,
+	return &workload{name: "append", workers: 2, onlyGrows: true, step: stepAppend, model: logModel,
 		furnish: func(v *visit) error { return v.writeNew(v.path(logName), 0) },
 		audit:   func(v *visit) { v.readLog(logName) }}
 }
 
 func framesWorkload() *workload {
-	return &workload{name: "frames", workers: 1, step: stepFrames, audit: auditFrames, model: logModel,
+	return &workload{name: "frames", workers: 1, onlyGrows: true, step: stepFrames, audit: auditFrames, model: logModel,
 		furnish: func(*visit) error { return nil }}
 }
 
@@ -87,7 +87,7 @@ func (v *visit) readLog(name string) {
 func (v *visit) recordLog(read Call, data []byte) {
 	var err error
 	if read.Saw, err = sequenceIn(data); err != nil {
-		read.Garbled = err.Error()
+		read.Garbled, read.Zeros = err.Error(), hasZeros(data)
 	}
 	v.record(read)
 }

@@ -40,8 +40,9 @@ func readOverwritten(v *visit) {
 	}
 	stamps, err := mixtureIn(data)
 	if err != nil {
-		c.Garbled = err.Error()
+		c.Garbled, c.Zeros = err.Error(), hasZeros(data)
 	}
+	c.Mixed = len(stamps) > 1 || len(data) <= wordBytes
 	for i := range max(1, len(stamps)) {
 		c.Saw = stamps[i:min(i+1, len(stamps))]
 		v.record(c)

@@ -82,6 +82,10 @@ type Call struct {
 	Saw  []Stamp
 	// Garbled says why the bytes that were read are not whole writes.
 	Garbled string
+	// Zeros says that they have a run of zeros, which no write has.
+	Zeros bool
+	// Mixed says that one of their words may be parts of two writes, and so name a third.
+	Mixed bool
 
 	Began, Ended Time
 	// Tied is a time by which the call belonged to an epoch for good.

@@ -80,17 +80,17 @@ func (c *Cluster) health() error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.Name, err)
 		}
-		if !isSettled(own) {
+		if !c.isSettled(own) {
 			return fmt.Errorf("%s says %+v", m.Name, *own)
 		}
 	}
 	return nil
 }
 
-func isSettled(s *store.Status) bool {
+func (c *Cluster) isSettled(s *store.Status) bool {
 	return s.Moves == 0 &&
 		!slices.ContainsFunc(s.Members, func(m store.MemberStatus) bool { return !m.Up || m.Waiting || m.CatchingUp }) &&
-		!slices.ContainsFunc(s.Partitions, func(p store.PartitionStatus) bool { return p.Leader == "" })
+		!slices.ContainsFunc(s.Partitions, func(p store.PartitionStatus) bool { return p.Leader == "" || len(p.Replicas) < c.Shape.Replicas })
 }
 
 // LiveBytes returns what the block servers hold, over all copies.
