@@ -79,23 +79,46 @@ func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Ra
 	return nil
 }
 
-const piecesPerRescue = 16
+// A batch has piecesPerRescue pieces. Tiny ones cost more in calls than in reading, so
+// it takes up to tinyPiecesPerRescue of those for as long as it has less than tinyBatchBytes.
+const (
+	piecesPerRescue     = 16
+	tinyPiecesPerRescue = 256
+	tinyBatchBytes      = 64 << 10
+)
 
 // ownersIn returns the keys of the arena's pieces, in batches that each lie in one partition.
 func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][]store.Key, err error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience) // a partition may have no leader
 	defer cancel()
 	for p := range paddock.Partition(r.store.Partitions()) {
-		var owners []store.Key
-		err := store.ViewAll(ctx, r.store, schema.OwnersIn(p, id), func(k store.Key, _ []byte) { owners = append(owners, k) })
+		var own batcher
+		err := store.ViewAll(ctx, r.store, schema.OwnersIn(p, id), own.add)
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("partition %d: %w", p, arena.ErrSilentPartition)
 		} else if err != nil {
 			return nil, err
 		}
-		batches = slices.AppendSeq(batches, slices.Chunk(owners, piecesPerRescue))
+		batches = append(batches, own.batches...)
 	}
 	return batches, nil
+}
+
+// A batcher cuts a run of Owners into batches.
+type batcher struct {
+	batches   [][]store.Key
+	lastBytes uint64
+}
+
+func (b *batcher) add(k store.Key, value []byte) {
+	last := len(b.batches) - 1
+	if last < 0 || len(b.batches[last]) >= tinyPiecesPerRescue || len(b.batches[last]) >= piecesPerRescue && b.lastBytes >= tinyBatchBytes {
+		b.batches, b.lastBytes, last = append(b.batches, nil), 0, last+1
+	}
+	if piece, ok := reclaim.RangeOf(k, value); ok {
+		b.lastBytes += piece.Length()
+	}
+	b.batches[last] = append(b.batches[last], k)
 }
 
 // A flaw is a part of a piece that no copy could give to one that lacks it.
