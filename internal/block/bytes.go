@@ -97,7 +97,17 @@ func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
 	return v.appendLeaving(0, arena, r, data)
 }
 
-// appendLeaving is append for a writer that must leave reserve free.
+// appendBesideReserve is append for a writer that must leave compaction its room.
+func (v *volume) appendBesideReserve(arena paddock.ArenaID, r Range, data []byte) error {
+	if v.disk.Sparse() {
+		return v.append(arena, r, data)
+	}
+	v.mu.Lock()
+	reserve := v.reserveBytes()
+	v.mu.Unlock()
+	return v.appendLeaving(reserve, arena, r, data)
+}
+
 func (v *volume) appendLeaving(reserve uint64, arena paddock.ArenaID, r Range, data []byte) error {
 	claimed := wholePages(r)
 	v.mu.Lock()

@@ -197,7 +197,7 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*wire.Empty,
 	if MayUseReserve(wire.PeerOf(ctx)) {
 		err = s.volume.append(request.Arena, r, request.Data)
 	} else {
-		err = s.volume.appendLeaving(s.volume.reserveBytes(), request.Arena, r, request.Data)
+		err = s.volume.appendBesideReserve(request.Arena, r, request.Data)
 	}
 	if err != nil {
 		return nil, err
