@@ -244,13 +244,22 @@ func (h *Handle) publish(ctx context.Context) error {
 // Flush publishes if the handle can write, and otherwise does nothing. It is what close(2) does, so
 // if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
+	return h.FlushFor(ctx, func() bool { return true })
+}
+
+// FlushFor is Flush for a caller that may never get the error, as when it is exiting. A loss is then kept for the next Sync.
+func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
 	if h.draft == nil {
 		return nil
 	}
-	err := h.publish(ctx)
-	if err != nil {
-		h.draft.desert()
+	err := h.draft.flush(ctx)
+	if err == nil {
+		return nil
 	}
+	if listens() {
+		h.draft.told()
+	}
+	h.draft.desert()
 	return err
 }
 

@@ -195,7 +195,9 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		fs.client.Between(r.inode, in.Pid)
 	}
 	f := fs.files.get(in.Fh)
-	return r.endChange(cmp.Or(f.Flush(r.ctx), f.DropLocks(r.ctx, in.LockOwner)))
+	// An exit, an exec and dup2(2) also close descriptors, and return no error for that.
+	listens := func() bool { return r.thread().IsIn(unix.SYS_CLOSE) }
+	return r.endChange(cmp.Or(f.FlushFor(r.ctx, listens), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"testing"
@@ -30,4 +31,21 @@ func TestACallBesideAPageReadOutlastsAShortOutage(t *testing.T) {
 	c.Resume("block1")
 	calls.Wait()
 	must(t, err)
+}
+
+func TestASyncTellsOfALossThatNoCloseHasReported(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	c.Kill("block1") // so that nothing is published before the fence
+	// The shell exits without closing its output. It shows that it has written by a complaint, since a redirection would close a duplicate.
+	task := command(t, `exec >"$1"; printf lost; type nothing || read || true`, c.Mount(1, "f"))
+	input, inErr := task.StdinPipe()
+	output, outErr := task.StderrPipe()
+	must(t, errors.Join(inErr, outErr, task.Start()))
+	_, err := output.Read(make([]byte, 1))
+	c.Must("fence", "mount1")
+	must(t, errors.Join(err, input.Close(), task.Wait()))
+	if err := open(t, c.Mount(1), "f", os.O_RDONLY).Sync(); err == nil {
+		t.Fatal("the sync succeeded, though the write is lost and nobody was told")
+	}
 }
