@@ -283,6 +283,14 @@ func (h *Handle) ReadPages(ctx context.Context, into []byte, offset uint64) (int
 	return n, nil
 }
 
+// Faults must come before a thread's read of pages up to end. That may have to wait for appends to be
+// published, and so for the open call. If the call is the thread's own, whose buffer is a map of the file, it ends here.
+func (h *Handle) Faults(thread uint32, end uint64) {
+	if thread != 0 && h.file.appendsBefore(end) {
+		h.file.client.Between(h.Inode(), thread)
+	}
+}
+
 // Pages returns what is known of the kernel's pages of the file, as of its latest attributes.
 func (h *Handle) Pages() Pages {
 	h.file.mu.Lock()

@@ -40,6 +40,7 @@ func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
 	scenarios["fragments that ask to be synced"] = func(t *testing.T, here, there string) {
 		watchCalls(t, open(t, here, "f", os.O_CREATE|os.O_WRONLY), filepath.Join(there, "f"), slices.Collect(slices.Chunk(memory[:3000], 3)), unix.RWF_DSYNC)
 	}
+	scenarios["a write from the file's own map ends"] = writeFromItsOwnMapEnds
 	runScenarios(t, scenarios)
 }
 
@@ -76,6 +77,22 @@ func idleSpliceIsPublished(t *testing.T, here string) {
 	must(t, err)
 	clustertest.Eventually(t, "the splice has written", func() bool { return stat(t, here, "spliced").Size() == 1000 })
 	closeDuplicate(t, fd, f.Name()) // which fails unless it publishes
+}
+
+// The last page is read between two parts, and only once the first has been published.
+func writeFromItsOwnMapEnds(t *testing.T, here, there string) {
+	content := randomBytes(256*4096 + 100)
+	put(t, here, "f", content)
+	appender := open(t, here, "f", os.O_WRONLY|os.O_APPEND)
+	mapped, err := unix.Mmap(int(open(t, here, "f", os.O_RDONLY).Fd()), 0, len(content), unix.PROT_READ, unix.MAP_SHARED)
+	must(t, err)
+	defer unix.Munmap(mapped)
+	must(t, unix.Madvise(mapped, unix.MADV_RANDOM))
+	if n, err := unix.Write(int(appender.Fd()), mapped); n != len(content) {
+		t.Fatalf("wrote %d bytes of %d: %v", n, len(content), err)
+	}
+	must(t, appender.Close())
+	expectContent(t, there, "f", slices.Concat(content, content))
 }
 
 func writeBuffers(fd int, buffers [][]byte, flags int) (int, error) {

@@ -123,6 +123,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if direct {
 		n, err = fs.readDirect(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	} else {
+		f.Faults(in.Pid, in.Offset+uint64(in.Size))
 		n, err = fs.readPages(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	}
 	if err == nil {
