@@ -16,7 +16,7 @@ A request has only its descriptor's flags.
 
 The mount reads the call's flags in `/proc/PID/syscall`, for every write.
 
-Where the call cannot be seen (io_uring, `io_submit`, a mount in its own PID namespace) the bug remains: such an append
+Where the call cannot be seen (io_uring, a mount in its own PID namespace) the bug remains: such an append
 arrives exactly as a plain write at the end of the file does, and refusing those would refuse ordinary programs.
 
 ## Test

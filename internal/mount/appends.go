@@ -15,10 +15,13 @@ import (
 const rwfNoAppend = 0x20
 
 // appends reports whether a write belongs at the end of the file. A request has only its descriptor's
-// flags, and pwritev2(2) can overrule them either way. If the call cannot be seen, they are all that there is to go by.
-func appends(call proc.Call, descriptorFlags uint32) bool {
-	callFlags := call.WriteFlags()
-	return callFlags&unix.RWF_APPEND != 0 || descriptorFlags&syscall.O_APPEND != 0 && callFlags&rwfNoAppend == 0
+// flags, and pwritev2(2) and io_submit(2) can overrule them either way. If the call cannot be seen, they are all that there is to go by.
+func appends(r *request, call proc.Call, descriptorFlags uint32) (bool, error) {
+	callFlags, ok := r.thread().WriteFlags(call, uint64(r.inode), unix.RWF_APPEND|rwfNoAppend)
+	if !ok {
+		return false, syscall.EOPNOTSUPP
+	}
+	return callFlags&unix.RWF_APPEND != 0 || descriptorFlags&syscall.O_APPEND != 0 && callFlags&rwfNoAppend == 0, nil
 }
 
 // syncsThroughPages reports whether a file that is being opened must be written through the kernel's pages.

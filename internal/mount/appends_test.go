@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/clustertest"
 )
@@ -19,6 +22,7 @@ func TestCachedReadersOfAppends(t *testing.T) {
 		"an append that was overtaken": overtakenAppendEndsNoRead,
 		"a log that was emptied":       emptiedLogEndsNoReadAtItsOldLength,
 		"a log with many writers":      readersOfABusyLogEndBetweenLines,
+		"an append by AIO":             appendByAIOOverwritesNothing,
 	})
 }
 
@@ -71,6 +75,29 @@ func readersOfABusyLogEndBetweenLines(t *testing.T, here, there string) {
 		finished.Store(true)
 		readers.Wait()
 	}
+}
+
+func appendByAIOOverwritesNothing(t *testing.T, here, there string) {
+	log, record := open(t, here, "log", os.O_CREATE|os.O_WRONLY), []byte("second")
+	put(t, there, "log", []byte("first "))
+	var context uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+		t.Skip("it needs Linux AIO:", errno)
+	}
+	defer unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0)
+	const pwrite = 1
+	request := &struct {
+		_                             uint64
+		_, flags, command, descriptor uint32
+		buffer                        *byte
+		length, _, _, _               uint64
+	}{flags: unix.RWF_APPEND, command: pwrite, descriptor: uint32(log.Fd()), buffer: &record[0], length: uint64(len(record))}
+	// FUSE makes the write before the call returns.
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		t.Fatal(errno)
+	}
+	must(t, log.Close())
+	expectContent(t, there, "log", []byte("first second"))
 }
 
 func line(length int) []byte { return append(bytes.Repeat([]byte{'x'}, length), '\n') }

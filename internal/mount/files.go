@@ -147,10 +147,12 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		f.parts.begin()
 		defer f.parts.end()
 		call, err := fs.callIn(&r)
+		if err == nil {
+			part.Append, err = appends(&r, call, in.Flags)
+		}
 		if err != nil {
 			return 0, r.endChange(err)
 		}
-		part.Append = appends(call, in.Flags)
 		part.Cached = !f.direct && in.Flags&syscall.O_DIRECT == 0
 		part.Synced = in.Flags&syscall.O_DSYNC != 0
 		part.Call = fs.callOf(f, r.thread(), call, len(data))

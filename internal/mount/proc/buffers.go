@@ -54,12 +54,17 @@ func (t Thread) Targets(call Call, inode, offset uint64, data []byte) (targets [
 
 // readsFrom returns the offset at which a read began, if it is of the inode. A descriptor's position moves only as the call returns.
 func (t Thread) readsFrom(call Call, inode uint64) (offset uint64, ok bool) {
-	info := append([]byte{'\n'}, t.read(fmt.Sprint("fdinfo/", int32(call.Args[0])))...)
+	info := t.fdinfo(uint32(call.Args[0]))
 	offset, err := strconv.ParseUint(field(info, "pos"), 10, 64)
 	if call.Number != unix.SYS_READ && call.Number != unix.SYS_READV && call.Args[3] != math.MaxUint64 {
 		offset = call.Args[3]
 	}
 	return offset, err == nil && field(info, "ino") == fmt.Sprint(inode)
+}
+
+// fdinfo starts with a newline, for field.
+func (t Thread) fdinfo(descriptor uint32) []byte {
+	return append([]byte{'\n'}, t.read(fmt.Sprint("fdinfo/", descriptor))...)
 }
 
 // InSharedMaps returns the parts of the targets that lie in shared maps of files on the device.

@@ -121,8 +121,8 @@ func (c Call) AsksAccess() uint32 {
 	return 0
 }
 
-// WriteFlags returns the flags of a pwritev2(2), and 0 for any other call.
-func (c Call) WriteFlags() uint64 {
+// writeFlags returns the flags of a pwritev2(2), and 0 for any other call.
+func (c Call) writeFlags() uint64 {
 	const sysPwritev2i386 = 379 // which no call of amd64 has
 	if c.Number == unix.SYS_PWRITEV2 || runtime.GOARCH == "amd64" && c.Number == sysPwritev2i386 {
 		return c.Args[5]
