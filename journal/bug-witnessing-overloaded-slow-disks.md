@@ -1,6 +1,6 @@
 # Witnessing overloaded the disks that had made it necessary
 
-**Found by** the tortures in `make test`, two of which outlasted their 270 s on a busy machine.
+**Found by** the tortures in `make test`, two of which outlasted their 270 s beside the other packages.
 
 **How it showed.** While a follower was slow, everything else on the metadata servers' disks became slower too. One torture took 84 s where it took 65 before commits were witnessed, side by side on one machine.
 

@@ -16,7 +16,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | The same two at `eb273d4`, with other clusters running and a load of 100 | Both had been judged and had a clean fsck, and were killed half a minute later, at the 270 s that a command gets. Under the race detector one torture keeps 14 cores busy, and two take over 100 s on an idle machine, at `f7c9a75` too. The fixes add work for its disks. A hang after the fsck is not excluded. | Nothing: **the system was not made faster, and these two can fail on a busy machine.** By themselves the five took 139 s. Running them apart was tried, and undone when a second reader found it less strict. |
 | Torture seed 635540526, at a load of 270 | A mount took 24 s to rejoin. | The drain was shortened in `3480a0c`. The seed has held since, which does not prove the cause. |
 | The case `trial-restore-spares-the-original`, once | Its copy did not come up in 30 s, on a busy machine and before `bedfac1`. | Nothing. The cause is not known. |
-| The same two at `3ee4259`, on a machine that ran nothing else | Their disks and links are served by the torture's own process, which waited ten times as long for a processor as it ran. [Witnessing](bug-witnessing-overloaded-slow-disks.md) had added to its work. | That was made cheaper, and so was the race detector (below). |
+| The same two at `3ee4259`, on a machine that ran nothing but `make test` | Their disks and links are served by the torture's own process, which waited ten times as long for a processor as it ran. [Witnessing](bug-witnessing-overloaded-slow-disks.md) had added to its work. | That was made cheaper. An option that makes the race detector cheaper was tried too, and undone when a second reader found that it gave every test more slack. |
 | Torture seed 513727967 at `3ee4259`, at a load of 230 | Probably [slow reads held up a rejoin](bug-a-slow-read-held-up-a-rejoin.md). | Fixed. |
 | `TestAStoppedMountLeavesTheKernelNoAttributes`, once | [The fix that it tests was incomplete.](bug-a-forced-unmount-left-attributes-in-the-kernel.md) | Fixed. |
 | `TestVisitorsNeedNoLockOfTheRoot`, once | [A deadlock, once the kernel has shed its names.](bug-a-forgotten-name-deadlocked-futimens.md) | Fixed. |
@@ -41,6 +41,5 @@ Someone who had not written them read all of these. Where that reader found one 
 | The judge in `internal/history`, and the simulation's test of health | Both are stricter: see [the judges](judges.md#blind-spots). |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
-| Every test that starts a cluster | The race detector is told to clear its own memory in place, and not to remap it. It finds the same, with a third of the system time. No limit, load or seed changes. |
 | `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |
 | `awaitFreeing`, `TestAFenceCostsAReaderOnly…` | They saw that a file was freed by an `O_PATH` descriptor going stale, [which was a bug](bug-a-bound-file-was-freed.md). They watch a symbolic link instead, and assert the same. |

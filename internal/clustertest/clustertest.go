@@ -26,10 +26,6 @@ import (
 // patience bounds every wait. It is for telling a hang from a slow machine, and asserts no speed.
 const patience = 90 * time.Second
 
-// raceOptions change nothing that the race detector finds. Without them a program sleeps for a second before it exits,
-// and remaps the detector's own memory for each large buffer, which interrupts every processor that the program runs on.
-const raceOptions = "GORACE=atexit_sleep_ms=0 clear_shadow_mmap_threshold=16777216"
-
 // A Result is what a command did.
 type Result struct {
 	Stdout, Stderr string
@@ -44,7 +40,8 @@ func Run(t testing.TB, args ...string) Result {
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, Program(t), args...)
 	command.Stdout, command.Stderr = &stdout, &stderr
-	command.Env = append(os.Environ(), raceOptions)
+	// A program that is built with the race detector otherwise sleeps for a second before it exits.
+	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
 	err := command.Run()
 	if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited || ctx.Err() != nil {
 		t.Fatalf("paddock %s: %v\n%s", strings.Join(args, " "), err, &stderr)
