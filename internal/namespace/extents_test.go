@@ -61,6 +61,9 @@ func (f *file) read() []uint64 {
 	var record *schema.Inode
 	f.update(func(tx store.Tx) { record = schema.Get[schema.Inode](tx, schema.InodeKey(f.id)) })
 	if record.Cut != nil { // the counts include what it hides
+		if want := min(record.Allocated, attr.Size); attr.Allocated != want {
+			f.Fatalf("%d bytes are reported as allocated, want %d", attr.Allocated, want)
+		}
 		extents, attr.Allocated = nil, record.Allocated
 		for _, pair := range f.table(schema.Extents) {
 			extents = append(extents, *schema.Decoded[schema.Extent](pair.Value))
