@@ -20,7 +20,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fs.lookUpVisited(v, at, out)
 	}
 	if at.parent == lobbyNode || at == (place{fuse.FUSE_ROOT_ID, lobbyName}) {
-		return fuse.Status(errRefused) // a bearer may be parked there
+		return refuseLobby()
 	}
 	had := fs.nodes.at(at)
 	if fs.fillPinned(had, out) {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -24,9 +25,8 @@ const (
 	// parkingPatience bounds the tries, each of which fails if a lock that it needs is taken.
 	parkingPatience = 30 * time.Second
 
-	// The only two failures of a look-up after which the kernel keeps the name.
+	// errTryAgain is a failure of a look-up after which every kernel keeps the name.
 	errTryAgain = syscall.EINTR
-	errRefused  = syscall.ENOMEM
 )
 
 // submounts keeps what is mounted on or beneath a directory. Such a directory is a bearer.
@@ -38,7 +38,7 @@ const (
 //     a timeout, since a check that was sent just before the kernel made the move could not be told from a later look-up.
 //   - A bearer that another mount has moved is parked in the lobby, mounts and all, and the call that
 //     met it is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
-//   - Any other failure to find a bearer is given as ENOMEM.
+//   - Any other failure to find a bearer is given as ENOMEM, on kernels that would drop its name for it.
 //
 // None of this is done for other directories, since each departs from the truth for a moment.
 type submounts struct {
@@ -47,6 +47,23 @@ type submounts struct {
 	parking sync.Map
 	// undecided has, for each node that is being renamed, what pinIfBearer returned, until that knows.
 	undecided sync.Map
+}
+
+// keepsFailedNames reports whether the kernel is known to drop a name only for ENOENT and ESTALE. Older ones keep it only for EINTR and ENOMEM.
+var keepsFailedNames = sync.OnceValue(func() bool {
+	var system unix.Utsname
+	var major, minor int
+	unix.Uname(&system)
+	fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
+	return major > 7 || major == 7 && minor >= 3
+})
+
+// refuseLobby fails a program's look-up of the lobby, or in it, without detaching what is parked there.
+func refuseLobby() fuse.Status {
+	if keepsFailedNames() {
+		return fuse.Status(syscall.ENAMETOOLONG)
+	}
+	return fuse.Status(syscall.ENOMEM)
 }
 
 // isBearer reports whether any of the directories is one.
@@ -175,9 +192,9 @@ func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddoc
 func (fs *filesystem) spareMissing(r *request, at place, had alias, err error) error {
 	switch now := fs.nodes.get(had.id); {
 	case err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE):
-		if r.ctx.Err() == nil && fs.isBearer(had) {
+		if !keepsFailedNames() && r.ctx.Err() == nil && fs.isBearer(had) {
 			fs.log.Warn("a directory that has mounts beneath it could not be looked up", "inode", had.inode, "error", err)
-			return errRefused
+			return syscall.ENOMEM
 		}
 	case now.roams && now.place != at: // it was parked meanwhile
 		return errTryAgain

@@ -17,6 +17,7 @@ func TestWhatIsMountedBeneathADirectoryStays(t *testing.T) {
 		`
 	for name, script := range map[string]string{
 		"moved away and back": `mv "$there/a b" "$there/held"; ask "a b"; test ! -e "a b"
+			test ! -e "$1/$(printf '_%.0s' {1..256})" # where the mount table now shows it
 			mv "$there/held" "$there/a b"; test -e "a b/scratch/local"`,
 		"found under its new name": `mv "$there/a b" "$there/new"; ask new; test -e new/scratch/local; test ! -e "a b"
 			mv "$there/new" "$there/newer"; ask new; ask newer; test -e newer/scratch/local`,
