@@ -110,3 +110,22 @@ func TestTheOthersLearnOfARemovalFromTheLeaver(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedServerDoesNotSpeakForTheOneThatHasItsName(t *testing.T) {
+	t.Parallel()
+	simulate(t, 4, 2, func(t *testing.T, c *cluster) {
+		c.config.Replicas, c.config.Grace = 3, time.Hour
+		c.boot()
+		old := c.servers[3]
+		c.crash(old)
+		c.must(c.changeServers(DrainServer, old))
+		c.eventually("it is removed", func() bool { return c.changeServers(RemoveServer, old) == nil })
+		_, err := ChangeServers.Call(t.Context(), c.admin.To(c.leader(0).name), &ServerChange{AddServer, old.name, "elsewhere"})
+		c.must(err)
+		c.start(old)
+		time.Sleep(5 * time.Second)
+		if m := c.status(c.servers[0]).Members[3]; m.Up {
+			t.Fatalf("nothing runs at its address, and it is %+v", m)
+		}
+	})
+}

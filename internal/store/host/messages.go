@@ -59,6 +59,9 @@ type envelope struct {
 	Attested []holding
 	// Origin is the sender's witness.Founding. An older program sends none.
 	Origin uint64
+	// Addr is the sender's, in its roster of that version. An older program sends none.
+	Addr          string
+	RosterVersion uint64
 }
 
 // A holding says where a replica's log ends.

@@ -201,6 +201,9 @@ func (n *node) sendEnvelopes() {
 
 func (n *node) sendEnvelope(to *peer, news *report) {
 	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
+	if n.self != 0 {
+		e.Addr, e.RosterVersion = n.roster.Servers[n.self-1].Addr, n.roster.Version
+	}
 	// A server that is silent may be a new one, waiting to learn who it is.
 	if news != nil && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
 		e.Roster = n.roster
@@ -254,7 +257,8 @@ func (n *node) receive(e *envelope) {
 		n.adopt(e.Roster)
 	}
 	from := n.peer(e.From)
-	if from == nil {
+	// A server that was removed has the ID of any other that has been added under its name.
+	if from == nil || e.Addr != "" && e.Addr != from.addr && e.RosterVersion < n.roster.Version {
 		return
 	}
 	from.heardAt, from.up = n.now, true
