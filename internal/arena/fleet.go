@@ -114,6 +114,9 @@ func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*w
 	if t.Store.Origin().Conflicts(witness.Founding(request.Origin)) {
 		return nil, errForeign
 	}
+	if err := t.refuseNamesake(ctx, request); err != nil {
+		return nil, err
+	}
 	err := t.update(ctx, func(tx store.Tx) error {
 		record := getServer(tx, request.Name)
 		if record == nil {
@@ -128,6 +131,18 @@ func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*w
 	}
 	t.change(request.Name, func(m *member) { m.probeWanted.Ring() })
 	return nil, err
+}
+
+// refuseNamesake keeps a machine that was removed from taking its name back from another, which is running.
+func (t *term) refuseNamesake(ctx context.Context, request *block.RegisterRequest) error {
+	m := t.member(request.Name)
+	if m.record.Addr == "" || m.record.Addr == request.Addr || m.record.Disk == request.Disk {
+		return nil
+	}
+	if said, err := ask(ctx, t.client(m), block.Describe, &wire.Empty{}); err == nil && said.Name == m.name && said.Disk != request.Disk {
+		return fmt.Errorf("another server of that name runs at %s: %w", m.record.Addr, syscall.EEXIST)
+	}
+	return nil
 }
 
 func (t *term) probeLoop(name string, wanted wait.Bell) {

@@ -151,7 +151,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 }
 
 // register tells the control partition that the server exists. From then on its leader does the asking.
-// It fails only if the disk has another filesystem's arenas, which that leader's orders would destroy.
+// It fails only if the disk has another filesystem's arenas, which that leader's orders would destroy, or if its name is taken.
 func (s *server) register(ctx context.Context, config Config, router *route.Router) error {
 	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name), Disk: s.volume.diskID}
 	request.DomainGiven = config.Domain != ""
@@ -163,6 +163,10 @@ func (s *server) register(ctx context.Context, config Config, router *route.Rout
 			cancel()
 			return fmt.Errorf("%s's disk is from another founding of this filesystem than the metadata servers' are; "+
 				"either it or they started on empty directories, so mount the right disks", config.Name)
+		}
+		if errors.Is(err, syscall.EEXIST) {
+			cancel()
+			return fmt.Errorf("%s cannot join, so stop the other, or give this one a name of its own: %w", config.Name, err)
 		}
 		if err == nil {
 			err = s.witness.Join(attempt, router)
