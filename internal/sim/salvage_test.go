@@ -360,6 +360,26 @@ func TestCatchingUpEndsAfterASalvageThatBringsBackADeletedFile(t *testing.T) {
 	})
 }
 
+func TestAServerThatIsDownSinceASalvageIsForgottenOnlyByForce(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		c.unmountAll()
+		c.backUpMetadata()()
+		away := c.Blocks[2]
+		defer away.Kill()()
+		isKnown := func() (known bool) {
+			c.Tamper(paddock.Control, func(tx store.Tx) { known = tx.Get(schema.BlockServerKey(away.Name)) != nil })
+			return known
+		}
+		c.Must(c.setState(away.Name, schema.Removing))
+		if time.Sleep(15 * time.Second); !isKnown() {
+			t.Fatal("it is forgotten, and nobody has asked what it holds")
+		}
+		c.Must(c.setState(away.Name, schema.Abandoned))
+		c.Await("it is forgotten", time.Minute, func() bool { return !isKnown() })
+	})
+}
+
 func TestABlockServerThatASalvageForgetsRegistersAgain(t *testing.T) {
 	t.Parallel()
 	Run(t, Usual(), func(c *Cluster) {
