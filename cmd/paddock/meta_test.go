@@ -77,6 +77,14 @@ func TestAMetadataServerIsAddedAndAnotherDrainedAndRemoved(t *testing.T) {
 	wantFileAfresh(t, c)
 }
 
+func TestADrainedMetadataServerThatIsDownIsNotCatchingUp(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "0", "--meta", "2", "--replicas", "1", "--partitions", "2", "--block", "1")
+	c.Must("meta", "drain", "meta2")
+	c.Kill("meta2")
+	clustertest.Eventually(t, "it is not listed", func() bool { return !slices.Contains(c.Status().CatchingUp, "meta2") })
+}
+
 func TestAnOperatorVouchesForDisksWhenWitnessesAreGone(t *testing.T) {
 	t.Parallel()
 	c := startWithFile(t)

@@ -195,7 +195,10 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		}
 	}
 	for _, m := range newest.Members {
-		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: !m.Lost, Draining: m.Draining, Lost: m.Lost}
+		// A partition whose replicas nobody has told of may be on any server.
+		mayHold := func(p partitionStatus) bool { return len(p.Replicas) == 0 || slices.Contains(p.Replicas, m.Name) }
+		drained := m.Draining && !slices.ContainsFunc(s.Partitions, mayHold)
+		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: !m.Lost && !drained, Draining: m.Draining, Lost: m.Lost}
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
