@@ -7,7 +7,8 @@
 **Cause.** Only the lost replicas knew where the pieces had gone.
 
 **Fix.** While a replica is down, compaction and repacks write a note of each move to the block servers, in a file with no name that is freed once the replica has caught up.
-A salvaged partition lets no orphan be freed until `fsck --repair` has run. That searches the orphans for notes, follows them, and restores each piece that matches its checksums.
+A salvaged partition lets no orphan be freed until `fsck --repair` has run. That searches the orphans for notes, follows them, and gives each file the copy that matches its checksums, where it lies.
+At first it wrote the piece again. An independent test found that this filled the disks, and that the files left over were then called lost.
 
 Searching for the pieces by their checksums alone was rejected: among gigabytes of orphans, 32 bits often match the wrong bytes.
 
@@ -15,7 +16,7 @@ Searching for the pieces by their checksums alone was rejected: among gigabytes 
 for good, since nobody knows how old a backup may be. The same goes for a move in the second or two before a replica is seen to be down.
 
 **Test.** `sim`: `TestRepairFindsWhatWasMovedBehindTheBackOfTheReplicaThatIsSalvaged`, `TestNotesOfMovesGoOnceEveryReplicaHasCaughtUp`.
-Cases: `compacted-files-survive-a-salvage-when-half-full`; `compacted-files-survive-a-salvage-from-a-backup` still fails.
+Cases: `compacted-files-survive-a-salvage-when-half-full`, `salvage-calls-no-moved-file-lost`; `compacted-files-survive-a-salvage-from-a-backup` still fails.
 
 **Cost.** 48 bytes for each piece that is moved beside a down replica, and one more write for each batch. After a salvage, a repair that meets a loss reads every orphan, and leaks wait for that repair.
 There are two new counters, a new call, and fields at the ends of `Unlinked` and two messages. An older leader ignores them, and keeps no notes.

@@ -23,7 +23,7 @@ func (e *examiner) mend(ctx context.Context, request *mendRequest) (*mendReply, 
 		return nil, fmt.Errorf("only fsck repairs a %s: %w", f.Kind, paddock.ErrDenied)
 	case f.Kind == LeakedSpace || f.Kind == StrayArena:
 		return e.free(ctx, request)
-	case f.Kind == BadCopy && request.Salvage.Token == 0:
+	case f.Kind == BadCopy && request.Salvage.Piece.Length == 0:
 		return e.mendCopies(ctx, f)
 	case f.Subject.Rule == accountRule:
 		wrong, err := e.recount(ctx, k.Partition())

@@ -38,30 +38,20 @@ func (c *checker) searchForMoves(ctx context.Context) error {
 	return nil
 }
 
-// readMoved returns the piece's bytes from wherever it was moved to, or nil.
-func (c *checker) readMoved(ctx context.Context, piece schema.Piece) ([]byte, error) {
-	for _, place := range c.moves.Trail(reclaim.Place{Arena: piece.Arena, Offset: piece.Offset}) {
-		piece.Arena, piece.Offset = place.Arena, place.Offset
-		if bytes, err := c.read(ctx, &piece, false); bytes != nil || err != nil {
-			return bytes, err
+// restoreMoved gives a file the moved copy of a piece that seemed lost. It returns nil if the piece is nowhere.
+// The copy stays where it is, since room is likely to be short. The next round sees to its arena's record.
+func (c *checker) restoreMoved(ctx context.Context, f Finding) (*mendReply, error) {
+	moved := f.Piece
+	for _, place := range c.moves.Trail(reclaim.Place{Arena: moved.Arena, Offset: moved.Offset}) {
+		moved.Arena, moved.Offset = place.Arena, place.Offset
+		if bytes, err := c.read(ctx, &moved, false); err != nil {
+			return nil, err
+		} else if bytes != nil {
+			f.Kind = BadCopy
+			return c.mend(ctx, &mendRequest{Finding: f, Salvage: Salvage{Piece: moved}, Checker: c.lease.Epoch()})
 		}
 	}
 	return nil, nil
-}
-
-// restoreMoved gives a file a fresh copy of a piece that seemed lost. It returns nil if the piece is nowhere.
-func (c *checker) restoreMoved(ctx context.Context, f Finding) (*mendReply, error) {
-	bytes, err := c.readMoved(ctx, f.Piece)
-	if bytes == nil {
-		return nil, err
-	}
-	written, err := c.writer.Store(ctx, bytes)
-	if err != nil {
-		return nil, err
-	}
-	defer c.writer.Settle(written)
-	f.Kind = BadCopy
-	return c.mend(ctx, &mendRequest{Finding: f, Salvage: Salvage{Piece: written.Piece, Token: written.Token}, Checker: c.lease.Epoch()})
 }
 
 // releaseOrphans lets sweeps run again, now that no file can want what a salvage left without one.

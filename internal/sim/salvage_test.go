@@ -280,9 +280,18 @@ func TestRepairFindsWhatWasMovedBehindTheBackOfTheReplicaThatIsSalvaged(t *testi
 		_, err := store.Salvage.Call(c.ctx, c.pool.To(survivor.Name), &wire.Empty{})
 		c.Must(err)
 		time.Sleep(15 * time.Second) // for any sweep that would free the copies
+		var writes atomic.Int64
+		stopWatching := c.Watch(func(a Answer) {
+			if a.Method == "block.Write" {
+				writes.Add(1)
+			}
+		})
 		report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: true})
 		if c.Must(err); report.DamagedFiles > 0 || report.Remaining > 0 {
 			t.Fatalf("%v are damaged, and %d problems are left", report.DamagedPaths, report.Remaining)
+		}
+		if stopWatching(); writes.Load() > 0 {
+			t.Fatal("the repair needed room, which is short whenever compaction goes on without a replica")
 		}
 		c.remountAll()
 		c.expectText(m, "old", "old")
