@@ -46,6 +46,7 @@ type Network struct {
 	refusals   atomic.Uint64
 	complaints rate.Sometimes
 	learning   sync.Mutex // keeps saves in order
+	unsaved    bool       // guarded by learning
 	// informed ends when Compare has learnt what enough servers know.
 	informed context.Context
 	inform   context.CancelFunc

@@ -54,10 +54,25 @@ func (n *Network) Learn(list []Revocation) error {
 	}
 	n.record(news)
 	n.hangUpOnLapsed()
-	if n.Save == nil {
-		return nil
+	return n.save()
+}
+
+// save is called with learning held.
+func (n *Network) save() (err error) {
+	if n.Save != nil {
+		err = n.Save(n.Revocations())
 	}
-	return n.Save(n.Revocations())
+	n.unsaved = err != nil
+	return err
+}
+
+// saveAgain repeats a save that failed, since those revocations will never be news again.
+func (n *Network) saveAgain() {
+	n.learning.Lock()
+	defer n.learning.Unlock()
+	if n.unsaved {
+		n.save()
+	}
 }
 
 func (n *Network) isNews(r Revocation) bool {

@@ -47,6 +47,7 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 			n.settleForOne()
 		}
 		n.hangUpOnLapsed()
+		n.saveAgain()
 		if own := n.Credential(); time.Until(own.Expires) < WarningPeriod {
 			daily.Do(func() {
 				n.Log.Warn("this node's credential expires soon; replace it with \"paddock credential renew\"", "file", n.path, "expires", own.Expires)

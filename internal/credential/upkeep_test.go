@@ -1,6 +1,8 @@
 package credential
 
 import (
+	"context"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,4 +36,22 @@ func TestOneServersWordDoesNotOpenANetwork(t *testing.T) {
 	}
 	addr, _ := serve(t, block)
 	wantRefusal(t, greet(t, thief, addr), "revoked")
+}
+
+func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
+	a := must(NewAuthority("farm"))
+	n, saves := join(t, a, aServer, time.Hour), 0
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	n.Save = func(*Revocations) error {
+		if saves++; saves == 1 {
+			return syscall.ENOSPC
+		}
+		cancel()
+		return nil
+	}
+	n.Learn([]Revocation{must(a.Revoke("stolen", time.Now()))})
+	if n.Keep(ctx, nil, time.Millisecond); saves != 2 {
+		t.Fatalf("it was tried %d times", saves)
+	}
 }
