@@ -181,7 +181,7 @@ func (c *console) signRevocation(name string, keepNewest bool) (none credential.
 	if newest.Name != name {
 		return none, fmt.Errorf("%s is a credential of %q, and is revoked under that name", c.config.CredentialPath(name), newest.Name)
 	}
-	before := time.Now()
+	before := newest.Cutoff(time.Now())
 	if keepNewest {
 		before = newest.Issued
 	}

@@ -28,6 +28,14 @@ func (a *Authority) Revoke(name string, before time.Time) (r Revocation, err err
 	return r, err
 }
 
+// Cutoff returns a time for Revoke that ends the holder's credential and all earlier ones, even if the clock has gone back.
+func (h Holder) Cutoff(now time.Time) time.Time {
+	if now.After(h.Issued) {
+		return now
+	}
+	return h.Issued.Add(1)
+}
+
 func (r *Revocation) statement() []byte {
 	return fmt.Appendf(nil, "paddock revokes %q before %d", r.Name, r.Before)
 }

@@ -55,3 +55,14 @@ func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 		t.Fatalf("it was tried %d times", saves)
 	}
 }
+
+func TestACredentialIsRevokedThoughTheClockHasGoneBack(t *testing.T) {
+	a := must(NewAuthority("farm"))
+	server, mount := join(t, a, aServer, time.Hour), join(t, a, aMount, time.Hour)
+	cutoff := mount.Credential().Cutoff(time.Now().Add(-time.Hour))
+	if err := server.Learn([]Revocation{must(a.Revoke(aMount.Name, cutoff))}); err != nil {
+		t.Fatal(err)
+	}
+	addr, _ := serve(t, server)
+	wantRefusal(t, greet(t, mount, addr), "revoked")
+}
