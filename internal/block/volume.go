@@ -198,9 +198,10 @@ const minDiskBytes = 16 * chunkBytes
 const discardShare = 64
 
 // Only compaction frees a device's chunks that are partly dead, and it must write before it can free.
-// So mounts leave it one part in reserveShare of a device, or maxReserveBytes if that is less.
+// So mounts leave it one part in reserveShare of a device, within these bounds.
 const (
-	reserveShare    = 8
+	reserveShare    = 32
+	minReserveBytes = 4 << 20
 	maxReserveBytes = 64 << 20
 )
 
@@ -208,7 +209,7 @@ func (v *volume) reserveBytes() uint64 {
 	if v.disk.Sparse() {
 		return 0
 	}
-	return min(v.capacity*chunkBytes/reserveShare, maxReserveBytes)
+	return min(max(v.capacity*chunkBytes/reserveShare, minReserveBytes), maxReserveBytes)
 }
 
 // freeBytes returns how much more data may be written, leaving reserve. Enough is also kept back

@@ -58,8 +58,9 @@ func isCramped(said *block.Description) bool {
 }
 
 // worthSqueezing is WorthCompacting for an arena on a cramped server, where writers wait for whatever can be had.
+// Those writers may keep taking the arena, so an owner is no bar: only what is sealed moves.
 func worthSqueezing(record *schema.Arena, held block.Listed) bool {
-	return held.LiveBytes > 0 && record.Owner == 0 && held.AllocatedBytes >= held.LiveBytes+max(minWasteBytes, held.LiveBytes/crampedWasteShare)
+	return held.LiveBytes > 0 && record.Sealed > 0 && held.AllocatedBytes >= held.LiveBytes+max(minWasteBytes, held.LiveBytes/crampedWasteShare)
 }
 
 // candidates are the arenas that were worth compacting when they last changed, with

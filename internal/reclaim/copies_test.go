@@ -5,6 +5,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
 func TestAnArenaIsJudgedByTheCopyThatWastesMost(t *testing.T) {
@@ -16,5 +17,15 @@ func TestAnArenaIsJudgedByTheCopyThatWastesMost(t *testing.T) {
 		if got := outcomes[1].left.AllocatedBytes; got != 10<<20 {
 			t.Errorf("of copies that take %v bytes, the one of %d counts", allocated, got)
 		}
+	}
+}
+
+func TestAnArenaOnACrampedServerIsCompactedThoughItIsLentAgain(t *testing.T) {
+	c, wasteful := newCandidates(), block.Listed{LiveBytes: 8 << 20, AllocatedBytes: 64 << 20}
+	c.consider(1, &schema.Arena{Sealed: 64 << 20, Owner: 7}, wasteful, true)
+	c.consider(2, &schema.Arena{Sealed: 64 << 20, Owner: 7}, wasteful, false)
+	c.consider(3, &schema.Arena{Owner: 7}, wasteful, true)
+	if _, chosen := c.live[1]; !chosen || len(c.live) != 1 {
+		t.Errorf("the candidates are %v", c.live)
 	}
 }
