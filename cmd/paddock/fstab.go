@@ -93,7 +93,8 @@ func (r *helperRequest) start(ctx context.Context) error {
 	if filepath.Base(program) == helperName {
 		return fmt.Errorf("%s must be a symbolic link to paddock, not a copy", program)
 	}
-	process, err := cluster.Spawn(append([]string{program}, r.args...), r.log)
+	// While autofs waits for this mount, it lets only its daemon's process group reach the mount point.
+	process, err := cluster.SpawnInGroup(slices.Concat([]string{program}, r.args, []string{"--setsid"}), r.log)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,6 +47,45 @@ func TestTheMountHelperLeavesAUsableMountThatEndsWhenUnmounted(t *testing.T) {
 	clustertest.Eventually(t, "it has a new epoch", func() bool { return c.Status().Live(name) > first })
 	must(t, mount.Detach(mountpoint))
 	clustertest.Eventually(t, "it has given that back", func() bool { return c.Status().Live(name) == 0 })
+}
+
+// autofs lets only its daemon's process group reach a mount point that is being mounted.
+func TestTheMountHelpersProcessLeavesItsGroupOnlyOnceMounted(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	dir, mountpoint := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { mount.Detach(mountpoint) })
+	helper, pipe := filepath.Join(dir, helperName), filepath.Join(c.Dir(), "pipe")
+	must(t, os.Symlink(clustertest.Program(t), helper))
+	must(t, syscall.Mkfifo(pipe, 0o600))
+	config, err := os.ReadFile(c.Path)
+	must(t, err)
+	command := exec.Command(helper, pipe, mountpoint, "-o", "wait=0,log="+filepath.Join(dir, "log"))
+	must(t, command.Start())
+
+	feed, err := os.OpenFile(pipe, os.O_WRONLY, 0) // the mount now waits for its configuration
+	must(t, err)
+	pid := childOf(t, command.Process.Pid)
+	if group, _ := syscall.Getpgid(pid); group != syscall.Getpgrp() {
+		t.Error("it left the group before it had mounted")
+	}
+	_, err = feed.Write(config)
+	must(t, errors.Join(err, feed.Close(), command.Wait()))
+	if group, _ := syscall.Getpgid(pid); group != pid {
+		t.Error("it stayed in the group")
+	}
+}
+
+func childOf(t *testing.T, parent int) int {
+	statuses, _ := filepath.Glob("/proc/[0-9]*/status")
+	for _, path := range statuses {
+		if status, _ := os.ReadFile(path); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", parent)) {
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+			return pid
+		}
+	}
+	t.Fatalf("process %d has no child", parent)
+	return 0
 }
 
 func TestTopNamesTheBusiestMountAndDirectory(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,7 @@ type mounter struct {
 	source         string
 	options        []string
 	noCache        bool
+	setsid         bool
 	onFence        onFence
 }
 
@@ -65,6 +67,8 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.BoolVar(&m.noCache, "no-cache", false, "ask a server at every call, so that no answer rests on the rate of a clock")
 	flags.StringVar(&m.source, "source", "", "what the mount table shows as the device")
 	flags.MarkHidden("source")
+	flags.BoolVar(&m.setsid, "setsid", false, "leave the caller's process group and terminal once mounted")
+	flags.MarkHidden("setsid")
 	m.onFence.addFlag(command)
 	m.addFlags(command)
 	return command
@@ -89,7 +93,7 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		return err
 	}
 	go m.network.Keep(ctx, m.config.MetaAddrs(), mountComparePeriod)
-	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.ready, Log: m.log})
+	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.mounted, Log: m.log})
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()
 	closeErr := c.Close(farewell)
@@ -100,6 +104,15 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		m.log.Warn("could not take leave of the servers; they will fence this mount when its lease ends", "err", closeErr)
 	}
 	return err
+}
+
+func (m *mounter) mounted() {
+	if m.setsid {
+		if _, err := syscall.Setsid(); err != nil {
+			m.log.Warn("could not leave the caller's process group, so its signals will reach this mount", "err", err)
+		}
+	}
+	m.ready()
 }
 
 // prepare finds every local reason not to mount. Joining comes after, since it fences any mount of the same name.

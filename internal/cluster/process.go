@@ -22,6 +22,13 @@ type Process struct {
 
 // Spawn starts argv apart from any terminal, and appends its output to the file log.
 func Spawn(argv []string, log string) (*Process, error) {
+	return spawn(argv, log, &syscall.SysProcAttr{Setsid: true})
+}
+
+// SpawnInGroup is Spawn for a program that starts in our process group, and leaves it by itself.
+func SpawnInGroup(argv []string, log string) (*Process, error) { return spawn(argv, log, nil) }
+
+func spawn(argv []string, log string, attr *syscall.SysProcAttr) (*Process, error) {
 	output, err := os.OpenFile(log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
@@ -36,7 +43,7 @@ func Spawn(argv []string, log string) (*Process, error) {
 	command.Env = append(os.Environ(), "NOTIFY_SOCKET="+address.Name)
 	command.Stdout, command.Stderr = output, output
 	command.Dir = "/" // so that it keeps no filesystem busy
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	command.SysProcAttr = attr
 	if err := command.Start(); err != nil {
 		notices.Close()
 		return nil, err
