@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
@@ -26,6 +27,8 @@ const (
 	fullPartSilence = 2 * time.Second
 	// And this long after a shorter one, if a read waits for it.
 	shortPartSilence = 50 * time.Millisecond
+	// procPatience is how long /proc may take to say whether a call is over, before a probe is tried as well.
+	procPatience = 250 * time.Millisecond
 	// maxProbes bounds the threads that wait for files' locks.
 	maxProbes = 1024
 )
@@ -42,7 +45,7 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 	}
 	short := f.direct && length < maxPartBytes
 	count, err := fs.threads.WritesBefore(writer)
-	return &client.Call{Thread: uint32(writer), Serial: count, Stepwise: err == nil && in.IsCopy(), Returned: func(awaited bool) bool {
+	returned := func(awaited bool) bool {
 		switch {
 		case err == nil && fs.countHasMoved(writer, count), awaited && heldUpByRead(writer, short, f.parts.silence()):
 			return true
@@ -51,7 +54,25 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 			return blocked && now.Number != in.Number // another thread has its number
 		}
 		return !fs.probe(f) && (short || f.parts.silence() > fullPartSilence)
-	}}
+	}
+	return &client.Call{Thread: uint32(writer), Serial: count, Stepwise: err == nil && in.IsCopy(), Returned: unlessStuck(returned, func() { fs.probe(f) })}
+}
+
+// unlessStuck returns a function that asks returned, but says false and calls instead if the answer is slow to come.
+//
+// Reading about a thread in /proc blocks while it is in execve(2). Linux 6.1 closes its files in that time,
+// and those closes may be waiting for the calls of a second such thread, whose own closes are waiting for the first's.
+func unlessStuck(returned func(awaited bool) bool, instead func()) func(bool) bool {
+	var asking singleflight.Group
+	var over atomic.Bool // an answer counts however late it is
+	return func(awaited bool) bool {
+		select {
+		case <-asking.DoChan("", func() (any, error) { return over.CompareAndSwap(false, returned(awaited)), nil }):
+		case <-time.After(procPatience):
+			instead()
+		}
+		return over.Load()
+	}
 }
 
 func (fs *filesystem) countHasMoved(writer proc.Thread, count uint64) bool {
