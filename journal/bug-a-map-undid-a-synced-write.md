@@ -19,7 +19,7 @@ If a page has been read since the last write through it, the written range is le
 The `FSYNC` that ends the call drops the page, so that later stores to that range count. [A later fix](bug-a-store-after-a-write-was-lost.md) keeps earlier ones too.
 Writing such files direct would have been simpler, but then a long `sendfile`, or any long write by an unseen caller, is published in parts.
 
-Before Linux 6.6 every `O_RDWR` descriptor writes through the pages. Without `O_DSYNC` no request follows in which to drop them, so there the race remains.
+Before Linux 6.6 every `O_RDWR` descriptor writes through the pages. Without `O_DSYNC` no request follows in which to drop them, so there the race remained until [a later fix](bug-a-map-undid-a-plain-write-on-older-kernels.md).
 
 ## Test
 

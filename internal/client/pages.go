@@ -28,7 +28,7 @@ type Pages struct {
 	Stale uint64
 	// Those up to Doubted may lack a write that went past them. Recent kernels drop such pages by themselves.
 	Doubted uint64
-	// Those up to Missed may lack a synced write that went through them. They must be dropped before its call returns.
+	// Those up to Missed may lack a write that went through them. They must be dropped before its call returns.
 	Missed uint64
 	// Those up to Dropped are gone.
 	Dropped uint64
@@ -196,13 +196,13 @@ func (l *pageLog) wrote(part *Part) {
 //
 // A page that has been read since the last such write may have been read after the kernel's copy, and lack it.
 // If it has the copy after all, a later store of the old bytes would be left out of its write-back. So
-// the range counts as overtaken only if a sync follows, in which the page can be dropped.
+// the range counts as overtaken only if the page will be dropped before the call returns.
 func (l *pageLog) wroteThrough(part *Part) {
 	missed := map[uint64]stretch{}
 	for index, r := range part.stretch().pages {
 		switch page := l.tracked[index]; {
 		case page == nil:
-		case part.Synced && l.mayLack(page, r):
+		case (part.Synced || part.Mended) && l.mayLack(page, r):
 			missed[index] = r
 		default:
 			copy(page.image.at(r), part.at(r))

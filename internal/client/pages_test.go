@@ -22,6 +22,27 @@ func TestAPageThatWasReadDuringASyncedWriteDoesNotUndoIt(t *testing.T) {
 	})
 }
 
+// The same, through a descriptor without O_DSYNC, as before Linux 6.6.
+func TestAPageThatWasReadDuringAPlainWriteDoesNotUndoIt(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		ctx, h, page := b.Context(), b.create("f", os.O_RDWR), make([]byte, 8)
+		h.PagesSettled()
+		for range 2 {
+			_, err := h.ReadPages(ctx, page, 0)
+			b.Must(err)
+		}
+		b.Must(h.WritePart(ctx, client.Part{Data: []byte("data"), Offset: 4, Cached: true, Mended: true}))
+		if pages := h.Pages(); pages.Missed <= pages.Dropped {
+			t.Errorf("the page need not be dropped: %+v", pages)
+		}
+		copy(page, "map")
+		b.Must(h.WritePart(ctx, client.Part{Data: page, Mapped: true}))
+		b.Must(h.Sync(ctx))
+		b.expectPublished("f", []byte("map.data"))
+	})
+}
+
 // The page has the kernel's copy of the write, and a store has changed some of that.
 func TestAStoreOnTopOfASyncedWriteIsKept(t *testing.T) {
 	run(t, func(b bench) {

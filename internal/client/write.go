@@ -37,6 +37,8 @@ type Part struct {
 	Cached bool
 	// Synced marks a write(2) whose descriptor has O_DSYNC. If it is Cached, a sync follows before it returns.
 	Synced bool
+	// Mended marks a Cached part whose caller drops the pages that have missed it, with no sync. See Pages.Missed.
+	Mended bool
 }
 
 // A Call is a write(2) of which more may be coming.

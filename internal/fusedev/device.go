@@ -70,6 +70,7 @@ type Device struct {
 	reader   *rawio.Reader
 	protocol *fuse.ProtocolServer
 	offered  uint64
+	minor    uint32 // of the kernel's protocol
 
 	larges  sync.Pool
 	work    chan request
@@ -118,13 +119,17 @@ func (d *Device) greet(fd int) error {
 	if err != nil {
 		return err
 	}
-	d.offered = (*fuse.InitIn)(unsafe.Pointer(buffer)).Flags64()
+	greeting := (*fuse.InitIn)(unsafe.Pointer(buffer))
+	d.offered, d.minor = greeting.Flags64(), greeting.Minor
 	d.answer(request{frame: buffer[:n], borrowed: buffer}, make([]byte, smallBytes))
 	return nil
 }
 
 // Offers reports whether the kernel has a capability.
 func (d *Device) Offers(capability uint64) bool { return d.offered&capability != 0 }
+
+// AlwaysFlushes reports whether the kernel ignores FOPEN_NOFLUSH, as before Linux 5.16.
+func (d *Device) AlwaysFlushes() bool { return d.minor < 35 }
 
 // Severed reports whether the kernel has ended the connection. It does so before it fails the calls that are under way.
 func (d *Device) Severed() bool {

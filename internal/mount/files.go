@@ -155,6 +155,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		}
 		part.Cached = !f.direct && in.Flags&syscall.O_DIRECT == 0
 		part.Synced = in.Flags&syscall.O_DSYNC != 0
+		part.Mended = part.Cached && !part.Synced && !part.Append
 		part.Call = fs.callOf(f, r.thread(), call, len(data))
 	}
 	if part.Cached {
@@ -180,6 +181,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	if err == nil && !part.Mapped {
 		fs.extended(r.inode, in.Offset+uint64(len(data)), f.direct)
 		fs.sizes.written(r.inode, in.Offset+uint64(len(data)), r.thread())
+	}
+	if err == nil && part.Mended {
+		fs.mendPages(f.Handle)
 	}
 	if err == nil && sync {
 		err = f.Sync(r.ctx)

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // growth keeps the kernel from taking a file's padding for data.
@@ -51,6 +52,8 @@ type paddedFile struct {
 
 	// storable says that pages were loaded while a map could be stored to. See fillMaps.
 	storable bool
+	// dropper is the visitor of the latest of drops.
+	dropper proc.Thread
 
 	// These are for pages.go, and need no lock.
 	drops singleflight.Group

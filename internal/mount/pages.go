@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -28,6 +29,11 @@ const (
 	watchPatience = 2 * time.Second
 	// visitorPatience is how long a request that holds a file's lock leaves the dropping of its pages to a visitor.
 	visitorPatience = 3 * time.Second
+	// A write looks at the visitor that drops its pages every mendPause. It stops waiting
+	// if that was asleep on a page at mendLooks looks in a row, or else after mendPatience.
+	mendPause    = time.Millisecond
+	mendLooks    = 4
+	mendPatience = time.Second
 	// lastStoresPatience is how long a mount that is stopping waits for the pages of memory maps.
 	lastStoresPatience = 5 * time.Second
 )
@@ -56,7 +62,9 @@ func (fs *filesystem) dropPages(ctx context.Context, inode paddock.Inode, pick f
 	}
 	for through := pick(f.handle.Pages()); f.handle.Pages().Dropped < through; {
 		dropped := f.drops.DoChan("", func() (any, error) {
-			fs.reopen(f.handle)
+			fs.reopenBy(f.handle, func(visitor proc.Thread) {
+				fs.growth.update(inode, func(f *paddedFile) { f.dropper = visitor })
+			})
 			return nil, nil
 		})
 		select {
@@ -80,6 +88,31 @@ func (fs *filesystem) readDirect(ctx context.Context, handle *client.Handle, int
 // dropMissedPages ends a synced write through the pages, which may have been read again without it. The caller holds the file's lock.
 func (fs *filesystem) dropMissedPages(r *request) error {
 	return fs.dropLockedPages(r, missedPages)
+}
+
+// mendPages is dropMissedPages for a part that no FSYNC follows, as through any O_RDWR descriptor before Linux 6.6.
+//
+// The kernel keeps the part's last page locked if it had not loaded that one. Then the visitor waits for our answer, so
+// we cannot wait for it. The write is safe either way, since no write-back undoes it while its pages are there.
+func (fs *filesystem) mendPages(handle *client.Handle) {
+	defer handle.PagesSettled() // the kernel copies the next part only when this one is answered
+	if pages := handle.Pages(); pages.Missed <= pages.Dropped {
+		return
+	}
+	dropped := make(chan error, 1)
+	go func() { dropped <- fs.dropPages(context.Background(), handle.Inode(), missedPages) }()
+	for began, asleep := time.Now(), 0; asleep < mendLooks && time.Since(began) < mendPatience; {
+		select {
+		case <-dropped:
+			return
+		case <-time.After(mendPause):
+		}
+		var visitor proc.Thread
+		fs.growth.update(handle.Inode(), func(f *paddedFile) { visitor = f.dropper })
+		if asleep++; !visitor.AwaitsPage() {
+			asleep = 0
+		}
+	}
 }
 
 // dropLockedPages is dropPages for a request that holds the file's lock. A rename in the root may be

@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // visitors are threads of the mount that use one of its files as any program would. That is how
@@ -93,17 +94,27 @@ func (fs *filesystem) statVisited(v visit, out *fuse.Attr) fuse.Status {
 }
 
 // reopen gives the kernel the handle's attributes, and returns once it has dropped the file's pages.
-func (fs *filesystem) reopen(handle *client.Handle) {
+func (fs *filesystem) reopen(handle *client.Handle) { fs.reopenBy(handle, func(proc.Thread) {}) }
+
+// reopenBy is reopen, and says who the visitor is.
+func (fs *filesystem) reopenBy(handle *client.Handle, note func(visitor proc.Thread)) {
 	loaded := handle.Pages().Loaded
 	defer handle.PagesDropped(loaded)
-	err := fs.visit(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil }, func(open route) error {
-		fd, err := open(unix.O_RDONLY)
-		if err != nil {
-			return err
-		}
-		return unix.Close(fd)
-	})
-	if err != nil {
+	done := make(chan error, 2)
+	go func() {
+		done <- fs.visit(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil }, func(open route) error {
+			note(proc.Thread(unix.Gettid()))
+			fd, err := open(unix.O_RDONLY)
+			if err != nil {
+				return err
+			}
+			if fs.device.AlwaysFlushes() {
+				done <- nil // the close takes the file's lock, whose holder may be waiting for us
+			}
+			return unix.Close(fd)
+		})
+	}()
+	if err := <-done; err != nil {
 		fs.log.Warn("a file could not be opened through the mount point", "inode", handle.Inode(), "error", err)
 		fs.device.DropPages(uint64(handle.Inode()))
 	}

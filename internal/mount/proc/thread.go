@@ -72,6 +72,12 @@ func (t Thread) AwaitsAnswer() bool {
 	return strings.HasPrefix(where, "request_wait_answer") || where == "0" && !t.Uninterruptible() // it has just been answered
 }
 
+// AwaitsPage reports whether the thread is seen to sleep until a page of a file is unlocked.
+func (t Thread) AwaitsPage() bool {
+	where := string(t.read("wchan"))
+	return strings.HasPrefix(where, "folio_wait_bit") || strings.HasPrefix(where, "wait_on_page_bit") || strings.HasPrefix(where, "__lock_page")
+}
+
 func signalSet(signals ...unix.Signal) (set uint64) {
 	for _, signal := range signals {
 		set |= 1 << (signal - 1)
