@@ -182,8 +182,8 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		fs.extended(r.inode, in.Offset+uint64(len(data)), f.direct)
 		fs.sizes.written(r.inode, in.Offset+uint64(len(data)), r.thread())
 	}
-	if err == nil && part.Mended {
-		fs.mendPages(f.Handle)
+	if pick := leftByWrite(&part, fs.mapsDirectFiles); err == nil && pick != nil {
+		fs.mendPages(f.Handle, pick)
 	}
 	if err == nil && sync {
 		err = f.Sync(r.ctx)

@@ -43,7 +43,7 @@ type filesystem struct {
 
 	mountpoint string // absolute, and through no symbolic link
 	number     uint64 // of its device
-	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O.
+	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O, and drops the pages that a direct write covers.
 	mapsDirectFiles bool
 	loans           loans
 }

@@ -90,17 +90,33 @@ func (fs *filesystem) dropMissedPages(r *request) error {
 	return fs.dropLockedPages(r, missedPages)
 }
 
-// mendPages is dropMissedPages for a part that no FSYNC follows, as through any O_RDWR descriptor before Linux 6.6.
+// leftByWrite picks the pages that must be dropped before a part is answered, or is nil.
+//
+// Before Linux 6.6 an O_RDWR descriptor writes through the pages, with no FSYNC to follow (see dropMissedPages).
+// And a direct write leaves the pages as they are, though an append raises the size over their padding.
+func leftByWrite(part *client.Part, kernelDrops bool) func(client.Pages) uint64 {
+	switch {
+	case part.Mended:
+		return missedPages
+	case kernelDrops || part.Mapped || part.Cached:
+		return nil
+	case part.Append:
+		return allPages
+	}
+	return doubtfulPages
+}
+
+// mendPages is dropPages for a write that has yet to be answered.
 //
 // The kernel keeps the part's last page locked if it had not loaded that one. Then the visitor waits for our answer, so
 // we cannot wait for it. The write is safe either way, since no write-back undoes it while its pages are there.
-func (fs *filesystem) mendPages(handle *client.Handle) {
+func (fs *filesystem) mendPages(handle *client.Handle, pick func(client.Pages) uint64) {
 	defer handle.PagesSettled() // the kernel copies the next part only when this one is answered
-	if pages := handle.Pages(); pages.Missed <= pages.Dropped {
+	if pages := handle.Pages(); pick(pages) <= pages.Dropped {
 		return
 	}
 	dropped := make(chan error, 1)
-	go func() { dropped <- fs.dropPages(context.Background(), handle.Inode(), missedPages) }()
+	go func() { dropped <- fs.dropPages(context.Background(), handle.Inode(), pick) }()
 	for began, asleep := time.Now(), 0; asleep < mendLooks && time.Since(began) < mendPatience; {
 		select {
 		case <-dropped:
