@@ -27,6 +27,8 @@ const (
 	mountComparePeriod = 5 * time.Minute
 	// farewellTimeout bounds the wait, at the end, to publish what is buffered and give the epoch back.
 	farewellTimeout = 8 * time.Second
+	// predecessorTimeout bounds the wait, at the start, for the last mount's farewell.
+	predecessorTimeout = farewellTimeout + 2*time.Second
 	// File data has one part in bufferShare of the memory, since each of its copies is encoded apart.
 	bufferShare         = 4
 	minMountMemoryBytes = 128 << 20
@@ -84,6 +86,9 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 	}
 	if err := m.prepare(); err != nil {
 		return err
+	}
+	if !mount.AwaitPredecessor(m.mountpoint, predecessorTimeout) {
+		m.log.Warn("the last mount at this place is still running, and will be fenced if it has this one's name")
 	}
 	c, err := m.join(ctx)
 	if err != nil {

@@ -3,7 +3,7 @@
 // The kernel checks permissions, and the servers check them again. It holds no dirty data but that of memory maps.
 // Each request is one method of filesystem, in names.go, dirs.go, files.go, attributes.go, locks.go or
 // xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
-// mount.go serves them, and mountpoint.go clears what an earlier mount has left.
+// mount.go serves them, and mountpoint.go clears what an earlier mount has left. predecessor.go waits for its process.
 // rejoin.go carries "paddock rejoin" to the mount's process, and takers.go remembers who holds locks for the next mount.
 //
 // The other files work around the kernel, which takes itself for the only one that changes

@@ -59,6 +59,9 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 	if device.NoSyncs != nil && !slices.Contains(config.Options, "ro") {
 		log.Warn("the kernel will not tell this mount of sync and syncfs, so only fsync and close make sure of a write", "why", device.NoSyncs)
+		if _, err := markPlace(config.Mountpoint); err != nil {
+			log.Warn("the next mount at this place will not wait for this one to publish what is left", "why", err)
+		}
 	}
 	fs.attach(device, number, config)
 	watching, stopWatching := context.WithCancel(ctx)
