@@ -39,6 +39,8 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain` | It expected a sweep to free, before fsck, what the lost history wrote in a spare arena. It now requires that to be kept, and still that the disks empty in the end. |
 | `TestNoServerIsExcusedBeforeOlderCopiesAreKnownForOld` | It has a second partition, since servers that hold nothing are now excused from the start. It still fails without the step that it guards. |
 | The judge in `internal/history`, and the simulation's test of health | Both are stricter: see [the judges](judges.md#blind-spots). |
+| `TestSmallPiecesGoWhereTheDiskIsWrittenAlready` | It failed 1 time in 40 on a busy machine, when its writes, which take no virtual time, outran the priming. It now waits after each, and checks the same. |
+| `TestAReportIsIncompleteWhileAnEarlierCreateHasNoNumber` | It passes the partition that `creating` now takes. |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
 | `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |

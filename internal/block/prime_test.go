@@ -18,8 +18,10 @@ func (r *rack) roomy() *node {
 func TestSmallPiecesGoWhereTheDiskIsWrittenAlready(t *testing.T) {
 	inRack(t, func(r *rack) {
 		n, pieces := r.roomy(), packed(31, chunkBytes/8)
-		n.write(1, 1, pieces[:25]...)
-		synctest.Wait()
+		for _, piece := range pieces[:25] {
+			n.write(1, 1, piece)
+			synctest.Wait() // writes take no time here, and could otherwise outrun the priming
+		}
 		before := n.disk.Allocated()
 		n.write(1, 1, pieces[25:]...)
 		if grown := n.disk.Allocated() - before; grown != 0 {
