@@ -120,6 +120,7 @@ func (fs *filesystem) publishForWriter(r *request) {
 		return
 	}
 	if r.thread() != 0 {
+		fs.client.Between(r.inode, uint32(r.thread())) // it may hold the file's lock, which a probe would wait for
 		fs.client.Publish(r.ctx, r.inode)
 		return
 	}

@@ -57,6 +57,24 @@ func TestCallsThatAreNotCounted(t *testing.T) {
 		})
 	}
 	t.Run("an idle splice is published", func(t *testing.T) { idleSpliceIsPublished(t, c.Mount(1)) })
+	t.Run("a setxattr after a splice ends", func(t *testing.T) { setxattrAfterASpliceEnds(t, c.Mount(1)) })
+}
+
+// The kernel asks for the file's attributes while it holds the file's lock.
+func setxattrAfterASpliceEnds(t *testing.T, here string) {
+	fd, pipe := int(open(t, here, "marked", os.O_CREATE|os.O_WRONLY).Fd()), make([]int, 2)
+	must(t, unix.Pipe2(pipe, unix.O_CLOEXEC))
+	defer unix.Close(pipe[0])
+	_, err := unix.Write(pipe[1], randomBytes(1000))
+	must(t, errors.Join(err, unix.Close(pipe[1])))
+	expectToEnd(t, here, func() error {
+		runtime.LockOSThread()
+		_, err := unix.Splice(pipe[0], nil, fd, nil, 1000, 0)
+		for err == unix.EINTR {
+			_, err = unix.Splice(pipe[0], nil, fd, nil, 1000, 0)
+		}
+		return errors.Join(err, unix.Fsetxattr(fd, "user.mark", nil, 0))
+	})
 }
 
 func idleSpliceIsPublished(t *testing.T, here string) {
@@ -88,9 +106,10 @@ func writeFromItsOwnMapEnds(t *testing.T, here, there string) {
 	must(t, err)
 	defer unix.Munmap(mapped)
 	must(t, unix.Madvise(mapped, unix.MADV_RANDOM))
-	if n, err := unix.Write(int(appender.Fd()), mapped); n != len(content) {
-		t.Fatalf("wrote %d bytes of %d: %v", n, len(content), err)
-	}
+	expectToEnd(t, here, func() error {
+		_, err := unix.Write(int(appender.Fd()), mapped)
+		return err
+	})
 	must(t, appender.Close())
 	expectContent(t, there, "f", slices.Concat(content, content))
 }
