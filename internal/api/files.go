@@ -142,6 +142,8 @@ type ExtentsRequest struct {
 	Inode       paddock.Inode
 	From        uint64
 	TrustClocks bool // as in LookupRequest
+	// To, if not 0, asks for the extents up to there in one reply, though they are more than is usual.
+	To uint64
 }
 
 // An ExtentsReply has every extent between the offset asked for and Through, as of Attr.Version.

@@ -792,8 +792,8 @@ func (z *ExtentsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExtentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -801,6 +801,7 @@ func (z *ExtentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendBool(o, z.TrustClocks)
+	o = msgp.AppendUint64(o, z.To)
 	return
 }
 
@@ -837,6 +838,14 @@ func (z *ExtentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.To, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -851,7 +860,7 @@ func (z *ExtentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtentsRequest) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

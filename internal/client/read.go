@@ -39,13 +39,28 @@ func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *read
 		}
 	}
 	ahead.advance(f, offset, len(into))
-	for tries := 1; ; tries++ {
-		n, err := f.readMapped(ctx, into, offset, ahead)
+	return f.readAfresh(ctx, into, offset, ahead)
+}
+
+// readAfresh takes new maps while bytes are gone. It fetches again only what has changed, or it might never outrun the file's writers.
+func (f *file) readAfresh(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
+	var last plan
+	for tries, losses := 1, f.client.losses.count(); ; tries++ {
+		p, err := f.planOneState(ctx, span{offset, into})
+		if err != nil {
+			return 0, err
+		}
+		// After a loss, the buffer may hold bytes of a draft that has been dropped.
+		if f.client.losses.count() == losses && !p.inherit(last) && p.version != last.version {
+			tries = 1 // what was gone had been overwritten
+		}
+		err = p.carryOut(ctx, f.client, ahead)
 		stale := errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
 		lost := tries >= maxStaleMaps && !errors.Is(err, paddock.ErrUnavailable)
 		if !stale || lost || !wait.For(ctx, time.Duration(tries-1)*staleMapPause) {
-			return n, err
+			return p.length, err
 		}
+		last = p
 		f.forgetWindows()
 	}
 }
@@ -58,23 +73,27 @@ func (f *file) appendsBefore(end uint64) bool {
 	return f.draft != nil && f.draft.failure() == nil && slices.ContainsFunc(f.draft.pieces, func(p *piece) bool { return p.appended && p.start < end })
 }
 
-// readMapped reads one state of the file.
-func (f *file) readMapped(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
+// planOneState is planWhole for a single state of the file.
+func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
 	for ctx.Err() == nil {
-		p, older, err := f.planWhole(ctx, span{offset, into})
+		p, older, err := f.planWhole(ctx, s)
 		if err != nil {
-			return 0, err
+			return plan{}, err
 		}
 		// A piece never comes back. So if the older part is still the same, it was so at the version of the rest.
-		again, _, err := f.planWhole(ctx, span{offset, into[:older.length]})
+		again, _, err := f.planWhole(ctx, span{s.from, s.into[:older.length]})
 		if err != nil {
-			return 0, err
+			return plan{}, err
 		}
 		if again.length == older.length && slices.EqualFunc(again.fetches, older.fetches, fetch.isLike) {
-			return p.length, p.carryOut(ctx, f.client, ahead)
+			return p, nil
+		}
+		// Writers could spoil every walk over several windows.
+		if err := f.fetchWindowTo(ctx, s.from, s.end()); err != nil {
+			return plan{}, err
 		}
 	}
-	return 0, gaveUp(ctx)
+	return plan{}, gaveUp(ctx)
 }
 
 // planWhole covers the span up to the end of the file, a window at a time. The file may change
@@ -127,6 +146,7 @@ type plan struct {
 type fetch struct {
 	span
 	extent schema.Extent
+	done   bool
 }
 
 func (f fetch) isLike(other fetch) bool {
@@ -173,7 +193,7 @@ func (p *plan) claimForPiece(piece *piece) {
 }
 
 func (p *plan) claimForExtent(extent schema.Extent) {
-	p.claim(extent.Start, extent.End(), func(s span) { p.fetches = append(p.fetches, fetch{s, extent}) })
+	p.claim(extent.Start, extent.End(), func(s span) { p.fetches = append(p.fetches, fetch{span: s, extent: extent}) })
 }
 
 // claim hands to fill whatever is unclaimed from start up to end.
@@ -187,23 +207,38 @@ func (p *plan) claim(start, end uint64, fill func(span)) {
 	p.unclaimed = slices.DeleteFunc(p.unclaimed, func(s span) bool { return len(s.into) == 0 })
 }
 
+// inherit marks the fetches that an earlier plan for the same span has done, and reports whether p repeats one that failed.
+func (p *plan) inherit(earlier plan) (repeats bool) {
+	tried := map[uint64]fetch{}
+	for _, f := range earlier.fetches {
+		tried[f.from] = f
+	}
+	for i, f := range p.fetches {
+		if before := tried[f.from]; f.isLike(before) {
+			p.fetches[i].done, repeats = before.done, repeats || !before.done
+		}
+	}
+	return repeats
+}
+
 func (p *plan) carryOut(ctx context.Context, c *Client, ahead *readAhead) error {
 	for _, hole := range p.unclaimed {
 		clear(hole.into)
 	}
-	fill := func(f fetch) error {
-		if ahead.fill(ctx, f) {
-			return nil
+	fill := func(f *fetch) (err error) {
+		if !f.done && !ahead.fill(ctx, *f) {
+			err = c.reader.Read(ctx, f.extent, f.from, f.into)
 		}
-		return c.reader.Read(ctx, f.extent, f.from, f.into)
+		f.done = err == nil
+		return err
 	}
 	if len(p.fetches) == 1 {
-		return fill(p.fetches[0])
+		return fill(&p.fetches[0])
 	}
 	var group errgroup.Group
 	group.SetLimit(parallelFetches)
-	for _, f := range p.fetches {
-		group.Go(func() error { return fill(f) })
+	for i := range p.fetches {
+		group.Go(func() error { return fill(&p.fetches[i]) })
 	}
 	return group.Wait()
 }

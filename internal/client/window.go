@@ -38,7 +38,12 @@ func (f *file) windowAt(offset uint64) (window, bool) {
 }
 
 func (f *file) fetchWindow(ctx context.Context, from uint64) error {
-	reply, err := ask(ctx, f.client, f.inode.Partition(), api.Extents, &api.ExtentsRequest{Inode: f.inode, From: from, TrustClocks: !f.client.config.NoCache})
+	return f.fetchWindowTo(ctx, from, 0)
+}
+
+// fetchWindowTo asks for a window that reaches to an offset, or for one of the usual length if that is 0.
+func (f *file) fetchWindowTo(ctx context.Context, from, to uint64) error {
+	reply, err := ask(ctx, f.client, f.inode.Partition(), api.Extents, &api.ExtentsRequest{Inode: f.inode, From: from, To: to, TrustClocks: !f.client.config.NoCache})
 	if err != nil {
 		return err
 	}

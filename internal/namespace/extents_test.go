@@ -358,3 +358,16 @@ func TestRelocateMovesWhatIsLeftOfAPiece(t *testing.T) {
 		t.Errorf("the file holds %v, want %v at the same version", got, want)
 	}
 }
+
+func TestOneReplyCanHaveAllTheExtentsOfARead(t *testing.T) {
+	const size = 2 * extentsPerReply
+	f := newFile(t)
+	var writes []api.Write
+	for i := range uint64(size) {
+		writes = append(writes, f.store(i, 1))
+	}
+	f.must(f.publish(writes...))
+	if reply := do(f.tree, (*Call).Extents, api.ExtentsRequest{Inode: f.id, From: 1, To: size - 1}); len(reply.Extents) != size-2 || reply.Through != size-1 {
+		t.Fatalf("the reply has %d extents, through %d", len(reply.Extents), reply.Through)
+	}
+}

@@ -14,6 +14,8 @@ import (
 const (
 	entriesPerReply = 512
 	extentsPerReply = 1024
+	// extentsPerWideReply take a quarter of a message at most.
+	extentsPerWideReply = 32 << 10
 )
 
 // Lookup returns the inode that a name refers to. It does not read the inode, so
@@ -79,18 +81,26 @@ func (c *Call) Extents(r *api.ExtentsRequest) (*api.ExtentsReply, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.To > r.From {
+		return n.extentsWithin(c.Tx, r.From, r.To, extentsPerWideReply), nil
+	}
 	return n.extentsReply(c.Tx, r.From), nil
 }
 
 func (n node) extentsReply(tx store.Tx, offset uint64) *api.ExtentsReply {
+	return n.extentsWithin(tx, offset, maxFileBytes, extentsPerReply)
+}
+
+func (n node) extentsWithin(tx store.Tx, offset, end uint64, limit int) *api.ExtentsReply {
 	from, to := n.visibleSpan(offset)
+	to = min(to, end)
 	reply := &api.ExtentsReply{Attr: *n.stat(tx), Through: max(offset, to)}
-	rows := n.scanExtents(tx, from, to, extentsPerReply)
+	rows := n.scanExtents(tx, from, to, limit)
 	reply.Extents = make([]schema.Extent, len(rows))
 	for i, row := range rows {
 		reply.Extents[i] = n.visiblePart(*row.Record)
 	}
-	if len(rows) == extentsPerReply {
+	if len(rows) == limit {
 		reply.Through = reply.Extents[len(rows)-1].End()
 	}
 	return reply
