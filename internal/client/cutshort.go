@@ -2,7 +2,9 @@ package client
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -13,6 +15,7 @@ var errCutShort = errors.New("the mount ended in the middle of a write")
 // NoteReturnedCalls must come just before the kernel is cut off. After that, a
 // call that had finished cannot be told from one that has lost its later parts.
 func (c *Client) NoteReturnedCalls() {
+	c.awaitOpenCalls()
 	for _, f := range c.files.all() {
 		if d, call := f.openCall(); call != nil && call.Returned(false) && !call.isCutShort() {
 			f.mu.Lock()
@@ -20,6 +23,24 @@ func (c *Client) NoteReturnedCalls() {
 				d.call = nil
 			}
 			f.mu.Unlock()
+		}
+	}
+}
+
+// awaitOpenCalls gives the mount a moment to find the ends of those calls that it can tell only by Between.
+func (c *Client) awaitOpenCalls() {
+	const patience = time.Second
+	open := map[*file]*Call{}
+	for _, f := range c.files.all() {
+		_, open[f] = f.openCall()
+	}
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(time.Millisecond) {
+		maps.DeleteFunc(open, func(f *file, call *Call) bool {
+			_, now := f.openCall()
+			return call == nil || now != call || call.Returned(false)
+		})
+		if len(open) == 0 {
+			return
 		}
 	}
 }

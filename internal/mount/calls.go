@@ -45,6 +45,10 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 	}
 	short := f.direct && length < maxPartBytes
 	count, err := fs.threads.WritesBefore(writer)
+	cutShort := fs.device.Severed // a forced unmount makes the call return, though more of it was to come
+	if short && (in.Number == unix.SYS_WRITE || in.Number == unix.SYS_PWRITE64) {
+		cutShort = nil
+	}
 	returned := func(awaited bool) bool {
 		switch {
 		case err == nil && fs.countHasMoved(writer, count), awaited && heldUpByRead(writer, short, f.parts.silence()):
@@ -55,7 +59,8 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 		}
 		return !fs.probe(f) && (short || f.parts.silence() > fullPartSilence)
 	}
-	return &client.Call{Thread: uint32(writer), Serial: count, Stepwise: err == nil && in.IsCopy(), Returned: unlessStuck(returned, func() { fs.probe(f) })}
+	return &client.Call{Thread: uint32(writer), Serial: count, Stepwise: err == nil && in.IsCopy(), CutShort: cutShort,
+		Returned: unlessStuck(returned, func() { fs.probe(f) })}
 }
 
 // unlessStuck returns a function that asks returned, but says false and calls instead if the answer is slow to come.

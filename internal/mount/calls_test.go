@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -161,4 +162,30 @@ func closeDuplicate(t *testing.T, fd int, elsewhere string) int64 {
 	duplicate, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 	must(t, errors.Join(err, unix.Close(duplicate)))
 	return stat(t, elsewhere, "").Size()
+}
+
+// Each writer is nearly always between two parts of a call.
+func TestStoppingAMountPublishesNoPartOfAWritev(t *testing.T) {
+	t.Parallel()
+	const length, files = 3000, 4
+	c, buffers := smallCluster(t), slices.Collect(slices.Chunk(randomBytes(length), 3))
+	var writers, begun sync.WaitGroup
+	for n := range files {
+		fd := int(open(t, c.Mount(1), fmt.Sprint(n), os.O_CREATE|os.O_WRONLY).Fd())
+		begun.Add(1)
+		writers.Go(func() {
+			written, _ := unix.Writev(fd, buffers)
+			for begun.Done(); written == length; {
+				written, _ = unix.Writev(fd, buffers)
+			}
+		})
+	}
+	begun.Wait()
+	c.Stop("mount1")
+	writers.Wait()
+	for n := range files {
+		if size := stat(t, c.Mount(2), fmt.Sprint(n)).Size(); size%length != 0 {
+			t.Errorf("%d bytes are visible of writes of %d", size, length)
+		}
+	}
 }

@@ -161,10 +161,6 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	if part.Cached {
 		fs.noteStorable(r.inode)
 	}
-	if part.Call != nil && (len(data) == maxPartBytes || !f.direct) {
-		// A forced unmount makes the call return, though more of it was to come.
-		part.Call.CutShort = fs.device.Severed
-	}
 	// No FSYNC follows a direct write.
 	sync := f.direct && part.Synced && f.synced.endsWith(&part, proc.Thread(in.Pid))
 	if sync {
