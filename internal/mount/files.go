@@ -175,16 +175,26 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		fs.refused.Store(r.inode, true)
 	}
 	if err == nil && !part.Mapped {
-		fs.extended(r.inode, in.Offset+uint64(len(data)), f.direct)
-		fs.sizes.written(r.inode, in.Offset+uint64(len(data)), r.thread())
-	}
-	if pick := leftByWrite(&part, fs.mapsDirectFiles); err == nil && pick != nil {
-		fs.mendPages(f.Handle, pick)
+		fs.wrote(&r, f, &part)
 	}
 	if err == nil && sync {
 		err = f.Sync(r.ctx)
 	}
 	return uint32(len(data)), r.endChange(err)
+}
+
+// wrote readies the kernel's pages and size for the answer to a part.
+func (fs *filesystem) wrote(r *request, f *openFile, part *client.Part) {
+	if pick := leftByWrite(part, fs.mapsDirectFiles); pick != nil {
+		if part.Cached {
+			defer fs.mendPages(f.Handle, part, pick)
+		} else {
+			fs.mendPages(f.Handle, part, pick) // the padding must be gone before any answer may have the new size
+		}
+	}
+	end := part.Offset + uint64(len(part.Data))
+	fs.extended(r.inode, end, f.direct)
+	fs.sizes.written(r.inode, end, r.thread())
 }
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.

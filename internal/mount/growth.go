@@ -84,6 +84,15 @@ func (f *paddedFile) shrunk(size uint64) {
 	}
 }
 
+// grown notes the padding that the kernel makes at a greater size than it was told before: it clears the rest of the last
+// page, and only then drops it. It may sleep on a read first, whose reader must not meanwhile be given a size beyond.
+// This is for kernels before Linux 6.6, where every follower of a log reads pages.
+func (f *paddedFile) grown(size, mostTold uint64) {
+	if size > min(f.shown.Size, mostTold) && endsWithinPage(size) {
+		f.cached = min(f.cached, size)
+	}
+}
+
 func endsWithinPage(size uint64) bool { return size%uint64(os.Getpagesize()) != 0 }
 
 func (g *growth) opened(handle *client.Handle) {
@@ -163,6 +172,9 @@ func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
 func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
 	fs.growth.update(attr.Inode, func(f *paddedFile) {
 		if attr.Size <= f.limit() {
+			if !fs.mapsDirectFiles && f.handle.Pages().Loaded > 0 {
+				f.grown(attr.Size, fs.sizes.of(attr.Inode).most)
+			}
 			f.show(attr)
 		} else {
 			if f.admitted == nil {

@@ -3,6 +3,7 @@ package mount
 import (
 	"testing"
 
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 )
 
@@ -26,5 +27,15 @@ func TestTheMountDropsThePagesThatAnOlderKernelLeavesAtAWrite(t *testing.T) {
 		if through != c.through {
 			t.Errorf("%s drops the loads up to %d, want %d", name, through, c.through)
 		}
+	}
+}
+
+func TestASizeThatTheKernelIsToldPadsItsLastPage(t *testing.T) {
+	f := paddedFile{cached: 300, dropped: unpadded, shown: api.Attr{Size: 100}}
+	if f.grown(100, 100); f.limit() != 300 {
+		t.Errorf("a size that the kernel had already brought the limit to %d", f.limit())
+	}
+	if f.grown(200, 100); f.limit() != 200 {
+		t.Errorf("the kernel clears the page from 200 on, and may be told %d", f.limit())
 	}
 }

@@ -110,7 +110,8 @@ func leftByWrite(part *client.Part, kernelDrops bool) func(client.Pages) uint64 
 //
 // The kernel keeps the part's last page locked if it had not loaded that one. Then the visitor waits for our answer, so
 // we cannot wait for it. The write is safe either way, since no write-back undoes it while its pages are there.
-func (fs *filesystem) mendPages(handle *client.Handle, pick func(client.Pages) uint64) {
+// A read may also have a page locked while it waits for the call to end. Only the last part of a direct call is free of both.
+func (fs *filesystem) mendPages(handle *client.Handle, part *client.Part, pick func(client.Pages) uint64) {
 	defer handle.PagesSettled() // the kernel copies the next part only when this one is answered
 	if pages := handle.Pages(); pick(pages) <= pages.Dropped {
 		return
@@ -125,7 +126,7 @@ func (fs *filesystem) mendPages(handle *client.Handle, pick func(client.Pages) u
 		}
 		var visitor proc.Thread
 		fs.growth.update(handle.Inode(), func(f *paddedFile) { visitor = f.dropper })
-		if asleep++; !visitor.AwaitsPage() {
+		if asleep++; !part.Cached && part.Call == nil || !visitor.AwaitsPage() {
 			asleep = 0
 		}
 	}
