@@ -21,6 +21,13 @@ const extentsPerPage = 1 << 18
 // errSalvaged keeps the bytes that a salvaged partition does not know, since they may be its own files', moved.
 var errSalvaged = fmt.Errorf(`after a salvage, space that no file has is freed only once "paddock fsck --repair" has run: %w`, paddock.ErrCorrupt)
 
+func refuseIfSalvaged(snapshot *store.Snapshot, p paddock.Partition) error {
+	if view := snapshot.Tx(p); schema.Salvaged.Read(view, p) != 0 || view.Err() != nil {
+		return cmp.Or(view.Err(), errSalvaged)
+	}
+	return nil
+}
+
 // confirmOrphans fails unless something other than the reverse map says that the ranges belong to no file, since
 // one row of that may be missing or short. A signed Dead will do. Failing that, every extent of the filesystem is read.
 func (r *reclaimer) confirmOrphans(ctx context.Context, id paddock.ArenaID, record *schema.Arena, ranges []block.Range) error {
@@ -32,7 +39,7 @@ func (r *reclaimer) confirmOrphans(ctx context.Context, id paddock.ArenaID, reco
 	if err := r.confirmSeal(patient, id, record); err != nil {
 		return err
 	}
-	dead, err := gatherPieces(patient, r.store.Router(), r.store.Partitions(), schema.DeadPieces, id, id+1, true)
+	dead, err := gatherPieces(patient, r.store.Router(), r.store.Partitions(), schema.DeadPieces, id, id+1, piecesRequest{SignedOnly: true})
 	if err != nil {
 		return err
 	}
@@ -94,8 +101,8 @@ func (r *reclaimer) listUsed(ctx context.Context, request *usedRequest) (*usedRe
 		return nil, err
 	}
 	defer snapshot.Close()
-	if view := snapshot.Tx(from.Partition()); schema.Salvaged.Read(view, from.Partition()) != 0 || view.Err() != nil {
-		return nil, cmp.Or(view.Err(), errSalvaged)
+	if err := refuseIfSalvaged(snapshot, from.Partition()); err != nil {
+		return nil, err
 	}
 	page, rows := &usedReply{}, snapshot.Iterate(store.Range{From: from, To: schema.Extents.In(from.Partition()).To})
 	var e schema.Extent

@@ -81,7 +81,7 @@ func (f Forwarding) Search(ctx context.Context, router *route.Router, partitions
 		}
 		for _, listed := range page.Copies {
 			patient, cancel := context.WithTimeout(ctx, sweepPatience)
-			owned, err := gatherPieces(patient, router, partitions, schema.Owners, listed.Arena, listed.Arena+1, false)
+			owned, err := gatherPieces(patient, router, partitions, schema.Owners, listed.Arena, listed.Arena+1, piecesRequest{})
 			cancel()
 			if err == nil {
 				err = f.searchArena(ctx, pool, addr, listed.Arena, owned[listed.Arena].Ranges)

@@ -27,10 +27,11 @@ const (
 // The partitions are read at different moments. That is enough below an arena's
 // seal, where the reverse map only ever loses rows.
 func Pieces(ctx context.Context, s *store.Store, table schema.Table, first, end paddock.ArenaID) (map[paddock.ArenaID]ArenaPieces, error) {
-	return gatherPieces(ctx, s.Router(), s.Partitions(), table, first, end, false)
+	return gatherPieces(ctx, s.Router(), s.Partitions(), table, first, end, piecesRequest{})
 }
 
-func gatherPieces(ctx context.Context, router *route.Router, partitions int, table schema.Table, first, end paddock.ArenaID, signedOnly bool) (map[paddock.ArenaID]ArenaPieces, error) {
+// gatherPieces takes the options of its requests from model.
+func gatherPieces(ctx context.Context, router *route.Router, partitions int, table schema.Table, first, end paddock.ArenaID, model piecesRequest) (map[paddock.ArenaID]ArenaPieces, error) {
 	var mu sync.Mutex
 	arenas := map[paddock.ArenaID]ArenaPieces{}
 	gather := func(page []ArenaPieces) {
@@ -47,7 +48,7 @@ func gatherPieces(ctx context.Context, router *route.Router, partitions int, tab
 	for p := range paddock.Partition(partitions) {
 		group.Go(func() error {
 			rows := table.Between(p, uint64(first), uint64(end))
-			for request := (piecesRequest{string(rows.From), string(rows.To), signedOnly}); request.From != ""; {
+			for request := (piecesRequest{string(rows.From), string(rows.To), model.SignedOnly, model.ToFree}); request.From != ""; {
 				page, err := route.Call(ctx, router, p, listPieces, &request)
 				if err != nil {
 					return err
@@ -78,6 +79,11 @@ func (r *reclaimer) listPieces(ctx context.Context, request *piecesRequest) (*pi
 		return nil, err
 	}
 	defer snapshot.Close()
+	if request.ToFree {
+		if err := refuseIfSalvaged(snapshot, wanted.From.Partition()); err != nil {
+			return nil, err
+		}
+	}
 	page, rows := &piecesReply{}, snapshot.Iterate(wanted)
 	for n := 0; rows.Next(); n++ {
 		if n == piecesPerPage {

@@ -80,6 +80,8 @@ type piecesRequest struct {
 	From, To string
 	// SignedOnly leaves out every row but a signed Dead.
 	SignedOnly bool
+	// ToFree says that whatever is not listed may be freed. A partition refuses that from a salvage until its repair.
+	ToFree bool
 }
 
 type piecesReply struct {

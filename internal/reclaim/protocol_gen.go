@@ -383,13 +383,14 @@ func (z *piecesReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z piecesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *piecesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.From)
 	o = msgp.AppendString(o, z.To)
 	o = msgp.AppendBool(o, z.SignedOnly)
+	o = msgp.AppendBool(o, z.ToFree)
 	return
 }
 
@@ -426,6 +427,14 @@ func (z *piecesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ToFree, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ToFree")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -439,8 +448,8 @@ func (z *piecesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z piecesRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.To) + msgp.BoolSize
+func (z *piecesRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.To) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -99,6 +99,10 @@ func (r *reclaimer) sweepNow(ctx context.Context, request *SweepRequest) (*Sweep
 // The order of the two reads is the whole argument. Sealed is read first, and it
 // was raised only after every partition had begun to refuse what lies below it. So
 // a piece that the reverse maps then fail to name can never be named by them.
+//
+// A salvage breaks that argument, so no arena that has a record is swept until fsck has followed it. Not even a range
+// that every listed copy lacks may be discarded: the bytes may be on an unlisted one, and a discard wins in a merge.
+// An arena with no record is dropped only if it was deleted before the history that is lost.
 func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepReply, error) {
 	reading, cancel := context.WithTimeout(ctx, sweepPatience)
 	defer cancel()
@@ -107,7 +111,11 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	if err != nil {
 		return nil, err
 	}
-	owned, err := Pieces(reading, r.store, schema.Owners, id, id+1)
+	owned, err := gatherPieces(reading, r.store.Router(), r.store.Partitions(), schema.Owners, id, id+1, piecesRequest{ToFree: l.Arenas[id] != nil})
+	if errors.Is(err, paddock.ErrCorrupt) && l.Arenas[id] != nil {
+		// A discard of nothing still tells the compactor of the arena, and that frees only what it has copied.
+		r.discard(ctx, l, []block.ArenaRanges{{Arena: id}}, r.metrics.orphanBytes)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -403,3 +403,41 @@ func TestABlockServerThatASalvageForgetsRegistersAgain(t *testing.T) {
 		salvage() // which waits until every block server is known
 	})
 }
+
+func TestASweepAfterASalvageSparesMovedPiecesThatNoListedCopyHolds(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block, shape.LogLevel = 4, slog.LevelError
+	Run(t, shape, func(c *Cluster) {
+		m, survivor := c.Mounts[0], c.Metas[2]
+		c.Must(m.WriteFile("old", []byte("old")))
+		_, piece := c.extentOf(m, "old")
+		c.unmountAll() // which leaves a spare arena, for the repack to write in
+		time.Sleep(time.Second)
+		restart := survivor.Kill()
+		time.Sleep(5 * time.Second)
+		_, err := reclaim.Repack(c.ctx, c.router)
+		c.Must(err)
+		var listed []string
+		c.Tamper(paddock.Control, func(tx store.Tx) { listed = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+		for _, name := range listed {
+			c.Must(c.setState(name, schema.Draining))
+			c.Await("the copy has moved", time.Minute, func() bool { return !c.holdsBytes(name) })
+		}
+		time.Sleep(time.Second)
+		holders := slices.DeleteFunc(slices.Clone(c.Blocks), func(n *BlockServer) bool { return slices.Contains(listed, n.Name) })
+		restartHolders, restartLost := all(holders[0].Kill(), holders[1].Kill()), Together(c.Metas[:2], (*Node).Kill)
+		c.Metas[0].Wipe()
+		c.Metas[1].Wipe()
+		all(restart, restartLost)()
+		time.Sleep(4 * time.Second)
+		_, err = store.Salvage.Call(c.ctx, c.pool.To(survivor.Name), &wire.Empty{})
+		c.Must(err)
+		time.Sleep(15 * time.Second) // for the sweep of the spare
+		restartHolders()
+		c.AwaitHealth()
+		c.repairUntilClean()
+		c.remountAll()
+		c.expectText(m, "old", "old")
+	})
+}
