@@ -155,7 +155,10 @@ func (p *pass) conclude(m member) error {
 
 func (p *pass) forget(m member) error {
 	err := p.update(p.ctx, func(tx store.Tx) error {
-		if !m.up && m.record.State != schema.Abandoned && schema.Salvaged.Read(tx, paddock.Control) != 0 {
+		if m.record.State != schema.Abandoned && schema.Salvaged.Read(tx, paddock.Control) != 0 {
+			if m.up {
+				return fmt.Errorf(`%s may hold arenas that the salvage forgot, and is kept until "paddock fsck --repair" has run`, m.name)
+			}
 			return fmt.Errorf(`%s is down, and copies may have moved to it in the time that the salvage lost; start it, or use "paddock block remove --force"`, m.name)
 		}
 		// The scan proves nothing if the server has been active at any time since.

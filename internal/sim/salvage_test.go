@@ -441,3 +441,24 @@ func TestASweepAfterASalvageSparesMovedPiecesThatNoListedCopyHolds(t *testing.T)
 		c.expectText(m, "old", "old")
 	})
 }
+
+// It may hold arenas that the salvage forgot, with old files' moved pieces in them, and fsck searches only the servers that are known.
+func TestAServerThatIsRemovedAfterASalvageIsKeptUntilTheRepair(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		c.unmountAll()
+		c.backUpMetadata()()
+		time.Sleep(time.Minute) // for every block server to register again
+		leaving := c.Blocks[2].Name
+		isKnown := func() (known bool) {
+			c.Tamper(paddock.Control, func(tx store.Tx) { known = tx.Get(schema.BlockServerKey(leaving)) != nil })
+			return known
+		}
+		c.Must(c.setState(leaving, schema.Removing))
+		if time.Sleep(15 * time.Second); !isKnown() {
+			t.Fatal("it is forgotten, and fsck has not searched it")
+		}
+		c.repairUntilClean()
+		c.Await("it is forgotten", time.Minute, func() bool { return !isKnown() })
+	})
+}
