@@ -194,6 +194,9 @@ func (t *term) probe(ctx context.Context, name string) {
 		if err == nil {
 			m.runs.note(said.Boot, said.Boot == m.record.Boot, askedAt, t.Grace)
 		}
+		if t.isReliedOn(m) {
+			m.runs.pardon(askedAt)
+		}
 		looping := m.runs.looping(t.Grace)
 		if looping && err == nil {
 			err = errCrashLoop
@@ -204,6 +207,18 @@ func (t *term) probe(ctx context.Context, name string) {
 		m.overdue = looping || !m.up && time.Since(m.upAt) > t.Grace
 		t.notice(before, m, err)
 	})
+}
+
+// isReliedOn reports whether m may have the only copy of something, since another server's are out of reach or gone.
+// Such a server must stay a source however often it restarts. The caller holds the lock.
+func (t *term) isReliedOn(m *member) bool {
+	for _, other := range t.members {
+		replaced := other.up && other.record.Disk != 0 && !other.sameDisk()
+		if other != m && !m.empty && !other.empty && (other.lost() || replaced) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *term) notice(before member, m *member, whyDown error) {

@@ -94,6 +94,33 @@ func TestTheCopiesOfAServerInACrashLoopAreRebuilt(t *testing.T) {
 	})
 }
 
+func TestAServerThatKeepsRestartingIsStillTheSourceOfItsOnlyCopy(t *testing.T) {
+	for _, partner := range []string{"dead", "wiped"} {
+		t.Run(partner, func(t *testing.T) {
+			inFarm(t, 4, 2, func(f *farm) {
+				tenure := f.mount("mount1").fill(1)[0]
+				shaky, other := tenure.Addrs[0], tenure.Addrs[1]
+				restartFor := func(span time.Duration) {
+					for began := time.Now(); time.Since(began) < span; time.Sleep(grace / 8) {
+						f.start(shaky, f.kill(shaky))
+					}
+				}
+				mend := f.net.Partition([]string{shaky}, []string{other}) // so that no run catches up
+				restartFor(grace / 2)
+				if f.kill(other); partner == "wiped" {
+					f.start(other, memdisk.New(diskBytes))
+					restartFor(2 * grace)
+				}
+				mend()
+				restartFor(3 * grace)
+				if status := f.status(); status.AtRiskArenas > 0 || !f.server(shaky).Up {
+					f.Fatalf("the copies are on %v, and the status is %+v", f.record(tenure.Arena).Copies, status)
+				}
+			})
+		})
+	}
+}
+
 func TestAnEmptyDiskIsNoSourceForARebuild(t *testing.T) {
 	inFarm(t, 3, 2, func(f *farm) {
 		tenure := f.mount("mount1").fill(1)[0]

@@ -113,9 +113,12 @@ func (r *runs) note(boot uint64, whole bool, now time.Time, grace time.Duration)
 		r.boot, r.beganAt, r.starts = boot, now, r.starts+1
 	}
 	if whole || now.Sub(r.beganAt) > grace/2 || r.soundAt.IsZero() {
-		r.starts, r.soundAt = 0, now
+		r.pardon(now)
 	}
 }
+
+// pardon begins the count again.
+func (r *runs) pardon(now time.Time) { r.starts, r.soundAt = 0, now }
 
 func (r runs) looping(grace time.Duration) bool {
 	return r.starts >= loopStarts && time.Since(r.soundAt) > grace
