@@ -72,6 +72,7 @@ func (v *volume) place(arena paddock.ArenaID, h *holding, reserve uint64, ranges
 func (v *volume) writeSpans(spans []span, data []byte) error {
 	for _, s := range spans {
 		if _, err := v.disk.WriteAt(data[:s.length], s.offset); isFull(err) {
+			v.noteRefusal(err)
 			return errFull
 		} else if err != nil {
 			return v.fail(err)

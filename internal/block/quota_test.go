@@ -42,3 +42,24 @@ func TestADiskAtItsQuotaIsFullAndHasNotFailed(t *testing.T) {
 		}
 	})
 }
+
+// What a refused write leaves of the quota is all that the journal has.
+func TestSmallerWritesDoNotTakeTheLastOfAQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, first, large, small := &rationed{Disk: memdisk.New(diskBytes)}, Range{0, 5000}, Range{8192, 90000}, Range{90112, 90200}
+		v := openTestVolume(t, disk)
+		if err := v.append(1, first, contents(1, first)); err != nil {
+			t.Fatal(err)
+		}
+		disk.usedUp.Store(true)
+		v.append(1, large, contents(1, large))
+		disk.usedUp.Store(false)
+		if err := v.append(1, small, contents(1, small)); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("a write gave %v", err)
+		}
+		time.Sleep(time.Hour)
+		if err := v.append(1, small, contents(1, small)); err != nil {
+			t.Errorf("once the quota may have been raised, a write gave %v", err)
+		}
+	})
+}

@@ -61,6 +61,7 @@ type volume struct {
 	restsUntil    time.Time // before which drops do not call for one
 
 	diskFree     uint64
+	quota        quota
 	capacity     uint64    // in chunks: those of the disk's Size, or fewer if its host could not hold them
 	writingBytes uint64    // admitted, and not yet synced
 	progressAt   time.Time // when writing last began or a sync last ended
@@ -219,7 +220,7 @@ func (v *volume) freeBytes(reserve uint64) uint64 {
 	chunks -= min(chunks, v.capacity/discardShare)
 	free := min(v.room(), chunks*chunkBytes)
 	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes+reserve)
-	free = min(free, v.limit-min(v.limit, v.heldBytes))
+	free = min(free, v.limit-min(v.limit, v.heldBytes), v.quota.left(v.heldBytes))
 	return free - min(free, v.writingBytes)
 }
 
