@@ -39,6 +39,8 @@ type Part struct {
 	Synced bool
 	// Mended marks a Cached part whose caller drops the pages that have missed it, with no sync. See Pages.Missed.
 	Mended bool
+	// Exposed marks a Cached part whose pages a map may share. It has changed them already, so it is too late to refuse it.
+	Exposed bool
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -52,7 +54,7 @@ type Call struct {
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
 	// Stepwise marks a copy within the kernel, which lets other calls in between its steps.
-	// One that does come ends it: its next part is refused, and it returns a short count that is true.
+	// One that does come ends it: its next part that is not Exposed is refused, and it returns a short count that is true.
 	Stepwise bool
 }
 
@@ -66,7 +68,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	case <-ctx.Done():
 		return gaveUp(ctx)
 	}
-	if d.isOfEndedCopy(&part) {
+	if d.isOfEndedCopy(&part) && !part.Exposed {
 		return syscall.EINTR
 	}
 	if d.endCallBefore(&part) {

@@ -189,3 +189,26 @@ func TestStoppingAMountPublishesNoPartOfAWritev(t *testing.T) {
 		}
 	}
 }
+
+// The kernel puts each step of such a copy in its pages before it asks the mount.
+func TestASyncedCopyChangesNothingBeyondItsCount(t *testing.T) {
+	t.Parallel()
+	const size, start = 256 << 10, 4056
+	c, copied, local := smallCluster(t), randomBytes(size-start), t.TempDir()
+	put(t, local, "source", copied)
+	put(t, c.Mount(1), "f", make([]byte, size))
+	f, target := open(t, c.Mount(1), "f", os.O_RDWR), open(t, c.Mount(1), "f", os.O_WRONLY|unix.O_DSYNC)
+	mapped, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	defer unix.Munmap(mapped)
+	_, err = target.Seek(start, 0)
+	must(t, err)
+	clear(mapped)
+	must(t, f.Sync()) // or the copy's first sync would drop the pages, for having just been loaded
+	want := randomBytes(size)
+	copy(mapped, want)
+	n, err := unix.Sendfile(int(target.Fd()), int(open(t, local, "source", os.O_RDONLY).Fd()), nil, len(copied))
+	must(t, errors.Join(err, f.Sync()))
+	copy(want[start:], copied[:n])
+	expectContent(t, c.Mount(2), "f", want)
+}

@@ -3,12 +3,14 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"os"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -160,6 +162,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	}
 	if part.Cached {
 		fs.noteStorable(r.inode)
+		part.Exposed = fs.mayBeMapped(r.inode, in.Offset)
 	}
 	// No FSYNC follows a direct write.
 	sync := f.direct && part.Synced && f.synced.endsWith(&part, proc.Thread(in.Pid))
@@ -195,6 +198,14 @@ func (fs *filesystem) wrote(r *request, f *openFile, part *client.Part) {
 	end := part.Offset + uint64(len(part.Data))
 	fs.extended(r.inode, end, f.direct)
 	fs.sizes.written(r.inode, end, r.thread())
+}
+
+// mayBeMapped reports whether a map may have the page at the offset, or a later one.
+// That takes a handle that reads, and a page that starts within the kernel's size.
+func (fs *filesystem) mayBeMapped(inode paddock.Inode, offset uint64) (may bool) {
+	pageStart := offset - offset%uint64(os.Getpagesize())
+	fs.growth.update(inode, func(*paddedFile) { may = pageStart < fs.sizes.of(inode).most })
+	return may
 }
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
