@@ -114,6 +114,9 @@ func (a *attempt[Reply]) transact(tx store.Tx) error {
 	if err := a.step(call); err != nil {
 		return err
 	}
+	if a.verdict == namespace.ErrUnfinished && call.Cursor == 0 {
+		return nil // the step was another call's, and this one has yet to begin
+	}
 	schema.Put(tx, key, a.receipt)
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
@@ -221,6 +223,28 @@ func TestACallOfManyStepsIsFinishedThoughItsCallerGivesUp(t *testing.T) {
 		method.Call(giveUp, m.client, &wire.Empty{})
 		if err := <-finished; err != nil || reached != steps {
 			s.Errorf("it stopped after %d of %d steps: %v", reached, steps, err)
+		}
+	})
+}
+
+// A server of an earlier release would resume a punch from the receipt's Cursor, and leave the bytes before it.
+func TestACallThatFinishesAnothersCutHasNoPlaceToResumeFrom(t *testing.T) {
+	withFileServer(t, func(s *fileServer) {
+		m := s.mount(wire.Peer{})
+		file := m.made(creation(m.next(), "f"))
+		s.put(schema.InodeKey(file), &schema.Inode{Mode: syscall.S_IFREG | 0o644, Size: 10, Cut: &schema.Cut{From: 5, To: 10}})
+		request := api.AllocateRequest{Change: m.next(), Inode: file, Mode: unix.FALLOC_FL_ZERO_RANGE, Length: 20}
+		a := &attempt[api.Attr]{home: file.Partition(), id: request.ID, run: func(c *namespace.Call) (*api.Attr, error) { return c.Allocate(&request) }}
+		s.expect("the first step", s.store.Update(s.Context(), a.home, a.transact), nil)
+		s.expect("its verdict", a.verdict, namespace.ErrUnfinished)
+		s.expect("view", s.store.View(s.Context(), a.home, func(tx store.Tx) error {
+			if r := schema.Get[schema.Receipt](tx, schema.ReceiptKey(a.home, a.id.Epoch, a.id.Slot)); r != nil && r.Sequence == a.id.Sequence {
+				s.Errorf("it left the receipt %+v", r)
+			}
+			return nil
+		}), nil)
+		if attr, err := api.Allocate.Call(m.Context(), m.client, &request); err != nil || attr.Size != 20 {
+			s.Errorf("a second attempt gave %+v, %v", attr, err)
 		}
 	})
 }

@@ -10,11 +10,9 @@ import (
 // all the same, which records a Cut that hides the rest from readers. Later steps change nothing that shows.
 // Any change to the file's bytes takes those steps first, so it does not matter if the cut's own call never comes back.
 
-// These are the Cursors. Those of earlier releases are greater, and mean that the call has yet to take effect.
-const (
-	beforeOwnChange = 1
-	afterOwnChange  = 2
-)
+// afterOwnChange is the Cursor of a call that has taken effect. Those of earlier releases are greater, and mean that it has not.
+// Such a release takes any Cursor for an offset that a punch has reached, which this one has.
+const afterOwnChange = 2
 
 // narrowCut takes one step, and removes the Cut after the last.
 func (n node) narrowCut(tx store.Tx) {

@@ -59,7 +59,7 @@ type Call struct {
 	Now int64
 	// SealedThrough comes from the caller's Standing, read in this transaction.
 	SealedThrough paddock.Token
-	// Cursor is zero at first. A rule that returns ErrUnfinished sets it to something else, for its next step.
+	// Cursor is zero at first. A rule that returns ErrUnfinished sets it for its next step, unless it has done nothing of its own yet.
 	Cursor uint64
 }
 

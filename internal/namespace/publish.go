@@ -102,7 +102,7 @@ func (c *Call) markWritten(file node) (err error) {
 	}
 	if file.Cut != nil {
 		file.narrowCut(c.Tx)
-		return c.pauseAt(file, beforeOwnChange)
+		return c.pauseAt(file, c.Cursor)
 	}
 	file.Version++
 	file.Mtime, file.Ctime = c.Now, c.Now
