@@ -24,4 +24,4 @@ The stored size and extents stay consistent at every step, so the checker and co
 ## Cost
 
 An optional field in the inode, of one byte when empty. A server or a caching mount of an earlier release ignores it, and shows the steps as before. Writers wait for the steps.
-If the call fails between them, the hidden extents take space until the file is next written or removed.
+If the call fails between them, the hidden extents take space until the file is next written, [scrubbed](bug-a-half-done-truncation-kept-its-space.md) or removed.

@@ -40,7 +40,7 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 		{"arenas", []part{straysPart, arenasPart}},
 	} {
 		var found sliceReply
-		err := p.examine(ctx, step.name, slice{}, step.parts, func(reply *sliceReply) {
+		err := p.examine(ctx, step.name, slice{FinishCuts: true}, step.parts, func(reply *sliceReply) {
 			report.noteSlice(reply)
 			found.Files, found.Untidy = found.Files+reply.Files, append(found.Untidy, reply.Untidy...)
 			found.Silent = report.Unexamined

@@ -140,6 +140,8 @@ type slice struct {
 	// Offset, unless it is zero, is where in the file From it begins.
 	Divisible bool
 	Offset    uint64
+	// FinishCuts has nodesPart give back the space that truncations and punches have left hidden, if it finds nothing wrong.
+	FinishCuts bool
 }
 
 type sliceReply struct {

@@ -1072,8 +1072,8 @@ func (z rule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -1089,6 +1089,7 @@ func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Turn)
 	o = msgp.AppendBool(o, z.Divisible)
 	o = msgp.AppendUint64(o, z.Offset)
+	o = msgp.AppendBool(o, z.FinishCuts)
 	return
 }
 
@@ -1209,6 +1210,14 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FinishCuts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FinishCuts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1223,7 +1232,7 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slice) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -183,7 +183,7 @@ func (s *scrubber) pace(state *schema.Scrub) (rowsPerSecond float64, shares uint
 func (s *scrubber) advance(ctx context.Context, state *schema.Scrub) (failure error) {
 	rowsPerSecond, shares := s.pace(state)
 	rows := int(min(max(rowsPerSecond/10, 1), maxScrubRows))
-	model := slice{To: math.MaxUint64, Limit: rows, Share: shares, Turn: state.Passes % shares}
+	model := slice{To: math.MaxUint64, Limit: rows, Share: shares, Turn: state.Passes % shares, FinishCuts: true}
 	interval := time.Duration(float64(rows) / rowsPerSecond * float64(time.Second))
 	due, until := time.Now(), time.Now().Add(savePause)
 	for failure == nil && time.Now().Before(until) {

@@ -49,6 +49,40 @@ func TestTheScrubberMendsByItself(t *testing.T) {
 	})
 }
 
+func TestAHalfDoneCutIsNoDamageAndIsFinishedByScrubbing(t *testing.T) {
+	for name, scrub := range map[string]func(*farm){
+		"once":      func(f *farm) { f.scrubOnce() },
+		"by itself": func(f *farm) { time.Sleep(4 * time.Minute); f.awaitPasses(1, 2*time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFarm(t, 1, func(f *farm) {
+				remount := f.unmount()
+				cuts := map[string]*schema.Cut{"a/b/large": {From: 100, To: 1 << 40, Shortens: true}, "d/patched": {From: 3000, To: 5000}}
+				for name, cut := range cuts {
+					edit(f, f.inodeKey(name), func(record *schema.Inode) { record.Cut = cut })
+				}
+				f.files["a/b/large"] = f.files["a/b/large"][:100]
+				clear(f.files["d/patched"][3000:5000])
+				f.rot("a/b/large", f.copies("a/b/large")[0])
+				if report := f.fsck(check.Options{Repair: true, VerifyData: true}); report.Problems != 1 || report.DamagedFiles > 0 {
+					t.Fatalf("only one copy is bad:%s", findingsOf(report))
+				}
+				remount()
+				f.expectUnchanged()
+				scrub(f)
+				for name, want := range map[string]uint64{"a/b/large": 100, "d/patched": 7000} {
+					if record := get[schema.Inode](f, f.inodeKey(name)); record.Cut != nil || record.Allocated != want {
+						t.Errorf("%s still takes %d bytes, not %d", name, record.Allocated, want)
+					}
+				}
+				f.expectUnchanged()
+				f.unmount()
+				f.expectClean()
+			})
+		})
+	}
+}
+
 // A slice has two minutes, which is too little for a file of many gigabytes.
 func TestTheScrubberKeepsItsPlaceWithinALargeFile(t *testing.T) {
 	const pieces = 16

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/namespace"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -27,6 +28,8 @@ type sieve struct {
 	// branches are the directories that have subdirectories. No other can be in a cycle.
 	branches []paddock.Inode
 	holdings []holding
+	// cut are the files that have a Cut.
+	cut []paddock.Inode
 }
 
 func (x *examination) sift(ctx context.Context) error {
@@ -51,7 +54,25 @@ func (x *examination) sift(ctx context.Context) error {
 	if err := each(ctx, s.branches, func(ctx context.Context, dir paddock.Inode) error { return x.climb(ctx, dir, &rooted) }); err != nil {
 		return err
 	}
-	return each(ctx, s.suspects, x.judge)
+	if err := each(ctx, s.suspects, x.judge); err != nil || !x.FinishCuts || len(x.reply.Findings) > 0 {
+		return err
+	}
+	each(ctx, s.cut, x.finishCut) // the next pass makes up for a failure
+	return nil
+}
+
+// finishCut takes the steps that a truncation or a punch has left, which would otherwise wait for the file's next write.
+func (x *examination) finishCut(ctx context.Context, id paddock.Inode) (err error) {
+	for done := false; !done && err == nil; {
+		err = x.store.Update(ctx, x.Partition, func(tx store.Tx) error {
+			if err := mayMend(tx, x.Partition, &mendRequest{}); err != nil {
+				return err
+			}
+			done = namespace.NarrowCut(tx, id)
+			return nil
+		})
+	}
+	return err
 }
 
 func (s *sieve) suspect(r rule, k store.Key) { s.suspects = append(s.suspects, Subject{r, string(k)}) }
@@ -145,6 +166,9 @@ func (s *sieve) node(n *node) {
 	}
 	if typeOf(&n.record) == syscall.S_IFREG && len(n.record.Links) > 0 {
 		s.reply.Files++
+	}
+	if n.record.Cut != nil {
+		s.cut = append(s.cut, n.id)
 	}
 	if n.subdirectories > 0 && len(s.Doubted) == 0 {
 		s.branches = append(s.branches, n.id)

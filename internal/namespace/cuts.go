@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -47,6 +48,17 @@ func (c *Call) resumeCut(n node) (*api.Attr, error) {
 	}
 	n.narrowCut(c.Tx)
 	return c.endStep(n)
+}
+
+// NarrowCut takes one step of a Cut that its own call may have left, and reports whether the file is rid of it.
+func NarrowCut(tx store.Tx, id paddock.Inode) (done bool) {
+	n, err := loadFile(tx, id)
+	if err != nil || n.Cut == nil {
+		return true
+	}
+	n.narrowCut(tx)
+	n.save(tx)
+	return n.Cut == nil
 }
 
 // visibleSize is the size that readers see.
