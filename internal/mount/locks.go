@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -52,9 +53,22 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	default:
 		err = f.TryLock(r.ctx, lockOf(in))
 	}
+	if err == nil && fs.lostItsDescriptor(&r, in) {
+		err = cmp.Or[error](f.DropLocks(r.ctx, in.Owner), syscall.EBADF)
+	}
 	if err == nil {
 		// The last holder's bytes must not hide behind the kernel's pages, or its size.
 		_ = fs.readySize(context.Background(), f.LastAttr()) // the lock is taken, so the call must not give up
 	}
 	return r.endChange(err)
+}
+
+// lostItsDescriptor reports whether a POSIX lock's descriptor was closed during the call. The kernel then says EBADF,
+// and drops the process's locks without telling us. Ask once the lock is taken: a later close will drop it by its FLUSH.
+func (fs *filesystem) lostItsDescriptor(r *request, in *fuse.LkIn) bool {
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		return false
+	}
+	call, _ := fs.callIn(r)
+	return call.TakesPOSIXLock() && r.thread().HasClosed(uint32(call.Args[0]), uint64(r.inode))
 }

@@ -113,6 +113,20 @@ func (c Call) IsCopy() bool {
 	return c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE || runtime.GOARCH == "amd64" && slices.Contains(i386, c.Number)
 }
 
+// TakesPOSIXLock reports whether the call is an fcntl(2) for a lock that belongs to its process.
+func (c Call) TakesPOSIXLock() bool {
+	command := uint32(c.Args[1])
+	return c.Number == unix.SYS_FCNTL && (command == unix.F_SETLK || command == unix.F_SETLKW)
+}
+
+// HasClosed reports whether a descriptor that was the inode's is seen to be closed, or to be another file's.
+func (t Thread) HasClosed(descriptor uint32, inode uint64) bool {
+	if its := field(t.fdinfo(descriptor), "ino"); its != "" {
+		return its != strconv.FormatUint(inode, 10)
+	}
+	return unix.Lstat(t.path("fd/"+strconv.Itoa(int(descriptor))), new(unix.Stat_t)) == unix.ENOENT
+}
+
 // AsksAccess returns the permissions that an access(2) asks about, and 0 for any other call.
 func (c Call) AsksAccess() uint32 {
 	if c.Number == unix.SYS_FACCESSAT || c.Number == unix.SYS_FACCESSAT2 {
