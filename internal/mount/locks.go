@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -58,7 +57,10 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	}
 	if err == nil {
 		// The last holder's bytes must not hide behind the kernel's pages, or its size.
-		_ = fs.readySize(context.Background(), f.LastAttr()) // the lock is taken, so the call must not give up
+		// The lock is taken, so the call may give up only if its caller will never hear of it.
+		lasting := &signalWatch{caller: r.thread(), interrupted: cancel, began: r.ctx.began, untilKilled: true}
+		defer lasting.stop()
+		_ = fs.readySize(lasting, f.LastAttr())
 	}
 	return r.endChange(err)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,4 +49,30 @@ func TestASyncTellsOfALossThatNoCloseHasReported(t *testing.T) {
 	if err := open(t, c.Mount(1), "f", os.O_RDONLY).Sync(); err == nil {
 		t.Fatal("the sync succeeded, though the write is lost and nobody was told")
 	}
+}
+
+// The lock waits for a page whose read waits for the block server.
+func TestAKillEndsALocksWaitForPages(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	put(t, c.Mount(2), "f", []byte("bytes"))
+	f, rival := open(t, c.Mount(1), "f", os.O_RDONLY), open(t, c.Mount(2), "f", os.O_RDWR)
+	c.Pause("block1")
+	defer c.Resume("block1")
+	clustertest.Eventually(t, "the block server has stopped", func() bool { return isStopped(c.Node("block1").Pid()) })
+	must(t, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_WILLNEED))
+	time.Sleep(time.Second) // if the read has not arrived by then, the test only shows less
+	must(t, rival.Truncate(1))
+	taker := command(t, "exec flock 3")
+	taker.ExtraFiles = []*os.File{f}
+	must(t, taker.Start())
+	clustertest.Eventually(t, "the lock is taken", func() bool {
+		defer unix.Flock(int(rival.Fd()), unix.LOCK_UN)
+		return unix.Flock(int(rival.Fd()), unix.LOCK_EX|unix.LOCK_NB) == unix.EAGAIN
+	})
+	time.Sleep(time.Second) // likewise
+	var ended atomic.Bool
+	taker.Process.Kill()
+	go func() { taker.Wait(); ended.Store(true) }()
+	clustertest.Eventually(t, "the taker has ended", ended.Load)
 }

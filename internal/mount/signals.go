@@ -31,6 +31,8 @@ type signalWatch struct {
 	// savesWrites marks a write or a close. A process that nobody has told to
 	// stop must not end before those have, or it would report a success that is not saved.
 	savesWrites bool
+	// untilKilled marks a call that can no longer fail. It heeds only a signal that ends the process.
+	untilKilled bool
 
 	arming sync.Once
 	armed  atomic.Pointer[armedWatch]
@@ -81,6 +83,9 @@ func (w *signalWatch) awaitStop(ctx context.Context) {
 }
 
 func (w *signalWatch) toldToStop() bool {
+	if w.untilKilled {
+		return w.caller.IsKilled()
+	}
 	return w.caller.ToldToStop() && !(w.savesWrites && w.caller.EndsUnasked())
 }
 

@@ -92,6 +92,11 @@ func (t Thread) ToldToStop() bool {
 	return (signalsIn(status, "SigPnd")|signalsIn(status, "ShdPnd"))&^(unheeded(status)|handled) != 0
 }
 
+// IsKilled reports whether the thread will not return from its call. The kernel gives it a SIGKILL for any fatal signal that dumps no core.
+func (t Thread) IsKilled() bool {
+	return signalsIn(t.read("status"), "SigPnd")&signalSet(unix.SIGKILL) != 0
+}
+
 // EndsUnasked reports whether the thread is being ended by its own process, as by exit(3) or execve(2).
 //
 // The kernel does that with a SIGKILL for each other thread. A signal that kills the
