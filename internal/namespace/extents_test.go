@@ -371,3 +371,24 @@ func TestOneReplyCanHaveAllTheExtentsOfARead(t *testing.T) {
 		t.Fatalf("the reply has %d extents, through %d", len(reply.Extents), reply.Through)
 	}
 }
+
+func TestRelocateShowsNothingThatACutHides(t *testing.T) {
+	f := newFile(t)
+	original, moved := f.store(0, 5), f.store(0, 5)
+	f.must(f.publish(original))
+	f.update(func(tx store.Tx) {
+		n, _ := load(tx, f.id)
+		n.Cut = &schema.Cut{From: 0, To: 3} // a step leaves a hole to start where an extent does
+		n.save(tx)
+	})
+	f.must(f.db.Update(t.Context(), f.id.Partition(), func(tx store.Tx) error {
+		return Relocate(tx, f.id.Partition(), 1, original.Piece.Offset, 1, &moved)
+	}))
+	want := []uint64{0, 0, 0, moved.Piece.Offset + 3, moved.Piece.Offset + 4}
+	for _, when := range []string{"before", "after"} {
+		if got := f.read(); !slices.Equal(got, want) {
+			t.Errorf("%s the cut's last step the file holds %v, want %v", when, got, want)
+		}
+		f.update(func(tx store.Tx) { NarrowCut(tx, f.id) })
+	}
+}
