@@ -68,7 +68,7 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	switch {
 	case twin:
 		fs.holds.forget(out.NodeId, 1)
-		out.NodeId = fs.nodes.twin(answer.Inode)
+		out.NodeId = fs.nodes.twin(answer.Inode, at)
 	case fs.linked.needsSpare(r.thread(), &answer.Attr):
 		out.Nlink++
 	case r.prompt():

@@ -195,11 +195,11 @@ func (n *nodes) togglePins(nodes ...uint64) {
 }
 
 // twin returns an alias for a file, for one reply only. See twins.go.
-func (n *nodes) twin(inode paddock.Inode) uint64 {
+func (n *nodes) twin(inode paddock.Inode, at place) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.add(inode, aliasBit|twinBit)
-	a.held++
+	a.place, a.held = at, 1
 	return a.id
 }
 

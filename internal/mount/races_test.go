@@ -371,3 +371,33 @@ func TestLinkSucceedsWhileItsSourceKeepsBeingReplaced(t *testing.T) {
 		must(t, os.Link(c.Mount(1, "latest"), c.Mount(1, fmt.Sprint("kept", i))))
 	}
 }
+
+func TestAFileOpensInAnotherPIDNamespaceBesideLookUpsOfItsOtherName(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	place := mountThrough(t, c, inOwnPIDNamespace)
+	put(t, c.Mount(1), "a", nil)
+	open(t, place, "a", os.O_RDONLY) // so the kernel cannot let go of it
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer done.Store(true)
+	for n := range 6 {
+		readers.Go(func() {
+			for !done.Load() {
+				began := time.Now()
+				fd, err := unix.Open(filepath.Join(place, "ab"[n%2:][:1]), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+				if err == nil {
+					unix.Close(fd)
+				} else if err == unix.ESTALE && time.Since(began) < time.Second { // one that is held up may fail
+					t.Error("an open gave ESTALE")
+					return
+				}
+			}
+		})
+	}
+	for round := 0; round < 100 && !t.Failed(); round++ {
+		must(t, os.Rename(c.Mount(1, "a"), c.Mount(1, "b")))
+		must(t, os.Rename(c.Mount(1, "b"), c.Mount(1, "a")))
+	}
+}

@@ -78,6 +78,9 @@ func (r *request) endChange(err error) fuse.Status {
 		r.fs.log.Warn("a call failed", "inode", r.inode, "error", err)
 	case syscall.ESTALE:
 		r.fs.retries.spend(r.thread())
+		if r.thread() == 0 {
+			r.fs.unseen.expectRetryOf(r.inode)
+		}
 	}
 	return fuse.Status(errno)
 }

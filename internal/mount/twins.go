@@ -72,15 +72,13 @@ func hasBothNames(a, b *api.Attr) bool {
 
 // mayBeRenaming is for a caller that has no trail. Any name under which such a caller has found the file may
 // be its source, unless the kernel can let go of the file, since a rename would hold on to it.
+//
+// It says no where a call may be on its last try, since a twin would fail that call.
 func (fs *filesystem) mayBeRenaming(r *request, name schema.Link, found *api.Attr) bool {
 	others := slices.DeleteFunc(fs.unseen.note(name, found.Inode), func(other schema.Link) bool {
-		if found.Links == 1 {
-			return false
-		}
-		still, err := fs.client.Walk(r.ctx, r.caller, other.Dir, other.Name)
-		return err == nil && hasBothNames(&still.Attr, found)
+		return found.Links > 1 && fs.isLinkedAs(r, found, name, other)
 	})
-	if len(others) == 0 {
+	if len(others) == 0 || fs.unseen.awaitsRetry(name) {
 		return false
 	}
 	if node := uint64(found.Inode); fs.device.Prune(node) && !fs.device.ForgetAttributes(node) {
@@ -90,13 +88,31 @@ func (fs *filesystem) mayBeRenaming(r *request, name schema.Link, found *api.Att
 	return true
 }
 
+// isLinkedAs reports whether a file that was found under one name has the other as well.
+func (fs *filesystem) isLinkedAs(r *request, found *api.Attr, name, other schema.Link) bool {
+	still, err := fs.client.Walk(r.ctx, r.caller, other.Dir, other.Name)
+	if err != nil || still.Inode != found.Inode {
+		return false
+	}
+	if still.Mtime == found.Mtime {
+		return hasBothNames(&still.Attr, found)
+	}
+	// A write moves the ctime as a rename does, but leaves the first name.
+	again, err := fs.client.Walk(r.ctx, r.caller, name.Dir, name.Name)
+	return err == nil && again.Inode == found.Inode && again.Links > 1
+}
+
 // refusesTwin is for a request that counts on the kernel having one node for the file. If it
 // names a twin, the caller was not renaming after all, and ESTALE makes the kernel look again.
 func (fs *filesystem) refusesTwin(node uint64, by proc.Thread) bool {
 	if !isTwin(node) {
 		return false
 	}
-	fs.unseen.drop(fs.nodes.inode(node), 0)
+	twin := fs.nodes.get(node)
+	fs.unseen.drop(twin.inode, 0)
+	if by == 0 {
+		fs.unseen.expectRetry(schema.Link{Dir: fs.nodes.inode(twin.place.parent), Name: twin.place.name})
+	}
 	fs.retries.spend(by)
 	return true
 }
@@ -105,6 +121,8 @@ const (
 	// sourcesKept bounds the names that are remembered of one file, and sourceLasts how long a rename may be held up between its look-ups.
 	sourcesKept = 4
 	sourceLasts = time.Minute
+	// retryLasts is how long a call may be held up between its first try's end and its second's look-up.
+	retryLasts = time.Second
 )
 
 // unseen has the names under which files were lately found by callers that the mount cannot tell apart.
@@ -112,6 +130,8 @@ type unseen struct {
 	mu    sync.Mutex
 	names *lru.Cache[paddock.Inode, []foundName]
 	files *lru.Cache[schema.Link, paddock.Inode]
+	// refused has when a call that went by each name was last given ESTALE.
+	refused *lru.Cache[schema.Link, time.Time]
 }
 
 type foundName struct {
@@ -122,7 +142,26 @@ type foundName struct {
 func newUnseen() *unseen {
 	names, _ := lru.New[paddock.Inode, []foundName](watchedRenamers) // fails only for a size below 1
 	files, _ := lru.New[schema.Link, paddock.Inode](watchedRenamers)
-	return &unseen{names: names, files: files}
+	refused, _ := lru.New[schema.Link, time.Time](watchedRetries)
+	return &unseen{names: names, files: files, refused: refused}
+}
+
+func (u *unseen) expectRetry(name schema.Link) { u.refused.Add(name, time.Now()) }
+
+// expectRetryOf is for a call that was given ESTALE, and may have found the file by any of its names.
+func (u *unseen) expectRetryOf(inode paddock.Inode) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	names, _ := u.names.Peek(inode)
+	for _, name := range names {
+		u.expectRetry(name.Link)
+	}
+}
+
+// awaitsRetry goes by time alone, since a second try cannot be told from its neighbours' first.
+func (u *unseen) awaitsRetry(name schema.Link) bool {
+	when, refused := u.refused.Peek(name)
+	return refused && time.Since(when) < retryLasts
 }
 
 // note returns the file's other names.
