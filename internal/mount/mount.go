@@ -68,6 +68,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	defer stopWatching()
 	go fs.watch(watching)
 	go fs.pruneIdle(watching)
+	go fs.sweepLobby(watching)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
 	fs.findLobby()

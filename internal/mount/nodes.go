@@ -52,6 +52,8 @@ type alias struct {
 	vacated bool
 	// roams says that it has been parked, and so stands for its directory in every place.
 	roams bool
+	// branched says that a directory has been found in it.
+	branched bool
 	// pins counts the beginnings and ends of its renames as a bearer.
 	pins uint64
 }
@@ -126,6 +128,18 @@ func (n *nodes) elsewhere(dir paddock.Inode, than place) alias {
 		return *a
 	}
 	return alias{}
+}
+
+// children returns the directories that the kernel has in one. It looks at every alias.
+func (n *nodes) children(parent uint64) (children []alias) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for at, a := range n.placed {
+		if at.parent == parent && !a.vacated {
+			children = append(children, *a)
+		}
+	}
+	return children
 }
 
 // path returns where the kernel has a directory, from the root.
@@ -263,4 +277,7 @@ func (n *nodes) put(a *alias, at place) {
 		delete(n.placed, a.place)
 	}
 	a.place, a.vacated, n.placed[at] = at, false, a
+	if parent := n.aliases[at.parent]; parent != nil {
+		parent.branched = true
+	}
 }

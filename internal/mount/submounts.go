@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -15,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 	stragglerPause = 10 * time.Millisecond
 	// parkingPatience bounds the tries, each of which fails if a lock that it needs is taken.
 	parkingPatience = 30 * time.Second
+	// sweepEvery is how often a parked directory is checked for having been removed.
+	sweepEvery = time.Second
 
 	// errTryAgain is a failure of a look-up after which every kernel keeps the name.
 	errTryAgain = syscall.EINTR
@@ -45,6 +50,8 @@ type submounts struct {
 	mounts proc.Mounts
 	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
 	parking sync.Map
+	// parked has each node that may still be in the lobby.
+	parked sync.Map
 	// undecided has, for each node that is being renamed, what pinIfBearer returned, until that knows.
 	undecided sync.Map
 }
@@ -198,7 +205,7 @@ func (fs *filesystem) spareMissing(r *request, at place, had alias, err error) e
 		}
 	case now.roams && now.place != at: // it was parked meanwhile
 		return errTryAgain
-	case fs.isParking(had) || fs.exists(r, had) && fs.isBearer(had):
+	case fs.isParking(had) || fs.isLivingBearer(r.ctx, had):
 		fs.park(had)
 		return errTryAgain
 	default:
@@ -207,9 +214,18 @@ func (fs *filesystem) spareMissing(r *request, at place, had alias, err error) e
 	return nil
 }
 
+// isLivingBearer reports whether the directory is a bearer that has not been removed, or the kernel has one beneath it that was moved out in time.
+func (fs *filesystem) isLivingBearer(ctx context.Context, dir alias) bool {
+	if fs.exists(ctx, dir) {
+		return fs.isBearer(dir)
+	}
+	return dir.branched && fs.isBearer(dir) &&
+		slices.ContainsFunc(fs.nodes.children(dir.id), func(child alias) bool { return fs.isLivingBearer(ctx, child) })
+}
+
 // exists is true in doubt.
-func (fs *filesystem) exists(r *request, dir alias) bool {
-	attr, err := fs.client.GetAttr(r.ctx, dir.inode)
+func (fs *filesystem) exists(ctx context.Context, dir alias) bool {
+	attr, err := fs.client.GetAttr(ctx, dir.inode)
 	return err == nil && attr.Links > 0 || err != nil && !errors.Is(err, syscall.ESTALE)
 }
 
@@ -234,7 +250,7 @@ func (fs *filesystem) park(dir alias) {
 func (fs *filesystem) moveToLobby(dir alias, tried func()) {
 	defer tried()
 	defer fs.submounts.parking.Delete(dir.id)
-	spot := place{lobbyNode, strconv.FormatUint(dir.id, 10)}
+	spot := spotOf(dir.id)
 	for began := time.Now(); ; tried() {
 		err := fs.asVisitor(func() (api.Attr, error) { return dir.attr, nil },
 			func() error { return touch(filepath.Join(fs.lobby(), spot.name)) })
@@ -242,6 +258,7 @@ func (fs *filesystem) moveToLobby(dir alias, tried func()) {
 		switch {
 		case err == nil:
 			fs.nodes.parked(dir.id, spot)
+			fs.submounts.parked.Store(dir.id, true)
 			return
 		case !errors.Is(err, syscall.ESTALE) || time.Since(began) > parkingPatience:
 			fs.log.Warn("a directory has moved, and what is mounted beneath it cannot follow", "inode", dir.inode, "error", err)
@@ -250,6 +267,29 @@ func (fs *filesystem) moveToLobby(dir alias, tried func()) {
 		}
 	}
 }
+
+// sweepLobby detaches what is mounted beneath parked directories that have been removed.
+// No name would ever fetch them, so neither they nor the filesystem could be unmounted.
+func (fs *filesystem) sweepLobby(ctx context.Context) {
+	for wait.For(ctx, sweepEvery) {
+		for node := range fs.submounts.parked.Range {
+			switch dir := fs.nodes.get(node.(uint64)); {
+			case dir.id == 0:
+				fs.submounts.parked.Delete(node)
+			case dir.place.parent == lobbyNode && !fs.exists(ctx, dir) && !fs.isLivingBearer(ctx, dir) && fs.evict(dir):
+				fs.submounts.parked.Delete(node)
+			}
+		}
+	}
+}
+
+// evict has a visitor find a parked directory gone, and reports whether it did.
+func (fs *filesystem) evict(dir alias) bool {
+	gone := func() (api.Attr, error) { return api.Attr{}, syscall.ENOENT }
+	return errors.Is(fs.asVisitor(gone, func() error { return touch(fs.pathTo(dir.place)) }), syscall.ENOENT)
+}
+
+func spotOf(node uint64) place { return place{lobbyNode, strconv.FormatUint(node, 10)} }
 
 // parkedNode returns the node that a name in the lobby stands for, or 0.
 func parkedNode(name string) uint64 {

@@ -7,14 +7,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// prepareBearer makes its mounts in a namespace of their own, which the mount may take a second to notice.
+const prepareBearer = `mkdir -p "$1/$3/a b/scratch" && cd "$1/$3" && there="$2/$3"
+	mount -t tmpfs none "a b/scratch" && touch "a b/scratch/local" && sleep 1.1
+	ask() { for _ in {1..100}; do stat "$1" 2>&1 | grep -q Interrupted || break; done; }
+	`
+
 func TestWhatIsMountedBeneathADirectoryStays(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	// The mounts are in a namespace of their own, which the mount may take a second to notice.
-	const prepare = `mkdir -p "$1/$3/a b/scratch" && cd "$1/$3" && there="$2/$3"
-		mount -t tmpfs none "a b/scratch" && touch "a b/scratch/local" && sleep 1.1
-		ask() { for _ in {1..100}; do stat "$1" 2>&1 | grep -q Interrupted || break; done; }
-		`
 	for name, script := range map[string]string{
 		"moved away and back": `mv "$there/a b" "$there/held"; ask "a b"; test ! -e "a b"
 			test ! -e "$1/$(printf '_%.0s' {1..256})" # where the mount table now shows it
@@ -29,7 +30,21 @@ func TestWhatIsMountedBeneathADirectoryStays(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			withOwnMounts(t, prepare+script, c.Mount(1), c.Mount(2), name)
+			withOwnMounts(t, prepareBearer+script, c.Mount(1), c.Mount(2), name)
 		})
+	}
+}
+
+// These take turns, since a rename between directories holds a lock that every move of a bearer needs.
+func TestMountsFollowADirectoryThroughFurtherChanges(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	for name, script := range map[string]string{
+		"moved out of a parent that is then removed": `mv "$there/a b/scratch" "$there/out"; rmdir "$there/a b"; ask "a b"; test ! -e "a b"
+			ask out; test -e out/local`,
+		"detached once it is moved and removed": `mv "$there/a b" "$there/trash"; ask "a b"; rm -r "$there/trash"
+			while grep -q "___/.*/scratch" /proc/self/mountinfo; do sleep 0.1; done`,
+	} {
+		t.Run(name, func(t *testing.T) { withOwnMounts(t, prepareBearer+script, c.Mount(1), c.Mount(2), name) })
 	}
 }

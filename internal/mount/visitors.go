@@ -77,7 +77,7 @@ func (fs *filesystem) lookUpVisited(v visit, at place, out *fuse.EntryOut) (stat
 		out.Attr = lobbyAttr()
 	}
 	out.NodeId = out.Ino
-	if node := parkedNode(at.name); node != 0 {
+	if node := parkedNode(at.name); node != 0 && status.Ok() {
 		if out.NodeId = node; !fs.nodes.hold(node) {
 			return fuse.ENOENT
 		}
