@@ -50,7 +50,7 @@ type alias struct {
 	attr api.Attr
 	// vacated says that a look-up has since found it gone from its place, so the kernel has dropped the name.
 	vacated bool
-	// roams says that it has been parked, and so stands for its directory in every place.
+	// roams says that it has been parked, and so stands for its directory in every place while it is a bearer.
 	roams bool
 	// branched says that a directory has been found in it.
 	branched bool
@@ -130,6 +130,15 @@ func (n *nodes) elsewhere(dir paddock.Inode, than place) alias {
 	return alias{}
 }
 
+func (n *nodes) latestOf(dir paddock.Inode) alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.latest[dir]; a != nil {
+		return *a
+	}
+	return alias{}
+}
+
 // children returns the directories that the kernel has in one. It looks at every alias.
 func (n *nodes) children(parent uint64) (children []alias) {
 	n.mu.RLock()
@@ -192,7 +201,16 @@ func (n *nodes) outlast(node uint64, attr api.Attr, err error) (api.Attr, error)
 }
 
 func (n *nodes) vacate(at place, node uint64) {
-	n.update(node, func(a *alias) { a.vacated = a.vacated || a.place == at })
+	n.update(node, func(a *alias) {
+		if a.place == at {
+			a.vacated, a.roams = true, false
+		}
+	})
+}
+
+// stopRoaming is for a directory that was found to be no bearer, unless it has moved since.
+func (n *nodes) stopRoaming(dir alias) {
+	n.update(dir.id, func(a *alias) { a.roams = a.roams && a.place != dir.place })
 }
 
 func (n *nodes) parked(node uint64, spot place) {

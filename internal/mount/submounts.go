@@ -50,6 +50,8 @@ type submounts struct {
 	mounts proc.Mounts
 	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
 	parking sync.Map
+	// fetching has each place to which the mount is itself bringing a parked node.
+	fetching sync.Map
 	// parked has each node that may still be in the lobby.
 	parked sync.Map
 	// undecided has, for each node that is being renamed, what pinIfBearer returned, until that knows.
@@ -78,7 +80,7 @@ func (fs *filesystem) isBearer(dirs ...alias) bool {
 	var paths []string
 	for _, dir := range dirs {
 		if path, known := fs.nodes.path(dir.id); known {
-			paths = append(paths, path)
+			paths = append(paths, path, filepath.Join("/", lobbyName, spotOf(dir.id).name)) // it may be on its way there, or back
 		}
 	}
 	return len(paths) > 0 && fs.submounts.mounts.Beneath(fs.number, paths...)
@@ -179,6 +181,9 @@ func (fs *filesystem) fillPinned(had alias, out *fuse.EntryOut) bool {
 
 // spareBearers returns the failure that must take the place of a look-up's outcome, if any.
 func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddock.Inode, err error) error {
+	if _, fetching := fs.submounts.fetching.Load(at); fetching && r.thread().IsIn(unix.SYS_RENAMEAT2) {
+		return errTryAgain
+	}
 	if had.inode == found {
 		return nil
 	}
@@ -187,12 +192,43 @@ func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddoc
 			return err
 		}
 	}
-	if dir := fs.nodes.elsewhere(found, at); dir.id != 0 && (fs.isParking(dir) || fs.isBearer(dir)) {
-		if fs.park(dir); fs.isParking(dir) {
-			return errTryAgain
-		}
+	return fs.spareFound(r, at, found)
+}
+
+// spareFound is for a look-up that may have found a bearer in a new place.
+func (fs *filesystem) spareFound(r *request, at place, found paddock.Inode) error {
+	switch dir := fs.nodes.elsewhere(found, at); {
+	case dir.id == 0:
+	case fs.isParking(dir) || fs.isBearer(dir):
+		fs.park(dir)
+	default:
+		fs.nodes.stopRoaming(dir)
+	}
+	dir := fs.nodes.latestOf(found)
+	parking := fs.isParking(dir)
+	if (parking || dir.roams && dir.place != at) && r.thread().MayBeIn(unix.SYS_RENAMEAT2) {
+		fs.fetch(at)
+	}
+	if parking {
+		return errTryAgain
 	}
 	return nil
+}
+
+// fetch starts to bring a bearer to its new place. A rename between directories cannot, since it holds the lock that the kernel needs for that.
+func (fs *filesystem) fetch(at place) {
+	if _, begun := fs.submounts.fetching.LoadOrStore(at, true); begun {
+		return
+	}
+	go func() {
+		defer fs.submounts.fetching.Delete(at)
+		for began := time.Now(); time.Since(began) < parkingPatience; time.Sleep(stragglerPause) {
+			err := fs.device.AsOutsider(func() error { return touch(fs.pathTo(at)) })
+			if !errors.Is(err, syscall.ESTALE) && !errors.Is(err, errTryAgain) {
+				return
+			}
+		}
+	}()
 }
 
 // spareMissing is for a look-up that has not found the directory which the kernel had there.

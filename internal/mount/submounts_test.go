@@ -44,6 +44,9 @@ func TestMountsFollowADirectoryThroughFurtherChanges(t *testing.T) {
 			ask out; test -e out/local`,
 		"detached once it is moved and removed": `mv "$there/a b" "$there/trash"; ask "a b"; rm -r "$there/trash"
 			while grep -q "___/.*/scratch" /proc/self/mountinfo; do sleep 0.1; done`,
+		"moved on into another directory": `mkdir archive; mv "$there/a b" "$there/new"
+			perl -e 'until (rename "new", "archive/new") { $!{EINTR} or $!{ESTALE} && ++$stale < 3 or die $!; select undef, undef, undef, 0.1 }'
+			ask archive/new; test -e archive/new/scratch/local`,
 	} {
 		t.Run(name, func(t *testing.T) { withOwnMounts(t, prepareBearer+script, c.Mount(1), c.Mount(2), name) })
 	}
