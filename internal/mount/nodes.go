@@ -4,7 +4,9 @@ import (
 	"errors"
 	"sync"
 	"syscall"
+	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
@@ -16,6 +18,9 @@ const (
 	aliasBit = 1 << 62
 	twinBit  = 1 << 61
 )
+
+// watchedPlaces is more bearers than are parked during one look-up.
+const watchedPlaces = 1024
 
 // nodes numbers what the kernel holds. A file's node id is its inode number.
 //
@@ -32,6 +37,8 @@ type nodes struct {
 	placed map[place]*alias
 	// latest has the alias that each directory was last found as.
 	latest map[paddock.Inode]*alias
+	// left has when a bearer was last parked from each place.
+	left *lru.Cache[place, time.Time]
 }
 
 // A place is a name in one of the kernel's nodes.
@@ -61,7 +68,8 @@ type alias struct {
 func (a *alias) pinned() bool { return a.pins%2 == 1 }
 
 func newNodes() *nodes {
-	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{}}
+	left, _ := lru.New[place, time.Time](watchedPlaces) // fails only for a size below 1
+	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{}, left: left}
 }
 
 func isAlias(node uint64) bool { return node&aliasBit != 0 }
@@ -215,9 +223,16 @@ func (n *nodes) stopRoaming(dir alias) {
 
 func (n *nodes) parked(node uint64, spot place) {
 	n.update(node, func(a *alias) {
+		n.left.Add(a.place, time.Now())
 		n.put(a, spot)
 		n.latest[a.inode], a.roams = a, true
 	})
+}
+
+// leftSince reports whether a bearer has been parked from the place since then.
+func (n *nodes) leftSince(at place, then time.Time) bool {
+	when, left := n.left.Peek(at)
+	return left && !then.IsZero() && then.Before(when)
 }
 
 func (n *nodes) togglePins(nodes ...uint64) {

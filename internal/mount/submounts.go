@@ -184,15 +184,28 @@ func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddoc
 	if _, fetching := fs.submounts.fetching.Load(at); fetching && r.thread().IsIn(unix.SYS_RENAMEAT2) {
 		return errTryAgain
 	}
-	if had.inode == found {
-		return nil
+	var failure error
+	if had.inode != found && had.id != 0 {
+		failure = fs.spareMissing(r, at, had, err)
 	}
-	if had.id != 0 {
-		if err := fs.spareMissing(r, at, had, err); err != nil {
-			return err
-		}
+	if had.inode != found && failure == nil {
+		failure = fs.spareFound(r, at, found)
 	}
-	return fs.spareFound(r, at, found)
+	if fs.isStraggler(r, at) {
+		return errTryAgain
+	}
+	return failure
+}
+
+// isStraggler reports whether a look-up may be the kernel's check of a name that has since gone to the lobby. The answer would follow it there.
+func (fs *filesystem) isStraggler(r *request, at place) bool {
+	if fs.isParking(fs.nodes.at(at)) {
+		return true
+	}
+	if r.thread() == 0 {
+		return fs.nodes.leftSince(at, r.ctx.began)
+	}
+	return fs.nodes.leftSince(at, fs.trails.of(r.thread()).steppedAt)
 }
 
 // spareFound is for a look-up that may have found a bearer in a new place.
@@ -286,6 +299,9 @@ func (fs *filesystem) park(dir alias) {
 func (fs *filesystem) moveToLobby(dir alias, tried func()) {
 	defer tried()
 	defer fs.submounts.parking.Delete(dir.id)
+	if fs.nodes.get(dir.id).place != dir.place {
+		return // another look-up has seen to it
+	}
 	spot := spotOf(dir.id)
 	for began := time.Now(); ; tried() {
 		err := fs.asVisitor(func() (api.Attr, error) { return dir.attr, nil },

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"syscall"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -28,6 +29,8 @@ type trail struct {
 	file sighting
 	// stepped says that a directory's attributes have been asked for since.
 	stepped bool
+	// steppedAt is when they last were. The kernel picks the name that it is to check after that.
+	steppedAt time.Time
 }
 
 type sighting struct {
@@ -51,10 +54,9 @@ func (t trails) of(by proc.Thread) trail {
 
 // step notes a request for a directory's attributes.
 func (t trails) step(by proc.Thread) {
-	if seen, known := t.threads.Peek(by); known && !seen.stepped {
-		seen.stepped = true
-		t.threads.Add(by, seen)
-	}
+	seen := t.of(by)
+	seen.stepped, seen.steppedAt = true, time.Now()
+	t.threads.Add(by, seen)
 }
 
 // follow notes a look-up. If that is of a rename's target, it returns what was found at the source.
@@ -70,6 +72,6 @@ func (t trails) follow(by proc.Thread, now sighting) (source sighting) {
 	if now.kind == syscall.S_IFREG {
 		seen.file = now
 	}
-	t.threads.Add(by, trail{source: source, latest: now, file: seen.file})
+	t.threads.Add(by, trail{source: source, latest: now, file: seen.file, steppedAt: seen.steppedAt})
 	return source
 }
