@@ -100,6 +100,27 @@ func TestASquashedRootIsNobody(t *testing.T) {
 	}
 }
 
+// asRootWithOwnMounts runs a script where $1 is a mount that squashes root, $2 one that does not, and "user" runs a command as user 1000.
+func asRootWithOwnMounts(t *testing.T, script string) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs two users")
+	}
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
+	c.Must("credential", "issue", "desk", "--squash-root")
+	must(t, remount(t, c, "desk"))
+	script = `user() { setpriv --reuid 1000 --regid 1000 --clear-groups "$@"; }; ` + script
+	if output, err := exec.Command("unshare", "--mount", "bash", "-euc", script, "bash", c.Mount(2), c.Mount(1)).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}
+
+func TestARenamedDirectoryWithMountsLeavesNoNameBehindWhereRootIsSquashed(t *testing.T) {
+	t.Parallel()
+	asRootWithOwnMounts(t, `mkdir -p "$2/top/a/m"; chown -R 1000 "$2/top"; cd "$1/top"
+		mount -t tmpfs none a/m; chmod 700 "$2/top"; sleep 1.1 # for the mount to notice the namespace
+		user mv a b; mv "$2/top/b" "$2/top/a"; user test ! -e b`)
+}
+
 func TestASquashedRootIsNotToldThatItMayWriteRootsFile(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")

@@ -36,10 +36,11 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
 		return fs.statVisited(v, &out.Attr)
 	}
-	r := fs.begin(cancel, &in.InHeader)
 	if isDir(in.NodeId) {
-		fs.trails.step(r.thread())
+		fs.awaitTakeBack(&in.InHeader)
+		fs.trails.step(proc.Thread(in.Pid))
 	}
+	r := fs.begin(cancel, &in.InHeader)
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).

@@ -26,6 +26,9 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if fs.fillPinned(had, out) {
 		return fuse.OK
 	}
+	if fs.isEchoed(in) {
+		return fs.echo(had, out)
+	}
 	r := fs.begin(cancel, in)
 	answer, err := fs.find(&r, name)
 	if fs.fillPinned(had, out) {

@@ -41,6 +41,7 @@ const (
 //
 //   - While this mount renames a bearer, both names are pinned. They are answered as the kernel has them, and with
 //     a timeout, since a check that was sent just before the kernel made the move could not be told from a later look-up.
+//     Later calls wait at the parent until the timeout has been ended.
 //   - A bearer that another mount has moved is parked in the lobby, mounts and all, and the call that
 //     met it is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
 //   - Any other failure to find a bearer is given as ENOMEM, on kernels that would drop its name for it.
@@ -50,6 +51,10 @@ type submounts struct {
 	mounts proc.Mounts
 	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
 	parking sync.Map
+	// echoed has the mount's own threads that go to a pinned name. See echo.
+	echoed sync.Map
+	// lent has a channel for each node in which a name may have outlasted its rename. It is closed when the timeout has been ended.
+	lent sync.Map
 	// fetching has each place to which the mount is itself bringing a parked node.
 	fetching sync.Map
 	// parked has each node that may still be in the lobby.
@@ -126,7 +131,7 @@ func (fs *filesystem) pinIfBearer(source, target alias) (pinned func() bool) {
 func (fs *filesystem) lend(dirs ...alias) {
 	for _, dir := range dirs {
 		if dir.id != 0 { // to look up any other name would take the lock that the rename holds
-			fs.brieflyAsOutsider(func() error { return touch(fs.pathTo(dir.place)) })
+			fs.brieflyAsOutsider(fs.echoing(func() error { return touch(fs.pathTo(dir.place)) }))
 		}
 	}
 	time.Sleep(stragglerPause)
@@ -134,9 +139,55 @@ func (fs *filesystem) lend(dirs ...alias) {
 
 // takeBack ends the timeouts. Its link cannot succeed, but waits for the rename's lock, and then looks the name up regardless.
 func (fs *filesystem) takeBack(places ...place) {
+	var links sync.WaitGroup
+	ended := make(chan struct{})
 	for _, at := range places {
-		go fs.device.AsOutsider(func() error { return unix.Link("/", fs.pathTo(at)) })
+		fs.submounts.lent.Store(at.parent, ended)
+		links.Go(func() { fs.device.AsOutsider(fs.echoing(func() error { return unix.Link("/", fs.pathTo(at)) })) })
 	}
+	go func() {
+		links.Wait()
+		close(ended)
+		for _, at := range places {
+			fs.submounts.lent.CompareAndDelete(at.parent, ended)
+		}
+	}()
+}
+
+// awaitTakeBack holds up a step into a directory, since no grant covers a pinned name and another mount may have changed it.
+// The caller may hold the lock that takeBack needs, and then waits until the timeout has run out.
+func (fs *filesystem) awaitTakeBack(in *fuse.InHeader) {
+	if ended, lent := fs.submounts.lent.Load(in.NodeId); lent && !fs.isEchoed(in) {
+		select {
+		case <-ended.(chan struct{}):
+		case <-time.After(pinTimeout):
+		}
+	}
+}
+
+// echoing has the work's look-ups answered by echo.
+func (fs *filesystem) echoing(work func() error) func() error {
+	return func() error {
+		self := uint32(unix.Gettid())
+		fs.submounts.echoed.Store(self, true)
+		defer fs.submounts.echoed.Delete(self)
+		return work()
+	}
+}
+
+func (fs *filesystem) isEchoed(in *fuse.InHeader) bool {
+	_, echoed := fs.submounts.echoed.Load(in.Pid)
+	return echoed
+}
+
+// echo answers a look-up with what the kernel has, and no timeout. A server might refuse the mount's own user.
+func (fs *filesystem) echo(had alias, out *fuse.EntryOut) fuse.Status {
+	if !fs.nodes.hold(had.id) {
+		return fuse.Status(errTryAgain)
+	}
+	out.NodeId = had.id
+	fillAttr(&out.Attr, &had.attr)
+	return fuse.OK
 }
 
 func (fs *filesystem) pathTo(at place) string {
@@ -170,12 +221,13 @@ func (fs *filesystem) fillPinned(had alias, out *fuse.EntryOut) bool {
 	if pinned, undecided := fs.submounts.undecided.Load(had.id); undecided {
 		pinned.(func() bool)()
 	}
-	if !had.pinned() && fs.nodes.get(had.id).pins == had.pins || !fs.nodes.hold(had.id) {
+	now := fs.nodes.get(had.id)
+	if !had.pinned() && now.pins == had.pins || !fs.echo(had, out).Ok() {
 		return false
 	}
-	out.NodeId = had.id
-	fillAttr(&out.Attr, &had.attr)
-	out.SetEntryTimeout(pinTimeout)
+	if _, lent := fs.submounts.lent.Load(had.place.parent); lent || now.pinned() {
+		out.SetEntryTimeout(pinTimeout)
+	}
 	return true
 }
 
