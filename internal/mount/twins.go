@@ -40,6 +40,8 @@ func (fs *filesystem) disguise(r *request, source, now sighting, found *api.Attr
 		return undisguised
 	case source.name == now.name && found.IsDir():
 		return hidden // two aliases of one directory, and the kernel would take the second for replaced
+	case found.IsDir() && found.Inode != source.inode && found.Inode == fs.nodes.at(now.at).inode:
+		return undisguised // it was there before the source was found, so what the kernel says of the two was true then
 	}
 	return fs.disguiseTarget(r, source, found)
 }

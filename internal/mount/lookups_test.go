@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
 )
 
 func TestALookUpThatBeganBeforeAParkingIsAskedToTryAgain(t *testing.T) {
@@ -24,5 +25,15 @@ func TestALookUpThatBeganBeforeAParkingIsAskedToTryAgain(t *testing.T) {
 	fs.trails.step(r.thread())
 	if err := fs.spareBearers(r, at, alias{}, 0, syscall.ENOENT); err != nil {
 		t.Errorf("the next got %v", err)
+	}
+}
+
+func TestADirectoryThatWasThereAllAlongIsNotHiddenFromARename(t *testing.T) {
+	fs := &filesystem{nodes: newNodes()}
+	done, target := &api.Attr{Inode: 7, Mode: syscall.S_IFDIR}, sighting{at: place{fuse.FUSE_ROOT_ID, "done"}}
+	fs.nodes.found(done, target.at)
+	source := sighting{name: schema.Link{Dir: 1, Name: "job"}, inode: 8, kind: syscall.S_IFREG}
+	if how := fs.disguise(&request{ctx: &signalWatch{caller: 1}}, source, target, done); how != undisguised {
+		t.Errorf("got %v", how)
 	}
 }
