@@ -121,6 +121,14 @@ func TestARenamedDirectoryWithMountsLeavesNoNameBehindWhereRootIsSquashed(t *tes
 		user mv a b; mv "$2/top/b" "$2/top/a"; user test ! -e b`)
 }
 
+func TestAUserMayWriteItsFileInAnOverlayThatASquashedRootMounted(t *testing.T) {
+	t.Parallel()
+	asRootWithOwnMounts(t, `mkdir "$2/low" "$2/local"; install -m 644 -o 1000 /dev/null "$2/low/file"
+		mount -t tmpfs none "$2/local"; cd "$2/local"; mkdir upper work both
+		mount -t overlay none -o "lowerdir=$1/low,upperdir=upper,workdir=work" both || exit 0 # the kernel has none
+		user test -w both/file`)
+}
+
 func TestASquashedRootIsNotToldThatItMayWriteRootsFile(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,6 +43,11 @@ func (t Thread) Groups() (groups []uint32) {
 		}
 	}
 	return groups
+}
+
+// HasUser reports whether one of the thread's own user ids is this one.
+func (t Thread) HasUser(uid uint32) bool {
+	return slices.Contains(strings.Fields(field(t.read("status"), "Uid")), fmt.Sprint(uid))
 }
 
 // Within reports whether the thread belongs to the process, or to one of its descendants.
