@@ -63,3 +63,22 @@ func TestAHolderMustConfirmAllItsRecallsWithinAWindow(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeWaitsForAKeyThatAnOldMountsKernelStillHas(t *testing.T) {
+	const window = 4 * time.Second
+	for lingers, want := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Hour: window} {
+		synctest.Test(t, func(t *testing.T) {
+			l, w := newLedger(t.Context(), leading{}, 0, window), newWatch(1, "", time.Now().Add(window))
+			l.watches[w.id], l.loans["key"] = w, &loan{holders: map[*watch]uint64{w: 0}}
+			go func() {
+				reply, _ := l.poll(t.Context(), &PollRequest{Watch: w.id})
+				l.acknowledge(t.Context(), &PollRequest{Watch: w.id, Done: reply.Position, Lingering: []Lingerer{{"key", lingers}}})
+			}()
+			began := time.Now()
+			_, err := l.enter(t.Context(), []store.Key{"key"})
+			if took := time.Since(began); err != nil || took < want || took > want+window/4 {
+				t.Errorf("for a key that lingers for %v, the change took %v: %v", lingers, took, err)
+			}
+		})
+	}
+}
