@@ -28,6 +28,23 @@ func TestALookUpThatBeganBeforeAParkingIsAskedToTryAgain(t *testing.T) {
 	}
 }
 
+func TestAnOldNameOfABearerIsNotGivenAsMissingUntilTheMountTableHasShownThat(t *testing.T) {
+	fs := &filesystem{nodes: newNodes(), trails: newTrails()}
+	dir, old := &api.Attr{Inode: 7, Mode: syscall.S_IFDIR}, place{fuse.FUSE_ROOT_ID, "old"}
+	node := fs.nodes.found(dir, place{fuse.FUSE_ROOT_ID, "first"})
+	fs.nodes.parked(node, spotOf(node))
+	fs.nodes.found(dir, old)
+	fs.nodes.found(dir, place{fuse.FUSE_ROOT_ID, "new"}) // and the kernel may not have had this reply yet
+	r := &request{ctx: &signalWatch{caller: 1}}
+	for _, want := range []error{errTryAgain, nil} {
+		fs.trails.step(r.thread())
+		time.Sleep(time.Millisecond) // so that the clock moves
+		if err := fs.spareBearers(r, old, alias{}, 0, syscall.ENOENT); err != want {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
 func TestADirectoryThatWasThereAllAlongIsNotHiddenFromARename(t *testing.T) {
 	fs := &filesystem{nodes: newNodes()}
 	done, target := &api.Attr{Inode: 7, Mode: syscall.S_IFDIR}, sighting{at: place{fuse.FUSE_ROOT_ID, "done"}}

@@ -39,6 +39,15 @@ type nodes struct {
 	latest map[paddock.Inode]*alias
 	// left has when a bearer was last parked from each place.
 	left *lru.Cache[place, time.Time]
+	// offered has the roaming alias that was last given at each place. The kernel may take replies in another order, or fail to move it.
+	offered *lru.Cache[place, offer]
+}
+
+type offer struct {
+	node uint64
+	when time.Time
+	// missed is when the mount table first showed that it is not there.
+	missed time.Time
 }
 
 // A place is a name in one of the kernel's nodes.
@@ -69,7 +78,8 @@ func (a *alias) pinned() bool { return a.pins%2 == 1 }
 
 func newNodes() *nodes {
 	left, _ := lru.New[place, time.Time](watchedPlaces) // fails only for a size below 1
-	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{}, left: left}
+	offered, _ := lru.New[place, offer](watchedPlaces)
+	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{}, left: left, offered: offered}
 }
 
 func isAlias(node uint64) bool { return node&aliasBit != 0 }
@@ -99,6 +109,7 @@ func (n *nodes) found(attr *api.Attr, at place) uint64 {
 	a := n.placed[at]
 	if latest := n.latest[attr.Inode]; latest != nil && latest.roams && !latest.pinned() {
 		a = latest
+		n.offered.Add(at, offer{node: a.id, when: time.Now()})
 	} else if a == nil || a.inode != attr.Inode {
 		a = n.add(attr.Inode, aliasBit)
 	}
@@ -229,10 +240,43 @@ func (n *nodes) parked(node uint64, spot place) {
 	})
 }
 
+// stray returns the roaming alias that the kernel may have at a place, though it has been given another since.
+func (n *nodes) stray(at place) alias {
+	if last, ok := n.offered.Peek(at); ok && time.Since(last.when) < parkingPatience {
+		return n.get(last.node)
+	}
+	return alias{}
+}
+
+// miss notes that the mount table does not show the stray at a place, and returns since when.
+func (n *nodes) miss(at place) time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last, _ := n.offered.Peek(at)
+	if last.missed.IsZero() {
+		last.missed = time.Now()
+		n.offered.Add(at, last)
+	}
+	return last.missed
+}
+
+// places returns each place where the kernel may have a directory: it may also be on its way to the lobby, or be a stray.
+func (n *nodes) places(dir alias) []place {
+	places := []place{n.get(dir.id).place, spotOf(dir.id)}
+	if dir.roams {
+		for _, at := range n.offered.Keys() {
+			if n.stray(at).id == dir.id {
+				places = append(places, at)
+			}
+		}
+	}
+	return places
+}
+
 // leftSince reports whether a bearer has been parked from the place since then.
 func (n *nodes) leftSince(at place, then time.Time) bool {
 	when, left := n.left.Peek(at)
-	return left && !then.IsZero() && then.Before(when)
+	return left && then.Before(when)
 }
 
 func (n *nodes) togglePins(nodes ...uint64) {

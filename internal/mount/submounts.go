@@ -82,10 +82,21 @@ func refuseLobby() fuse.Status {
 
 // isBearer reports whether any of the directories is one.
 func (fs *filesystem) isBearer(dirs ...alias) bool {
-	var paths []string
+	var places []place
 	for _, dir := range dirs {
-		if path, known := fs.nodes.path(dir.id); known {
-			paths = append(paths, path, filepath.Join("/", lobbyName, spotOf(dir.id).name)) // it may be on its way there, or back
+		if dir.id != 0 {
+			places = append(places, fs.nodes.places(dir)...)
+		}
+	}
+	return fs.bears(places...)
+}
+
+// bears reports whether anything is mounted on or beneath any of the places.
+func (fs *filesystem) bears(places ...place) bool {
+	var paths []string
+	for _, at := range places {
+		if parent, known := fs.nodes.path(at.parent); known {
+			paths = append(paths, parent+"/"+at.name)
 		}
 	}
 	return len(paths) > 0 && fs.submounts.mounts.Beneath(fs.number, paths...)
@@ -243,21 +254,37 @@ func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddoc
 	if had.inode != found && failure == nil {
 		failure = fs.spareFound(r, at, found)
 	}
-	if fs.isStraggler(r, at) {
-		return errTryAgain
+	if had.id == 0 && failure == nil {
+		failure = fs.spareStray(r, at, found)
+	}
+	if fs.isParking(fs.nodes.at(at)) || fs.nodes.leftSince(at, fs.pickedAfter(r)) {
+		return errTryAgain // it may be the check of a name that has gone to the lobby, and the answer would follow it there
 	}
 	return failure
 }
 
-// isStraggler reports whether a look-up may be the kernel's check of a name that has since gone to the lobby. The answer would follow it there.
-func (fs *filesystem) isStraggler(r *request, at place) bool {
-	if fs.isParking(fs.nodes.at(at)) {
-		return true
+// spareStray is for a look-up of a name that a bearer has lately had. Only the mount table can say that it has left.
+func (fs *filesystem) spareStray(r *request, at place, found paddock.Inode) error {
+	dir := fs.nodes.stray(at)
+	if dir.id == 0 || dir.inode == found || !dir.roams {
+		return nil
 	}
-	if r.thread() == 0 {
-		return fs.nodes.leftSince(at, r.ctx.began)
+	if fs.bears(at) {
+		fs.park(dir)
+		return errTryAgain
 	}
-	return fs.nodes.leftSince(at, fs.trails.of(r.thread()).steppedAt)
+	if fs.isParking(dir) || fs.nodes.miss(at).After(fs.pickedAfter(r)) {
+		return errTryAgain
+	}
+	return nil
+}
+
+// pickedAfter returns a time before which the kernel cannot have picked the name that a look-up checks. For a caller that cannot be seen it is a guess.
+func (fs *filesystem) pickedAfter(r *request) time.Time {
+	if stepped := fs.trails.of(r.thread()).steppedAt; r.thread() != 0 && !stepped.IsZero() {
+		return stepped
+	}
+	return r.ctx.began
 }
 
 // spareFound is for a look-up that may have found a bearer in a new place.
