@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/paddockfs/paddock/internal/clustertest"
@@ -76,4 +77,19 @@ func TestFsckAndScrubReportRotAndExitAsFsckDoes(t *testing.T) {
 	if result := c.Run("fsck"); result.Code != 8 {
 		t.Errorf("with no server it gave %+v", result)
 	}
+}
+
+func TestStatusTellsOfALossThatAScrubHasFound(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
+	const frame, warning = "the only copy of this will rot", "files that have lost data"
+	writeFile(t, c.Mount(1, "frame"), frame)
+	rot(t, c, []byte(frame), "block1")
+	c.Must("scrub", "--once")
+	clustertest.Eventually(t, "status tells of the loss", func() bool { return strings.Contains(c.Run("status").Stdout, warning) })
+	must(t, os.Remove(c.Mount(1, "frame")))
+	clustertest.Eventually(t, "status no longer does", func() bool {
+		c.Run("scrub", "--once")
+		return !strings.Contains(c.Run("status").Stdout, warning)
+	})
 }

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/route"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -29,12 +34,14 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 				return err
 			}
 			defer console.close()
-			surveyed := make(chan *status, 1)
+			surveyed, foundLoss := make(chan *status, 1), make(chan bool, 1)
+			go func() { foundLoss <- console.foundLoss(command.Context()) }()
 			go func() { surveyed <- console.survey(command.Context()) }()
 			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
 				return err
 			}
 			status := <-surveyed
+			status.FoundLoss = <-foundLoss
 			if err := output.print(status, func(w io.Writer) { status.describe(w, allMounts) }); err != nil {
 				return err
 			}
@@ -50,13 +57,26 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 	return command
 }
 
+// foundLoss returns false if the leader does not answer, which the survey reports.
+func (c *console) foundLoss(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	state, err := route.Call(ctx, c.router, paddock.Control, check.Scrub, &check.ScrubRequest{})
+	return err == nil && state.FoundLoss
+}
+
 func (s *status) describe(w io.Writer, allMounts bool) {
-	// A farm takes nodes back all day, so a held mount must not hold up whoever waits for the servers.
+	// A farm takes nodes back all day, so a held mount must not hold up whoever waits for the servers. Nor must an old loss.
 	held := s.held()
-	if len(s.Problems) == 0 && len(held) == 0 {
+	if len(s.Problems) == 0 && s.FoundLoss {
+		fmt.Fprintln(w, "All is well with the servers, but not with every file.")
+	} else if len(s.Problems) == 0 && len(held) == 0 {
 		fmt.Fprintln(w, "All is well.")
 	} else if len(s.Problems) == 0 {
 		fmt.Fprintln(w, "All is well with the servers, but not with every mount.")
+	}
+	if s.FoundLoss {
+		fmt.Fprintln(w, `! A scrub has found files that have lost data. "paddock scrub --once" lists them; replace or delete them, and run it again.`)
 	}
 	for _, problem := range s.Problems {
 		fmt.Fprintln(w, "!", problem)

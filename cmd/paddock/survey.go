@@ -49,6 +49,8 @@ type status struct {
 	heldUp        string
 	// fleet is the leader's account of the block servers, if it gave one.
 	fleet *arena.Status
+	// FoundLoss says that a scrub has found files that have lost data. Only "paddock status" asks.
+	FoundLoss bool `json:"found_loss,omitempty"`
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }

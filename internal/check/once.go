@@ -54,7 +54,21 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 	}
 	report.Files, report.Remaining = totals.Files, totals.Unmended
 	report.ReclaimedBytes, report.RepairedExtents = totals.ReclaimedBytes, totals.RepairedExtents
+	noteOutcome(ctx, router, report, options.Log)
 	return report, ctx.Err()
+}
+
+// noteOutcome leaves word for "paddock status" of whether files have lost data. The report stands even if that fails.
+func noteOutcome(ctx context.Context, router *route.Router, report *Report, log *slog.Logger) {
+	found := len(report.damaged)+len(report.lost) > 0
+	if !found && len(report.Unexamined) > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, serverPatience)
+	defer cancel()
+	if _, err := route.Call(ctx, router, paddock.Control, Scrub, &ScrubRequest{FoundLoss: &found}); err != nil {
+		log.Warn("could not record the outcome", "error", err)
+	}
 }
 
 // addOnline returns the findings that are news, and tells found of them if it is not nil.

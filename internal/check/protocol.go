@@ -213,4 +213,6 @@ type mendReply struct {
 type ScrubRequest struct {
 	Paused *bool
 	Rate   *int64
+	// FoundLoss is the outcome of a whole pass that was made apart from the scrubber.
+	FoundLoss *bool
 }

@@ -321,8 +321,8 @@ func (z *Salvage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScrubRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	if z.Paused == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -332,6 +332,11 @@ func (z *ScrubRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendInt64(o, *z.Rate)
+	}
+	if z.FoundLoss == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendBool(o, *z.FoundLoss)
 	}
 	return
 }
@@ -383,6 +388,25 @@ func (z *ScrubRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FoundLoss = nil
+		} else {
+			if z.FoundLoss == nil {
+				z.FoundLoss = new(bool)
+			}
+			*z.FoundLoss, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FoundLoss")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -407,6 +431,11 @@ func (z *ScrubRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.Int64Size
+	}
+	if z.FoundLoss == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.BoolSize
 	}
 	return
 }

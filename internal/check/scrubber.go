@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,6 +97,9 @@ func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.
 		if request.Rate != nil {
 			state.Rate = *request.Rate
 		}
+		if request.FoundLoss != nil {
+			state.FoundLoss = *request.FoundLoss
+		}
 	})
 	s.stirred.Ring()
 	return state, err
@@ -143,15 +147,25 @@ func (s *scrubber) work(ctx context.Context, termBegan time.Time) (rest time.Dur
 			return 0, err
 		}
 	}
+	lostBefore := state.Current.LostPieces
 	failure := s.advance(ctx, state)
-	_, err = s.change(ctx, func(_ store.Tx, stored *schema.Scrub) {
+	return 0, cmp.Or(s.save(ctx, state, lostBefore), failure)
+}
+
+// save stores the progress in state, and keeps what an operator has changed meanwhile.
+func (s *scrubber) save(ctx context.Context, state *schema.Scrub, lostBefore int64) error {
+	_, shares := s.pace(state)
+	lost, ended := state.Current.LostPieces, state.Cursors == nil
+	if ended {
+		lost = state.Last.LostPieces
+	}
+	allSound := ended && shares == 1 && lost == 0
+	_, err := s.change(ctx, func(_ store.Tx, stored *schema.Scrub) {
 		state.Paused, state.Rate = stored.Paused, stored.Rate
+		state.FoundLoss = lost > lostBefore || stored.FoundLoss && !allSound
 		*stored = *state
 	})
-	if err == nil {
-		err = failure
-	}
-	return 0, err
+	return err
 }
 
 func nextPass(state *schema.Scrub, termBegan time.Time) time.Time {

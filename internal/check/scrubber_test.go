@@ -83,6 +83,21 @@ func TestAHalfDoneCutIsNoDamageAndIsFinishedByScrubbing(t *testing.T) {
 	}
 }
 
+func TestTheScrubberRemembersALossUntilAPassFindsNone(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.unmount()
+		for _, server := range f.copies("top") {
+			f.rot("top", server)
+		}
+		f.scrubber(check.ScrubRequest{Rate: new(int64(1000))})
+		if f.awaitPasses(1, 2*time.Minute); !f.scrubber(check.ScrubRequest{}).FoundLoss {
+			t.Fatal("the loss is not noted")
+		}
+		f.vanish("top")
+		f.Await("the loss is forgotten", 2*time.Minute, func() bool { return !f.scrubber(check.ScrubRequest{}).FoundLoss })
+	})
+}
+
 // A slice has two minutes, which is too little for a file of many gigabytes.
 func TestTheScrubberKeepsItsPlaceWithinALargeFile(t *testing.T) {
 	const pieces = 16

@@ -264,6 +264,8 @@ type Scrub struct {
 	Last, Current ScrubPass
 	// Cursors has one for each partition and then one for the arenas. It is empty between passes.
 	Cursors []ScrubCursor
+	// FoundLoss says that some file has lost data. It stays set until a pass that reads all the data finds none.
+	FoundLoss bool
 }
 
 // A ScrubCursor is the scan that is under way, and the number that it has reached.

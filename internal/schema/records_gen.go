@@ -1528,8 +1528,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Scrub) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Paused)
 	o = msgp.AppendInt64(o, z.Rate)
 	o = msgp.AppendUint64(o, z.Passes)
@@ -1551,6 +1551,7 @@ func (z *Scrub) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Cursors[za0001].From)
 		o = msgp.AppendUint64(o, z.Cursors[za0001].Offset)
 	}
+	o = msgp.AppendBool(o, z.FoundLoss)
 	return
 }
 
@@ -1662,6 +1663,14 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FoundLoss, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FoundLoss")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1676,7 +1685,7 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Scrub) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
