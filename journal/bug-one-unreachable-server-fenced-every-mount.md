@@ -23,4 +23,4 @@ Other calls are not passed on: they wait for the route, or for `--patience`.
 
 ## Cost
 
-One new call between servers, and an optional field. A mount that reaches only a follower keeps its locks until it is fenced by hand.
+One new call between servers, and an optional field. A mount that holds locks [is still fenced](bug-a-relayed-lease-kept-a-dead-holders-lock.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,6 +33,8 @@ var errHeld = fmt.Errorf("the mount is held until it rejoins: %w: %w", paddock.E
 type life struct {
 	lease  *lease.Lease
 	writer *data.Writer
+	// holders counts the lockers for which the servers may have a lock.
+	holders *atomic.Int64
 	// rejoins is served once the life has ended, until there is a next, which closes followed.
 	rejoins  chan rejoinRequest
 	followed chan struct{}
@@ -47,13 +50,15 @@ func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 
 // join takes an epoch. Follows is nil the first time.
 func (c *Client) join(ctx context.Context, follows *lease.Lease) (*life, error) {
+	holders := new(atomic.Int64)
 	l, err := lease.Take(ctx, c.router, lease.Request{
-		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Unsure: c.files.unsure, Log: c.config.Log, Follows: follows})
+		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Unsure: c.files.unsure, HoldsLocks: func() bool { return holders.Load() > 0 },
+		Log: c.config.Log, Follows: follows})
 	if err != nil {
 		return nil, err
 	}
 	c.squashRoot.Store(l.SquashesRoot())
-	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log),
+	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log), holders: holders,
 		rejoins: make(chan rejoinRequest), followed: make(chan struct{})}, nil
 }
 

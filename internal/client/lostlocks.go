@@ -102,6 +102,7 @@ func (l *locker) hold(ranges []byteRange) {
 	h, takers := &l.holding, l.file.client.takers
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	l.life.holders.Add(int64(min(len(ranges), 1) - min(len(h.ranges), 1)))
 	h.ranges = ranges
 	switch {
 	case len(ranges) > 0 && h.taker == nil && takers != nil:

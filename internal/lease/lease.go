@@ -36,7 +36,9 @@ type Request struct {
 	Open func(asOf time.Time) (open []paddock.Inode, complete bool)
 	// Unsure, if not nil, names the only partitions in which a later list may be incomplete as of that time.
 	Unsure func(asOf time.Time) []paddock.Partition
-	Log    *slog.Logger
+	// HoldsLocks, if not nil, reports whether others may be waiting for the holder's unlock.
+	HoldsLocks func() bool
+	Log        *slog.Logger
 	// Follows is the last lease of a mount that is rejoining, or nil.
 	Follows *Lease
 }

@@ -14,6 +14,7 @@ import (
 
 // A bad route may keep mounts from the leader while the other servers still reach it. It then
 // leads on, and would fence the whole farm. So a late renewal is also sent by way of the others.
+// But not that of a mount which holds locks: its unlocks are not passed on, so only a fence would free them.
 
 // renew calls the leader until it answers, directly or through another server.
 func (l *Lease) renew(request api.RenewRequest) (*api.RenewReply, error) {
@@ -21,6 +22,9 @@ func (l *Lease) renew(request api.RenewRequest) (*api.RenewReply, error) {
 	defer cancel()
 	relayed := make(chan *api.RenewReply, 1)
 	late := time.AfterFunc(request.Lease/renewalsPerLease, func() {
+		if l.request.HoldsLocks != nil && l.request.HoldsLocks() {
+			return
+		}
 		if reply := l.renewThroughOthers(ctx, request); reply != nil {
 			relayed <- reply
 			cancel()

@@ -242,6 +242,17 @@ func TestMountCutOffFromOnlyTheLeaderKeepsItsLease(t *testing.T) {
 	})
 }
 
+// It could not deliver an unlock.
+func TestMountCutOffFromOnlyTheLeaderLosesItsLocks(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		holder := c.beginWriting(a, "frame")
+		waiter, err := b.Open("frame", os.O_RDWR)
+		c.Must(errors.Join(err, holder.TryLock()))
+		defer c.Net.Partition([]string{a.Name}, []string{c.Leader(paddock.Control).Name})()
+		c.Await("its lock is free", usableWithin, func() bool { return waiter.TryLock() == nil })
+	})
+}
+
 func TestFenceHoldsWhenAServerDiesAtAnyStep(t *testing.T) {
 	for name, victim := range map[string]func(c *Cluster, m *Mount, file string) *Node{
 		"the leader":     func(c *Cluster, _ *Mount, _ string) *Node { return c.Leader(paddock.Control).Node },
