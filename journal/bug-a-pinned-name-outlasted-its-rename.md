@@ -10,4 +10,4 @@
 
 **Test.** `cmd/paddock`: `TestARenamedDirectoryWithMountsLeavesNoNameBehindWhereRootIsSquashed`.
 
-**Cost.** A change in the same directory that takes its lock in that instant waits 2 s.
+**Cost.** None now: this was not enough, and [the timeout has since gone](bug-a-late-reply-kept-a-pinned-name.md).

@@ -37,7 +37,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.statVisited(v, &out.Attr)
 	}
 	if isDir(in.NodeId) {
-		fs.awaitTakeBack(&in.InHeader)
+		fs.awaitPin(&in.InHeader)
 		fs.trails.step(proc.Thread(in.Pid))
 	}
 	r := fs.begin(cancel, &in.InHeader)

@@ -21,6 +21,7 @@
 //
 //	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
+//	pins.go      the same, while this mount renames the directory
 //	trails.go    each thread's last look-ups, which show a rename
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments

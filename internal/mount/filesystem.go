@@ -34,6 +34,7 @@ type filesystem struct {
 	linked    linked
 	holds     holds
 	submounts submounts
+	pins      pins
 
 	// What it believes of pages and sizes.
 	growth   growth

@@ -23,16 +23,13 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return refuseLobby()
 	}
 	had := fs.nodes.at(at)
-	if fs.fillPinned(had, out) {
-		return fuse.OK
-	}
 	if fs.isEchoed(in) {
-		return fs.echo(had, out)
+		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}
 	r := fs.begin(cancel, in)
 	answer, err := fs.find(&r, name)
-	if fs.fillPinned(had, out) {
-		return r.end(nil)
+	if p := fs.pins.crossed(at, fs.pickedAfter(&r)); p != nil {
+		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
 	}
 	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target}
 	source, how := fs.trails.follow(r.thread(), now), undisguised

@@ -70,11 +70,9 @@ type alias struct {
 	roams bool
 	// branched says that a directory has been found in it.
 	branched bool
-	// pins counts the beginnings and ends of its renames as a bearer.
-	pins uint64
+	// pinned says that this mount is renaming it as a bearer.
+	pinned bool
 }
-
-func (a *alias) pinned() bool { return a.pins%2 == 1 }
 
 func newNodes() *nodes {
 	left, _ := lru.New[place, time.Time](watchedPlaces) // fails only for a size below 1
@@ -107,7 +105,7 @@ func (n *nodes) found(attr *api.Attr, at place) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.placed[at]
-	if latest := n.latest[attr.Inode]; latest != nil && latest.roams && !latest.pinned() {
+	if latest := n.latest[attr.Inode]; latest != nil && latest.roams && !latest.pinned {
 		a = latest
 		n.offered.Add(at, offer{node: a.id, when: time.Now()})
 	} else if a == nil || a.inode != attr.Inode {
@@ -143,7 +141,7 @@ func (n *nodes) at(at place) alias {
 func (n *nodes) elsewhere(dir paddock.Inode, than place) alias {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if a := n.latest[dir]; a != nil && a.place != than && a.place.parent != lobbyNode && !a.vacated && !a.pinned() {
+	if a := n.latest[dir]; a != nil && a.place != than && a.place.parent != lobbyNode && !a.vacated && !a.pinned {
 		return *a
 	}
 	return alias{}
@@ -279,9 +277,9 @@ func (n *nodes) leftSince(at place, then time.Time) bool {
 	return left && then.Before(when)
 }
 
-func (n *nodes) togglePins(nodes ...uint64) {
+func (n *nodes) setPinned(pinned bool, nodes ...uint64) {
 	for _, node := range nodes {
-		n.update(node, func(a *alias) { a.pins++ })
+		n.update(node, func(a *alias) { a.pinned = pinned })
 	}
 }
 

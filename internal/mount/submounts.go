@@ -21,9 +21,7 @@ import (
 )
 
 const (
-	// pinTimeout is how long the kernel believes a pinned name, unless it is told sooner to ask again.
-	pinTimeout = 2 * time.Second
-	// stragglerPause lets the look-ups arrive that found a directory just before it was lent or parked.
+	// stragglerPause lets the look-ups arrive that found a directory just before it was pinned or parked.
 	stragglerPause = 10 * time.Millisecond
 	// parkingPatience bounds the tries, each of which fails if a lock that it needs is taken.
 	parkingPatience = 30 * time.Second
@@ -39,9 +37,7 @@ const (
 // The kernel checks a name by looking it up again, under no lock. If that fails or finds another
 // node, it detaches those mounts in every namespace, and writes then reach what they covered. So:
 //
-//   - While this mount renames a bearer, both names are pinned. They are answered as the kernel has them, and with
-//     a timeout, since a check that was sent just before the kernel made the move could not be told from a later look-up.
-//     Later calls wait at the parent until the timeout has been ended.
+//   - While this mount renames a bearer, both names are pinned. See pins.
 //   - A bearer that another mount has moved is parked in the lobby, mounts and all, and the call that
 //     met it is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
 //   - Any other failure to find a bearer is given as ENOMEM, on kernels that would drop its name for it.
@@ -51,16 +47,10 @@ type submounts struct {
 	mounts proc.Mounts
 	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
 	parking sync.Map
-	// echoed has the mount's own threads that go to a pinned name. See echo.
-	echoed sync.Map
-	// lent has a channel for each node in which a name may have outlasted its rename. It is closed when the timeout has been ended.
-	lent sync.Map
 	// fetching has each place to which the mount is itself bringing a parked node.
 	fetching sync.Map
 	// parked has each node that may still be in the lobby.
 	parked sync.Map
-	// undecided has, for each node that is being renamed, what pinIfBearer returned, until that knows.
-	undecided sync.Map
 }
 
 // keepsFailedNames reports whether the kernel is known to drop a name only for ENOENT and ESTALE. Older ones keep it only for EINTR and ENOMEM.
@@ -102,117 +92,9 @@ func (fs *filesystem) bears(places ...place) bool {
 	return len(paths) > 0 && fs.submounts.mounts.Beneath(fs.number, paths...)
 }
 
-// rename makes a rename, and pins its names if either is a bearer's. That is found out meanwhile, since it takes as long.
-func (fs *filesystem) rename(r *request, from, to place, request api.RenameRequest) error {
-	source, target := fs.nodes.at(from), fs.nodes.at(to)
-	bears := func() bool { return false }
-	if source.id != 0 || target.id != 0 {
-		bears = fs.pinIfBearer(source, target)
-	}
-	err := fs.client.Rename(r.ctx, r.caller, request)
-	if bears() {
-		fs.lend(source, target)
-		defer fs.takeBack(from, to)
-		defer fs.nodes.togglePins(source.id, target.id)
-	}
-	if err == nil {
-		fs.nodes.renamed(from, to, request.Flags)
-	}
-	return err
-}
-
-// pinIfBearer returns at once, with a function that waits to say whether it has.
-func (fs *filesystem) pinIfBearer(source, target alias) (pinned func() bool) {
-	pinned = sync.OnceValue(func() bool {
-		defer fs.submounts.undecided.Delete(source.id)
-		defer fs.submounts.undecided.Delete(target.id)
-		if !fs.isBearer(source, target) {
-			return false
-		}
-		fs.nodes.togglePins(source.id, target.id)
-		return true
-	})
-	fs.submounts.undecided.Store(source.id, pinned)
-	fs.submounts.undecided.Store(target.id, pinned)
-	go pinned()
-	return pinned
-}
-
-// lend sees to it that the kernel has the pinned names with their timeouts.
-func (fs *filesystem) lend(dirs ...alias) {
-	for _, dir := range dirs {
-		if dir.id != 0 { // to look up any other name would take the lock that the rename holds
-			fs.brieflyAsOutsider(fs.echoing(func() error { return touch(fs.pathTo(dir.place)) }))
-		}
-	}
-	time.Sleep(stragglerPause)
-}
-
-// takeBack ends the timeouts. Its link cannot succeed, but waits for the rename's lock, and then looks the name up regardless.
-func (fs *filesystem) takeBack(places ...place) {
-	var links sync.WaitGroup
-	ended := make(chan struct{})
-	for _, at := range places {
-		fs.submounts.lent.Store(at.parent, ended)
-		links.Go(func() { fs.device.AsOutsider(fs.echoing(func() error { return unix.Link("/", fs.pathTo(at)) })) })
-	}
-	go func() {
-		links.Wait()
-		close(ended)
-		for _, at := range places {
-			fs.submounts.lent.CompareAndDelete(at.parent, ended)
-		}
-	}()
-}
-
-// awaitTakeBack holds up a step into a directory, since no grant covers a pinned name and another mount may have changed it.
-// The caller may hold the lock that takeBack needs, and then waits until the timeout has run out.
-func (fs *filesystem) awaitTakeBack(in *fuse.InHeader) {
-	if ended, lent := fs.submounts.lent.Load(in.NodeId); lent && !fs.isEchoed(in) {
-		select {
-		case <-ended.(chan struct{}):
-		case <-time.After(pinTimeout):
-		}
-	}
-}
-
-// echoing has the work's look-ups answered by echo.
-func (fs *filesystem) echoing(work func() error) func() error {
-	return func() error {
-		self := uint32(unix.Gettid())
-		fs.submounts.echoed.Store(self, true)
-		defer fs.submounts.echoed.Delete(self)
-		return work()
-	}
-}
-
-func (fs *filesystem) isEchoed(in *fuse.InHeader) bool {
-	_, echoed := fs.submounts.echoed.Load(in.Pid)
-	return echoed
-}
-
-// echo answers a look-up with what the kernel has, and no timeout. A server might refuse the mount's own user.
-func (fs *filesystem) echo(had alias, out *fuse.EntryOut) fuse.Status {
-	if !fs.nodes.hold(had.id) {
-		return fuse.Status(errTryAgain)
-	}
-	out.NodeId = had.id
-	fillAttr(&out.Attr, &had.attr)
-	return fuse.OK
-}
-
 func (fs *filesystem) pathTo(at place) string {
 	parent, _ := fs.nodes.path(at.parent)
 	return filepath.Join(fs.mountpoint, parent, at.name)
-}
-
-func (fs *filesystem) brieflyAsOutsider(work func() error) {
-	done := make(chan error, 1)
-	go func() { done <- fs.device.AsOutsider(work) }()
-	select {
-	case <-done:
-	case <-time.After(lobbyPatience):
-	}
 }
 
 // touch has the kernel look up a path.
@@ -222,24 +104,6 @@ func touch(path string) error {
 		return err
 	}
 	return unix.Close(fd)
-}
-
-// fillPinned answers a look-up if the directory that the kernel had there as it began has been pinned since.
-func (fs *filesystem) fillPinned(had alias, out *fuse.EntryOut) bool {
-	if had.id == 0 {
-		return false
-	}
-	if pinned, undecided := fs.submounts.undecided.Load(had.id); undecided {
-		pinned.(func() bool)()
-	}
-	now := fs.nodes.get(had.id)
-	if !had.pinned() && now.pins == had.pins || !fs.echo(had, out).Ok() {
-		return false
-	}
-	if _, lent := fs.submounts.lent.Load(had.place.parent); lent || now.pinned() {
-		out.SetEntryTimeout(pinTimeout)
-	}
-	return true
 }
 
 // spareBearers returns the failure that must take the place of a look-up's outcome, if any.

@@ -1,0 +1,182 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+const (
+	// stepPatience is how long a step waits for a pinned rename. Its caller may hold the lock that settle needs.
+	stepPatience = 250 * time.Millisecond
+	// pinLasts is how long after a rename its late checks are known for what they are.
+	pinLasts = 30 * time.Second
+)
+
+// pins keeps a bearer's mounts while this mount renames it. See submounts.
+//
+// The kernel moves the name when it has the reply, and a check that picked the name before then follows it, so the
+// true answer would detach the mounts. Steps into the parents therefore wait until the kernel has made the move, and
+// a look-up that had got past them is asked to try again. A timeout on the name would spare it that, but cannot be
+// taken back: it starts whenever the caller next gets a CPU.
+type pins struct {
+	// parents has a *pin for each node in which one has yet to settle.
+	parents sync.Map
+	// places has the latest *pin of each place that held a directory.
+	places sync.Map
+	// echoed has the mount's own threads that go to a pinned name. See echo.
+	echoed sync.Map
+}
+
+// A pin is one rename of a bearer.
+type pin struct {
+	by proc.Thread
+	// dirs has what the kernel had under each name before, or the zero alias.
+	dirs map[place]alias
+	// answered says that the kernel may have the reply.
+	answered atomic.Bool
+	// settled is closed once it has acted on that, which it had by settledAt.
+	settled   chan struct{}
+	settledAt time.Time
+	once      sync.Once
+}
+
+// hasReturned reports whether the renamer is seen to have left its call. On a busy machine that can be long before settle knows.
+func (p *pin) hasReturned(asker proc.Thread) bool {
+	if p.by == 0 || !p.answered.Load() {
+		return false
+	}
+	call, running, ok := p.by.BlockedIn()
+	return asker == p.by || ok && !running && call.Number != unix.SYS_RENAMEAT2 || unix.Kill(int(p.by), 0) == unix.ESRCH
+}
+
+func (ps *pins) add(by proc.Thread, dirs map[place]alias) *pin {
+	p := &pin{by: by, dirs: dirs, settled: make(chan struct{})}
+	for at, dir := range dirs {
+		ps.parents.Store(at.parent, p)
+		if dir.id != 0 {
+			ps.places.Store(at, p)
+		}
+	}
+	return p
+}
+
+// release lets the steps go on.
+func (ps *pins) release(p *pin) {
+	p.once.Do(func() {
+		p.settledAt = time.Now()
+		close(p.settled)
+	})
+	for at := range p.dirs {
+		ps.parents.CompareAndDelete(at.parent, p)
+	}
+}
+
+func (ps *pins) forget(p *pin) {
+	for at := range p.dirs {
+		ps.places.CompareAndDelete(at, p)
+	}
+}
+
+// crossed returns the rename, if any, that the kernel may have made since it picked a name to check.
+func (ps *pins) crossed(at place, picked time.Time) *pin {
+	found, ok := ps.places.Load(at)
+	if !ok {
+		return nil
+	}
+	p := found.(*pin)
+	select {
+	case <-p.settled:
+		if !picked.Before(p.settledAt) {
+			return nil
+		}
+	default:
+	}
+	return p
+}
+
+// rename makes a rename, and pins its names if either is a bearer's.
+func (fs *filesystem) rename(r *request, from, to place, request api.RenameRequest) error {
+	move := func() error {
+		err := fs.client.Rename(r.ctx, r.caller, request)
+		if err == nil {
+			fs.nodes.renamed(from, to, request.Flags)
+		}
+		return err
+	}
+	source, target := fs.nodes.at(from), fs.nodes.at(to)
+	if !fs.isBearer(source, target) {
+		return move()
+	}
+	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target})
+	fs.nodes.setPinned(true, source.id, target.id)
+	defer fs.nodes.setPinned(false, source.id, target.id)
+	time.Sleep(stragglerPause)
+	if err := move(); err != nil {
+		fs.pins.forget(p)
+		fs.pins.release(p)
+		return err
+	}
+	p.answered.Store(true)
+	go fs.settle(p, to)
+	return nil
+}
+
+// settle waits for the kernel's move. Its link cannot succeed, but first takes the lock that the rename holds.
+func (fs *filesystem) settle(p *pin, to place) {
+	fs.device.AsOutsider(func() error {
+		self := uint32(unix.Gettid())
+		fs.pins.echoed.Store(self, true)
+		defer fs.pins.echoed.Delete(self)
+		return unix.Link("/", fs.pathTo(to))
+	})
+	fs.pins.release(p)
+	time.AfterFunc(pinLasts, func() { fs.pins.forget(p) })
+}
+
+// awaitPin holds up a step into a directory in which a bearer is being renamed.
+func (fs *filesystem) awaitPin(in *fuse.InHeader) {
+	found, pinned := fs.pins.parents.Load(in.NodeId)
+	if !pinned || fs.isEchoed(in) {
+		return
+	}
+	p := found.(*pin)
+	select {
+	case <-p.settled:
+	case <-time.After(stepPatience):
+		if p.hasReturned(proc.Thread(in.Pid)) {
+			fs.pins.release(p)
+		}
+	}
+}
+
+// spareCrossed answers a look-up that may have crossed a pinned rename, if what it found is still what the kernel has.
+func (fs *filesystem) spareCrossed(p *pin, at place, found *api.Attr, out *fuse.EntryOut) error {
+	dir := p.dirs[at]
+	if p.answered.Load() || found.Inode != dir.inode {
+		return errTryAgain
+	}
+	dir.attr = *found
+	return fs.echo(dir, out)
+}
+
+func (fs *filesystem) isEchoed(in *fuse.InHeader) bool {
+	_, echoed := fs.pins.echoed.Load(in.Pid)
+	return echoed
+}
+
+// echo answers a look-up with what the kernel has. A server might refuse the mount's own user.
+func (fs *filesystem) echo(had alias, out *fuse.EntryOut) error {
+	if !fs.nodes.hold(had.id) {
+		return errTryAgain
+	}
+	out.NodeId = had.id
+	fillAttr(&out.Attr, &had.attr)
+	return nil
+}
