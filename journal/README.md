@@ -49,45 +49,123 @@ One file for each decision: the problem, the options with their numbers, the cho
 Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [fault-tests.md](fault-tests.md) the fault tests that failed or were changed meanwhile.
 
 - [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md)
+- [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md)
 - [A bystander's stat waited for the block servers](bug-a-bystanders-stat-waited-for-block-servers.md)
 - [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md)
 - [A change that was given up took effect later](bug-a-change-that-was-given-up-took-effect-later.md)
+- [A change to a busy directory starved](bug-a-change-to-a-busy-directory-starved.md)
 - [A close changed the times that fstat had shown](bug-a-close-changed-the-times-that-fstat-had-shown.md)
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
+- [A copy was published in steps](bug-a-copy-was-published-in-steps.md)
+- [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md)
 - [A raw device's waste was hidden by the other copy](bug-a-devices-waste-was-hidden-by-its-partner.md)
 - [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md)
+- [A domain with its server's name was ignored](bug-a-domain-with-its-servers-name-was-ignored.md)
 - [A drain beside a dead server stopped all writes](bug-a-drain-stopped-all-writes.md)
+- [A drained metadata server was said to be catching up](bug-a-drained-server-was-catching-up.md)
+- [A dropped write stayed in the kernel's pages](bug-a-dropped-write-stayed-in-the-pages.md)
 - [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
 - [A fenced write was published by a later map](bug-a-fenced-write-was-published-by-a-later-map.md)
+- [A follower of a log read zeros, before Linux 6.6](bug-a-follower-read-zeros-on-older-kernels.md)
 - [A follower of a log tore its appends, and read wrong bytes](bug-a-follower-tore-appends.md)
+- [A forced unmount left attributes in the kernel](bug-a-forced-unmount-left-attributes-in-the-kernel.md)
 - [A forced unmount published part of a write](bug-a-forced-unmount-published-part-of-a-write.md)
+- [`futimens` deadlocked with a rename once the kernel had shed its names](bug-a-forgotten-name-deadlocked-futimens.md)
+- [A read of many extents starved beside writers](bug-a-fragmented-read-starved-beside-writers.md)
+- [A full device stayed full](bug-a-full-device-stayed-full.md)
+- [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
+- [A half-done truncation kept its space](bug-a-half-done-truncation-kept-its-space.md)
 - [A held mount's open files were freed under it](bug-a-held-mount-lost-its-open-files.md)
+- [A killed repair left a file with another's bytes unlisted](bug-a-killed-repair-left-a-file-unlisted.md)
 - [A killed task's writes landed over its rerun's](bug-a-killed-tasks-writes-landed-over-its-reruns.md)
 - [A killed writer held up the locks that were taken after it](bug-a-killed-writer-held-up-later-locks.md)
+- [A large overwrite starved beside a writer](bug-a-large-overwrite-starved-beside-a-writer.md)
+- [A look-up that raced a rename still detached mounts](bug-a-late-check-detached-a-parked-directory.md)
+- [A reply that was taken late kept a renamed name for 2 s](bug-a-late-reply-kept-a-pinned-name.md)
+- [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md)
+- [A lock beside a close gave EBADF](bug-a-lock-beside-a-close-gave-ebadf.md)
+- [A lock outlasted SIGKILL](bug-a-lock-outlasted-sigkill.md)
+- [A lock that gave EBADF stayed held](bug-a-lock-that-gave-ebadf-stayed-held.md)
+- [A long truncation was seen half done, and starved beside writers](bug-a-long-truncation-was-seen-half-done.md)
+- [A lost lock barred the first process that had asked for it, and not its holder](bug-a-lost-lock-barred-its-first-asker.md)
+- [The loser of two renames hid a directory that had not changed](bug-a-lost-rename-hid-a-directory.md)
+- [A memory map undid a hole](bug-a-map-undid-a-hole.md)
+- [A memory map undid a plain write, before Linux 6.6](bug-a-map-undid-a-plain-write-on-older-kernels.md)
 - [A memory map undid a synced write](bug-a-map-undid-a-synced-write.md)
 - [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md)
+- [A moved directory that had mounts beneath it could not be renamed](bug-a-moved-directory-could-not-be-renamed.md)
+- [A new mount fenced one that was still publishing, before Linux 6.18](bug-a-new-mount-fenced-one-that-was-publishing.md)
+- [A new owner cannot change the top directory's mode](bug-a-new-owner-could-not-chmod.md)
+- [A pause detached what was mounted on the filesystem](bug-a-pause-detached-other-mounts.md)
+- [A name was found after another node had renamed it](bug-a-pinned-name-outlasted-its-rename.md)
+- [A proof of tiny files crawled](bug-a-proof-of-tiny-files-crawled.md)
+- [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
+- [A quota stopped block servers](bug-a-quota-stopped-block-servers.md)
 - [A read into a memory map was lost](bug-a-read-into-a-map-was-lost.md)
+- [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md)
+- [A reader wasted a slow link](bug-a-reader-wasted-a-slow-link.md)
+- [A relayed lease kept a dead process's lock](bug-a-relayed-lease-kept-a-dead-holders-lock.md)
+- [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md)
+- [A removal detached too many mounts, or too few](bug-a-removed-directory-and-its-mounts.md)
+- [A removed metadata server spoke for its successor](bug-a-removed-server-spoke-for-its-successor.md)
+- [A rename detached what was mounted beneath a directory](bug-a-rename-detached-other-mounts.md)
+- [A repeated overwrite was never published](bug-a-repeated-overwrite-was-never-published.md)
+- [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md)
+- [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md)
 - [A retrying task kept a mount from rejoining](bug-a-retrying-task-kept-a-mount-from-rejoining.md)
 - [With no leader, a revocation skipped the block servers](bug-a-revocation-skipped-block-servers.md)
+- [A revocation whose save failed was never saved](bug-a-revocation-was-not-saved-again.md)
+- [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md)
+- [A salvage could not find the pieces that compaction had moved](bug-a-salvage-could-not-find-moved-pieces.md)
+- [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md)
 - [A second locker read old pages](bug-a-second-locker-read-old-pages.md)
+- [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md)
 - [A metadata server that was left out of a restore replaced what was confirmed since](bug-a-server-left-out-of-a-restore-took-over.md)
+- [A block server could be removed before a salvage was repaired](bug-a-server-was-removed-before-a-salvage-was-repaired.md)
+- [After a salvage, a block server with the only copies was removed unasked](bug-a-server-was-removed-unasked-after-a-salvage.md)
+- [A setxattr after a splice waited for itself](bug-a-setxattr-after-a-splice-waited-for-itself.md)
+- [A short copy wrote beyond its count](bug-a-short-copy-wrote-beyond-its-count.md)
+- [A shorter lease fenced healthy mounts](bug-a-shorter-lease-fenced-healthy-mounts.md)
+- [A shorter lease left stale names](bug-a-shorter-lease-left-stale-names.md)
+- [A shredded file stopped every repack](bug-a-shredded-file-stopped-every-repack.md)
+- [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md)
+- [A read that waited for a block server kept a mount from rejoining](bug-a-slow-read-held-up-a-rejoin.md)
 - [A slow copy was never waited for while the other lacked the bytes](bug-a-slow-sound-copy-was-never-waited-for.md)
+- [A stalled new leader kept its lead](bug-a-stalled-new-leader-kept-its-lead.md)
 - [A metadata server that restarted waited for a lost rack](bug-a-start-waited-for-a-lost-rack.md)
 - [A stat missed its own mount's write](bug-a-stat-missed-its-own-mounts-write.md)
 - [A stopped mount left attributes in the kernel](bug-a-stopped-mount-left-attributes-in-the-kernel.md)
 - [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md)
+- [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md)
+- [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md)
 - [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
 - [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
 - [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md)
+- [A trial's mount was led to the original](bug-a-trials-mount-reached-the-original.md)
+- [A waiting create stopped all freeing](bug-a-waiting-create-stopped-all-freeing.md)
 - [A watch of the top directory got names that no file has](bug-a-watch-of-the-root-got-false-names.md)
+- [A write from its file's own map waited for itself](bug-a-write-from-its-own-map-waited-for-itself.md)
 - [A writer avoided a sound server for as long as another failed](bug-a-writer-avoided-a-sound-server-for-good.md)
 - [A writer said `ENOSPC` beside empty servers](bug-a-writer-gave-up-beside-empty-servers.md)
+- [A writer waited longer for each disk that it could not reach](bug-a-writer-waited-longer-for-each-unreachable-disk.md)
 - [A writer went back and forth between servers that it could not reach](bug-a-writer-went-back-to-unreachable-servers.md)
 - [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bug-abandoned-calls-filled-connections.md)
+- [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md)
+- [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md)
+- [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md)
 - [An append's guessed size outlasted a truncation](bug-an-appends-guessed-size-lasted.md)
+- [An arena with many ranges never healed](bug-an-arena-with-many-ranges-never-healed.md)
+- [An exit counted as having heard of a loss](bug-an-exit-counted-as-hearing-of-a-loss.md)
+- [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md)
+- [An old server could resume a punch past its start](bug-an-old-server-could-resume-a-punch-past-its-start.md)
+- [An append's flag cannot be heeded where its call is not seen](bug-an-unseen-append-flag-cannot-be-heeded.md)
+- [A caller that is not seen outlasts SIGKILL](bug-an-unseen-caller-outlasts-sigkill.md)
 - [Another user's long synced appends were torn](bug-another-users-synced-appends-were-torn.md)
+- [autofs and the mount waited for each other](bug-autofs-and-the-mount-waited-for-each-other.md)
+- [Calls beside a memory map failed in a short outage](bug-calls-beside-a-map-failed-in-a-short-outage.md)
 - [Calls deadlocked on the top directory's lock](bug-calls-deadlocked-on-the-top-directory.md)
 - [A server was called caught up when its bytes were wrong or absent](bug-caught-up-without-proof.md)
+- [Changes waited for servers that had never held anything](bug-changes-waited-for-idle-servers.md)
 - [Changes waited for the wrong witnesses](bug-changes-waited-for-the-wrong-witnesses.md)
 - [A clean stop lost what had been stored to memory maps](bug-clean-stop-lost-mapped-stores.md)
 - [`meta add`, `meta drain` and `populate` reported what they had not done](bug-commands-reported-what-they-did-not-do.md)
@@ -97,6 +175,8 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [fsck did not check the counters of epochs and tokens](bug-counters-were-not-checked.md)
 - [A report of damage could overwrite the only sound copy](bug-damage-report-chose-the-checksums.md)
 - [The shared locks of dead mounts filled a file](bug-dead-shared-locks-filled-a-file.md)
+- [Deletes never reached a full metadata server](bug-deletes-never-reached-a-full-server.md)
+- [Directory locks and file leases stay in the kernel](bug-directory-locks-and-leases-stay-in-the-kernel.md)
 - [A server was called drained before its copies had been checked](bug-drained-too-soon.md)
 - [Earlier stores to a map undid later calls](bug-earlier-stores-undid-later-calls.md)
 - [An added server with an empty disk seemed well](bug-emptied-added-server-seemed-well.md)
@@ -106,24 +186,36 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A fenced task's mapping was written back under the next epoch](bug-fenced-mapping-was-written-back.md)
 - [A fenced node destroyed its successor's frames](bug-fenced-node-destroyed-its-successors-frames.md)
 - [Founders could not change their addresses once the roster had changed](bug-founders-could-not-be-renumbered.md)
+- [fsck took a slow disk for a dead one](bug-fsck-took-a-slow-disk-for-a-dead-one.md)
 - [An fsync or an unlock succeeded for writes that were lost](bug-fsync-and-unlock-succeeded-for-lost-writes.md)
 - [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md)
 - [Archives took different files for links to one](bug-inode-numbers-collided-in-archives.md)
 - [A merge or a mend that was late for a drop left bytes behind](bug-late-merge-outlived-a-drop.md)
 - [A block server that was left out of a restore destroyed files](bug-left-out-server-deleted-restored-files.md)
+- [A link said that a busy name was missing](bug-link-missed-a-busy-name.md)
+- [`listxattr` exhausted a metadata server](bug-listxattr-exhausted-a-server.md)
 - [The look-up before a create, rename or unlink was answered by guess](bug-look-ups-were-answered-by-guess.md)
 - [A process that had lost its lock went on changing what it guarded](bug-lost-lock-barred-nobody.md)
 - [A process that had lost its lock read the next holder's half-done work](bug-lost-lock-read-the-next-holders-work.md)
 - [A piece that had once been given up was excused from every proof](bug-lost-mark-excused-a-found-piece.md)
+- [Many epochs broke `fence` and `status`](bug-many-epochs-broke-fence-and-status.md)
+- [Many open files got a mount fenced](bug-many-open-files-got-a-mount-fenced.md)
 - [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md)
 - [Mending a bad sector stopped the server](bug-mend-stopped-on-a-bad-sector.md)
 - [A missing device became a directory in memory](bug-missing-device-became-a-directory.md)
 - [A drain or a rebuild left its new copy rotten](bug-new-copy-stayed-rotten.md)
+- [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md)
+- [One epoch took arenas without end](bug-one-epoch-took-arenas-without-end.md)
 - [One large file stopped the scrubber for good](bug-one-large-file-stopped-the-scrubber.md)
 - [Changes that waited for one partition stopped a mount's changes in all](bug-one-partition-took-every-slot.md)
+- [One read mixed two states of a file](bug-one-read-mixed-two-states.md)
+- [One unreachable server fenced every mount](bug-one-unreachable-server-fenced-every-mount.md)
 - [One wrong row let reclaiming erase live data](bug-one-wrong-row-freed-live-data.md)
+- [Open directories filled a mount](bug-open-directories-filled-a-mount.md)
+- [Edges of names that are still open](bug-open-edges-of-names.md)
 - [An open FIFO went stale once its name was removed](bug-open-fifo-went-stale.md)
 - [Readers got the kernel's old pages and sizes](bug-readers-got-the-kernels-old-pages.md)
+- [Readers of the kernel's pages can get wrong bytes](bug-readers-of-pages-get-wrong-bytes.md)
 - [A page that was refused after a fence failed a later task](bug-refused-page-failed-a-later-task.md)
 - [A repack skipped the pieces that its first copy lacked](bug-repack-skipped-pieces.md)
 - [Repair believed a wrong extent, and listed no damage](bug-repair-believed-a-wrong-extent.md)
@@ -133,22 +225,35 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [After a restore, an old descriptor wrote into another node's new file](bug-restore-reused-inode-numbers.md)
 - [A revocation did not reach added servers, or a block server that started alone](bug-revocation-missed-servers.md)
 - [`credential revoke` said "Revoked" and revoked nothing](bug-revoke-named-nobody.md)
+- [`revoke` ended nothing if the clock had gone back](bug-revoke-went-by-a-clock-that-was-behind.md)
+- [An rmdir made another directory list as empty](bug-rmdir-killed-a-swapped-directory.md)
+- [Room never returned where holes cannot be punched](bug-room-never-returned-without-holes.md)
 - [A salvage could choose a log that lacked a committed entry](bug-salvage-chose-a-log-without-a-commit.md)
 - [A crash in a salvage set aside the last copy of the metadata](bug-salvage-did-not-survive-a-crash.md)
 - [After a salvage, fsck called files lost that a running block server had](bug-salvage-forgot-a-block-server.md)
 - [A salvage gave out arena, epoch and token numbers again](bug-salvage-reused-numbers.md)
 - [After a salvage, adding servers took the votes of others](bug-salvage-reused-roster-versions.md)
+- [Scattered discards took quadratic time](bug-scattered-discards-took-quadratic-time.md)
 - [Slow disks elected no leader](bug-slow-disks-elected-no-leader.md)
+- [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md)
 - [A squashed credential could rewrite root's files](bug-squashed-mount-rewrote-roots-files.md)
 - [With no leader, `status` said that nobody was catching up](bug-status-called-unknown-caught-up.md)
 - [`status --json` gave `null` for no problems](bug-status-gave-null-for-no-problems.md)
+- [`status` said "All is well" after a scrub had found a loss](bug-status-said-all-is-well-after-a-loss.md)
 - [A mount that was stopped unmounted its successor](bug-stopped-mount-unmounted-its-successor.md)
 - [Stopping a mount dropped writes that had finished](bug-stopping-a-mount-dropped-finished-writes.md)
+- [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md)
 - [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md)
+- [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md)
 - [The kernel checked no permission](bug-the-kernel-checked-no-permission.md)
 - [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md)
 - [The torture of a copy emptied the disks of the original](bug-torture-wiped-the-original.md)
+- [Two execs waited for each other](bug-two-execs-waited-for-each-other.md)
 - [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md)
+- [Two renames of one file both won](bug-two-renames-both-won.md)
 - [Two salvages at once crashed the servers for good](bug-two-salvages-mixed-their-logs.md)
+- [`umount` returned before the last stores were published](bug-umount-returned-before-stores-were-published.md)
+- [Unread replies filled a block server](bug-unread-replies-filled-a-block-server.md)
 - [A drain dropped the only sound copy while it could not be read](bug-unreadable-copy-was-dropped.md)
 - [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md)
+- [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md)

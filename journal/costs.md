@@ -15,44 +15,110 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 
 | Fix | Cost in speed, availability or format |
 |---|---|
-| [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md) | The address travels in the TLS handshake, as `addr1:`, which older servers ignore. A revoked metadata server that calls first can open a block server that missed its revocation. |
+| [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md) | The address travels in the TLS handshake, as `addr1:`, which older servers ignore. It let [a revoked metadata server open a block server](bug-a-revoked-server-opened-a-block-server.md). |
+| [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md) | Each renewal also lists the files that were looked up in the last 1.5 s, and a file that another node has just looked at is freed up to that much later. |
 | [A bystander's stat waited for the block servers](bug-a-bystanders-stat-waited-for-block-servers.md) | On such a mount, if storing takes over a second, a writer may see the file's times change between its `fstat` and its `close`. |
 | [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md) | A reading of `/proc` for each write. On a saturated machine a write of 100 bytes took 30 to 48 µs, where it took 24 to 27. |
-| [A change that was given up took effect later](bug-a-change-that-was-given-up-took-effect-later.md) | A signal ends a waiting change up to 0.5 s later than it did, or later still for 10 s after a link has been slow. A change that is slow to arrive costs two more round trips. An unlock can wait for a partition other than its file's. A truncation or a punch of many steps that is withdrawn stops between two of them. Protocol: `CallID` has three more fields, and there is a new call, `Clock`. An older server ignores the fields, so it completes a withdrawn change where a newer one drops it. The mount still waits for that outcome. No format has changed. |
+| [A change that was given up took effect later](bug-a-change-that-was-given-up-took-effect-later.md) | - A signal ends a waiting change up to 0.5 s later than it did, or later still for 10 s after a link has been slow. - A change that is slow to arrive costs two more round trips. An unlock can wait for a partition other than its file's. - A truncation or a punch of many steps that is withdrawn stops between two of them. - Protocol: `CallID` has three more fields, and there is a new call, `Clock`. An older server ignores the fields, so it completes a withdrawn change where a newer one drops it. The mount still waits for that outcome. No format has changed. |
+| [A change to a busy directory starved](bug-a-change-to-a-busy-directory-starved.md) | The keys of a change that waited and was then refused are not cached for 3 s more. No format or protocol changed. |
 | [A close changed the times that fstat had shown](bug-a-close-changed-the-times-that-fstat-had-shown.md) | Such a `stat` takes as long as an `fsync`, and waits if the servers are away. |
-| [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md) | A commit waits for the slowest of three replicas and not the second, for 20 ms at most. After that, and while a replica is down, it waits for one more round of syncs, on other metadata servers and on block servers. An election takes one more such round. With one of three metadata servers down, changes wait unless half of the block servers that are witnesses are up, or an operator vouches. Envelopes, reports and the status have new fields at their ends, which an older server ignores. A report says whether its server attests, and the acknowledgements of one that does not are taken as before. |
+| [A copy was published in steps](bug-a-copy-was-published-in-steps.md) | A program that ignores a short count from these calls now meets one more often, and always with `O_SYNC`. A mount that cannot see the caller still publishes a copy in steps. |
+| [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md) | A server that is cured after such a loop is taken back 30 s later. Meanwhile it is no source for others. A new leader starts the count again. No format or protocol changed. |
+| [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md) | - A commit waits for the slowest of three replicas and not the second, for 20 ms at most. After that, and while a replica is down, it waits for one more round of syncs, on other metadata servers and on block servers. - An election takes one more such round. - With one of three metadata servers down, changes wait unless half of the block servers that are witnesses are up, or an operator vouches. - Envelopes, reports and the status have new fields at their ends, which an older server ignores. A report says whether its server attests, and the acknowledgements of one that does not are taken as before. |
+| [A domain with its server's name was ignored](bug-a-domain-with-its-servers-name-was-ignored.md) | A field at the end of each. An older leader drops it, until the server next starts. |
 | [A drain beside a dead server stopped all writes](bug-a-drain-stopped-all-writes.md) | An order to drain or remove first probes every server, which takes a second at most, or four if it is refused. |
 | [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md) | A sector that stays unreadable now stops a metadata server, and an operator must replace the disk. It used to refill itself. |
 | [A fenced write was published by a later map](bug-a-fenced-write-was-published-by-a-later-map.md) | On that mount, stores to a map of the file fail until the old descriptor is closed. |
+| [A follower of a log read zeros, before Linux 6.6](bug-a-follower-read-zeros-on-older-kernels.md) | Before Linux 6.6, a file that is open and has been read takes half a second to show each growth from another node, even if its last page has not been read. A follower beside a local appender now waits as long at nearly every read. With the older code path forced on Linux 7.3, `no-end-beside-a-local-append` met 24 ends of file where it had met 470, which is too few for a verdict. |
 | [A follower of a log tore its appends, and read wrong bytes](bug-a-follower-tore-appends.md) | A synced append of over 1 MB through io_uring is now published in parts, as one with `RWF_DSYNC` is. |
+| [A forced unmount left attributes in the kernel](bug-a-forced-unmount-left-attributes-in-the-kernel.md) | A mount that was in use a moment ago stays in place for up to 2.5 s after it is told to stop. |
 | [A forced unmount published part of a write](bug-a-forced-unmount-published-part-of-a-write.md) | One `poll` for each write. |
+| [`futimens` deadlocked with a rename once the kernel had shed its names](bug-a-forgotten-name-deadlocked-futimens.md) | On most kernels, a mount that is killed while that notice waits for a page that is being read does not end until its connection is aborted. |
+| [A read of many extents starved beside writers](bug-a-fragmented-read-starved-beside-writers.md) | An optional field, which an older server ignores. A read of over 32,768 extents that are rewritten all the while can still starve. |
+| [A full device stayed full](bug-a-full-device-stayed-full.md) | 64 MiB of each device, or a 32nd of a small one, and more compaction on nearly full servers. A device that an older release has filled has no reserve until 1 MiB comes free, or a server is added. |
+| [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md) | A server whose state stalls for 10 s under load also hands over its leads, and gets them back after its probation. |
+| [A half-done truncation kept its space](bug-a-half-done-truncation-kept-its-space.md) | An optional field in the scrubber's request. The space waits for the scrubber's next pass. |
 | [A held mount's open files were freed under it](bug-a-held-mount-lost-its-open-files.md) | Beside a held mount, space comes back up to 3 s later. |
+| [A killed repair left a file with another's bytes unlisted](bug-a-killed-repair-left-a-file-unlisted.md) | A new call, and a counter for each such file until then. A repair that is killed just after printing has its files listed twice. |
 | [A killed task's writes landed over its rerun's](bug-a-killed-tasks-writes-landed-over-its-reruns.md) | If a task is killed in a slow `close` of a file that other nodes are changing too, the other writers of that file on its node get `EIO`. Protocol: `PublishRequest` has one more field, which an older server ignores. |
 | [A killed writer held up the locks that were taken after it](bug-a-killed-writer-held-up-later-locks.md) | None. A lock that was held when the writer was killed still waits, since nothing says whose writes it covers. |
+| [A large overwrite starved beside a writer](bug-a-large-overwrite-starved-beside-a-writer.md) | `PublishRequest` has an optional field, which only a join fills. An older server ignores it and compares the version. |
+| [A look-up that raced a rename still detached mounts](bug-a-late-check-detached-a-parked-directory.md) | More calls get `EINTR`. If a directory moves twice in 30 s, look-ups of the name between read the mount tables for that long. For callers outside the mount's PID namespace it is still a race, since their requests cannot be told apart. |
+| [A reply that was taken late kept a renamed name for 2 s](bug-a-late-reply-kept-a-pinned-name.md) | Every rename of a directory reads the mount tables before it asks the server, and no longer meanwhile: about 3 ms. If it has mounts, calls through its parents wait for it, up to 0.25 s at each step. |
+| [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md) | One new call between servers. While the route stays bad the server is tried again every few minutes, and each time no arena is lent for about 10 s. A leader that is cut from only some block servers still takes them for lost. |
+| [A lock that gave EBADF stayed held](bug-a-lock-that-gave-ebadf-stayed-held.md) | Two readings of `/proc` for each `fcntl` lock. A mount that cannot see the caller still keeps the lock: the close of a duplicate, after which the lock is good, sends it the very same request. |
+| [A long truncation was seen half done, and starved beside writers](bug-a-long-truncation-was-seen-half-done.md) | An optional field in the inode, of one byte when empty. A server or a caching mount of an earlier release ignores it, and shows the steps as before. Writers wait for the steps. If the call fails between them, the hidden extents take space until the file is next written, [scrubbed](bug-a-half-done-truncation-kept-its-space.md) or removed. |
+| [A memory map undid a hole](bug-a-map-undid-a-hole.md) | A punch drops all the pages of a file that has any on that node. |
+| [A memory map undid a plain write, before Linux 6.6](bug-a-map-undid-a-plain-write-on-older-kernels.md) | Only before Linux 6.6: a write to a page that has been read since the last write mostly drops the file's pages, and can wait 4 ms. In the case, which races on purpose, writes are about six times slower. |
 | [A memory map undid a synced write](bug-a-map-undid-a-synced-write.md) | A synced write to a page that has just been read or mapped drops the file's pages, which are then read again. |
 | [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md) | A file that is both mapped and written on one node has its pages dropped every 0.4 s. A `stat` of a mapped file that has grown elsewhere waits 0.5 s. |
+| [A moved directory that had mounts beneath it could not be renamed](bug-a-moved-directory-could-not-be-renamed.md) | One more `EINTR`. |
+| [A new mount fenced one that was still publishing, before Linux 6.18](bug-a-new-mount-fenced-one-that-was-publishing.md) | There, mounting again after `umount -l` takes 10 s more while the old mount is in use. |
+| [A pause detached what was mounted on the filesystem](bug-a-pause-detached-other-mounts.md) | Each directory of a busy path takes two requests where it took one; both are answered from the mount's memory. A `stat` eight deep took 221 µs for 137 µs. The main job's rate did not change by more than a busy machine's noise. Renaming or removing a busy directory no longer waits 2.5 s. |
+| [A name was found after another node had renamed it](bug-a-pinned-name-outlasted-its-rename.md) | None now: this was not enough, and [the timeout has since gone](bug-a-late-reply-kept-a-pinned-name.md). |
+| [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md) | An emptied server that is cut off from most voters of some partition is not refilled until it hears them. |
+| [A quota stopped block servers](bug-a-quota-stopped-block-servers.md) | A server cannot see its quota coming, so it keeps nothing back for its journal, which then waits for room. Set `--capacity` below the quota. |
 | [A read into a memory map was lost](bug-a-read-into-a-map-was-lost.md) | One reading of `/proc` for each open of a still file, and three for each read while a file is both mapped and open for writing on the mount. |
+| [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md) | A piece that is rotten everywhere is read once more. |
+| [A reader wasted a slow link](bug-a-reader-wasted-a-slow-link.md) | A read from a server that dies or stalls while it is sending goes to another copy after 0.6 s, not 0.3 s. No format or protocol changed. |
+| [A relayed lease kept a dead process's lock](bug-a-relayed-lease-kept-a-dead-holders-lock.md) | A bad route to the leader of partition 0 still fences the mounts that hold locks. |
+| [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md) | Stop a server before its replacement starts elsewhere. While the recorded one is down, a namesake still counts as its replacement. |
+| [A removal detached too many mounts, or too few](bug-a-removed-directory-and-its-mounts.md) | One stat a second for each parked directory. The first look-up of a directory that another node has removed reads the mount tables, if it had directories in it. |
+| [A removed metadata server spoke for its successor](bug-a-removed-server-spoke-for-its-successor.md) | Two fields at the end of each envelope. An old machine that runs an older release is still believed. |
+| [A rename detached what was mounted beneath a directory](bug-a-rename-detached-other-mounts.md) | Renaming a directory, or first meeting one that was moved, reads the mount table of every namespace: 3 ms with 740 processes in 12 namespaces. One call may get `EINTR`. [docs/posix.md](../docs/posix.md#mounts-on-its-directories) has the other edges. |
+| [A repeated overwrite was never published](bug-a-repeated-overwrite-was-never-published.md) | A scan through the transaction's own deletes may compare up to twice as many rows as it needs. |
+| [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md) | While such a server is down, a true `ENOSPC` comes only after `--rebuild-after`. |
+| [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md) | A real crash loop is noticed only a minute after the other server's copies have been made good. A server in a loop is still no source for a piece that is rotten on its partner; its copy is kept until a run has lasted. |
 | [A retrying task kept a mount from rejoining](bug-a-retrying-task-kept-a-mount-from-rejoining.md) | One more assumption: the callers in a long queue wait less than about 4 ms each, on average, for a processor. |
+| [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md) | A block server that reaches only one metadata server opens 2 s later. If that one is the thief's, it cannot know better until it reaches another: to wait for good would let one cut link stop it. |
+| [A salvage could not find the pieces that compaction had moved](bug-a-salvage-could-not-find-moved-pieces.md) | 48 bytes for each piece that is moved beside a down replica, and one more write for each batch. After a salvage, a repair that meets a loss reads every orphan, and leaks wait for that repair. There are two new counters, a new call, and fields at the ends of `Unlinked` and two messages. An older leader ignores them, and keeps no notes. |
+| [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md) | All data is read once after a salvage, before fsck can begin. |
+| [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md) | In that second, such a caller's rename onto that name can again succeed beside another node's. To serve the open of a twin instead would give the file pages that no recall reaches. |
 | [A metadata server that was left out of a restore replaced what was confirmed since](bug-a-server-left-out-of-a-restore-took-over.md) | One more sync at each start, under a new key of the log database. The witnesses' message and ledger have one more field, of a few kilobytes at most, which older programs pass over. |
+| [A block server could be removed before a salvage was repaired](bug-a-server-was-removed-before-a-salvage-was-repaired.md) | Such a removal waits for fsck. |
+| [After a salvage, a block server with the only copies was removed unasked](bug-a-server-was-removed-unasked-after-a-salvage.md) | That needs `--force` even for a server that held nothing. |
+| [A short copy wrote beyond its count](bug-a-short-copy-wrote-beyond-its-count.md) | Any other such copy is published in steps, as before (`cases/synced-copy-beside-a-reader-is-whole`). It cannot be stopped without harm to the pages. Nor can its syncs be put off, since nothing tells the last step, whose sync must be real. |
+| [A shorter lease fenced healthy mounts](bug-a-shorter-lease-fenced-healthy-mounts.md) | The epoch's record and both messages of a renewal have an optional field. After a cut, a mount that dies just as the leader changes is allowed its old lease. An epoch that an older server granted has no length on record, so shorten the lease only once the mounts have joined again. |
+| [A shorter lease left stale names](bug-a-shorter-lease-left-stale-names.md) | With a lease under 5.3 s, a dead mount's cached keys hold up changes for 4 s after an election, where they did for three quarters of the lease. |
+| [A shredded file stopped every repack](bug-a-shredded-file-stopped-every-repack.md) | Such a piece keeps its arena from being emptied. |
+| [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md) | A mount that cannot clear its recalls in 4 s loses its cache of that partition. No format or protocol changed. |
+| [A read that waited for a block server kept a mount from rejoining](bug-a-slow-read-held-up-a-rejoin.md) | None. Before Linux 6.6 every read is still waited for. |
+| [A stalled new leader kept its lead](bug-a-stalled-new-leader-kept-its-lead.md) | Such a partition still stands for about 6 s. No format or protocol changed. |
 | [A stat missed its own mount's write](bug-a-stat-missed-its-own-mounts-write.md) | A few MiB of memory at most. |
 | [A stopped mount left attributes in the kernel](bug-a-stopped-mount-left-attributes-in-the-kernel.md) | A mount that is in use takes 2.5 s to stop, where it took 1 s. |
 | [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md) | Images of up to 1,024 pages (4 MiB) for each file that is open for writing and read through the kernel's pages. |
+| [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md) | Up to 4 MiB more for each file that is mapped and written, and one more copy of each write-back. |
+| [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md) | Between a salvage and its repair, empty arenas stay, and so do dead pieces on a copy that missed their discard. One optional field in a call between metadata servers. |
 | [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md) | Where the mount cannot see the caller's buffers, a long synced write is always published in parts, one transaction each. |
 | [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md) | During an outage, such a process takes up to the mount's patience to end, as one with a single thread always did. So does one that crashes in another thread. |
 | [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md) | The digests travel in the TLS handshake, as `site1:`, which older servers ignore. A cluster cannot change every one of its addresses without restarting its servers on the way. |
+| [A trial's mount was led to the original](bug-a-trials-mount-reached-the-original.md) | A field at the end of the map. A server of an older release gives none, and is believed. |
+| [A waiting create stopped all freeing](bug-a-waiting-create-stopped-all-freeing.md) | Two optional fields in a renewal. The partition in which the create waits still frees nothing meanwhile. |
 | [A watch of the top directory got names that no file has](bug-a-watch-of-the-root-got-false-names.md) | A watch of a file's own directory may be told of an open and a close that the mount made. |
+| [A write from its file's own map waited for itself](bug-a-write-from-its-own-map-waited-for-itself.md) | That call is published in parts, as it was when it gave up. |
 | [A writer said `ENOSPC` beside empty servers](bug-a-writer-gave-up-beside-empty-servers.md) | A true `ENOSPC` can take one try for each nearly full server. |
+| [A writer waited longer for each disk that it could not reach](bug-a-writer-waited-longer-for-each-unreachable-disk.md) | A node whose own link is so slow that it hears nothing for 0.7 s tries more servers before it waits longer. No format or protocol changed. |
 | [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bug-abandoned-calls-filled-connections.md) | A context and a map entry for each call. A connection can hold more: 128 calls or 2 MiB for each method that its credential may use. The notice has method 0, which older servers ignore, so the protocol's number is unchanged. |
+| [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md) | On squashed mounts, one more request for each `stat` and `open` of a cached file, and for root a look at `/proc`. |
+| [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md) | None. Root's own `access` through an overlay is still refused. |
+| [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md) | For each write by AIO, one reading of the caller's memory for every request that was submitted with it. |
+| [An arena with many ranges never healed](bug-an-arena-with-many-ranges-never-healed.md) | A new call, `block.SurveyPage`. Such an arena heals only once its servers are upgraded. |
+| [An exit counted as having heard of a loss](bug-an-exit-counted-as-hearing-of-a-loss.md) | Where the mount cannot see its callers, a loss that a `close` has reported also fails one later `fsync`. |
+| [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md) | A server that is truly too small has its copies listed at each pass. |
+| [autofs and the mount waited for each other](bug-autofs-and-the-mount-waited-for-each-other.md) | None. A Ctrl-C of `mount` now reaches a mount that is still starting, which the helper killed anyway. |
+| [Calls beside a memory map failed in a short outage](bug-calls-beside-a-map-failed-in-a-short-outage.md) | On a mount without `CAP_DAC_READ_SEARCH`, the rare deadlock of a seek to the end with a rename now lasts for the patience. |
 | [Calls deadlocked on the top directory's lock](bug-calls-deadlocked-on-the-top-directory.md) | A few more system calls for each visit. |
 | [A server was called caught up when its bytes were wrong or absent](bug-caught-up-without-proof.md) | After every restart a block server is in `catching_up` until all copies of its arenas have been read, which needs every partition, so a rolling restart of full servers takes hours. It serves meanwhile. A writer whose tenure began before the restart may be asked to seal. A file that is lost keeps its servers in the list until it is deleted or `fsck --repair` records it. An arena's record has an eighth field, `Unproved`. A release that knows seven reads the record, and drops the field if it rewrites it. The leader's status has one more optional field, by which fsck knows not to wait for what is lost. |
-| [Changes waited for the wrong witnesses](bug-changes-waited-for-the-wrong-witnesses.md) | Where the two choices differ, as they do with more than five block servers, about fifteen at most sync marks and not five, and a start while another metadata server is down needs a majority of both. With block servers in just two domains, that can mean some of each. A start needs no fewer witnesses than before. So a server that is restarted during either outage above still waits, until they return or an operator vouches. The log has a new optional key, which an older program ignores. The protocol is unchanged. |
+| [Changes waited for servers that had never held anything](bug-changes-waited-for-idle-servers.md) | In such a cluster a start also needs a majority of the seats without those servers. |
+| [Changes waited for the wrong witnesses](bug-changes-waited-for-the-wrong-witnesses.md) | - Where the two choices differ, as they do with more than five block servers, about fifteen at most sync marks and not five, and a start while another metadata server is down needs a majority of both. With block servers in just two domains, that can mean some of each. - A start needs no fewer witnesses than before. So a server that is restarted during either outage above still waits, until they return or an operator vouches. - The log has a new optional key, which an older program ignores. The protocol is unchanged. |
 | [A clean stop lost what had been stored to memory maps](bug-clean-stop-lost-mapped-stores.md) | A stop can take 5 s longer, if maps are dirty or no server answers. |
-| [A salvage lost old files that compaction had moved](bug-compaction-outran-a-down-replica.md) | Scattered space does not come back until that server has returned or been replaced, or room is short. From then on a salvage from that server can still lose moved files. Whole dead pieces are discarded as before. |
+| [A salvage lost old files that compaction had moved](bug-compaction-outran-a-down-replica.md) | Scattered space does not come back until that server has returned or been replaced, or room is short. From then on [moves leave notes](bug-a-salvage-could-not-find-moved-pieces.md). Whole dead pieces are discarded as before. |
 | [Both copies lay in one failure domain while all was said to be well](bug-copies-shared-a-failure-domain.md) | After an upgrade, arenas that have two copies on one host are moved, and so are such replicas. With only as many hosts as copies, writes wait while a host is down. A filesystem on too few hosts keeps working, but is not called well until its servers are given domains. `arena.Status` has one more optional field. |
 | [An arena with too few copies was never noticed](bug-copies-were-not-counted.md) | An `fstat` for each write and sync, and a scan of the arenas once a minute, or less often if it is long. While a copy is added, the record's `Leaving` names no server, which the last release treats as one that was abandoned. |
 | [fsck did not check the counters of epochs and tokens](bug-counters-were-not-checked.md) | An empty scan or two for each join and each new arena. |
 | [A report of damage could overwrite the only sound copy](bug-damage-report-chose-the-checksums.md) | A report takes up to 16 look-ups in each partition. Bytes that are not yet published are no longer mended on a report. No change of format or protocol. |
 | [The shared locks of dead mounts filled a file](bug-dead-shared-locks-filled-a-file.md) | Taking a lock reads one more key for each epoch that holds one on the file. |
+| [Deletes never reached a full metadata server](bug-deletes-never-reached-a-full-server.md) | A snapshot that proves too large is sent in part, for a tenth of the time at most. If every partition's is, the server still needs more room: it drops no state before it has the new. |
 | [A server was called drained before its copies had been checked](bug-drained-too-soon.md) | Two more small transactions for each move. A drain does not end while one of its arenas has a piece that is sound nowhere, until that file is deleted or `fsck --repair` records its loss. `block remove --force` does not wait. |
 | [Earlier stores to a map undid later calls](bug-earlier-stores-undid-later-calls.md) | One more trip through the kernel for an open that truncates. A `chmod` of a mapped file waits for its pages, and fails with `EIO` after 10 s. |
 | [Empty directories founded a second filesystem](bug-empty-directories-founded-a-second-filesystem.md) | A new filesystem waits for all of its metadata servers, not a majority, unless an operator vouches. A founder that comes late then needs the others to be up, or to be vouched for too. A server writes one file in the cluster's directory, once, and warns if it cannot. The ledger has one more key, which an older server passes on like a mark. Envelopes, registrations and block servers' descriptions have one more field at their ends, which it ignores. |
@@ -60,20 +126,30 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A fenced task's mapping was written back under the next epoch](bug-fenced-mapping-was-written-back.md) | A new task's mapped stores fail for as long as an old task keeps the same file open to read and write, even if that never mapped it. |
 | [A fenced node destroyed its successor's frames](bug-fenced-node-destroyed-its-successors-frames.md) | A fenced node writes nothing until somebody lets it in. A rejoin takes half a second or more, and waits for any call that is stuck on a server. There are two new calls, `Held` and `Release`, and new optional fields. Under a leader of the older version a mount is held and rejoins just the same, but `status` does not show it and `release` does not reach it. |
 | [Founders could not change their addresses once the roster had changed](bug-founders-could-not-be-renumbered.md) | One more key in the log's database, which an older release ignores. A server must have started once under this release before only some of the addresses are changed. |
+| [fsck took a slow disk for a dead one](bug-fsck-took-a-slow-disk-for-a-dead-one.md) | Each slice of data takes about four more calls to each block server. No format or protocol changed. |
 | [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md) | `make fuzz` takes longer on a small machine. |
 | [A merge or a mend that was late for a drop left bytes behind](bug-late-merge-outlived-a-drop.md) | Every server's copies are listed once a minute, or for a hundredth of the time if that is less, but at least once an hour. |
 | [A block server that was left out of a restore destroyed files](bug-left-out-server-deleted-restored-files.md) | A returning server gets its room back a sweep later. `block.Merge` and `api.Renew` have more fields, which an older release ignores, and tokens have sixteen digits. |
+| [A link said that a busy name was missing](bug-link-missed-a-busy-name.md) | A `stat` of a file that has no name reads `/proc`. |
+| [`listxattr` exhausted a metadata server](bug-listxattr-exhausted-a-server.md) | An optional field in `store.Read`. |
 | [The look-up before a create, rename or unlink was answered by guess](bug-look-ups-were-answered-by-guess.md) | One more round trip for each create and unlink, and two for a rename, with the directory locked. See [costs.md](costs.md). |
 | [A process that had lost its lock went on changing what it guarded](bug-lost-lock-barred-nobody.md) | Taking a lock makes a file in `/run`, whose name has a version. A mount in its own PID namespace refuses all changes until the old holders have closed their files. A mount of the older version leaves no notes, so the upgrade itself bars nobody. |
 | [A process that had lost its lock read the next holder's half-done work](bug-lost-lock-read-the-next-holders-work.md) | One more commit for the first read of each version of a locked file, and a request to the mount for every read of one. |
 | [A piece that had once been given up was excused from every proof](bug-lost-mark-excused-a-found-piece.md) | A dead server that shared an arena with a file that is known to be rotten is removed only by force, or once that file is deleted. |
+| [Many epochs broke `fence` and `status`](bug-many-epochs-broke-fence-and-status.md) | One credential serves about 20,000 mounts at most. Eight hostile ones together could still overfill the list, until they are revoked. |
+| [Many open files got a mount fenced](bug-many-open-files-got-a-mount-fenced.md) | One user can use up the million, and the others then get `ENFILE` too. |
 | [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md) | A look that waits for a page holds up the stats of other files in its lane, if their sizes have changed too. |
 | [A drain or a rebuild left its new copy rotten](bug-new-copy-stayed-rotten.md) | The proof of a rebuild reads every copy, where it read one. |
+| [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md) | Only before Linux 6.6, and only beside a reader on the same mount: such a write drops all of the file's pages, which takes a visitor. |
+| [One epoch took arenas without end](bug-one-epoch-took-arenas-without-end.md) | One read for each arena that is lent. A credential that may write can still multiply the bound by joining many times. |
 | [One large file stopped the scrubber for good](bug-one-large-file-stopped-the-scrubber.md) | One more field in the stored cursor, the slice and its reply. Older servers skip it, and are never sent a place within a file. |
 | [Changes that waited for one partition stopped a mount's changes in all](bug-one-partition-took-every-slot.md) | One mount can have more changes under way. No change of format or protocol. |
+| [One read mixed two states of a file](bug-one-read-mixed-two-states.md) | A read of more than 1,024 extents that are overwritten all the while can take several tries, up to `--patience`. |
+| [One unreachable server fenced every mount](bug-one-unreachable-server-fenced-every-mount.md) | One new call between servers, and an optional field. A mount that holds locks [is still fenced](bug-a-relayed-lease-kept-a-dead-holders-lock.md). |
 | [One wrong row let reclaiming erase live data](bug-one-wrong-row-freed-live-data.md) | Speed: a sweep that finds orphans, as after a writer's death, reads every extent of the filesystem once. The last overwrite of a piece that was overwritten in parts scans that stretch of the file. Format: `Dead` has a second field, which earlier versions skip. Protocol: a new call, `reclaim.ListUsed`, and an optional field of `reclaim.ListPieces`. During an upgrade orphans stay until every partition's leader has the new call, and what an earlier version left on the list of the dead stays until its arena is sealed. |
+| [Open directories filled a mount](bug-open-directories-filled-a-mount.md) | Beyond the budget, listing takes a call for each `getdents`, and `seekdir` counts from a bookmark sooner. |
 | [An open FIFO went stale once its name was removed](bug-open-fifo-went-stale.md) | One record in memory for each such file that the kernel holds. |
-| [Readers got the kernel's old pages and sizes](bug-readers-got-the-kernels-old-pages.md) | No node keeps a file's bytes for `read`: each call goes to the mount, and to a block server unless it was read ahead. Each open, and each private map, drops the mapped pages. On a saturated machine a second reading of a 64 MiB file ran at about 170 MB/s, where it ran at 700 to 1,100. The first was no slower. There the main job, on two mounts, made about 65 files a second where it made 87, in two runs of a few seconds. A file that stays open for reading costs a call every 0.4 s unless its attributes are cached, and 500 a second at most for a mount. A seek to the end can wait 0.5 s, and fails with `EIO` if the pages cannot be dropped within 10 s. |
+| [Readers got the kernel's old pages and sizes](bug-readers-got-the-kernels-old-pages.md) | - No node keeps a file's bytes for `read`: each call goes to the mount, and to a block server unless it was read ahead. Each open, and each private map, drops the mapped pages. On a saturated machine a second reading of a 64 MiB file ran at about 170 MB/s, where it ran at 700 to 1,100. The first was no slower. There the main job, on two mounts, made about 65 files a second where it made 87, in two runs of a few seconds. - A file that stays open for reading costs a call every 0.4 s unless its attributes are cached, and 500 a second at most for a mount. - A seek to the end can wait 0.5 s, and fails with `EIO` if the pages cannot be dropped within 10 s. |
 | [A page that was refused after a fence failed a later task](bug-refused-page-failed-a-later-task.md) | One more open and close, after a refusal. |
 | [Repair believed a wrong extent, and listed no damage](bug-repair-believed-a-wrong-extent.md) | Format: `Inode` has a new field of up to 9 bytes, which earlier versions skip, and drop when they change the inode. Protocol: an optional field in the answer to `check.Mend`. Before the scrubber rewrites a row of the reverse map, it reads that partition's whole map. `damaged_paths` may name a file that is right. |
 | [A replica that lacked a file went unnoticed, and then cost the file](bug-replicas-were-never-compared.md) | Speed: every replica reads its whole state ten seconds into each term, and then for about 1% of the time. An idle partition logs one entry a minute. After an election, orphans wait for a comparison. Protocol: a new call, `host.AskDigest`. To earlier versions the marker is the deletion of a key that does not exist. During an upgrade orphans stay until a majority of each partition has the new call. |
@@ -81,16 +157,28 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A restarted server seemed well before its log was checked](bug-restarted-server-seemed-well-before-its-log-was-checked.md) | "All is well" comes up to half a second later after a restart. |
 | [After a restore, an old descriptor wrote into another node's new file](bug-restore-reused-inode-numbers.md) | Inode numbers in partition 0 no longer fit in 32 bits, as those of the other partitions never did. The checker's plan has two more fields, which an older release ignores. |
 | [A revocation did not reach added servers, or a block server that started alone](bug-revocation-missed-servers.md) | A block server that starts while it can reach no metadata server serves no reads until it can. Without a leader, `revoke` takes 4 s longer. |
+| [`revoke` ended nothing if the clock had gone back](bug-revoke-went-by-a-clock-that-was-behind.md) | A renewal that is made while the clock is still behind is refused too. Set the clock first. |
+| [An rmdir made another directory list as empty](bug-rmdir-killed-a-swapped-directory.md) | One optional field in two requests, which older servers ignore. |
+| [Room never returned where holes cannot be punched](bug-room-never-returned-without-holes.md) | Such a file keeps a device's reserves, and needs compaction as a device does. |
 | [A crash in a salvage set aside the last copy of the metadata](bug-salvage-did-not-survive-a-crash.md) | A server with a damaged store does not start until it reaches those copies. Emptying its directory overrules that. |
 | [After a salvage, fsck called files lost that a running block server had](bug-salvage-forgot-a-block-server.md) | One small call a second from each block server. One that was removed and left running joins again after a salvage, as it would at a restart. |
 | [A salvage gave out arena, epoch and token numbers again](bug-salvage-reused-numbers.md) | After a salvage, epochs and arenas have numbers of sixteen digits, and fsck shares out the arenas less evenly. Partition 0 gains two counters, which an older release ignores. A repack that an older release leads would not end after a salvage by this one. |
 | [After a salvage, adding servers took the votes of others](bug-salvage-reused-roster-versions.md) | None. The skipped IDs are entries of removed servers, which every release understands. |
 | [Slow disks elected no leader](bug-slow-disks-elected-no-leader.md) | A split vote takes longer to repeat on slow disks. In the simulated cluster under load, a new leader serves after 2-8 s with syncs of 300 ms, and after 5-25 s with 700 ms. That is still slower than before votes waited for witnesses. No format or protocol changed. |
+| [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md) | A raised quota is noticed only after ten minutes or a restart. |
 | [A squashed credential could rewrite root's files](bug-squashed-mount-rewrote-roots-files.md) | On a squashed mount, writes through an open descriptor fail with `EACCES` once the file has become writable by root alone. No change of format or protocol. |
-| [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md) | The type in the mount table is `fuseblk.paddock`, and each mount takes a loop device. An older program does not know that type, so it does not clear such a mount that has died: `umount` it. `sync` on the machine waits for the mount: up to its patience if it holds writes that it cannot publish, and for as long as its process is frozen. So does the unmount that ends the filesystem, even a lazy one, while the process is frozen. `umount -f`, or killing the process, ends that wait. |
+| [`status` said "All is well" after a scrub had found a loss](bug-status-said-all-is-well-after-a-loss.md) | One more call in `status`, and an optional field in the scrubber's record and its call. The warning outlasts the files until the next pass; beyond 8 TiB, until a `scrub --once`. |
+| [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md) | A stop can take a second longer. Where the mount cannot see a writer that is still writing, or is unmounted by force from outside, it also drops the unsynced calls of the last 2 s that it cannot tell from the cut one. |
+| [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md) | - The type in the mount table is `fuseblk.paddock`, and each mount takes a loop device. An older program does not know that type, so it does not clear such a mount that has died: `umount` it. - `sync` on the machine waits for the mount: up to its patience if it holds writes that it cannot publish, and for as long as its process is frozen. - So does the unmount that ends the filesystem, even a lazy one, while the process is frozen. `umount -f`, or killing the process, ends that wait. |
+| [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md) | On a mount in its own PID namespace, the `close` of a file of 30 KB took 5.7 ms on a busy machine, where it took 3.7. A stream of writes is no slower. The first `setxattr` after a write waits a second there. Calls that are counted cost what they did. |
 | [The kernel checked no permission](bug-the-kernel-checked-no-permission.md) | One more request for each directory of a path, which goes to a server if the directory has just changed; [costs.md](costs.md) has the timing. Setuid programs and devices need `-o suid,dev`. The kernel no longer passes `access` on, so it does not show that root is squashed, and it judges `fchmod` by the owner that it last heard of ([docs/posix.md](../docs/posix.md#permissions)). |
 | [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md) | One more file in the data directory, which older servers ignore. |
+| [Two execs waited for each other](bug-two-execs-waited-for-each-other.md) | A goroutine for each look at a call that a publication is waiting for. |
 | [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md) | A mount that follows a crashed one cannot start while any partition has no leader. `Join` has version 1. Mounts and servers of version 0 work with it, and keep the old behaviour. |
+| [Two renames of one file both won](bug-two-renames-both-won.md) | A rename that finds a target reads its caller's flags in `/proc`, and looks its source up again if the kernel might answer it. |
 | [Two salvages at once crashed the servers for good](bug-two-salvages-mixed-their-logs.md) | The reply to `host.AskEndings` has two more fields, which an older release ignores and leaves out. |
+| [`umount` returned before the last stores were published](bug-umount-returned-before-stores-were-published.md) | With unpublished stores and no servers, `umount` takes up to the mount's patience. |
+| [Unread replies filled a block server](bug-unread-replies-filled-a-block-server.md) | One mount has at most 128 reads on one server's disk at a time. |
 | [A drain dropped the only sound copy while it could not be read](bug-unreadable-copy-was-dropped.md) | Such a drain waits until the sector reads, the file is deleted, or the server is stopped and removed by force. |
 | [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md) | None. A server that an older release started is still taken for a mount. |
+| [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md) | Format: a metadata server's directory has two more files, `witness.0` and `witness.1`. An older release ignores them, and so remembers the others' marks only as of the newer one's last start. |
