@@ -20,6 +20,10 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | Torture seed 513727967 at `3ee4259`, at a load of 230 | Probably [slow reads held up a rejoin](bug-a-slow-read-held-up-a-rejoin.md). | Fixed. |
 | `TestAStoppedMountLeavesTheKernelNoAttributes`, once | [The fix that it tests was incomplete.](bug-a-forced-unmount-left-attributes-in-the-kernel.md) | Fixed. |
 | `TestVisitorsNeedNoLockOfTheRoot`, once | [A deadlock, once the kernel has shed its names.](bug-a-forgotten-name-deadlocked-futimens.md) | Fixed. |
+| `TestSmallPiecesGoWhereTheDiskIsWrittenAlready`, 15 runs of 600 | The test depended on the scheduler. | Replaced; see below. |
+| `TestAFullDeviceIsCompacted` | A data race in the first form of a fix for full disks. | Fixed in `d42eb6e`. |
+| `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | **Not known**: its message was not kept. The test's `SIGSTOP` can arrive after the rename that it should hold up, which would explain it. | Nothing. |
+| The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
 ## Changed
 
@@ -39,8 +43,9 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain` | It expected a sweep to free, before fsck, what the lost history wrote in a spare arena. It now requires that to be kept, and still that the disks empty in the end. |
 | `TestNoServerIsExcusedBeforeOlderCopiesAreKnownForOld` | It has a second partition, since servers that hold nothing are now excused from the start. It still fails without the step that it guards. |
 | The judge in `internal/history`, and the simulation's test of health | Both are stricter: see [the judges](judges.md#blind-spots). |
-| `TestSmallPiecesGoWhereTheDiskIsWrittenAlready` | It failed 1 time in 40 on a busy machine, when its writes, which take no virtual time, outran the priming. It now waits after each, and checks the same. |
+| `TestSmallPiecesGoWhereTheDiskIsWrittenAlready` | It failed 1 time in 40 on a busy machine, when its writes, which take no virtual time, outran the priming. It now waits after each, and counts the stock of chunks that the burst used to need. |
 | `TestAReportIsIncompleteWhileAnEarlierCreateHasNoNumber` | It passes the partition that `creating` now takes. |
+| `writeFromItsOwnMapEnds` | It fails if the write hangs, and still checks the count. |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
 | `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |

@@ -23,6 +23,9 @@ func TestSmallPiecesGoWhereTheDiskIsWrittenAlready(t *testing.T) {
 			synctest.Wait() // writes take no time here, and could otherwise outrun the priming
 		}
 		before := n.disk.Allocated()
+		if stock := (before - emptyBytes - int64(TotalLength(pieces[:25]))) / chunkBytes; stock != 5 {
+			r.Errorf("%d chunks are in stock after four were taken, want 5", stock)
+		}
 		n.write(1, 1, pieces[25:]...)
 		if grown := n.disk.Allocated() - before; grown != 0 {
 			r.Errorf("%d bytes went into holes", grown)

@@ -108,8 +108,10 @@ func writeFromItsOwnMapEnds(t *testing.T, here, there string) {
 	defer unix.Munmap(mapped)
 	must(t, unix.Madvise(mapped, unix.MADV_RANDOM))
 	expectToEnd(t, here, func() error {
-		_, err := unix.Write(int(appender.Fd()), mapped)
-		return err
+		if n, err := unix.Write(int(appender.Fd()), mapped); n != len(content) {
+			return fmt.Errorf("wrote %d bytes of %d: %v", n, len(content), err)
+		}
+		return nil
 	})
 	must(t, appender.Close())
 	expectContent(t, there, "f", slices.Concat(content, content))
