@@ -152,6 +152,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bug-abandoned-calls-filled-connections.md)
 - [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md)
 - [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md)
+- [Limits that the documents admitted, and that no test showed](bug-admitted-limits-had-no-tests.md)
 - [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md)
 - [An append's guessed size outlasted a truncation](bug-an-appends-guessed-size-lasted.md)
 - [An arena with many ranges never healed](bug-an-arena-with-many-ranges-never-healed.md)
