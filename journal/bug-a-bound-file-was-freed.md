@@ -13,3 +13,4 @@ files that have not been looked up for a second (`mount/holds.go`). That needs L
 **Test.** `mount`: `TestWhatTheKernelHoldsWithoutAnOpenOutlastsItsName`.
 
 **Cost.** Each renewal also lists the files that were looked up in the last 1.5 s, and a file that another node has just looked at is freed up to that much later.
+The kernel now forgets idle files, and looks up a forgotten name for one caller at a time. So during an outage the others outlast `SIGKILL` until the first has ended: `sigkill-ends-a-second-lookup`, which held at `f7c9a75`.

@@ -17,7 +17,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | Fix | Cost in speed, availability or format |
 |---|---|
 | [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md) | The address travels in the TLS handshake, as `addr1:`, which older servers ignore. It let [a revoked metadata server open a block server](bug-a-revoked-server-opened-a-block-server.md). |
-| [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md) | Each renewal also lists the files that were looked up in the last 1.5 s, and a file that another node has just looked at is freed up to that much later. |
+| [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md) | Each renewal also lists the files that were looked up in the last 1.5 s, and a file that another node has just looked at is freed up to that much later. The kernel now forgets idle files, and looks up a forgotten name for one caller at a time. So during an outage the others outlast `SIGKILL` until the first has ended: `sigkill-ends-a-second-lookup`, which held at `f7c9a75`. |
 | [A bystander's stat waited for the block servers](bug-a-bystanders-stat-waited-for-block-servers.md) | On such a mount, if storing takes over a second, a writer may see the file's times change between its `fstat` and its `close`. |
 | [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md) | A reading of `/proc` for each write. On a saturated machine a write of 100 bytes took 30 to 48 µs, where it took 24 to 27. |
 | [A change that was given up took effect later](bug-a-change-that-was-given-up-took-effect-later.md) | - A signal ends a waiting change up to 0.5 s later than it did, or later still for 10 s after a link has been slow. - A change that is slow to arrive costs two more round trips. An unlock can wait for a partition other than its file's. - A truncation or a punch of many steps that is withdrawn stops between two of them. - Protocol: `CallID` has three more fields, and there is a new call, `Clock`. An older server ignores the fields, so it completes a withdrawn change where a newer one drops it. The mount still waits for that outcome. No format has changed. |

@@ -46,6 +46,7 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestSmallPiecesGoWhereTheDiskIsWrittenAlready` | It failed 1 time in 40 on a busy machine, when its writes, which take no virtual time, outran the priming. It now waits after each, and counts the stock of chunks that the burst used to need. |
 | `TestAReportIsIncompleteWhileAnEarlierCreateHasNoNumber` | It passes the partition that `creating` now takes. |
 | `writeFromItsOwnMapEnds` | It fails if the write hangs, and still checks the count. |
+| The case `abandoned-calls-fence-nobody` | It could no longer run: the kernel now forgets an idle file, and then looks it up for one caller at a time, so too few calls waited. It holds the file by `O_PATH`, and still fails at `f7c9a75`. |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
 | `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |
