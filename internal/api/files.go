@@ -266,6 +266,8 @@ type PublishRequest struct {
 	IfUnwritten bool
 	// OrIfExtents lets one write go ahead at any other version too, if it lies within the file and covers just these extents.
 	OrIfExtents []schema.Extent
+	// OrIfNotEmptied lets the writes go ahead at a later version too, unless the file has been truncated to nothing since.
+	OrIfNotEmptied bool
 }
 
 // A publication that is refused for these reasons has changed nothing.

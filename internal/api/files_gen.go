@@ -1686,8 +1686,8 @@ func (z *OpenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -1723,6 +1723,7 @@ func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.OrIfNotEmptied)
 	return
 }
 
@@ -1843,6 +1844,14 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OrIfNotEmptied, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrIfNotEmptied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1865,6 +1874,7 @@ func (z *PublishRequest) Msgsize() (s int) {
 	for za0002 := range z.OrIfExtents {
 		s += z.OrIfExtents[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -15,7 +15,9 @@ import (
 //
 //   - A draft that fails withdraws its commit, and tells nobody until that can do no harm.
 //   - A draft whose close was given up is deserted. Its commit is withdrawn too, and from then on
-//     its bytes are published only if nobody else has changed the file. Appends overwrite nothing, and go on.
+//     its bytes are published only if nobody else has changed the file.
+//   - That would fail the other writers of a log that many nodes share. So while the draft has
+//     a handle left, appends, which overwrite nothing, go on unless the file has been emptied.
 
 var (
 	errOvertaken = errors.New("the file was changed elsewhere after the close of these writes had been given up")
@@ -79,6 +81,7 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 	d.lastCommit = current
 	if d.pin != nil && request.IfVersion == 0 {
 		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
+		request.OrIfNotEmptied = d.handles > 0 && !slices.ContainsFunc(d.pieces[:d.desertedPieces], (*piece).overwrites)
 	}
 	return nil
 }
@@ -99,13 +102,23 @@ func (d *draft) desert() {
 	f.mu.Lock()
 	if d.desertedPieces = len(d.pieces); d.desertedPieces > 0 {
 		f.client.deserted.Store(d, f.client.desertions.Add(1))
-	}
-	if d.pin == nil && slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.appended }) {
-		d.pin = new(f.attr.Version)
-		d.withdrawCommit()
+		if d.pin == nil {
+			d.pin = new(f.attr.Version)
+			d.withdrawCommit()
+		}
 	}
 	f.mu.Unlock()
 	d.awaitWithdrawal()
+}
+
+// dropHandle notes that one of the draft's handles has been released, and reports whether any pieces are left.
+func (d *draft) dropHandle() (dirty bool) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.handles--; d.handles == 0 && d.pin != nil {
+		d.withdrawCommit() // its condition may be the weaker one
+	}
+	return len(d.pieces) > 0
 }
 
 // forgetDeserted is the part of forget that ends a desertion with its last piece. It needs file.mu.

@@ -47,6 +47,7 @@ type draft struct {
 	endedCopies map[uint32]step
 
 	// See commit.go for these.
+	handles        int // that have not been released
 	lastCommit     *commit
 	withdrawn      <-chan struct{} // commit.returned, of the last that was withdrawn
 	desertedPieces int             // nobody waits for pieces[:desertedPieces]
@@ -137,10 +138,4 @@ func (d *draft) layOut() {
 		}
 		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)
 	}
-}
-
-func (d *draft) dirty() bool {
-	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
-	return len(d.pieces) > 0
 }

@@ -126,7 +126,8 @@ func TestWritesWhoseCloseWasGivenUpArePublishedUnlessTheFileHasChanged(t *testin
 		{"uncommitted", "", "dead", 0, bench.stallMetadata},
 		{"unanswered", "", "dead", 0, func(b bench) func() { return b.Net.Stall(b.Metas[0].Name, "mount1") }},
 		{"overtaken", "rerun", "rerun", 0, bench.cutOffBlocks},
-		{"appended", "other, ", "other, dead", os.O_APPEND, bench.cutOffBlocks},
+		{"appended", "", "dead", os.O_APPEND, bench.cutOffBlocks},
+		{"appended and overtaken", "rerun", "rerun", os.O_APPEND, bench.cutOffBlocks},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			run(t, func(b bench) {
@@ -146,6 +147,48 @@ func TestWritesWhoseCloseWasGivenUpArePublishedUnlessTheFileHasChanged(t *testin
 			})
 		})
 	}
+}
+
+func TestAppendsWhoseCloseWasGivenUpFollowOthersOnlyIfAWriterIsLeft(t *testing.T) {
+	for want, shared := range map[string]bool{"other, dead": true, "other, ": false} {
+		run(t, func(b bench) {
+			b.Must(b.Mounts[0].WriteFile("takes an arena", noise(1)))
+			ctx, h, sharer := b.Context(), b.create("f", os.O_WRONLY|os.O_APPEND), b.create("f", os.O_WRONLY)
+			if !shared {
+				sharer.Release()
+			}
+			b.Must(h.WriteAt(ctx, []byte("dead"), 0))
+			mend := b.cutOffBlocks()
+			b.killed(h.Close)
+			other := b.openThere("f")
+			b.Must(errors.Join(other.WritePart(ctx, client.Part{Data: []byte("other, "), Append: true}), other.Close(ctx)))
+			mend()
+			if shared {
+				b.Must(sharer.Sync(ctx))
+			}
+			time.Sleep(10 * time.Second)
+			b.expectPublished("f", []byte(want))
+		})
+	}
+}
+
+func TestAnAppendThatIsOnItsWayWhenItsLastWriterGoesSparesAResumedTask(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("takes an arena", noise(1)))
+		ctx, h := b.Context(), b.create("f", os.O_WRONLY|os.O_APPEND)
+		b.Must(h.WriteAt(ctx, []byte("dead"), 0))
+		mend := b.cutOffBlocks()
+		b.killed(h.Flush)
+		mend()
+		release := b.stallMetadata()
+		time.Sleep(time.Second)
+		h.Release()
+		other := b.openThere("f")
+		b.Must(errors.Join(other.WritePart(ctx, client.Part{Data: []byte("resumed"), Append: true}), other.Close(ctx)))
+		release()
+		time.Sleep(10 * time.Second)
+		b.expectPublished("f", []byte("resumed"))
+	})
 }
 
 func TestALockIsNotHandedOnWhileItsHoldersWritesMayStillLand(t *testing.T) {

@@ -137,6 +137,7 @@ func newHandle(f *file, under *life, who Caller, flags int) *Handle {
 	f.heldUnder = under
 	if Wants(flags)&access.Write != 0 {
 		h.draft, f.written = f.draftUnder(under), true
+		h.draft.handles++
 	}
 	if h.draft != nil && flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		f.mappable = append(f.mappable, h)
@@ -275,7 +276,7 @@ func (h *Handle) Release() {
 	h.ahead.stop(c)
 	h.releaseLocks()
 	h.file.unmap(h)
-	if h.draft == nil || !h.draft.dirty() {
+	if h.draft == nil || !h.draft.dropHandle() {
 		c.files.release(h.file)
 		return
 	}

@@ -24,6 +24,8 @@ type piece struct {
 
 func (p *piece) end() uint64 { return p.start + uint64(p.length) }
 
+func (p *piece) overwrites() bool { return !p.appended }
+
 // copyIn moves the part's bytes into pieces. It never waits for memory while it
 // keeps a tail, so writers cannot starve one another.
 func (d *draft) copyIn(ctx context.Context, part Part) error {

@@ -26,7 +26,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if (r.IfVersion != 0 || r.IfUnwritten) && r.IfVersion != file.Version && !c.coversExpectedExtents(file, r) {
+	if !c.meetsCondition(file, r) {
 		return nil, api.ErrChanged
 	}
 	if err := c.markWritten(file); err != nil {
@@ -40,6 +40,16 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	}
 	file.save(c.Tx)
 	return file.attr(), nil
+}
+
+func (c *Call) meetsCondition(file node, r *api.PublishRequest) bool {
+	switch {
+	case r.IfVersion == 0 && !r.IfUnwritten, r.IfVersion == file.Version:
+		return true
+	case r.OrIfNotEmptied:
+		return file.EmptiedAt <= r.IfVersion
+	}
+	return c.coversExpectedExtents(file, r)
 }
 
 // coversExpectedExtents reports whether the bytes that r would replace are still those that its sender read.

@@ -62,6 +62,9 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if err := c.markWritten(n); err != nil {
 		return err
 	}
+	if r.Size == 0 {
+		n.EmptiedAt = n.Version
+	}
 	n.shorten(c.Tx, r.Size)
 	return nil
 }

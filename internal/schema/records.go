@@ -35,6 +35,8 @@ type Inode struct {
 	SizeCopy uint64
 	// Cut is nil unless a truncation or a punch has taken effect, and has yet to drop some of its extents.
 	Cut *Cut
+	// EmptiedAt is the Version that the last truncation to nothing made, or zero if none was recorded.
+	EmptiedAt uint64
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
