@@ -12,7 +12,7 @@
 | `maps-on-two-nodes-keep-both-stores` | One of two synced stores was lost | A page is written back whole. |
 | `read-into-a-mapping-survives-own-pid-ns` | 62 of 200 tiles were lost | The mount cannot see where a read's buffer is. |
 | `store-that-restores-a-byte-survives` | 20 of 20 stores were lost | [Such a byte](bug-a-store-into-a-synced-page-was-lost.md) looks as if nothing was stored to it. |
-| `calls-behind-failing-ones-cross-no-fence` | 12 to 20 of 20 old renames replaced newer frames | The mount's wait for old calls is bounded. |
+| `calls-behind-failing-ones-cross-no-fence` | 12 to 20 of 20 old renames replaced newer frames | The mount's wait for old calls was bounded. [Since fixed.](bug-a-busy-mount-took-minutes-to-rejoin.md) |
 | `sendfile-is-prompt`, `sendfile-gives-a-whole-write` | Old bytes after 0.3 s; a third of a write and then an end | [The kernel serves its pages without asking.](bug-readers-of-pages-get-wrong-bytes.md) |
 | `whole-copy-own-pid-ns`, `whole-append-from-its-own-map` | Another node saw part of one call | The mount [cannot see the copier](bug-a-copy-was-published-in-steps.md), or [must publish to serve the writer's fault](bug-a-write-from-its-own-map-waited-for-itself.md). |
 | `damaged-link-target-is-noticed` | A wrong target, and a clean fsck | A row has no checksum of its own, and one replica has nothing to compare with. |

@@ -92,7 +92,7 @@ type Client struct {
 
 	writeBuffers *buffers
 	squashRoot   atomic.Bool
-	drain        atomic.Pointer[func(context.Context) error] // see OnRejoin
+	oldCalls     atomic.Pointer[oldCalls]
 
 	// Reading ahead has memory of its own, so that it never holds up a writer.
 	aheadRoom *semaphore.Weighted

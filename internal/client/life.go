@@ -150,13 +150,28 @@ func (c *Client) rejoinAfter(ctx context.Context, ended *life) error {
 	}
 }
 
-// OnRejoin names a function that must return only when every call of an application that was under way has ended.
-// Such a call may be made of several to the client, or have yet to reach it. Changes are refused meanwhile.
-func (c *Client) OnRejoin(drain func(context.Context) error) { c.drain.Store(&drain) }
+// oldCalls is what OnRejoin was given.
+type oldCalls struct {
+	drain func(context.Context) error
+	has   func(context.Context) bool
+}
+
+// OnRejoin keeps the calls of applications that were under way at a fence out of the next epoch.
+// Such a call may be made of several to the client, or have yet to reach it.
+//
+// Changes are refused until drain returns. By then each old call must have ended, or isOld must know it by its context.
+func (c *Client) OnRejoin(drain func(context.Context) error, isOld func(context.Context) bool) {
+	c.oldCalls.Store(&oldCalls{drain, isOld})
+}
+
+func (c *Client) isOldCall(ctx context.Context) bool {
+	old := c.oldCalls.Load()
+	return old != nil && old.has(ctx)
+}
 
 func (c *Client) drainCalls(ctx context.Context) error {
-	if drain := c.drain.Load(); drain != nil {
-		if err := (*drain)(ctx); err != nil {
+	if old := c.oldCalls.Load(); old != nil {
+		if err := old.drain(ctx); err != nil {
 			return fmt.Errorf("calls that were under way on the mount have not ended: %w", err)
 		}
 	}
@@ -166,14 +181,17 @@ func (c *Client) drainCalls(ctx context.Context) error {
 // follow starts the life after an ended one. It may fail and still return one, which has ended too.
 //
 // The order is what keeps a call that began before the fence from taking effect:
-// the fence is recorded, then every call that is under way ends, and only then are changes let in.
+// the fence is recorded, then every call that is under way ends or is marked, and only then are changes let in.
 func (c *Client) follow(ctx context.Context, ended *life) (*life, error) {
+	began := time.Now()
 	if err := ended.lease.Leave(ctx); err != nil {
 		return nil, err
 	}
+	left := time.Now()
 	if err := c.drainCalls(ctx); err != nil {
 		return nil, err
 	}
+	drained := time.Now()
 	// Status shows the new epoch before we hear of it, so a change that comes now waits a moment.
 	joining, joined := context.WithTimeout(ctx, promptJoin)
 	defer joined()
@@ -193,7 +211,8 @@ func (c *Client) follow(ctx context.Context, ended *life) (*life, error) {
 	if err != nil {
 		next.lease.Abandon()
 	} else {
-		c.config.Log.Info("joined again", "epoch", next.lease.Epoch())
+		c.config.Log.Info("joined again", "epoch", next.lease.Epoch(),
+			"leaving", left.Sub(began), "draining", drained.Sub(left), "joining", time.Since(drained))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -209,7 +228,7 @@ func (c *Client) latest() *life {
 	return c.life
 }
 
-// live returns the life for a change, or refuses it if the client is held.
+// live returns the life for a change, or refuses it if the client is held, or was when its call began.
 func (c *Client) live(ctx context.Context) (*life, error) {
 	c.mu.Lock()
 	current, joining := c.life, c.joining
@@ -223,7 +242,7 @@ func (c *Client) live(ctx context.Context) (*life, error) {
 		}
 	}
 	switch {
-	case current.ended() == nil:
+	case current.ended() == nil && !c.isOldCall(ctx):
 		return current, nil
 	case c.ctx.Err() != nil:
 		return nil, errClosed

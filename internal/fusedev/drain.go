@@ -54,6 +54,12 @@ func (d *Device) Drain(ctx context.Context, isDir func(node uint64) bool) error 
 	return dr.run(func(counts func(*fuse.InHeader) bool) (bool, error) { return d.awaitRound(ctx, counts) })
 }
 
+// AwaitAnswers returns once the requests that have been made so far are answered, but for those that Drain passes over.
+func (d *Device) AwaitAnswers(ctx context.Context) error {
+	_, err := d.awaitRound(ctx, mayHoldUp)
+	return err
+}
+
 // A round waits for the answers to the requests that count, and reports whether it found a moment with none.
 type round func(counts func(*fuse.InHeader) bool) (idle bool, err error)
 

@@ -1,9 +1,9 @@
 package mount
 
 import (
-	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -23,6 +23,7 @@ type filesystem struct {
 	threads *proc.Threads
 	probes  chan struct{} // holds a value for each that is under way
 	takers  *takers
+	census  atomic.Pointer[proc.Census] // of the last rejoin
 	files   table[*openFile]
 	dirs    table[*openDir]
 
@@ -75,7 +76,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	}
 	fs.takers = newTakers(fs.mountpoint, number, fs.log)
 	fs.client.SetTakers(fs.takers)
-	fs.client.OnRejoin(func(ctx context.Context) error { return device.Drain(ctx, isDir) })
+	fs.client.OnRejoin(fs.drain, fs.inOldCall)
 	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })
 }
 

@@ -10,6 +10,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // Reading rejoinAttribute asks the mount to rejoin. Its value says why that failed, and is empty if it did not.
@@ -20,6 +23,9 @@ const rejoinAttribute = "system.paddock.rejoin"
 
 // rejoinPatience bounds the wait of a caller whose signals the mount may be unable to see.
 const rejoinPatience = time.Minute
+
+// drainPatience ends a drain whose calls the census can tell from new ones. On a quiet mount it is over by then.
+const drainPatience = time.Second
 
 // ErrNotMounted is what Rejoin says of any other path.
 var ErrNotMounted = errors.New("not the mount point of a Paddock filesystem")
@@ -57,4 +63,31 @@ func (fs *filesystem) rejoin(r *request, into []byte) (uint32, fuse.Status) {
 		fs.takers.forgiveUnseen()
 	}
 	return uint32(n), r.endChange(nil)
+}
+
+// drain returns once each call that was under way has ended, or is known to inOldCall.
+//
+// To wait them out takes hundreds of answers in turn, which is minutes if the servers are slow. Only a mount that cannot see every caller has to.
+func (fs *filesystem) drain(ctx context.Context) error {
+	census := proc.TakeCensus()
+	fs.census.Swap(census).Close()
+	census.Watch()
+	if err := fs.device.AwaitAnswers(ctx); err != nil {
+		return err
+	}
+	draining, enough := context.WithCancel(ctx)
+	defer enough()
+	go func() {
+		defer enough()
+		for wait.For(draining, drainPatience) && !census.SeesAll() {
+		}
+	}()
+	_ = fs.device.Drain(draining, isDir) // fails only if it is cut short
+	return ctx.Err()
+}
+
+// inOldCall reports whether a request is part of a system call that began before the last rejoin.
+func (fs *filesystem) inOldCall(ctx context.Context) bool {
+	caller, _ := ctx.Value(callerKey{}).(proc.Thread)
+	return fs.census.Load().InOldCall(caller)
 }

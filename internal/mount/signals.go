@@ -54,7 +54,15 @@ func (w *signalWatch) Done() <-chan struct{} {
 func (w *signalWatch) Err() error { return w.current().Err() }
 
 // Value lets package context find the armed context, and tie children to it without a goroutine.
-func (w *signalWatch) Value(key any) any { return w.current().Value(key) }
+func (w *signalWatch) Value(key any) any {
+	if key == (callerKey{}) {
+		return w.caller
+	}
+	return w.current().Value(key)
+}
+
+// callerKey finds the thread that made a request in its context.
+type callerKey struct{}
 
 func (w *signalWatch) current() context.Context {
 	if armed := w.armed.Load(); armed != nil {

@@ -38,7 +38,7 @@ type kernel struct {
 func newKernel(ctx context.Context, joined *client.Client, c *Cluster) *kernel {
 	k := &kernel{ctx: ctx, client: joined, dawdle: c.Shape.Dawdle, random: c.fork(),
 		locks: map[paddock.Inode]chan struct{}{}, underWay: map[chan struct{}]bool{}}
-	joined.OnRejoin(k.drain)
+	joined.OnRejoin(k.drain, func(context.Context) bool { return false })
 	return k
 }
 

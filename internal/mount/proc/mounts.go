@@ -58,8 +58,10 @@ func (m *Mounts) tables() (paths []string) {
 }
 
 // processes lists /proc by number, so that a container's first process comes before its others.
-func processes() []string {
-	dir, err := os.Open("/proc")
+func processes() []string { return namesIn("/proc") }
+
+func namesIn(path string) []string {
+	dir, err := os.Open(path)
 	if err != nil {
 		return nil
 	}
