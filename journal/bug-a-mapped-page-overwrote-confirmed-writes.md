@@ -18,7 +18,7 @@ xfstests' generic/344 and 346, and an independent test of the mount.
 
 The client notes the ranges that are written after a page was loaded, and leaves them out of that page's write-back. Every descriptor that can read is guarded.
 
-Between nodes the unit of a map is still the page.
+Between nodes the unit of a map was the page until [a later fix](bug-a-map-undid-another-nodes-stores.md).
 
 ## Test
 

@@ -270,6 +270,12 @@ type PublishRequest struct {
 	OrIfNotEmptied bool
 }
 
+// NoExtents, alone in OrIfExtents, stands for a hole. A server that does not know that goes by IfVersion.
+var NoExtents schema.Extent
+
+// IsConditional reports whether the request depends on the file's version.
+func (r *PublishRequest) IsConditional() bool { return r.IfVersion != 0 || r.IfUnwritten }
+
 // A publication that is refused for these reasons has changed nothing.
 const (
 	// ErrFragmented means that the writes cover more extents than one transaction can drop.

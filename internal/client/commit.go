@@ -32,17 +32,17 @@ type commit struct {
 }
 
 // commit makes the call, and makes it again under a condition if the draft is deserted meanwhile.
-func (d *draft) commit(author Caller, request *api.PublishRequest) (*api.Attr, error) {
+func (d *draft) commit(author Caller, request *api.PublishRequest) error {
 	for {
 		attr, err := d.commitOnce(author, *request)
 		switch {
 		case err == nil:
-			d.advancePin(attr.Version)
-			return attr, nil
-		case errors.Is(err, api.ErrChanged) && request.IfVersion == 0:
-			return nil, errOvertaken
+			d.committed(attr, request.Writes)
+			return nil
+		case errors.Is(err, api.ErrChanged) && !request.IsConditional():
+			return errOvertaken
 		case err != errSendAgain:
-			return nil, err
+			return err
 		}
 	}
 }
@@ -78,20 +78,24 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 	if err := d.failure(); err != nil {
 		return err
 	}
+	if d.pin != nil && request.IfVersion > *d.pin {
+		return errOvertaken
+	}
 	d.lastCommit = current
-	if d.pin != nil && request.IfVersion == 0 {
+	if d.pin != nil && !request.IsConditional() {
 		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
 		request.OrIfNotEmptied = d.handles > 0 && !slices.ContainsFunc(d.pieces[:d.desertedPieces], (*piece).overwrites)
 	}
 	return nil
 }
 
-// advancePin lets a pinned draft go on past a version of its own making.
-func (d *draft) advancePin(version uint64) {
+// committed takes in a version of the draft's own making, and lets a pinned one go on past it.
+func (d *draft) committed(attr *api.Attr, writes []api.Write) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	if d.pin != nil && *d.pin+1 == version {
-		d.pin = &version
+	d.file.learnOwn(attr, writes)
+	if d.pin != nil && *d.pin+1 == attr.Version {
+		d.pin = new(attr.Version)
 	}
 }
 

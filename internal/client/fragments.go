@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -19,9 +20,10 @@ const maxJoinPasses = 4
 // It publishes the file's present bytes again, in fewer extents. That can take any number of
 // steps, and stop after any, because none of them changes what a reader gets.
 func (d *draft) joinExtentsUnder(author Caller, writes []api.Write) (err error) {
+	join := func(ctx context.Context, from, end uint64) (uint64, error) { return d.join(ctx, author, from, end) }
 	for _, w := range writes {
 		for from, end := w.Start, w.Start+uint64(w.Piece.Length); !w.Append && from < end; {
-			if from, err = d.joinPatiently(author, from, end); err != nil {
+			if from, err = d.stepPatiently(from, end, join); err != nil {
 				return err
 			}
 		}
@@ -29,14 +31,14 @@ func (d *draft) joinExtentsUnder(author Caller, writes []api.Write) (err error) 
 	return nil
 }
 
-// joinPatiently is join, tried again while the file changes under it. Each
+// stepPatiently takes a step that rewrites the file from an offset on, and tries again while the file changes under it. Each
 // try takes half as much, so that it gets past a spot that another mount keeps writing.
-func (d *draft) joinPatiently(author Caller, from, end uint64) (uint64, error) {
+func (d *draft) stepPatiently(from, end uint64, step func(ctx context.Context, from, end uint64) (reached uint64, err error)) (uint64, error) {
 	ctx, cancel := d.file.client.patiently(d.life.lease.Context())
 	defer cancel()
 	for {
 		d.file.forgetWindows()
-		reached, err := d.join(ctx, author, from, end)
+		reached, err := step(ctx, from, end)
 		if !errors.Is(err, api.ErrChanged) && !errors.Is(err, paddock.ErrGone) {
 			return reached, err
 		}
@@ -44,7 +46,7 @@ func (d *draft) joinPatiently(author Caller, from, end uint64) (uint64, error) {
 			end = from + (reached-from+1)/2
 		}
 		if !wait.For(ctx, staleMapPause) {
-			return 0, fmt.Errorf("joining the extents of a file that keeps changing: %w", gaveUp(ctx))
+			return 0, fmt.Errorf("rewriting part of a file that keeps changing: %w", gaveUp(ctx))
 		}
 	}
 }
@@ -62,20 +64,29 @@ func (d *draft) join(ctx context.Context, author Caller, from, end uint64) (reac
 		return end, nil
 	}
 	present := span{from, make([]byte, end-from)}
-	p := plan{unclaimed: []span{present}}
-	for _, extent := range extents {
-		p.claimForExtent(extent)
-	}
+	p := planOf(present, extents)
 	if err := p.carryOut(ctx, f.client, new(readAhead)); err != nil {
 		return 0, err
 	}
-	write, err := d.life.writer.Store(ctx, present.into)
+	return end, d.rewrite(ctx, author, present, w.version, extents)
+}
+
+// planOf returns the plan that fills the span from the extents.
+func planOf(s span, extents []schema.Extent) *plan {
+	p := &plan{unclaimed: []span{s}}
+	for _, extent := range extents {
+		p.claimForExtent(extent)
+	}
+	return p
+}
+
+// rewrite publishes the span, if the file is at that version or still has those extents there.
+func (d *draft) rewrite(ctx context.Context, author Caller, s span, version uint64, extents []schema.Extent) error {
+	write, err := d.life.writer.Store(ctx, s.into)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer d.life.writer.Settle(write)
-	write.Start = from
-	request := &api.PublishRequest{Inode: f.inode, Writes: []api.Write{write}, IfVersion: w.version, OrIfExtents: extents}
-	_, err = f.client.seen(d.commit(author, request))
-	return end, err
+	write.Start = s.from
+	return d.commit(author, &api.PublishRequest{Inode: d.file.inode, Writes: []api.Write{write}, IfVersion: version, IfUnwritten: version == 0, OrIfExtents: extents})
 }

@@ -74,13 +74,13 @@ func (f *file) needWindow(ctx context.Context, offset uint64) (window, uint64, e
 	for {
 		f.mu.Lock()
 		w, ok := f.windowAt(offset)
-		size := f.attr.Size
+		size, version := f.attr.Size, f.attr.Version
 		f.mu.Unlock()
 		if ok {
 			return w, size, nil
 		}
 		if offset >= size {
-			return window{from: offset, through: offset}, size, nil
+			return window{from: offset, through: offset, version: version}, size, nil
 		}
 		if err := f.fetchWindow(ctx, offset); err != nil {
 			return window{}, 0, err

@@ -10,7 +10,7 @@ func TestAPageOfSmallNumbersIsNotCutAtEach(t *testing.T) {
 	f, whole := &file{}, stretch{0, pageBytes}
 	f.pages.load(whole, true, true)
 	f.pages.awaitImages(whole)[0].data = make([]byte, pageBytes)
-	f.pages.wrote(&Part{Data: bytes.Repeat([]byte{7}, int(pageBytes)), Cached: true, Synced: true})
+	f.pages.wrote(&Part{Data: bytes.Repeat([]byte{7}, int(pageBytes)), Cached: true, Synced: true}, true)
 	page, want := bytes.Repeat([]byte{1, 0, 0, 0}, int(pageBytes/4)), bytes.Repeat([]byte{1, 7, 7, 7}, int(pageBytes/4))
 	for range 2 { // the second write-back has no new store
 		if parts := f.unspoilt(Part{Data: page, Mapped: true}); len(parts) != 1 || !bytes.Equal(parts[0].Data, want) {

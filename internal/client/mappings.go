@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/paddockfs/paddock"
 )
@@ -22,6 +23,11 @@ func (h *Handle) WritesThroughPages() {
 	if h.draft != nil && !slices.Contains(f.mappable, h) {
 		f.mappable = append(f.mappable, h)
 	}
+}
+
+// isStorable reports whether a map of the file could be stored to. It needs f.mu.
+func (f *file) isStorable() bool {
+	return slices.ContainsFunc(f.mappable, func(h *Handle) bool { return h.flags&syscall.O_ACCMODE == syscall.O_RDWR })
 }
 
 func (h *Handle) isStale() bool { return h.draft.life.ended() != nil }

@@ -14,8 +14,8 @@ import (
 // maxPagesTracked bounds the memory for one file's pages. Beyond it they are in doubt, and so are soon dropped.
 const maxPagesTracked = 1 << 20
 
-// maxPagesImaged is how many tracked pages a file may have before further ones go without an image.
-const maxPagesImaged = 1024
+// maxPagesImaged is the same for a file whose pages may be stored to, and so have images.
+const maxPagesImaged = 1 << 16
 
 var pageBytes = uint64(os.Getpagesize())
 
@@ -68,6 +68,9 @@ type trackedPage struct {
 // A pageImage is what a page would hold if nothing had been stored to it since its last read or write-back.
 type pageImage struct {
 	data []byte // nil until the read has ended
+	load uint64 // that brought the bytes
+	// superseded says that any store to an overtaken range is older than the write.
+	superseded bool
 	// written has what the file holds in the page's overtaken ranges.
 	written []byte
 }
@@ -95,7 +98,7 @@ func (p *trackedPage) overtake(part *Part, r stretch) {
 // mend puts the file's bytes into an overtaken range of a write-back, wherever nothing has been stored. It fails if it cannot tell where that is.
 func (i *pageImage) mend(into []byte, r stretch) bool {
 	before := i.at(r)
-	if before == nil || i.written == nil {
+	if before == nil || i.written == nil || i.superseded {
 		return false
 	}
 	written := i.written[r.start%pageBytes:]
@@ -159,24 +162,27 @@ func (l *pageLog) load(r stretch, read, track bool) {
 
 // awaitImages gives empty images to the pages that a read has just loaded, and returns them by index.
 func (l *pageLog) awaitImages(r stretch) map[uint64]*pageImage {
-	if len(l.tracked) == 0 || len(l.tracked) > maxPagesImaged {
-		return nil
-	}
 	images := map[uint64]*pageImage{}
 	for index := range r.pages {
-		if page := l.tracked[index]; page != nil && len(page.overtaken) == 0 {
-			page.image = &pageImage{}
-			images[index] = page.image
-		}
+		images[index] = l.newImage(index)
 	}
 	return images
 }
 
+// newImage is for a page that the latest load has filled.
+func (l *pageLog) newImage(index uint64) *pageImage {
+	if len(l.tracked) > maxPagesImaged {
+		l.Doubted = l.Loaded
+	}
+	l.tracked[index].image = &pageImage{load: l.Loaded}
+	return l.tracked[index].image
+}
+
 // wrote notes a part that is now in the draft.
-func (l *pageLog) wrote(part *Part) {
+func (l *pageLog) wrote(part *Part, storable bool) {
 	switch {
 	case part.Cached:
-		l.wroteThrough(part)
+		l.wroteThrough(part, storable)
 	case part.Mapped, part.Append:
 	default:
 		for index, r := range part.stretch().pages {
@@ -184,7 +190,7 @@ func (l *pageLog) wrote(part *Part) {
 				l.Doubted = l.Loaded
 				// Unless its read met this write, whatever the page holds here is older than the write.
 				if given := page.image.at(r); given != nil && !bytes.Equal(given, part.at(r)) {
-					page.image = nil
+					page.image.superseded = true
 				}
 				page.overtake(part, r)
 			}
@@ -197,21 +203,25 @@ func (l *pageLog) wrote(part *Part) {
 // A page that has been read since the last such write may have been read after the kernel's copy, and lack it.
 // If it has the copy after all, a later store of the old bytes would be left out of its write-back. So
 // the range counts as overtaken only if the page will be dropped before the call returns.
-func (l *pageLog) wroteThrough(part *Part) {
-	missed := map[uint64]stretch{}
+func (l *pageLog) wroteThrough(part *Part, storable bool) {
+	missed := map[uint64]bool{}
 	for index, r := range part.stretch().pages {
 		switch page := l.tracked[index]; {
 		case page == nil:
 		case (part.Synced || part.Mended) && l.mayLack(page, r):
-			missed[index] = r
+			missed[index] = true
 		default:
 			copy(page.image.at(r), part.at(r))
 		}
 	}
 	l.load(part.stretch(), false, true)
-	for index, r := range missed {
-		l.tracked[index].overtake(part, r)
-		l.Doubted, l.Missed = l.Loaded, l.Loaded
+	for index, r := range part.stretch().pages {
+		if missed[index] {
+			l.tracked[index].overtake(part, r)
+			l.Doubted, l.Missed = l.Loaded, l.Loaded
+		} else if storable && r.end-r.start == pageBytes {
+			l.newImage(index).data = slices.Clone(part.at(r))
+		}
 	}
 }
 
@@ -221,7 +231,7 @@ func (l *pageLog) mayLack(page *trackedPage, r stretch) bool {
 	return page.read && page.load > l.settled && (!page.first || r.end-r.start == pageBytes)
 }
 
-// unspoilt returns the part, without any old bytes of a memory map that a write has overtaken.
+// unspoilt returns the part, without any old bytes of a memory map that a write has overtaken, and with its stores marked.
 func (f *file) unspoilt(part Part) (parts []Part) {
 	if !part.Mapped {
 		return []Part{part}
@@ -233,6 +243,7 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 		ranges = without(ranges, f.pages.clearing)
 	}
 	part.Data = slices.Clone(part.Data)
+	f.pages.markStores(&part)
 	for index, within := range part.stretch().pages {
 		page := f.pages.tracked[index]
 		if page == nil {
@@ -249,9 +260,30 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 	for _, r := range ranges {
 		rest := part
 		rest.Offset, rest.Data = r.start, part.at(r)
+		if part.stored != nil {
+			rest.stored = part.stored[r.start-part.Offset : r.end-part.Offset]
+		}
 		parts = append(parts, rest)
 	}
 	return parts
+}
+
+// markStores takes the bytes of a write-back that equal their pages' images for filler.
+func (l *pageLog) markStores(part *Part) {
+	for index, r := range part.stretch().pages {
+		page := l.tracked[index]
+		if page == nil || page.image.at(r) == nil {
+			continue
+		}
+		if part.stored == nil {
+			part.stored, part.load = slices.Repeat([]bool{true}, len(part.Data)), l.Loaded
+		}
+		part.load = min(part.load, page.image.load)
+		stored, before := part.stored[r.start-part.Offset:], page.image.at(r)
+		for i, b := range part.at(r) {
+			stored[i] = b != before[i]
+		}
+	}
 }
 
 // ReadPages is ReadAt for the kernel's page cache, which keeps those pages locked meanwhile.
@@ -264,7 +296,10 @@ func (h *Handle) ReadPages(ctx context.Context, into []byte, offset uint64) (int
 	r := stretch{offset, offset + uint64(len(into))}
 	f.mu.Lock()
 	f.pages.load(r, true, f.written)
-	images := f.pages.awaitImages(r)
+	var images map[uint64]*pageImage
+	if f.isStorable() {
+		images = f.pages.awaitImages(r)
+	}
 	f.mu.Unlock()
 	f.pageReads.Add(1)
 	defer f.pageReads.Add(-1)

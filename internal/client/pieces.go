@@ -17,6 +17,7 @@ type piece struct {
 	length   int
 	appended bool
 	bytes    []byte
+	stores   *stores // nil unless it has filler
 	// stored is nil while the piece is the tail. It closes once write is set, or the draft has failed.
 	stored chan struct{}
 	write  *api.Write
@@ -54,6 +55,9 @@ func (d *draft) startPiece(part *Part, buffer []byte) {
 		return
 	}
 	p := &piece{start: part.Offset, appended: part.Append, bytes: buffer}
+	if part.stored != nil {
+		p.stores = &stores{load: part.load}
+	}
 	if p.appended {
 		p.start = max(d.file.attr.Size, d.end)
 	}
@@ -66,10 +70,13 @@ func (d *draft) fillTail(part *Part) {
 	if tail == nil {
 		return
 	}
-	if tail.appended == part.Append && (part.Append || tail.end() == part.Offset) {
+	if tail.appended == part.Append && tail.isMapped() == (part.stored != nil) && (part.Append || tail.end() == part.Offset) {
 		d.grow(tail, len(part.Data))
 		n := min(len(part.Data), cap(tail.bytes)-tail.length)
 		tail.bytes = append(tail.bytes, part.Data[:n]...)
+		if tail.isMapped() {
+			tail.stores.add(tail.length, part, n)
+		}
 		tail.length += n
 		part.Data, part.Offset = part.Data[n:], part.Offset+uint64(n)
 		d.end, d.length = max(d.end, tail.end()), d.length+uint64(n)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
@@ -115,20 +116,19 @@ func (d *draft) cut() (tail *piece) {
 	return d.closeTail()
 }
 
-// publishCut publishes the pieces before the latest cut, in one transaction.
+// publishCut publishes the pieces before the latest cut. All that are of calls go in one transaction.
 func (d *draft) publishCut() error {
 	d.publishing <- struct{}{}
 	defer func() { <-d.publishing }()
-	request, author, err := d.storedWrites()
-	if err != nil || len(request.Writes) == 0 {
+	pieces, author, err := d.storedPieces()
+	if err != nil || len(pieces) == 0 {
 		return err
 	}
-	f, under := d.file, d.life
-	attr, err := d.commit(author, request)
-	for pass := 0; errors.Is(err, api.ErrFragmented) && pass < maxJoinPasses; pass++ {
-		if err = d.joinExtentsUnder(author, request.Writes); err == nil {
-			attr, err = d.commit(author, request)
-		}
+	f, writes := d.file, writesOf(pieces)
+	if slices.ContainsFunc(pieces, (*piece).isMapped) {
+		err = d.publishMapped(author, pieces)
+	} else {
+		err = d.publishWrites(author, &api.PublishRequest{Inode: f.inode, Writes: writes})
 	}
 
 	f.mu.Lock()
@@ -139,16 +139,25 @@ func (d *draft) publishCut() error {
 	if d.err != nil {
 		return d.err
 	}
-	under.writer.Settle(request.Writes...)
-	f.learnOwn(attr, request.Writes)
+	d.life.writer.Settle(writes...)
 	before := d.length
-	d.forget(len(request.Writes))
+	d.forget(len(pieces))
 	f.client.metrics.publishedBytes.Add(float64(before - d.length))
 	return nil
 }
 
-// storedWrites waits until the pieces before the cut are on the block servers.
-func (d *draft) storedWrites() (*api.PublishRequest, Caller, error) {
+func (d *draft) publishWrites(author Caller, request *api.PublishRequest) error {
+	err := d.commit(author, request)
+	for pass := 0; errors.Is(err, api.ErrFragmented) && pass < maxJoinPasses; pass++ {
+		if err = d.joinExtentsUnder(author, request.Writes); err == nil {
+			err = d.commit(author, request)
+		}
+	}
+	return err
+}
+
+// storedPieces waits until the pieces before the cut are on the block servers.
+func (d *draft) storedPieces() ([]*piece, Caller, error) {
 	d.file.mu.Lock()
 	pieces := d.pieces[:d.cutPieces]
 	d.file.mu.Unlock()
@@ -157,12 +166,13 @@ func (d *draft) storedWrites() (*api.PublishRequest, Caller, error) {
 	}
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	if err := d.failure(); err != nil {
-		return nil, Caller{}, err
-	}
-	request := &api.PublishRequest{Inode: d.file.inode, Writes: make([]api.Write, len(pieces))}
+	return pieces, d.author, d.failure()
+}
+
+func writesOf(pieces []*piece) []api.Write {
+	writes := make([]api.Write, len(pieces))
 	for i, p := range pieces {
-		request.Writes[i] = *p.write
+		writes[i] = *p.write
 	}
-	return request, d.author, nil
+	return writes
 }

@@ -114,7 +114,7 @@ func (f *file) planWhole(ctx context.Context, s span) (whole, older plan, err er
 		if p.length == 0 {
 			break
 		}
-		whole = plan{whole.length + p.length, p.version, append(whole.unclaimed, p.unclaimed...), append(whole.fetches, p.fetches...)}
+		whole = plan{whole.length + p.length, p.version, append(whole.unclaimed, p.unclaimed...), append(whole.fetches, p.fetches...), append(whole.overlays, p.overlays...)}
 	}
 	return whole, older, nil
 }
@@ -140,6 +140,7 @@ type plan struct {
 	version   uint64 // of the file
 	unclaimed []span
 	fetches   []fetch
+	overlays  []overlay // the newest first
 }
 
 // A fetch fills a span from the block servers.
@@ -176,7 +177,13 @@ func (f *file) plan(s span) (p plan, ok bool) {
 	s = s.within(0, end)
 	p = plan{length: len(s.into), version: f.attr.Version, unclaimed: []span{s}}
 	for _, piece := range slices.Backward(pieces) {
-		p.claimForPiece(piece)
+		if !f.hasStaleFiller(piece) {
+			p.claimForPiece(piece)
+			continue
+		}
+		for _, beneath := range p.unclaimed {
+			p.overlay(piece, beneath)
+		}
 	}
 	for _, extent := range w.overlapping(s.from, s.end()) {
 		p.claimForExtent(extent)
@@ -222,6 +229,16 @@ func (p *plan) inherit(earlier plan) (repeats bool) {
 }
 
 func (p *plan) carryOut(ctx context.Context, c *Client, ahead *readAhead) error {
+	err := p.fetch(ctx, c, ahead)
+	for _, o := range slices.Backward(p.overlays) {
+		if err == nil {
+			err = o.apply(ctx, c)
+		}
+	}
+	return err
+}
+
+func (p *plan) fetch(ctx context.Context, c *Client, ahead *readAhead) error {
 	for _, hole := range p.unclaimed {
 		clear(hole.into)
 	}

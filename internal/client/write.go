@@ -41,6 +41,10 @@ type Part struct {
 	Mended bool
 	// Exposed marks a Cached part whose pages a map may share. It has changed them already, so it is too late to refuse it.
 	Exposed bool
+
+	// stored, unless it is nil, marks the bytes of a Mapped part that are not filler. That is no older than load. See stores.
+	stored []bool
+	load   uint64
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -210,7 +214,7 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
-	d.file.pages.wrote(part)
+	d.file.pages.wrote(part, d.file.isStorable())
 	if !part.Mapped {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
 	}

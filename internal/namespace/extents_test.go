@@ -257,6 +257,19 @@ func TestAJoinGoesAheadOnlyOverTheExtentsThatWereRead(t *testing.T) {
 	}
 }
 
+func TestAWriteThatExpectsAHoleGoesAheadOnlyOverOne(t *testing.T) {
+	f := newFile(t)
+	f.must(f.publish(f.store(40, 10)))
+	_, read := f.extents()
+	f.must(f.publish(f.store(20, 1)))
+	for start, want := range map[uint64]error{0: nil, 15: api.ErrChanged} {
+		request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(start, 10)}, IfVersion: read.Version, OrIfExtents: []schema.Extent{api.NoExtents}}
+		if err := try(f.tree, (*Call).Publish, request); err != want {
+			t.Errorf("the write at %d gave %v", start, err)
+		}
+	}
+}
+
 func TestAHugeSparseFileIsPunchedAndFreed(t *testing.T) {
 	f := newFile(t)
 	writes := []api.Write{f.store(math.MaxInt64-1, 1)}

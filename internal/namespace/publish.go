@@ -62,6 +62,9 @@ func (c *Call) coversExpectedExtents(file node, r *api.PublishRequest) bool {
 		return false
 	}
 	rows := file.scanExtents(c.Tx, w.Start, w.Start+uint64(w.Piece.Length), len(r.OrIfExtents)+1)
+	if r.OrIfExtents[0].Length == api.NoExtents.Length {
+		return len(rows) == 0
+	}
 	return slices.EqualFunc(rows, r.OrIfExtents, func(row schema.Row[schema.Extent], expected schema.Extent) bool {
 		e := row.Record
 		return e.Start == expected.Start && e.Skip == expected.Skip && e.Length == expected.Length && e.Piece.Equal(&expected.Piece)

@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+// A mapping plays the kernel's part for a file's pages.
+type mapping struct {
+	bench
+	handle *client.Handle
+	pages  []byte
+}
+
+func (b bench) mapOn(mount int, name string, length int) mapping {
+	b.Helper()
+	h, err := b.Mounts[mount].Client().Create(b.Context(), root, paddock.Root, name, 0o644, os.O_RDWR)
+	b.Must(err)
+	m := mapping{b, h, make([]byte, length)}
+	_, err = h.ReadPages(b.Context(), m.pages, 0)
+	b.Must(err)
+	return m
+}
+
+func (m mapping) store(offset int, text string) {
+	m.Helper()
+	copy(m.pages[offset:], text)
+	m.Must(m.handle.WritePart(m.Context(), client.Part{Data: m.pages, Mapped: true}))
+}
+
+func (m mapping) sync() { m.Must(m.handle.Sync(m.Context())) }
+
+func TestMapsOnTwoMountsKeepEachOthersStores(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		one, two := b.mapOn(0, "f", 8), b.mapOn(1, "f", 8)
+		for round, want := range []string{"a.c..2..", "x.c..2.4"} {
+			one.store(0, []string{"a.c", "x"}[round])
+			two.store(5+2*round, []string{"2", "4"}[round])
+			two.sync()
+			one.sync()
+			b.expectPublished("f", []byte(want))
+		}
+	})
+}
+
+func TestStoresThatAreNotPublishedHideNoOtherMountsBytes(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m := b.mapOn(0, "f", 8)
+		m.store(0, "aaa")
+		b.Must(m.handle.WriteAt(b.Context(), []byte("ww"), 2))
+		m.store(1, "b")
+		other := b.mapOn(1, "f", 8)
+		other.store(6, "2")
+		other.sync()
+		b.expectRead(b.create("f", os.O_RDONLY), 0, 8, []byte("abww..2."))
+		m.sync()
+		b.expectPublished("f", []byte("abww..2."))
+	})
+}
+
+func TestStoresToEveryOtherByteOfASparseFileCostFewCalls(t *testing.T) {
+	run(t, func(b bench) {
+		const length = 1 << 16
+		_, err := b.create("f", os.O_WRONLY).Truncate(b.Context(), length)
+		b.Must(err)
+		one, two := b.mapOn(0, "f", length), b.mapOn(1, "f", length)
+		two.store(0, string(bytes.Repeat([]byte{0, 2}, length/4)))
+		two.sync()
+		counts := b.count(func() {
+			one.store(0, string(bytes.Repeat([]byte{1, 0}, length/2)))
+			one.sync()
+		})
+		b.expectPublished("f", append(bytes.Repeat([]byte{1, 2}, length/4), bytes.Repeat([]byte{1, 0}, length/4)...))
+		if counts["Publish"] > 2 {
+			t.Errorf("the calls were %v", counts)
+		}
+	})
+}
+
+func TestAMapDoesNotBringBackWhatAnotherMountCutOff(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m := b.mapOn(0, "f", 8)
+		b.Must(b.Mounts[1].WriteFile("f", []byte("new")))
+		m.store(0, "N")
+		m.sync()
+		b.expectPublished("f", []byte("New"))
+	})
+}
