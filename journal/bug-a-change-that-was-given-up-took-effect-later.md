@@ -27,8 +27,7 @@ All in `lease.Change`, through which every change goes.
 - A withdrawal that is not answered goes on in the background. The mount's later changes in that partition wait for it, and so does the
   unlock of any lock that was asked for before the change began. An unlock that is given up goes on, and keeps its locker's turn.
 
-One case is left, and needs two faults at once: a change has arrived in time and waits at its server, and the link then stalls.
-Only other nodes that take no lock can see it land late.
+That left a change that has arrived in time and waits at its server when the link stalls. [It was fixed later](bug-a-failed-change-went-on-waiting-at-its-server.md).
 
 ## Test
 

@@ -53,7 +53,7 @@ type CallID struct {
 	// ErrWithdrawn, which is then its receipt. A server that predates the field makes the call instead.
 	Withdraw bool
 	// SentAt is when this attempt left, by the server's clock as the sender knows it, and Transit is how long
-	// it may take to arrive. Both are in nanoseconds. An attempt without a Transit is never late.
+	// it may take to arrive and be decided. Both are in nanoseconds. An attempt without a Transit is never late.
 	SentAt, Transit int64
 }
 
@@ -64,6 +64,15 @@ const ClockTolerance = 100 * time.Millisecond
 func (id *CallID) IsLate(now time.Time) bool {
 	age := now.UnixNano() - id.SentAt
 	return id.Transit != 0 && (age > id.Transit || age < -int64(ClockTolerance))
+}
+
+// Deadline returns when an attempt that arrives now must have been decided, or zero if it has no Transit.
+// It is counted from now, so that it holds if the clock is set.
+func (id *CallID) Deadline(now time.Time) time.Time {
+	if id.Transit == 0 {
+		return time.Time{}
+	}
+	return now.Add(time.Duration(id.SentAt + id.Transit - now.UnixNano()))
 }
 
 const (

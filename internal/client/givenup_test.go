@@ -106,6 +106,17 @@ func TestAChangeThatWasGivenUpWhileItWaitedAtItsServerIsNeverMade(t *testing.T) 
 	})
 }
 
+func TestAChangeThatWaitsAtItsServerIsNeverMadeOnceItHasFailed(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("old")))
+		b.pauseReaderOf("f")
+		time.AfterFunc(100*time.Millisecond, func() { time.AfterFunc(5*time.Second, b.Net.Isolate("mount1")) })
+		b.killed(func(ctx context.Context) error { return b.client.Unlink(ctx, root, paddock.Root, "f") })
+		time.Sleep(10 * time.Second)
+		b.expectPublished("f", []byte("old"))
+	})
+}
+
 func TestAChangeThatIsGivenUpTooLateReportsItsSuccess(t *testing.T) {
 	run(t, func(b bench) {
 		b.Must(b.Mounts[0].WriteFile("f", noise(1)))

@@ -22,7 +22,7 @@ const Grace = usualTransit + api.ClockTolerance
 //
 //   - The call is withdrawn: it is sent again in a form that either finds its receipt, or stores one that
 //     shuts every other attempt out. Change returns the true outcome if it learns it within the grace.
-//   - Each attempt says how soon it must arrive (transit.go), and the grace outlasts that.
+//   - Each attempt says how soon its server must have decided it (transit.go), and the grace outlasts that.
 //   - After the grace Change returns a *Doubt, and goes on withdrawing for as long as the epoch
 //     lasts, so attempt may run after Change has returned. Later changes in p wait for that.
 //
@@ -63,7 +63,7 @@ type change struct {
 
 	id      *api.CallID
 	attempt func(context.Context, *wire.Client) error
-	expires time.Time // no attempt so far is accepted if it arrives after this
+	expires time.Time // no attempt so far takes effect after this
 }
 
 func (c *change) send(ctx context.Context) error {

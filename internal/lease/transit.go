@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// usualTransit is how long a change may take to reach its server, unless one has lately taken longer.
+	// usualTransit is how long a change may take to reach its server and be decided there, unless one has lately taken longer.
 	usualTransit = 400 * time.Millisecond
 	maxTransit   = 30 * time.Second
 	// slowFor is how long a server is allowed more, after it has refused a change as late.
 	slowFor = 10 * time.Second
 )
 
-// transits date each attempt at a change, so that a server can refuse one that was held up on its way.
+// transits date each attempt at a change, so that a server can refuse one that was held up, on its way or there.
 //
 // The date is by that server's clock, as far as the mount knows it. The server refuses a date that is too far
 // off in either direction, and the mount then reads its clock and sends the change again. So clocks need not
@@ -47,7 +47,7 @@ func (ts *transits) stamp(server *wire.Client, usual time.Time) (sentAt, allowan
 	return t.clock.nanoseconds + int64(age), int64(t.allowance)
 }
 
-// adjust follows a refusal. Either the link is slower than was allowed or the clock was misjudged, and it mends both.
+// adjust follows a refusal. Either the link or the server is slower than was allowed or the clock was misjudged, and it mends both.
 func (ts *transits) adjust(ctx context.Context, server *wire.Client, allowed time.Duration) {
 	reply, err := api.Clock.Call(ctx, server, &wire.Empty{})
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
-var errLate = fmt.Errorf("the change was held up on its way: %w: %w", paddock.ErrBusy, api.ErrLate)
+var errLate = fmt.Errorf("the change was held up: %w: %w", paddock.ErrBusy, api.ErrLate)
 
 // A rule answers one request inside a transaction. *Reply is a wire.Message.
 type rule[Reply any] func(*namespace.Call) (*Reply, error)
@@ -31,23 +31,30 @@ type rule[Reply any] func(*namespace.Call) (*Reply, error)
 //
 // A rule with too much to do takes several transactions, and keeps its place in the receipt.
 //
-// A call that its mount has given up must not take effect later. So an attempt that was held up
-// on its way is refused, and a withdrawal stores a receipt at once, even between two steps.
+// A call that its mount has given up must not take effect later. So an attempt that was held up, on its
+// way or here, is refused, and a withdrawal stores a receipt at once, even between two steps.
 func change[Reply any](ctx context.Context, f *files, home paddock.Partition, request *api.Change, run rule[Reply]) (*Reply, error) {
-	late := request.ID.IsLate(time.Now())
+	arrived := time.Now()
 	if err := f.admit(ctx, home, request.ID); err != nil {
 		return nil, err
 	}
-	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run, late: late}
+	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run}
 	a.squashed = wire.PeerOf(ctx).SquashRoot
+	var deadline time.Time
 	if a.id.Withdraw {
-		a.refusal, a.late = api.ErrWithdrawn, false
+		a.refusal = api.ErrWithdrawn
+	} else if a.late = a.id.IsLate(arrived); !a.late {
+		deadline = a.id.Deadline(arrived)
 	}
 	lasting := wire.Lasting(ctx)
 	for {
-		err := f.store.Update(store.WithOrigin(ctx, uint64(a.id.Epoch)), home, a.transact)
+		err := f.store.Update(store.WithDeadline(store.WithOrigin(ctx, uint64(a.id.Epoch)), deadline), home, a.transact)
 		refusal, refused := errors.AsType[syscall.Errno](a.verdict)
 		switch {
+		case err == store.ErrExpired && a.resumed:
+			deadline = time.Time{} // the call took effect with its first step
+		case err == store.ErrExpired:
+			return nil, errLate
 		case a.verdict == namespace.ErrUnfinished && ctx != lasting && (err == nil || ctx.Err() != nil):
 			ctx = lasting // a step may have been taken, so the rest follow unless the call is withdrawn
 		case refused && a.id.Retry && errors.Is(err, a.verdict):
@@ -90,6 +97,8 @@ type attempt[Reply any] struct {
 	receipt *schema.Receipt
 	reply   *Reply
 	verdict error
+	// resumed says that an earlier step of the call has been committed.
+	resumed bool
 }
 
 func (a *attempt[Reply]) transact(tx store.Tx) error {
@@ -103,7 +112,7 @@ func (a *attempt[Reply]) transact(tx store.Tx) error {
 	switch a.receipt = schema.Get[schema.Receipt](tx, key); {
 	case a.receipt == nil || a.receipt.Sequence < a.id.Sequence:
 	case a.receipt.Sequence == a.id.Sequence && a.receipt.Cursor != 0:
-		call.Cursor = a.receipt.Cursor
+		call.Cursor, a.resumed = a.receipt.Cursor, true
 	default:
 		return nil
 	}

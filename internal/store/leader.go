@@ -33,6 +33,8 @@ type leader struct {
 	// attempts are this partition's own transactions that others may have prepared, until their outcome can be read.
 	attempts    map[txID]*attempt
 	lastAttempt uint64
+	// due has, in their order, the uncommitted entries that have a deadline, and perhaps some earlier ones.
+	due []dueEntry
 	// writes and resolved are scratch.
 	writes   host.Writes
 	resolved []pair
@@ -167,10 +169,17 @@ func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writ
 		return nil, obstacle{}, err
 	}
 	defer l.mu.Unlock()
+	deadline := deadlineOf(ctx)
+	if hasPassed(deadline) {
+		return nil, obstacle{}, ErrExpired
+	}
 	if o, blocked := l.obstacleTo(p, l.window.latest, place, false); blocked {
 		return nil, o, errConflict
 	}
 	entry, err := l.write(p.Changes, own)
+	if err == nil {
+		l.noteDue(entry.Seq, deadline)
+	}
 	return entry, obstacle{}, err
 }
 

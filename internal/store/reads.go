@@ -26,10 +26,14 @@ const (
 // validation catches that, and a ticket's claim keeps it away.
 func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error {
 	l.mu.Lock()
-	if l.locks.isEmpty() && place == (ticket{}) {
+	overdue := l.overdueWriter(span)
+	if l.locks.isEmpty() && place == (ticket{}) && overdue == 0 {
 		return nil
 	}
 	var waits []obstacle
+	if overdue != 0 {
+		waits = append(waits, obstacle{entry: overdue})
+	}
 	for lock := range l.locks.over(span) {
 		if lock.blocks(shared, place, false) {
 			waits = append(waits, obstacle{holder: lock.holder})
@@ -182,6 +186,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 
 // validate is for a transaction that changes nothing. Writes that nobody can have
 // seen yet do not trouble it, because it can be ordered before them.
+// Its reads have waited for those that were past their deadline.
 func (l *leader) validate(ctx context.Context, p *part) error {
 	l.mu.Lock()
 	reads := part{Term: p.Term, Reads: p.Reads}

@@ -99,6 +99,9 @@ func (t *tx) commit() error {
 	if t.home != nil {
 		return t.home.commit(t.ctx, request)
 	}
+	if !deadlineOf(t.ctx).IsZero() {
+		return paddock.ErrNotLeader
+	}
 	return judged(askOnce(t.ctx, t.store, t.parts[0].Partition, commitCall, (*leader).serveCommit, new(request)))
 }
 
