@@ -18,8 +18,7 @@ No FSYNC follows such a write, so the mount must publish at its last part. It to
 The other way round: a part is published before it is answered, unless another is seen to follow. For that the caller's next byte must
 exist, be readable, and lie below its limit on a file's size.
 
-One edge is left. If a later part fails, the kernel reports the earlier ones as a short write, and they are dropped with the draft.
-Publishing each part would close it, and would let other nodes see half of every long synced call.
+That left an edge, [fixed later](bug-a-failed-synced-write-reported-its-first-parts.md): if a later part failed, the kernel reported the earlier ones as a short write.
 
 ## Test
 

@@ -39,7 +39,7 @@ again: if it has moved, or the thread is gone, the call is over. Most files neve
 The odd `max_write` stays, as the last resort of a mount that cannot reach its own files.
 It costs a 1 MiB write one more request, of 4,095 bytes.
 
-A `pwritev2` with `RWF_DSYNC` must be published before the count moves, so for that call alone the mount adds up the caller's buffers, from `/proc/TID/mem`.
+A `pwritev2` with `RWF_DSYNC` must be published before the count moves, so for that call alone the mount reads the caller's buffers itself, and publishes them all at the first part.
 Without `/proc`, FUSE leaves no way: a part of 256 fragments looks like a whole call of that length, and only a `max_write` of 256 bytes would tell them apart.
 
 ## The test, and what it does without the count

@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -134,34 +133,4 @@ func (c *partClock) silence() time.Duration {
 		return 0
 	}
 	return time.Since(*c.answered.Load())
-}
-
-// A syncedCall finds the last part of a direct write that must be published before it returns, which
-// is too soon for the count to tell. That is an append with O_DSYNC, or any write with RWF_DSYNC.
-type syncedCall struct {
-	mu     sync.Mutex
-	thread proc.Thread
-	serial uint64
-	write  proc.VectoredWrite
-	done   uint64 // of its bytes; 0 between calls
-}
-
-// endsWith is false only if another part is seen to follow. In doubt, a call is published in parts, and not left unsynced.
-func (s *syncedCall) endsWith(part *client.Part, writer proc.Thread) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if part.Call == nil {
-		s.done = 0
-		return true
-	}
-	if s.done == 0 || s.thread != writer || s.serial != part.Call.Serial {
-		s.thread, s.serial, s.write, s.done = writer, part.Call.Serial, writer.VectoredWrite(), 0
-	}
-	length := uint64(len(part.Data))
-	s.done += length
-	if s.write.GoesOn(s.done, part.Offset+length) {
-		return false
-	}
-	s.done = 0
-	return true
 }

@@ -14,6 +14,7 @@
 // Package proc reads that in /proc, for these and for several below.
 //
 //	calls.go     where a write(2) ends, so that it is published whole
+//	synced.go    how one that must be synced is published before any of it is answered
 //	appends.go   whether it is an append
 //	signals.go   whether an interrupt is meant to stop the caller
 //

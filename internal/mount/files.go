@@ -164,16 +164,17 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		fs.noteStorable(r.inode)
 		part.Exposed = fs.mayBeMapped(r.inode, in.Offset)
 	}
-	// No FSYNC follows a direct write.
-	sync := f.direct && part.Synced && f.synced.endsWith(&part, proc.Thread(in.Pid))
-	if sync {
-		part.Call = nil
-	}
 	// After a forced unmount the caller has moved on, so what /proc has just shown may be of its next call.
 	if !part.Mapped && fs.device.Severed() {
 		return 0, r.endChange(syscall.ENOTCONN)
 	}
-	err := f.WritePart(r.ctx, part)
+	var err error
+	sync := f.direct && part.Synced // no FSYNC follows a direct write
+	if sync {
+		err, part.Call = fs.takeSynced(&r, f, part), nil
+	} else {
+		err = f.WritePart(r.ctx, part)
+	}
 	if err != nil && part.Mapped {
 		fs.refused.Store(r.inode, true)
 	}

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -53,6 +54,27 @@ func TestASyncedWriteIsPublishedWhereverTheKernelEndsIt(t *testing.T) {
 
 	submitSynced(t, open(t, c.Mount(1), "g", os.O_CREATE|os.O_WRONLY), randomBytes(fullPart))
 	expectContent(t, c.Mount(2), "g", randomBytes(fullPart))
+}
+
+func TestALongSyncedWriteReportsOnlyWhatIsPublished(t *testing.T) {
+	t.Parallel()
+	c, data := smallCluster(t), randomBytes(2*fullPart+100)
+	appender, writer := open(t, c.Mount(1), "f", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC), open(t, c.Mount(1), "g", os.O_CREATE|os.O_WRONLY)
+	for _, buffers := range [][][]byte{{data[:5], nil, data[5 : fullPart+7], data[fullPart+7:]}, {data[:fullPart+1]}} {
+		_, err := unix.Writev(int(appender.Fd()), buffers)
+		must(t, err)
+	}
+	want := slices.Concat(data, data[:fullPart+1])
+	expectContent(t, c.Mount(2), "f", want)
+
+	c.Must("fence", "mount1")
+	if n, err := unix.Write(int(appender.Fd()), data); err != unix.EIO {
+		t.Errorf("an append after the fence gave %d, %v", n, err)
+	}
+	if n, err := unix.Pwritev2(int(writer.Fd()), [][]byte{data}, 0, unix.RWF_DSYNC); err != unix.EIO {
+		t.Errorf("a write after the fence gave %d, %v", n, err)
+	}
+	expectContent(t, c.Mount(2), "f", want)
 }
 
 func writeSynced(t *testing.T, dir string, data []byte, want int) {

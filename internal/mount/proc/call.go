@@ -170,20 +170,36 @@ func (t Thread) VectoredWrite() VectoredWrite {
 	return VectoredWrite{t, buffers}
 }
 
-// GoesOn reports whether the call is seen to have another byte, after done of them have brought it to that offset in the file.
-// The kernel ends it early at memory that cannot be read, and at the caller's limit on the size of files.
-func (w VectoredWrite) GoesOn(done, offset uint64) bool {
+// Length returns how many bytes the call is seen to have.
+func (w VectoredWrite) Length() (length uint64) {
 	const maxCallBytes = math.MaxInt32 &^ 4095
-	if done >= maxCallBytes {
-		return false
-	}
 	for _, buffer := range w.buffers {
-		if done < buffer.Length {
-			return offset < w.thread.maxFileBytes() && w.thread.readMemory(buffer.Address+done, make([]byte, 1))
-		}
-		done -= buffer.Length
+		length += min(buffer.Length, maxCallBytes)
 	}
-	return false
+	return min(length, maxCallBytes)
+}
+
+// Has reports whether data is what the call has after its first done bytes.
+func (w VectoredWrite) Has(done uint64, data []byte) bool {
+	return bytes.Equal(w.fill(make([]byte, len(data)), done), data)
+}
+
+// Read returns, in the buffer, what follows once done of the call's bytes have brought it to that offset in the file.
+// Like the kernel, it stops at memory that cannot be read, and at the caller's limit on the size of files.
+func (w VectoredWrite) Read(buffer []byte, done, offset uint64) []byte {
+	limit := max(w.thread.maxFileBytes(), offset)
+	return w.fill(buffer[:min(uint64(len(buffer)), w.Length()-done, limit-offset)], done)
+}
+
+func (w VectoredWrite) fill(into []byte, done uint64) []byte {
+	var rest []unix.RemoteIovec
+	for _, buffer := range w.buffers {
+		passed := min(done, buffer.Length)
+		if done -= passed; passed < buffer.Length {
+			rest = append(rest, unix.RemoteIovec{Base: uintptr(buffer.Address + passed), Len: int(min(buffer.Length-passed, math.MaxInt32))})
+		}
+	}
+	return into[:w.thread.gather(into, rest)]
 }
 
 // maxFileBytes returns 0 if the limit cannot be read. prlimit(2) would need CAP_SYS_RESOURCE for another user's thread.
@@ -199,11 +215,16 @@ func (t Thread) maxFileBytes() uint64 {
 
 // readMemory fails for pages that the thread could not read itself, where /proc/PID/mem would not.
 func (t Thread) readMemory(address uint64, into []byte) bool {
+	return t.gather(into, []unix.RemoteIovec{{Base: uintptr(address), Len: len(into)}}) == len(into)
+}
+
+// gather returns how many bytes it could read.
+func (t Thread) gather(into []byte, from []unix.RemoteIovec) int {
 	if len(into) == 0 {
-		return true
+		return 0
 	}
 	local := unix.Iovec{Base: &into[0]}
 	local.SetLen(len(into))
-	n, err := unix.ProcessVMReadv(int(t), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(into)}}, 0)
-	return err == nil && n == len(into)
+	n, _ := unix.ProcessVMReadv(int(t), []unix.Iovec{local}, from, 0)
+	return max(n, 0)
 }

@@ -1,0 +1,91 @@
+package mount
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// A syncedCall is a direct write that must be published before it returns: an append with O_DSYNC, or any write with RWF_DSYNC.
+//
+// No FSYNC follows it, and if one part fails the kernel reports the earlier ones as written. So no part may be answered before it
+// is published, and yet the call must be published whole. Its first part therefore fetches the rest from the caller's memory,
+// and the later ones have nothing left to do. Where that memory cannot be read, each part is published by itself.
+type syncedCall struct {
+	mu      sync.Mutex
+	next    partID
+	write   proc.VectoredWrite
+	arrived uint64 // of its bytes; 0 between calls
+	taken   uint64 // into the draft
+}
+
+// A partID tells a part from those of other calls.
+type partID struct {
+	thread         proc.Thread
+	serial, offset uint64
+}
+
+// takeSynced puts the part in the draft, with all that is seen to follow it, unless it is there already.
+func (fs *filesystem) takeSynced(r *request, f *openFile, part client.Part) (err error) {
+	s := &f.synced
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if part.Call == nil && s.arrived == 0 {
+		return f.WritePart(r.ctx, part)
+	}
+	serial, _ := fs.threads.WritesBefore(r.thread())
+	if id := (partID{r.thread(), serial, part.Offset}); s.arrived == 0 || s.next != id {
+		s.next, s.write, s.arrived, s.taken = id, r.thread().VectoredWrite(), 0, 0
+	}
+	from, length := s.arrived, uint64(len(part.Data))
+	s.arrived, s.next.offset = from+length, s.next.offset+length
+	if s.taken < s.arrived {
+		part.Data, part.Offset, part.Call = part.Data[s.taken-from:], part.Offset+s.taken-from, nil
+		if s.write.Length() > s.arrived {
+			err = fs.takeRest(r.ctx, f, part)
+		} else {
+			err, s.taken = f.WritePart(r.ctx, part), s.arrived
+		}
+	}
+	if err != nil || s.arrived >= s.write.Length() {
+		s.arrived = 0
+	}
+	return err
+}
+
+// takeRest writes the part, and what follows it in the caller's memory, as one call. It needs f.synced.mu.
+func (fs *filesystem) takeRest(ctx context.Context, f *openFile, part client.Part) error {
+	s := &f.synced
+	// The call is this thread's, since it is the one that faults if the memory is a map of the file. See Handle.Faults.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var returned, whole atomic.Bool
+	defer returned.Store(true)
+	part.Call = &client.Call{Thread: uint32(unix.Gettid()), Returned: func(bool) bool { return returned.Load() },
+		CutShort: func() bool { return returned.Load() && !whole.Load() }}
+
+	// A filesystem that is stacked on this one may be writing other bytes than its caller's.
+	follows := s.write.Has(s.taken, part.Data)
+	buffer := make([]byte, min(s.write.Length()-s.arrived, maxPartBytes))
+	for !fs.device.Severed() { // after which the caller moves on, and its memory may change
+		if len(part.Data) == 0 {
+			whole.Store(true)
+			return nil
+		}
+		if err := f.WritePart(ctx, part); err != nil {
+			return err
+		}
+		s.taken, part.Offset = s.taken+uint64(len(part.Data)), part.Offset+uint64(len(part.Data))
+		if part.Data = nil; follows {
+			part.Data = s.write.Read(buffer, s.taken, part.Offset)
+		}
+	}
+	return syscall.ENOTCONN
+}
