@@ -33,6 +33,8 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
+	// throughPages is guarded by file.mu. See WritesThroughPages.
+	throughPages bool
 }
 
 // Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,

@@ -20,9 +20,20 @@ func (h *Handle) WritesThroughPages() {
 	f := h.file
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if h.draft != nil && !slices.Contains(f.mappable, h) {
+	if h.draft == nil {
+		return
+	}
+	if !f.isWrittenThrough() {
+		f.pages.settle()
+	}
+	if h.throughPages = true; !slices.Contains(f.mappable, h) {
 		f.mappable = append(f.mappable, h)
 	}
+}
+
+// isWrittenThrough needs f.mu.
+func (f *file) isWrittenThrough() bool {
+	return slices.ContainsFunc(f.mappable, func(h *Handle) bool { return h.throughPages })
 }
 
 // isStorable reports whether a map of the file could be stored to. It needs f.mu.

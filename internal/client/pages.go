@@ -369,8 +369,17 @@ func (f *file) setClearing(r stretch) {
 func (h *Handle) PagesSettled() {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	l := &h.file.pages
-	l.settled, l.complete = l.Loaded, true
+	h.file.pages.settle()
+}
+
+func (l *pageLog) settle() { l.settled, l.complete = l.Loaded, true }
+
+// NeedsSettling reports whether a page has been read that a write through the pages could be suspected of having missed.
+func (h *Handle) NeedsSettling() bool {
+	f := h.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.pages.settled < f.pages.Loaded && f.isStorable() && f.isWrittenThrough()
 }
 
 // Writes reports whether the file is open on this mount, and has been opened for writing.

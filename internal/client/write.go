@@ -236,6 +236,9 @@ func (c *Client) Between(inode paddock.Inode, thread uint32) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if thread == 0 {
+		f.pages.settle()
+	}
 	if d := f.draft; d != nil && d.call != nil && (thread == 0 || d.call.Thread == thread) {
 		d.endCall()
 	}

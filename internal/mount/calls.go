@@ -98,7 +98,7 @@ func (fs *filesystem) probe(f *openFile) (works bool) {
 			defer f.probing.Store(false)
 			fs.probes <- struct{}{}
 			defer func() { <-fs.probes }()
-			f.unreachable.Store(fs.takeLock(f.Handle) != nil)
+			f.unreachable.Store(fs.takeLock(f.Handle, func(proc.Thread) {}) != nil)
 		}()
 	}
 	return !f.unreachable.Load()
@@ -111,7 +111,7 @@ func heldUpByRead(writer proc.Thread, short bool, silence time.Duration) bool {
 	if writer == 0 {
 		return short && silence > shortPartSilence || silence > fullPartSilence
 	}
-	return (short || silence > fullPartSilence) && writer.Uninterruptible() && !writer.AwaitsAnswer()
+	return (short || silence > fullPartSilence) && writer.AwaitsLock()
 }
 
 // A partClock knows for how long a writer has sent no part. The time that we take over one does not count.

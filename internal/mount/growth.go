@@ -56,8 +56,9 @@ type paddedFile struct {
 	dropper proc.Thread
 
 	// These are for pages.go, and need no lock.
-	drops singleflight.Group
-	seen  atomic.Bool // by a round of watch
+	drops, settles singleflight.Group
+	settler        atomic.Uint32 // the visitor of settles
+	seen           atomic.Bool   // by a round of watch
 }
 
 // limit is the greatest size that the kernel may hold.

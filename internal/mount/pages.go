@@ -90,6 +90,33 @@ func (fs *filesystem) dropMissedPages(r *request) error {
 	return fs.dropLockedPages(r, missedPages)
 }
 
+// settlePages comes before a read of pages is answered. A write may have been copied into the pages that these replace, and
+// be on its way. If a visitor can take the file's lock there is none, so the next write is sure to be in these (see client.Pages).
+// It does not wait for a lock that is held, since the holder may be waiting for the read.
+func (fs *filesystem) settlePages(handle *client.Handle) {
+	var f *paddedFile
+	if handle.NeedsSettling() {
+		fs.growth.update(handle.Inode(), func(open *paddedFile) { f = open })
+	}
+	if f == nil {
+		return
+	}
+	settled := f.settles.DoChan("", func() (any, error) {
+		defer f.settler.Store(0)
+		return nil, fs.takeLock(f.handle, func(visitor proc.Thread) { f.settler.Store(uint32(visitor)) })
+	})
+	for began := time.Now(); time.Since(began) < mendPatience; {
+		select {
+		case <-settled:
+			return
+		case <-time.After(mendPause):
+		}
+		if proc.Thread(f.settler.Load()).AwaitsLock() {
+			return
+		}
+	}
+}
+
 // leftByWrite picks the pages that must be dropped before a part is answered, or is nil.
 //
 // Before Linux 6.6 an O_RDWR descriptor writes through the pages, with no FSYNC to follow (see dropMissedPages).

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -169,6 +170,32 @@ func storeFollowsSyncedWrite(t *testing.T, here, there string) {
 		t.Fatal("the store failed")
 	}
 	expectContent(t, there, "f", []byte("mapte"))
+}
+
+// The write is held up in its sync, so the store comes before it has returned.
+func TestAStoreThatUndoesASyncedWriteUnderWayIsKept(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1", "--lease", "30s")
+	put(t, c.Mount(1), "f", []byte("."))
+	f, writer := open(t, c.Mount(1), "f", os.O_RDWR), open(t, c.Mount(1), "f", os.O_WRONLY|unix.O_DSYNC)
+	sent(t, f)
+	must(t, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)) // so the page is loaded twice
+	sent(t, f)
+	pages, _ := mapShared(t, f)
+	must(t, unix.Mlock(pages)) // a fault that waited would hold up this process's collector
+	c.Pause("block1")
+	defer c.Resume("block1")
+	clustertest.Eventually(t, "the block server has stopped", func() bool { return isStopped(c.Node("block1").Pid()) })
+	written := make(chan error, 1)
+	go func() {
+		_, err := writer.WriteAt([]byte("R"), 0)
+		written <- err
+	}()
+	clustertest.Eventually(t, "the page has the write", func() bool { return sent(t, f) == "R" })
+	pages[0] = '.'
+	c.Resume("block1")
+	must(t, errors.Join(<-written, unix.Msync(pages, unix.MS_SYNC)))
+	expectContent(t, c.Mount(2), "f", []byte("."))
 }
 
 func lockRefreshesMap(t *testing.T, here, there string) {

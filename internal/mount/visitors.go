@@ -125,8 +125,9 @@ const errLockTaken = unix.EALREADY
 
 // takeLock returns once a visitor has made a request under the kernel's lock of the file.
 // By handle it offers no attributes, which could put it to sleep on a page whose read waits for it.
-func (fs *filesystem) takeLock(handle *client.Handle) error {
+func (fs *filesystem) takeLock(handle *client.Handle, note func(visitor proc.Thread)) error {
 	return fs.approach(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil }, func(fd int) (err error) {
+		note(proc.Thread(unix.Gettid()))
 		if fd < 0 {
 			if fd, err = fs.byName(unix.O_PATH); err != nil {
 				return err

@@ -84,6 +84,9 @@ func (t Thread) AwaitsPage() bool {
 	return strings.HasPrefix(where, "folio_wait_bit") || strings.HasPrefix(where, "wait_on_page_bit") || strings.HasPrefix(where, "__lock_page")
 }
 
+// AwaitsLock reports whether the thread is seen to sleep for anything in the kernel but an answer of ours, as for a file's lock.
+func (t Thread) AwaitsLock() bool { return t.Uninterruptible() && !t.AwaitsAnswer() }
+
 func signalSet(signals ...unix.Signal) (set uint64) {
 	for _, signal := range signals {
 		set |= 1 << (signal - 1)
