@@ -214,7 +214,7 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	if h.draft == nil {
 		return api.Attr{}, syscall.EBADF
 	}
-	if err := h.publish(ctx); err != nil {
+	if err := h.Publish(ctx); err != nil {
 		return api.Attr{}, err
 	}
 	h.wrote.Store(true)
@@ -229,11 +229,12 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 // It also fails, once, if such writes have been dropped since the handle was opened. So it does if they were
 // dropped before that with nobody to tell, unless the handle has written, and so started from what was published.
 func (h *Handle) Sync(ctx context.Context) error {
-	err := h.publish(ctx)
+	err := h.Publish(ctx)
 	return cmp.Or(err, h.file.client.losses.report(h.Inode(), &h.heard, !h.wrote.Load()))
 }
 
-func (h *Handle) publish(ctx context.Context) error {
+// Publish is Sync without its report of earlier losses.
+func (h *Handle) Publish(ctx context.Context) error {
 	if h.draft == nil {
 		return h.file.flush(ctx)
 	}

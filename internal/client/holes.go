@@ -13,7 +13,7 @@ func (h *Handle) Allocate(ctx context.Context, who Caller, mode uint32, offset, 
 	if h.draft == nil {
 		return syscall.EBADF
 	}
-	if err := h.publish(ctx); err != nil {
+	if err := h.Publish(ctx); err != nil {
 		return err
 	}
 	c, request := h.file.client, &api.AllocateRequest{Inode: h.Inode(), Mode: mode, Offset: offset, Length: length}
@@ -59,7 +59,7 @@ func (h *Handle) NextHole(ctx context.Context, offset uint64) (uint64, error) {
 // sizeBeyond publishes this mount's writes, so that the extent map is the whole
 // truth, and returns the file's size. It fails with ENXIO unless offset is within it.
 func (h *Handle) sizeBeyond(ctx context.Context, offset uint64) (uint64, error) {
-	if err := h.publish(ctx); err != nil {
+	if err := h.Publish(ctx); err != nil {
 		return 0, err
 	}
 	attr, err := h.Attr(ctx)

@@ -167,6 +167,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	defer fs.forgetTruncator(&r)
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
 	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode
@@ -175,7 +176,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	var attr api.Attr
 	var err error
 	if f := fs.files.get(in.Fh); f != nil && request.Set&api.SetSize != 0 {
-		attr, err = f.SetAttr(r.ctx, r.caller, request)
+		attr, err = fs.truncate(&r, f, request)
 	} else {
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
 	}

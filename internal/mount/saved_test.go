@@ -85,8 +85,14 @@ func writeSynced(t *testing.T, dir string, data []byte, want int) {
 	}
 }
 
-// submitSynced writes through io_submit(2), whose buffers the mount cannot see.
 func submitSynced(t *testing.T, f *os.File, data []byte) {
+	if result := submit(t, f, data, unix.RWF_DSYNC); result != int64(len(data)) {
+		t.Fatalf("the write gave %d", result)
+	}
+}
+
+// submit writes through io_submit(2), whose buffers the mount cannot see.
+func submit(t *testing.T, f *os.File, data []byte, flags uint32) (result int64) {
 	var context uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
 		t.Skipf("io_setup: %v", errno)
@@ -100,7 +106,7 @@ func submitSynced(t *testing.T, f *os.File, data []byte) {
 		buffer         *byte
 		length, offset uint64
 		_              [2]uint64
-	}{flags: unix.RWF_DSYNC, opcode: 1, fd: uint32(f.Fd()), buffer: &data[0], length: uint64(len(data))}
+	}{flags: flags, opcode: 1, fd: uint32(f.Fd()), buffer: &data[0], length: uint64(len(data))}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
 		t.Fatalf("io_submit: %v", errno)
 	}
@@ -108,9 +114,7 @@ func submitSynced(t *testing.T, f *os.File, data []byte) {
 	for errno := unix.EINTR; errno == unix.EINTR; {
 		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, context, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
 	}
-	if event.result != int64(len(data)) {
-		t.Fatalf("the write gave %d", event.result)
-	}
+	return event.result
 }
 
 func TestAProcessThatExitsUnaskedDoesNotEndBeforeItsCloseHas(t *testing.T) {

@@ -13,6 +13,9 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	if name == rejoinAttribute {
 		return fs.rejoin(&r, into)
 	}
+	if name == capabilityAttribute {
+		fs.noteTruncator(&r)
+	}
 	value, err := fs.client.GetXattr(r.ctx, r.caller, r.inode, name)
 	if copy(into, value) < len(value) {
 		err = syscall.ERANGE

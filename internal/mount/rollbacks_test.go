@@ -1,0 +1,36 @@
+package mount_test
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAFailedAsynchronousWriteTruncatesNothingAndAProgramStillCan(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	unreadable, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	defer unix.Munmap(unreadable)
+	for name, here := range map[string]string{"seen": c.Mount(1), "unseen": mountThrough(t, c, inOwnPIDNamespace)} {
+		f := open(t, here, name, os.O_CREATE|os.O_WRONLY)
+		put(t, c.Mount(2), name, []byte("another node's"))
+		if result := submit(t, f, unreadable, 0); result != -int64(unix.EFAULT) {
+			t.Fatalf("%s: the write gave %d", name, result)
+		}
+		expectContent(t, c.Mount(2), name, []byte("another node's"))
+
+		must(t, f.Truncate(0)) // which is also the size that the kernel holds
+		expectContent(t, c.Mount(2), name, nil)
+
+		// After a write through its pages, the kernel gives no notice of a truncation.
+		synced := open(t, here, name, os.O_WRONLY|os.O_SYNC)
+		for _, size := range []int64{4, 2} {
+			_, err := synced.WriteAt([]byte("mine"), 0)
+			must(t, err)
+			must(t, synced.Truncate(size))
+			expectContent(t, c.Mount(2), name, []byte("mine")[:size])
+		}
+	}
+}
