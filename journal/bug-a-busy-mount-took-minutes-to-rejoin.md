@@ -2,7 +2,7 @@
 
 **Found by** the torture in CI (seed 42871541, at `db9921b`), and by reading the known issues.
 
-**How it showed.** A mount that was to resume by itself gave `EROFS` for over 30 s after its last fault. With that seed on five processors, 16 s of a rejoin's 16.5 were its drain.
+**How it showed.** A mount that was to resume by itself gave `EROFS` for over 30 s after its last fault. That run's logs are gone, and its seed has not failed again. On three processors, the torture's rejoins spent 3 to 9 s in the drain, and under 1 s in all else.
 With answers that take 300 ms, `paddock rejoin` failed outright. Yet the drain was also too short: renames that were queued behind 2,000 failing ones
 replaced newer frames (`cases/calls-behind-failing-ones-cross-no-fence`).
 
@@ -10,7 +10,7 @@ replaced newer frames (`cases/calls-behind-failing-ones-cross-no-fence`).
 [An earlier fix](bug-a-slow-read-held-up-a-rejoin.md) took only reads out of those rounds.
 
 **Fix.** Once the fence is recorded, the mount takes a census of the machine's threads in `/proc`, and notes the call that each is in (`mount/proc/census.go`).
-A change is refused for as long as its thread is still in that call. So the mount waits only for the requests in hand and one more second.
+A change is refused for as long as its thread is still in that call. So the mount waits only for the requests in hand and one more second: 2 to 3 s in that torture. Its log now says how long each step took.
 It waits out all the rounds, as before, if a caller may be one that it cannot trace, or a worker of io_uring.
 
 **Still open** for those callers, as on a mount in its own PID namespace (`cases/held-up-call-crosses-no-fence-own-pid-ns`). No fix is possible there. The kernel can hold a call up for any time
