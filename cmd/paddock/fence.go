@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -58,23 +59,50 @@ A mount that was given no name is called HOST:MOUNTPOINT, and HOST alone names a
 
 // fence returns the mount's latest epoch, once that and every earlier one is fenced.
 func (c *console) fence(ctx context.Context, name string) (latest mountStatus, err error) {
-	mounts, err := c.mounts(ctx)
+	mounts, err := c.epochsOf(ctx, name)
 	if err != nil {
 		return latest, err
 	}
-	mounts = slices.DeleteFunc(mounts, func(m mountStatus) bool { return !m.isCalled(name) })
-	if len(mounts) == 0 {
-		return latest, fmt.Errorf("no mount called %q has had an epoch lately; \"paddock status --mounts\" lists the names", name)
+	// A mount that is fenced already may be rejoining. Either another fence stops that, or it is then listed with its new epoch.
+	last := map[string]mountStatus{}
+	for _, m := range mounts {
+		last[m.Name] = m
+	}
+	maps.DeleteFunc(last, func(_ string, m mountStatus) bool { return m.State == stateLive })
+	for _, name := range slices.Sorted(maps.Keys(last)) {
+		if err := c.fenceEpoch(ctx, last[name].Epoch); err != nil {
+			return latest, err
+		}
+	}
+	if len(last) > 0 {
+		if mounts, err = c.epochsOf(ctx, name); err != nil {
+			return latest, err
+		}
 	}
 	for _, latest = range mounts {
 		if latest.State != stateFenced {
-			if _, err := route.Call(ctx, c.router, paddock.Control, api.Fence, &api.FenceRequest{Epoch: latest.Epoch}); err != nil {
+			if err := c.fenceEpoch(ctx, latest.Epoch); err != nil {
 				return latest, err
 			}
 			latest.State = stateFenced
 		}
 	}
 	return latest, nil
+}
+
+func (c *console) fenceEpoch(ctx context.Context, e paddock.Epoch) error {
+	_, err := route.Call(ctx, c.router, paddock.Control, api.Fence, &api.FenceRequest{Epoch: e})
+	return err
+}
+
+// epochsOf fails if there are none.
+func (c *console) epochsOf(ctx context.Context, name string) ([]mountStatus, error) {
+	mounts, err := c.mounts(ctx)
+	mounts = slices.DeleteFunc(mounts, func(m mountStatus) bool { return !m.isCalled(name) })
+	if err == nil && len(mounts) == 0 {
+		err = fmt.Errorf("no mount called %q has had an epoch lately; \"paddock status --mounts\" lists the names", name)
+	}
+	return mounts, err
 }
 
 // mounts lists the epochs of mounts, in rising order.

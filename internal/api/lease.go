@@ -5,6 +5,8 @@ package api
 import (
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -14,6 +16,7 @@ import (
 //msgp:limit arrays:1048576
 //msgp:vartuple JoinRequest JoinReply RenewRequest RenewReply LeaveRequest FenceRequest FenceReply EpochsReply EpochStatus CensusRequest CensusReply
 //msgp:vartuple HeldRequest HeldReply ReleaseRequest RenewForRequest
+//msgp:ignore LeaveReply
 
 // These calls go to the leader of the control partition. All are safe to repeat.
 var (
@@ -24,8 +27,8 @@ var (
 	// RenewFor is a Renew that another server passes on.
 	RenewFor = wire.Method[RenewForRequest, RenewReply]{ID: 319, Name: "RenewFor", Roles: paddock.RoleServer}
 	// Leave ends the caller's own epoch, and returns once its fence is recorded.
-	Leave = wire.Method[LeaveRequest, wire.Empty]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
-	// Fence ends a mount's epoch, and returns once the fence is recorded.
+	Leave = wire.Method[LeaveRequest, LeaveReply]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
+	// Fence ends a mount's epoch, and returns once the fence is recorded. If the epoch has ended, it voids each Pardon so far.
 	Fence = wire.Method[FenceRequest, FenceReply]{ID: 303, Name: "Fence", Roles: paddock.RoleAdmin}
 	// Epochs lists every live or fencing epoch, and as many as fit of those that were fenced lately.
 	Epochs = wire.Method[wire.Empty, EpochsReply]{ID: 304, Name: "Epochs", Roles: paddock.RoleAdmin | paddock.RoleServer}
@@ -51,7 +54,12 @@ type JoinRequest struct {
 	Displaces paddock.Epoch
 	// Follows is the last epoch of a mount that is rejoining. It gets EBUSY if another mount has taken its name.
 	Follows paddock.Epoch
+	Pardon  Pardon
 }
+
+// A Pardon dates the word that a mount may rejoin, so that a later fence overrules it. It is a time
+// just after the last fence of the mount's epoch. Zero, as from an older release, is never overruled.
+type Pardon int64
 
 // A JoinReply grants one.
 type JoinReply struct {
@@ -114,6 +122,7 @@ type HeldRequest struct {
 type HeldReply struct {
 	Released bool
 	Roll     uint64
+	Pardon   Pardon // as of the release
 }
 
 // A ReleaseRequest names fenced epochs. Naming the mounts would let a late request undo their next fence.
@@ -121,6 +130,22 @@ type ReleaseRequest struct{ Epochs []paddock.Epoch }
 
 // A LeaveRequest gives an epoch back.
 type LeaveRequest struct{ Epoch paddock.Epoch }
+
+// A LeaveReply is for a mount that has been told on its own machine to rejoin. An older release sends no bytes at all.
+type LeaveReply struct{ Pardon Pardon }
+
+// MarshalMsg implements wire.Message.
+func (r *LeaveReply) MarshalMsg(b []byte) ([]byte, error) {
+	return msgp.AppendInt64(b, int64(r.Pardon)), nil
+}
+
+// UnmarshalMsg implements wire.Message.
+func (r *LeaveReply) UnmarshalMsg(b []byte) ([]byte, error) {
+	if len(b) == 0 {
+		return nil, nil
+	}
+	return r.Pardon.UnmarshalMsg(b)
+}
 
 // A FenceRequest names the epoch to fence. Naming the mount would let a repeated request hit its next epoch.
 type FenceRequest struct{ Epoch paddock.Epoch }

@@ -124,7 +124,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.router = route.New(c.pool, config.Meta)
 	c.reader = data.NewReader(c.router, c.pool)
-	first, err := c.join(ctx, nil)
+	first, err := c.join(ctx, nil, 0)
 	if err != nil {
 		c.pool.Close()
 		return nil, err

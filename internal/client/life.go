@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/schema"
@@ -42,6 +44,7 @@ type life struct {
 
 type rejoinRequest struct {
 	ctx    context.Context
+	pardon api.Pardon // zero but for a release
 	result chan error
 }
 
@@ -49,11 +52,11 @@ type rejoinRequest struct {
 func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 
 // join takes an epoch. Follows is nil the first time.
-func (c *Client) join(ctx context.Context, follows *lease.Lease) (*life, error) {
+func (c *Client) join(ctx context.Context, follows *lease.Lease, pardon api.Pardon) (*life, error) {
 	holders := new(atomic.Int64)
 	l, err := lease.Take(ctx, c.router, lease.Request{
 		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Unsure: c.files.unsure, HoldsLocks: func() bool { return holders.Load() > 0 },
-		Log: c.config.Log, Follows: follows})
+		Log: c.config.Log, Follows: follows, Pardon: pardon})
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +93,7 @@ func (c *Client) hold(ended *life) *life {
 	for {
 		select {
 		case request := <-ended.rejoins:
-			next, err := c.follow(request.ctx, ended)
+			next, err := c.follow(request.ctx, ended, request.pardon)
 			request.result <- err
 			if next != nil {
 				return next
@@ -107,8 +110,15 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 	if !c.config.Resume {
 		log.Warn("this mount is held, and refuses every change: end the tasks that it had, and then run paddock rejoin")
 	}
-	for c.config.Resume || ended.lease.AwaitRelease(ctx) {
-		err := c.rejoinAfter(ctx, ended)
+	for {
+		pardon, allowed := api.Pardon(0), c.config.Resume
+		if !allowed {
+			pardon, allowed = ended.lease.AwaitRelease(ctx)
+		}
+		if !allowed {
+			return
+		}
+		err := c.rejoinAfter(ctx, ended, pardon)
 		if errors.Is(err, syscall.EBUSY) {
 			log.Warn("this mount stays held", "error", err)
 			return
@@ -131,15 +141,15 @@ func (c *Client) Rejoin(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.rejoinAfter(ctx, current)
+	return c.rejoinAfter(ctx, current, 0)
 }
 
 // rejoinAfter names the life, so that a request which is slow to be served cannot undo a later fence.
-func (c *Client) rejoinAfter(ctx context.Context, ended *life) error {
+func (c *Client) rejoinAfter(ctx context.Context, ended *life, pardon api.Pardon) error {
 	ctx, cancel := c.patiently(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	request := rejoinRequest{ctx, make(chan error, 1)}
+	request := rejoinRequest{ctx, pardon, make(chan error, 1)}
 	select {
 	case ended.rejoins <- request:
 		return <-request.result
@@ -182,9 +192,10 @@ func (c *Client) drainCalls(ctx context.Context) error {
 //
 // The order is what keeps a call that began before the fence from taking effect:
 // the fence is recorded, then every call that is under way ends or is marked, and only then are changes let in.
-func (c *Client) follow(ctx context.Context, ended *life) (*life, error) {
+func (c *Client) follow(ctx context.Context, ended *life, released api.Pardon) (*life, error) {
 	began := time.Now()
-	if err := ended.lease.Leave(ctx); err != nil {
+	pardon, err := ended.lease.LeaveToRejoin(ctx)
+	if err != nil {
 		return nil, err
 	}
 	left := time.Now()
@@ -198,7 +209,7 @@ func (c *Client) follow(ctx context.Context, ended *life) (*life, error) {
 	c.mu.Lock()
 	c.joining = joining
 	c.mu.Unlock()
-	next, err := c.join(ctx, ended.lease)
+	next, err := c.join(ctx, ended.lease, cmp.Or(released, pardon))
 	if err != nil {
 		return nil, err
 	}

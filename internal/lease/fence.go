@@ -12,7 +12,6 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // Why an epoch ended.
@@ -26,21 +25,24 @@ const (
 // rememberFor is how long a fenced epoch stays in the list.
 const rememberFor = time.Hour
 
-func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*wire.Empty, error) {
+func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*api.LeaveReply, error) {
 	tenant, err := t.find(ctx, request.Epoch)
-	if errors.Is(err, paddock.ErrFenced) {
-		return nil, nil
+	if err == nil {
+		if err = checkHolder(ctx, request.Epoch, tenant.holder); err == nil {
+			err = t.fenceNow(ctx, request.Epoch, reasonLeft)
+		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, paddock.ErrFenced) {
 		return nil, err
 	}
-	if err := checkHolder(ctx, request.Epoch, tenant.holder); err != nil {
-		return nil, err
-	}
-	return nil, t.fenceNow(ctx, request.Epoch, reasonLeft)
+	pardons, err := t.pardons(ctx, request.Epoch)
+	return &api.LeaveReply{Pardon: pardons[request.Epoch]}, err
 }
 
 func (t *term) fenceOnRequest(ctx context.Context, request *api.FenceRequest) (*api.FenceReply, error) {
+	if err := t.voidPardons(ctx, request.Epoch); err != nil {
+		return nil, err
+	}
 	return nil, t.fenceNow(ctx, request.Epoch, reasonRequested)
 }
 

@@ -29,7 +29,7 @@ const (
 // with it, so that a mount which was away for long does not return on an old decision.
 type heldMount struct {
 	name     string
-	released bool
+	released api.Pardon // zero until it is
 	heardAt  time.Time
 	// roll and open are its latest report of open files, as a tenant's are.
 	roll uint64
@@ -56,22 +56,59 @@ func (t *term) noteHeld(ctx context.Context, request *api.HeldRequest) (*api.Hel
 			t.held[key] = m
 		}
 	}
-	released := m.released && !m.isSilent()
-	m.released, m.heardAt = false, time.Now()
+	pardon := m.released
+	released := pardon != 0 && !m.isSilent()
+	m.released, m.heardAt = 0, time.Now()
 	m.roll, m.open = request.Roll, request.Open
-	return &api.HeldReply{Released: released, Roll: t.roll}, nil
+	return &api.HeldReply{Released: released, Roll: t.roll, Pardon: pardon}, nil
 }
 
-func (t *term) release(_ context.Context, request *api.ReleaseRequest) (*wire.Empty, error) {
-	slices.Sort(request.Epochs)
+func (t *term) release(ctx context.Context, request *api.ReleaseRequest) (*wire.Empty, error) {
+	pardons, err := t.pardons(ctx, request.Epochs...)
+	if err != nil {
+		return nil, err
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for key, m := range t.held {
-		if _, named := slices.BinarySearch(request.Epochs, key.epoch); named {
-			m.released = true
-		}
+		m.released = max(m.released, pardons[key.epoch])
 	}
 	return nil, nil
+}
+
+func (t *term) pardons(ctx context.Context, epochs ...paddock.Epoch) (map[paddock.Epoch]api.Pardon, error) {
+	pardons := map[paddock.Epoch]api.Pardon{}
+	return pardons, t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+		for _, e := range epochs {
+			pardons[e] = leastPardon(tx, e)
+		}
+		return nil
+	})
+}
+
+// leastPardon returns the earliest that lets the mount of an ended epoch rejoin.
+func leastPardon(tx store.Tx, e paddock.Epoch) api.Pardon {
+	if record := schema.GetEpoch(tx, e); record != nil {
+		return api.Pardon(record.Ended + 1)
+	}
+	return 1
+}
+
+// voidPardons fences an epoch again, if it has ended. Its mount may be on its way back.
+func (t *term) voidPardons(ctx context.Context, e paddock.Epoch) error {
+	var forgotten *schema.Epoch
+	for key, name := range t.heldNames() {
+		if key.epoch == e {
+			forgotten = &schema.Epoch{Name: name, Holder: key.holder, Purpose: schema.ForMount, State: schema.Fenced, Reason: reasonRequested}
+		}
+	}
+	return t.DB.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		if record := cmp.Or(schema.GetEpoch(tx, e), forgotten); record != nil && record.State != schema.Live {
+			record.Ended = max(record.Ended+1, time.Now().UnixNano())
+			schema.Put(tx, schema.EpochKey(e), record)
+		}
+		return nil
+	})
 }
 
 func (m *heldMount) isSilent() bool { return time.Since(m.heardAt) > heldSilence }

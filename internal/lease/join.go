@@ -26,7 +26,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 		return nil, fmt.Errorf("%s has too many mounts: %w", peer.Name, syscall.EUSERS)
 	}
 	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length)}
-	epoch, displaced, err := t.admitInTurn(ctx, record, request.Follows)
+	epoch, displaced, err := t.admitInTurn(ctx, record, request.Follows, request.Pardon)
 	for err == nil && epoch == 0 {
 		// Until its fence is recorded, the earlier mount could undo what the new one does.
 		earlier := displaced[0]
@@ -34,7 +34,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 			return &api.JoinReply{InTheWay: earlier}, nil
 		}
 		if err = t.fenceNow(ctx, earlier, reasonReplaced); err == nil {
-			epoch, displaced, err = t.admitInTurn(ctx, record, request.Follows)
+			epoch, displaced, err = t.admitInTurn(ctx, record, request.Follows, request.Pardon)
 		}
 	}
 	if err != nil {
@@ -66,7 +66,7 @@ func (t *term) crowdsList(holder, name string) bool {
 	return bytes >= maxListBytesPerHolder
 }
 
-func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows paddock.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows paddock.Epoch, pardon api.Pardon) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	select {
 	case t.joining <- struct{}{}:
 		defer func() { <-t.joining }()
@@ -74,7 +74,7 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows pa
 		return 0, nil, ctx.Err()
 	}
 	err = t.DB.Update(ctx, paddock.Control, func(tx store.Tx) (err error) {
-		epoch, displaced, err = admit(tx, record, follows)
+		epoch, displaced, err = admit(tx, record, follows, pardon)
 		return err
 	})
 	return epoch, displaced, err
@@ -82,7 +82,7 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows pa
 
 // admit stores a new epoch, and returns it with those that must end to make way for it.
 // A mount gets none while the last epoch of its name is not fenced: only that one is returned.
-func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.Pardon) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	latestKey := schema.LatestEpochKey(record.Holder, record.Name)
 	latest := paddock.Epoch(store.Counter(tx.Get(latestKey)))
 	switch old := schema.GetEpoch(tx, latest); {
@@ -96,6 +96,9 @@ func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch) (epoch padd
 		return 0, []paddock.Epoch{latest}, nil
 	case old.State == schema.Live:
 		displaced = append(displaced, latest)
+	}
+	if epoch == 0 && pardon != 0 && pardon < leastPardon(tx, follows) {
+		return 0, nil, fmt.Errorf("%s was fenced again after it was told to rejoin: %w", record.Name, paddock.ErrFenced)
 	}
 	checker := paddock.Epoch(schema.Checker.Read(tx, paddock.Control))
 	if checker != 0 && (checker != latest || record.Purpose != schema.ForCheck) {

@@ -41,6 +41,7 @@ type Request struct {
 	Log        *slog.Logger
 	// Follows is the last lease of a mount that is rejoining, or nil.
 	Follows *Lease
+	Pardon  api.Pardon
 }
 
 // A Lease is the holder's side of an epoch.
@@ -71,7 +72,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:]), Version: api.JoinVersion}
 	if last := request.Follows; last != nil {
 		// The nonce tells the servers which epochs of the name are this process's own.
-		join.Nonce, join.Follows = last.nonce, last.Epoch()
+		join.Nonce, join.Follows, join.Pardon = last.nonce, last.Epoch(), request.Pardon
 		request.Follows = nil // or each lease would keep all earlier ones in memory
 	}
 	reply, err := askToJoin(ctx, router, join)
@@ -111,7 +112,7 @@ func (l *Lease) Confirm(ctx context.Context) error {
 
 // AwaitRelease tells the servers that the mount of this ended lease is held, until an
 // administrator releases it. It reports false if ctx ends first.
-func (l *Lease) AwaitRelease(ctx context.Context) bool {
+func (l *Lease) AwaitRelease(ctx context.Context) (pardon api.Pardon, released bool) {
 	request := &api.HeldRequest{Epoch: l.Epoch(), Name: l.request.Name}
 	var roll uint64
 	var rolledAt time.Time
@@ -125,13 +126,13 @@ func (l *Lease) AwaitRelease(ctx context.Context) bool {
 		}
 		reply, err := route.Call(ctx, l.router, paddock.Control, api.Held, request)
 		if err == nil && reply.Released {
-			return true
+			return reply.Pardon, true
 		}
 		if err == nil {
 			roll, rolledAt = reply.Roll, time.Now()
 		}
 		if !wait.For(ctx, min(l.granted.Lease/renewalsPerLease, longestHeldPause)) {
-			return false
+			return 0, false
 		}
 	}
 }
@@ -220,9 +221,18 @@ func (l *Lease) Abandon() {
 
 // Leave ends the epoch, and returns once its fence is recorded.
 func (l *Lease) Leave(ctx context.Context) error {
-	l.Abandon()
-	_, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
+	_, err := l.LeaveToRejoin(ctx)
 	return err
+}
+
+// LeaveToRejoin is Leave, and returns a pardon for the fences so far.
+func (l *Lease) LeaveToRejoin(ctx context.Context) (api.Pardon, error) {
+	l.Abandon()
+	reply, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Pardon, nil
 }
 
 // report puts the open files in a renewal, as the answer to a roll that was heard at rolledAt.

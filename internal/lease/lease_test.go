@@ -349,3 +349,41 @@ func TestARepeatedRejoinDoesNotStepOverAFence(t *testing.T) {
 		}
 	})
 }
+
+func TestAFenceOverrulesAnEarlierWordToRejoin(t *testing.T) {
+	for name, age := range map[string]time.Duration{"recent": 0, "forgotten": 2 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			onFarm(t, func(f *farm) {
+				node, admin := f.router("node", paddock.RoleMount), f.router("admin", paddock.RoleAdmin)
+				old := f.take(node, lease.Request{Name: "node"})
+				leave := func() api.Pardon {
+					pardon, err := old.LeaveToRejoin(f.Context())
+					if err != nil {
+						f.Fatal(err)
+					}
+					return pardon
+				}
+				leave()
+				time.Sleep(age)
+				released := make(chan api.Pardon)
+				go func() {
+					pardon, _ := old.AwaitRelease(f.Context())
+					released <- pardon
+				}()
+				time.Sleep(time.Second)
+				_, err := route.Call(f.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{old.Epoch()}})
+				earlier := []api.Pardon{<-released, leave()}
+				if _, fencing := route.Call(f.Context(), admin, paddock.Control, api.Fence, &api.FenceRequest{Epoch: old.Epoch()}); err != nil || fencing != nil {
+					f.Fatal(err, fencing)
+				}
+				f.elect()
+				for _, pardon := range earlier {
+					if _, err := lease.Take(f.Context(), node, lease.Request{Name: "node", Follows: old, Pardon: pardon}); !errors.Is(err, paddock.ErrFenced) {
+						f.Fatalf("a rejoin from before the fence gave %v", err)
+					}
+				}
+				f.take(node, lease.Request{Name: "node", Follows: old, Pardon: leave()})
+			})
+		})
+	}
+}
