@@ -8,7 +8,7 @@ Independent tests of the mount.
 
 - One read of 900 KB gave bytes of two writes, a fifth of the time, while another node rewrote the file.
 - On a mount in its own PID namespace, a follower of a log got its own node's `O_SYNC` append where the log has another node's, about once in 700 records.
-- A process that had lost its lock got the next holder's bytes by `sendfile`.
+- A process that had lost its lock got the next holder's bytes by `sendfile`. That has [since been fixed](bug-a-lost-lock-did-not-bar-sendfile.md).
 
 ## Cause
 
@@ -26,7 +26,7 @@ None. For `sendfile` and `splice` we know of no way to make the kernel ask. For 
 
 ## Test
 
-`cases/one-read-of-pages-sees-one-state`, `cases/follower-gets-the-logs-bytes-own-pid-ns` and `cases/lost-lock-bars-sendfile`, which are expected to fail.
+`cases/one-read-of-pages-sees-one-state` and `cases/follower-gets-the-logs-bytes-own-pid-ns`, which are expected to fail.
 
 ## Cost
 

@@ -30,6 +30,8 @@ type locker struct {
 	handle atomic.Pointer[Handle] // the last that it locked through
 	// desertions is the mount's count of those when the locker last held nothing. No earlier one was under its locks.
 	desertions atomic.Uint64
+	// sureOf is a version of the file that no next holder of its locks has made.
+	sureOf atomic.Uint64
 
 	// turn holds a value while a change is under way, and guards retired.
 	turn    chan struct{}

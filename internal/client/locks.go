@@ -58,7 +58,10 @@ func (h *Handle) takeLock(ctx context.Context, lock schema.Lock) error {
 	}
 	// If another thread's close overtakes the lock, that comes after it, with a new locker.
 	for err = errRetired; err == errRetired; {
-		err = c.lockers.enrol(h, under, lock).lock(ctx, lock)
+		l, version := c.lockers.enrol(h, under, lock), h.LastAttr().Version
+		if err = l.lock(ctx, lock); err == nil {
+			l.sureOf.Store(version)
+		}
 	}
 	if err != nil {
 		return err

@@ -163,6 +163,16 @@ func (h *Handle) MayRead(ctx context.Context, who Caller) error {
 	})
 }
 
+// MayLoad is MayRead for the kernel's pages, which it gives to any process without asking. So while one still believes
+// in a lost lock, nobody may load them with bytes that the next holder may have written.
+func (h *Handle) MayLoad() error {
+	version, dirty := h.LastAttr().Version, h.file.dirty()
+	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool {
+		taker, _ := l.holding.takenBy()
+		return (dirty || version > l.sureOf.Load()) && taker != nil && taker.Alive()
+	})
+}
+
 // confirmLocks has the mount learn of its fence, if that could explain a change to a file that it has locked.
 //
 // Reads carry no epoch, and the lease's server may be out of reach. But a lock passes on only once the fence is
@@ -181,6 +191,11 @@ func (f *file) confirmLocks(ctx context.Context) error {
 	_, err := changeUnder(ctx, f.client, under, Caller{}, f.inode.Partition(), api.SetLock, request)
 	if err != nil && under.ended() == nil {
 		return err
+	}
+	for _, l := range holders {
+		if err == nil {
+			l.sureOf.Store(version)
+		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -232,6 +232,36 @@ func TestAProcessThatHasLostItsLockIsNotShownTheNextHoldersBytes(t *testing.T) {
 	}
 }
 
+func TestNoPageIsLoadedWithTheNextHoldersBytesUntilALostLockIsLetGo(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t, "--lease", "10m")
+	put(t, c.Mount(2), "db", []byte("AAAA"))
+	holder := command(t, `exec flock -s "$1" cat`, c.Mount(1, "db"))
+	input, err := holder.StdinPipe()
+	must(t, err)
+	output, err := holder.StdoutPipe()
+	must(t, errors.Join(err, holder.Start()))
+	fmt.Fprint(input, "!")
+	_, err = output.Read(make([]byte, 1)) // so it has the lock
+	must(t, err)
+	c.Must("fence", "mount1")
+	c.Rejoin(1)
+	bystander := open(t, c.Mount(1), "db", os.O_RDONLY)
+	if got := sent(t, bystander); got != "AAAA" {
+		t.Errorf("a bystander got %q of a file that had not changed", got)
+	}
+	put(t, c.Mount(2), "db", []byte("BBBB"))
+	expectContent(t, c.Mount(1), "db", []byte("BBBB"))
+	sink := open(t, t.TempDir(), "copy", os.O_CREATE|os.O_WRONLY)
+	if _, err := unix.Sendfile(int(sink.Fd()), int(bystander.Fd()), nil, 4); err != unix.EIO {
+		t.Errorf("a bystander's load of the next holder's bytes gave %v", err)
+	}
+	must(t, errors.Join(input.Close(), holder.Wait()))
+	if got := sent(t, bystander); got != "BBBB" {
+		t.Errorf("once the holder had gone, a bystander got %q", got)
+	}
+}
+
 // expectBarredUntilClosed is for a test that has lost its lock on the file.
 func expectBarredUntilClosed(t *testing.T, dir string, locked *os.File) {
 	t.Helper()

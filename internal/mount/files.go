@@ -133,6 +133,8 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	}
 	if err == nil && direct {
 		err = fs.fillMaps(&r, in.Offset, buffer[:n])
+	} else if err == nil {
+		err = f.MayLoad()
 	}
 	if err != nil {
 		return nil, r.end(err) // given any result, go-fuse may report that result's status in place of ours

@@ -54,5 +54,5 @@ func (fs *filesystem) readsThroughPages(r *request, handle *client.Handle) bool 
 	attr := handle.LastAttr()
 	// The more often a file has changed, the longer it must lie still to be taken as finished.
 	still := client.IsPutInPlace(&attr) || fs.client.Age(attr.Mtime) >= time.Duration(min(attr.Version+1, longestSeconds))*time.Second
-	return still && fs.client.Caches() && !fs.client.Writes(attr.Inode) && !fs.seesOpener(r)
+	return still && fs.client.Caches() && !fs.client.Writes(attr.Inode) && handle.MayLoad() == nil && !fs.seesOpener(r)
 }
