@@ -129,6 +129,17 @@ func TestAUserMayWriteItsFileInAnOverlayThatASquashedRootMounted(t *testing.T) {
 		user test -w both/file`)
 }
 
+func TestAccessTellsASquashedRootTheTruthOfDirectoriesAndOverlays(t *testing.T) {
+	t.Parallel()
+	asRootWithOwnMounts(t, `mkdir -p "$2/low/open" "$2/local"; chmod 777 "$2/low/open"; mkdir -m 700 "$2/closed"; touch "$2/low/file"
+		ln -s "$1/low" "$2/link"; no() { if "$@"; then echo "yes to $*"; exit 1; fi; }
+		no test -w "$1/low"; no test -w "$1/link"; no test -x "$1/closed"; no cd "$1/closed"
+		cd "$1/low"; no test -w .; no test -w file; test -r .; test -w open; test -w "$1/link/open"; test -w "$2/low"
+		mount -t tmpfs none "$2/local"; cd "$2/local"; mkdir upper work both
+		mount -t overlay none -o "lowerdir=$1/low,upperdir=upper,workdir=work" both || exit 0 # the kernel has none
+		test -w both; test -w both/file`)
+}
+
 func TestASquashedRootIsNotToldThatItMayWriteRootsFile(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")

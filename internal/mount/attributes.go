@@ -68,18 +68,6 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	return status
 }
 
-// checkSquashedAccess fails the request with which the kernel prepares to answer access(2), since it would allow root everything.
-// A directory's is left alone. It may be for a step along the path. So is one that an overlay makes as its mounter, for another user's call.
-func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {
-	if !fs.client.SquashesRoot() || r.caller.UID != 0 && r.caller.GID != 0 || attr.IsDir() {
-		return nil
-	}
-	if call, _ := r.thread().AwaitBlocked(); call.AsksAccess() != 0 && r.thread().HasUser(r.caller.UID) {
-		return fs.client.May(r.caller, attr, call.AsksAccess())
-	}
-	return nil
-}
-
 // stat returns attributes once the kernel can be trusted with their size.
 //
 // The kernel also asks in order to check a permission, and for some calls it then holds a lock that the

@@ -18,6 +18,7 @@
 //	appends.go   whether it is an append
 //	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
 //	signals.go   whether an interrupt is meant to stop the caller
+//	squash.go    whether it is for an access(2) that a squashed root must be refused
 //
 // # The kernel decides things from the names that it holds
 //
@@ -39,6 +40,7 @@
 //	ends.go      a read of pages waits until the kernel knows where the file ends
 //	refusals.go  the error of a refused page is kept from programs that open the file later
 //	visitors.go  our own threads open a file to drop its pages, stat it to see its size, or take its lock to see a write end
+//	attempts.go  how such a thread is given up on, if it needs a lock that the request's caller holds
 //	routes.go    how they get to it without a lock that a program may hold
 //
 // # Rules for a new request

@@ -135,6 +135,11 @@ func (c Call) AsksAccess() uint32 {
 	return 0
 }
 
+// ChangesDirectory reports whether the call is chdir(2) or fchdir(2).
+func (c Call) ChangesDirectory() bool {
+	return c.Number == unix.SYS_CHDIR || c.Number == unix.SYS_FCHDIR
+}
+
 // writeFlags returns the flags of a pwritev2(2), and 0 for any other call.
 func (c Call) writeFlags() uint64 {
 	const sysPwritev2i386 = 379 // which no call of amd64 has

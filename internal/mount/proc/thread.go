@@ -20,6 +20,13 @@ import (
 // is the kernel, or lives outside this process's pid namespace.
 type Thread uint32
 
+// Self returns the calling thread, by its number in /proc.
+func Self() Thread {
+	link, _ := os.Readlink("/proc/thread-self")
+	number, _ := strconv.ParseUint(link[strings.LastIndexByte(link, '/')+1:], 10, 32)
+	return Thread(number)
+}
+
 func (t Thread) path(file string) string { return fmt.Sprintf("/proc/%d/task/%d/%s", t, t, file) }
 
 // read returns nothing if the thread is gone, or hidden from this user.

@@ -1,0 +1,67 @@
+package mount
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// The kernel answers access(2) and chdir(2) by itself, and allows root everything. It first asks for the attributes,
+// so where root is squashed that request fails if the servers would refuse what the call asks about.
+//
+// The same request comes for each directory on the way, and from an overlay for its lower file.
+// The mount tells these apart by following the caller's path itself.
+
+// checkSquashedAccess leaves alone a request that an overlay makes as its mounter, for another user's call.
+func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {
+	if !fs.client.SquashesRoot() || r.caller.UID != 0 && r.caller.GID != 0 ||
+		fs.client.May(r.caller, attr, access.Read|access.Write|access.Execute) == nil {
+		return nil
+	}
+	call, _ := r.thread().AwaitBlocked()
+	want := call.AsksAccess()
+	if call.ChangesDirectory() && attr.IsDir() {
+		want = access.Search
+	}
+	refusal := fs.client.May(r.caller, attr, want)
+	if refusal == nil || !r.thread().HasUser(r.caller.UID) {
+		return nil
+	}
+	if call.ChangesDirectory() {
+		return refusal // each step needs the same permission as the last
+	}
+	switch err := fs.attempt(func() error { return fs.leadsTo(r.thread(), call, attr.Inode) }); {
+	case err == errLocked, err != nil && attr.IsDir(): // the lock is the caller's, within an overlay's look-up
+		return nil
+	case err == errElsewhere && want&access.Write != 0: // an overlay writes to a copy
+		return fs.client.May(r.caller, attr, want&^access.Write|access.Read)
+	}
+	return refusal
+}
+
+var errElsewhere = errors.New("the path leads to another filesystem")
+
+// leadsTo returns nil if the path of the caller's access(2) ends at the inode.
+func (fs *filesystem) leadsTo(caller proc.Thread, call proc.Call, inode paddock.Inode) error {
+	fd, err := caller.AccessTarget(call)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	var end unix.Statx_t
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &end); err != nil {
+		return err
+	}
+	switch {
+	case unix.Mkdev(end.Dev_major, end.Dev_minor) != fs.number:
+		return errElsewhere
+	case end.Ino != uint64(inode):
+		return unix.ESTALE
+	}
+	return nil
+}
