@@ -154,6 +154,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
+	r.passedSetAttr(request, in.Valid&fuse.FATTR_FH != 0)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.forgetTruncator(&r)
 	if request.Set&api.SetSize != 0 {

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fusedev"
 )
@@ -18,6 +19,7 @@ type openDir struct {
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	r.passed(r.inode, access.Read)
 	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
 	if err == nil {
 		out.Fh = fs.dirs.add(&openDir{Dir: dir})

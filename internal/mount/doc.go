@@ -18,6 +18,7 @@
 //	appends.go   whether it is an append
 //	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
 //	signals.go   whether an interrupt is meant to stop the caller
+//	groups.go    what groups its caller is in, if /proc does not show that
 //	squash.go    whether it is for an access(2) that a squashed root must be refused
 //
 // # The kernel decides things from the names that it holds

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
@@ -27,6 +28,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}
 	r := fs.begin(cancel, in)
+	r.passed(r.inode, access.Search)
 	answer, err := fs.find(&r, name)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r)); p != nil {
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
@@ -103,6 +105,7 @@ func (fs *filesystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target,
 
 func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.MakeRequest, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
+	r.passedChange(r.inode)
 	node.Dir = r.inode
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
 	if err == nil {
@@ -116,6 +119,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	r.passedChange(r.inode)
 	second := !fs.retries.renew(r.thread()) && r.thread() != 0
 	attr, err := fs.link(&r, fs.nodes.inode(in.Oldnodeid), name)
 	if second && errors.Is(err, syscall.ESTALE) {
@@ -130,12 +134,14 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
+	r.passedChange(r.inode)
 	fs.unseen.changed(schema.Link{Dir: r.inode, Name: name})
 	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
 }
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
+	r.passedChange(r.inode)
 	at := place{in.NodeId, name}
 	err := fs.client.Rmdir(r.ctx, r.caller, r.inode, name, fs.believedAt(&r, at))
 	if err == nil {
@@ -159,6 +165,10 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	fs.unseen.changed(schema.Link{Dir: request.FromDir, Name: from})
 	fs.unseen.changed(schema.Link{Dir: request.ToDir, Name: to})
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}
+	r.passedChange(request.FromDir, request.ToDir)
+	if moved := fs.nodes.at(source); moved.id != 0 && in.NodeId != in.Newdir {
+		r.passed(moved.inode, access.Write)
+	}
 	if in.Flags == 0 {
 		request.Believed = fs.believedAt(&r, target)
 	}

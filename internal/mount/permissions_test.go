@@ -101,3 +101,18 @@ func aLinkToAGrowingFileEnds(t *testing.T, here, there string) {
 	must(t, writer.Close())
 	must(t, asStranger(func() error { return os.Link(filepath.Join(here, "growing"), filepath.Join(root, "linked")) }))
 }
+
+func TestSupplementaryGroupsCountOnAMountThatCannotSeeItsCallers(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	place := mountThrough(t, c, inOwnPIDNamespace)
+	shell(t, `cd "$1"; install -d -m 770 -g 77 team team/old team/sub; install -m 660 -g 77 /dev/null team/file
+		install -m 660 -g 77 /dev/null shared; install -m 604 -g 77 /dev/null barred; install -d -o 1002 own
+		member() { setpriv --reuid 1002 --regid 1002 --groups 77 "$@"; }
+		stranger() { setpriv --reuid 1002 --regid 1002 --groups 78 "$@"; }
+		no() { if "$@"; then echo "allowed: $*"; exit 1; fi; }
+		member sh -euc 'cd team; ls; echo more >>file; cat file; touch file; mkdir dir; echo >new; ln new other; ln -s new link
+			mv other sub; mv old sub; rm new; rmdir dir; cd ..; perl -e "truncate q(shared), 1 or die"; chgrp 77 own; chmod g+s own'
+		test -g own; no member chgrp 78 own; no member cat barred
+		stranger cat barred; no stranger cat shared; no stranger ls team; no stranger touch team/more`, place)
+}

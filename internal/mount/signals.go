@@ -34,8 +34,9 @@ type signalWatch struct {
 	// untilKilled marks a call that can no longer fail. It heeds only a signal that ends the process.
 	untilKilled bool
 
-	arming sync.Once
-	armed  atomic.Pointer[armedWatch]
+	arming  sync.Once
+	armed   atomic.Pointer[armedWatch]
+	stopped atomic.Bool
 }
 
 type armedWatch struct {
@@ -98,6 +99,7 @@ func (w *signalWatch) toldToStop() bool {
 }
 
 func (w *signalWatch) stop() {
+	w.stopped.Store(true)
 	if armed := w.armed.Load(); armed != nil {
 		armed.timer.Stop()
 		armed.cancel()

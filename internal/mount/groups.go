@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/access"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// A request leaves out its caller's supplementary groups, and /proc does not show a caller outside the mount's PID namespace.
+// But the kernel has checked the call with those groups before it asks us. If only a member of
+// some group could have passed, the caller is one, and the servers are told so.
+
+// passed notes that the kernel has allowed the caller these permissions on the inode.
+func (r *request) passed(inode paddock.Inode, want uint32) {
+	if uid := r.caller.UID; r.thread() == 0 {
+		r.inferGroup(inode, func(attr *api.Attr) bool { return access.OnlyMembersMay(attr, uid, want) })
+	}
+}
+
+// passedChange notes that the kernel has allowed the caller to change the names in the directories.
+func (r *request) passedChange(dirs ...paddock.Inode) {
+	for _, dir := range dirs {
+		r.passed(dir, access.Write|access.Search)
+	}
+}
+
+// passedXattr is for an extended attribute. The kernel checks the mode only for a user's.
+func (r *request) passedXattr(name string, want uint32) {
+	if strings.HasPrefix(name, "user.") {
+		r.passed(r.inode, want)
+	}
+}
+
+// passedSetAttr is for a change of attributes, which the kernel judges by the group that it last heard of.
+// That may be an old one, so it is not believed about a setgid bit that could run a program.
+func (r *request) passedSetAttr(change api.SetAttrRequest, throughOpenFile bool) {
+	switch {
+	case r.thread() != 0:
+	case change.Set&api.SetGID != 0:
+		r.addGroups(func() []uint32 { return []uint32{change.GID} })
+	case change.Set&api.SetMode != 0 && change.Mode&syscall.S_ISGID != 0:
+		r.inferGroup(r.inode, (*api.Attr).IsDir)
+	case change.Set&api.SetSize != 0 && !throughOpenFile, change.Set&api.SetAtimeNow != 0 && change.Set&api.SetMtimeNow != 0:
+		r.passed(r.inode, access.Write)
+	}
+}
+
+// inferGroup counts the caller into the inode's group, if the attributes prove that.
+// They are read only if a rule needs the groups, and prove nothing once the request is over.
+func (r *request) inferGroup(inode paddock.Inode, proves func(*api.Attr) bool) {
+	ctx, client := r.ctx, r.fs.client
+	r.addGroups(func() []uint32 {
+		if ctx.stopped.Load() {
+			return nil
+		}
+		if attr, err := client.GetAttr(ctx, inode); err == nil && proves(&attr) {
+			return []uint32{attr.GID}
+		}
+		return nil
+	})
+}
+
+func (r *request) addGroups(more func() []uint32) {
+	known := r.caller.Groups
+	r.caller.Groups = sync.OnceValue(func() []uint32 { return append(more(), known()...) })
+}
