@@ -29,6 +29,7 @@
 //	trails.go    each thread's last look-ups, which show a rename
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
+//	unseen.go    the same for callers that /proc does not show, whose renames are known by the locks that they hold
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     link(2) is not refused unasked, nor because its source has just been replaced
 //

@@ -24,6 +24,10 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return refuseLobby()
 	}
 	had := fs.nodes.at(at)
+	if fs.isEchoed(in) && name == knockName {
+		fs.unseen.noRenameIn(at.parent)
+		return fuse.Status(syscall.ENAMETOOLONG)
+	}
 	if fs.isEchoed(in) {
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}
@@ -38,8 +42,11 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
 	}
-	if how == hidden {
+	switch how {
+	case hidden:
 		answer, err = client.Answer{}, syscall.ENOENT
+	case refused:
+		answer, err = client.Answer{}, syscall.ESTALE
 	}
 	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), err); err == nil {
 		fs.fillFound(&r, at, &answer, how == twinned, out)
@@ -70,7 +77,7 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	switch {
 	case twin:
 		fs.holds.forget(out.NodeId, 1)
-		out.NodeId = fs.nodes.twin(answer.Inode, at)
+		out.NodeId = fs.nodes.twin(answer.Inode)
 	case fs.linked.needsSpare(r.thread(), &answer.Attr):
 		out.Nlink++
 	case r.prompt():
@@ -106,6 +113,7 @@ func (fs *filesystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target,
 func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.MakeRequest, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
 	r.passedChange(r.inode)
+	fs.unseen.noRenameIn(in.NodeId)
 	node.Dir = r.inode
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
 	if err == nil {
@@ -135,13 +143,14 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	r.passedChange(r.inode)
-	fs.unseen.changed(schema.Link{Dir: r.inode, Name: name})
+	fs.unseen.noRenameIn(in.NodeId)
 	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
 }
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	r.passedChange(r.inode)
+	fs.unseen.noRenameIn(in.NodeId)
 	at := place{in.NodeId, name}
 	err := fs.client.Rmdir(r.ctx, r.caller, r.inode, name, fs.believedAt(&r, at))
 	if err == nil {
@@ -162,8 +171,7 @@ func (fs *filesystem) believedAt(r *request, at place) paddock.Inode {
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
-	fs.unseen.changed(schema.Link{Dir: request.FromDir, Name: from})
-	fs.unseen.changed(schema.Link{Dir: request.ToDir, Name: to})
+	fs.unseen.noRenameIn(in.NodeId, in.Newdir)
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}
 	r.passedChange(request.FromDir, request.ToDir)
 	if moved := fs.nodes.at(source); moved.id != 0 && in.NodeId != in.Newdir {

@@ -284,11 +284,11 @@ func (n *nodes) setPinned(pinned bool, nodes ...uint64) {
 }
 
 // twin returns an alias for a file, for one reply only. See twins.go.
-func (n *nodes) twin(inode paddock.Inode, at place) uint64 {
+func (n *nodes) twin(inode paddock.Inode) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.add(inode, aliasBit|twinBit)
-	a.place, a.held = at, 1
+	a.held = 1
 	return a.id
 }
 

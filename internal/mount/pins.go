@@ -130,12 +130,7 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 
 // settle waits for the kernel's move. Its link cannot succeed, but first takes the lock that the rename holds.
 func (fs *filesystem) settle(p *pin, to place) {
-	fs.device.AsOutsider(func() error {
-		self := uint32(unix.Gettid())
-		fs.pins.echoed.Store(self, true)
-		defer fs.pins.echoed.Delete(self)
-		return unix.Link("/", fs.pathTo(to))
-	})
+	fs.device.AsOutsider(fs.echoing(func() error { return unix.Link("/", fs.pathTo(to)) }))
 	fs.pins.release(p)
 	time.AfterFunc(pinLasts, func() { fs.pins.forget(p) })
 }
@@ -164,6 +159,16 @@ func (fs *filesystem) spareCrossed(p *pin, at place, found *api.Attr, out *fuse.
 	}
 	dir.attr = *found
 	return fs.echo(dir, out)
+}
+
+// echoing has the look-ups of work answered by echo. It must run on a thread of its own.
+func (fs *filesystem) echoing(work func() error) func() error {
+	return func() error {
+		self := uint32(unix.Gettid())
+		fs.pins.echoed.Store(self, true)
+		defer fs.pins.echoed.Delete(self)
+		return work()
+	}
 }
 
 func (fs *filesystem) isEchoed(in *fuse.InHeader) bool {

@@ -303,9 +303,13 @@ func TestALinkThatWasJustFoundCanBeReadOnceItIsFreed(t *testing.T) {
 
 // raceRenames has two mounts make one rename of each of some files, the second a little later each time.
 func raceRenames(t *testing.T, here, there string, rename func(from, to string) error) {
+	raceRenamesOf(t, here, there, rename, func(from, _ string) { put(t, here, from, nil) })
+}
+
+func raceRenamesOf(t *testing.T, here, there string, rename func(from, to string) error, prepare func(from, to string)) {
 	for round := range 60 {
 		from, to := fmt.Sprint("todo", round), fmt.Sprint("taken", round)
-		put(t, here, from, nil)
+		prepare(from, to)
 		var errs [2]error
 		var racers sync.WaitGroup
 		for i, dir := range []string{here, there} {

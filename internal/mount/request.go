@@ -82,9 +82,6 @@ func (r *request) endChange(err error) fuse.Status {
 		r.fs.census.Load().Ended(r.thread())
 	case syscall.ESTALE:
 		r.fs.retries.spend(r.thread())
-		if r.thread() == 0 {
-			r.fs.unseen.expectRetryOf(r.inode)
-		}
 	}
 	return fuse.Status(errno)
 }
