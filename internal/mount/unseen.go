@@ -50,7 +50,8 @@ func (fs *filesystem) disguiseUnseen(r *request, now sighting, found *api.Attr) 
 		return undisguised
 	}
 	fs.unseen.refused.Add(now.name, time.Now())
-	if source := sources[len(sources)-1]; locked && (source.isPrompt(r) || fs.noStepSince(source)) {
+	// The kernel would use the twin of a FIFO or a socket without asking, and it would connect nobody.
+	if source := sources[len(sources)-1]; locked && (source.isPrompt(r) || fs.noStepSince(source) || isSpecial(found)) {
 		return refused
 	}
 	return twinned

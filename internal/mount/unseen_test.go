@@ -27,6 +27,12 @@ func TestAnUnseenRenameIsKnownByItsLock(t *testing.T) {
 				openBesideItsOldName(t, here, there, to, os.O_RDONLY).Close()
 			})
 		},
+		"a FIFO that is in use still connects": func(t *testing.T, here, there string) {
+			must(t, unix.Mkfifo(filepath.Join(here, "old"), 0o644))
+			open(t, there, "old", os.O_RDWR)
+			must(t, os.Rename(filepath.Join(here, "old"), filepath.Join(here, "new")))
+			open(t, there, "new", os.O_WRONLY|unix.O_NONBLOCK) // which needs a reader
+		},
 		"a file that is in use can be bound": func(t *testing.T, here, there string) {
 			bound := openBesideItsOldName(t, here, there, "config", unix.O_PATH)
 			must(t, unix.Fchownat(int(bound.Fd()), "", -1, -1, unix.AT_EMPTY_PATH))
