@@ -6,7 +6,7 @@
 
 **Cause.** Only `ENOSPC` was taken for a lack of room.
 
-**Fix.** So is `EDQUOT`. A metadata server that meets a quota still stops, and the others carry on.
+**Fix.** So is `EDQUOT`. [Metadata servers followed later.](bug-a-quota-stopped-a-metadata-server.md)
 
 **Test.** `block`: `TestADiskAtItsQuotaIsFullAndHasNotFailed`. Case: `quota-stops-no-server`.
 

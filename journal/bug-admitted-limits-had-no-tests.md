@@ -19,8 +19,8 @@
 | `revoked-server-opens-no-block-server` | A revoked credential was answered | [After 2 s one server's word is enough.](bug-a-revoked-server-opened-a-block-server.md) |
 | `calls-pass-one-unreachable-server`, `one-unreachable-server-fences-no-locker` | `EIO`; both mounts were fenced | [Only renewals are passed on](bug-one-unreachable-server-fenced-every-mount.md), and not a locker's. |
 | `some-deletes-reach-a-full-server` | `ENOSPC`, with half of the files deleted | [No state is dropped before the snapshot is whole.](bug-deletes-never-reached-a-full-server.md) |
-| `quota-stops-no-metadata-server` | The server stopped | [Only block servers take `EDQUOT` for a full disk.](bug-a-quota-stopped-block-servers.md) |
-| `block-server-without-room-ends-on-sigterm` | It still ran after 20 s | Its calls wait for [a journal that waits for room](bug-small-writes-took-the-last-of-a-quota.md). |
+| `quota-stops-no-metadata-server` | The server stopped | [Only block servers take `EDQUOT` for a full disk.](bug-a-quota-stopped-block-servers.md) [Since fixed.](bug-a-quota-stopped-a-metadata-server.md) |
+| `block-server-without-room-ends-on-sigterm` | It still ran after 20 s | Its calls wait for [a journal that waits for room](bug-small-writes-took-the-last-of-a-quota.md). [Since fixed.](bug-a-block-server-without-room-ignored-sigterm.md) |
 | `reachable-block-servers-count-as-up` | `status` had two running servers down | [Only the leader probes them.](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md) |
 | `read-of-many-extents-ends` | `EIO` after 20 s | [Its extents do not fit in one reply.](bug-a-fragmented-read-starved-beside-writers.md) |
 

@@ -7,7 +7,7 @@
 **Cause.** After one write was refused, smaller ones took what was left. The journal then waited for room, and discards wait for the journal.
 
 **Fix.** For ten minutes after it has met a quota, a server holds no more than it did then. That leaves the journal whatever the refused write did not take.
-If that write was itself tiny, the journal can still have to wait until the quota is raised, and the server then ignores `SIGTERM`. `--capacity` below the quota avoids that.
+If that write was itself tiny, the journal can still have to wait until the quota is raised. `--capacity` below the quota avoids that.
 
 **Test.** `block`: `TestSmallerWritesDoNotTakeTheLastOfAQuota`. Case: `quota-survives-a-restart`.
 

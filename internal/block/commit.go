@@ -140,7 +140,7 @@ func (v *volume) extendJournal() chunk {
 func (v *volume) writePatiently(data []byte, offset int64) error {
 	for {
 		_, err := v.disk.WriteAt(data, offset)
-		if !isFull(err) || !wait.For(v.life, fullDiskPause) {
+		if !isFull(err) || v.impatient.Load() || !wait.For(v.life, fullDiskPause) {
 			return err
 		}
 	}

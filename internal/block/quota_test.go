@@ -63,3 +63,20 @@ func TestSmallerWritesDoNotTakeTheLastOfAQuota(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerWhoseJournalWaitsForRoomEndsWhenItIsToldTo(t *testing.T) {
+	inRack(t, func(r *rack) {
+		disk, piece := &rationed{Disk: memdisk.New(diskBytes)}, Range{0, 5000}
+		n := r.start("block1", disk.Disk, func(c *Config) { c.Disk = disk })
+		n.open(1, 1)
+		n.write(1, 1, piece)
+		disk.usedUp.Store(true)
+		defer time.AfterFunc(time.Hour, func() { disk.usedUp.Store(false) }).Stop()
+		go try(n, Discard, DiscardRequest{[]ArenaRanges{{1, []Range{piece}}}})
+		time.Sleep(time.Second)
+		began := time.Now()
+		if n.stop(); time.Since(began) > time.Minute {
+			t.Errorf("it ended after %v", time.Since(began))
+		}
+	})
+}

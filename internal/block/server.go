@@ -96,6 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(s.volume.life, cancel)
+	context.AfterFunc(ctx, func() { s.volume.impatient.Store(true) })
 	w := s.handlers(config.Network)
 	s.witness, err = witness.Serve(w, &ledger{volume: s.volume})
 	if err != nil {

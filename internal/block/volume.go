@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -44,6 +45,8 @@ type volume struct {
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
+	// impatient says that the server is ending, so a journal that has no room fails.
+	impatient atomic.Bool
 	// Each bell wakes one goroutine.
 	commitWanted, upkeepWanted, primeWanted wait.Bell
 

@@ -39,12 +39,15 @@ func (b breaker) try(name string, change func() error) error {
 
 const roomPause = 100 * time.Millisecond
 
+// IsFull reports whether a write failed for lack of room, on the device or in a quota.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 // patiently repeats a write for as long as it fails for lack of room, and the disk is patient.
 func (b breaker) patiently(name string, write func() error) error {
 	return b.try(name, func() error {
 		for warned := false; ; warned = true {
 			err := write()
-			if !errors.Is(err, syscall.ENOSPC) || !b.disk.Patient.Load() {
+			if !IsFull(err) || !b.disk.Patient.Load() {
 				return err
 			}
 			if !warned {

@@ -158,3 +158,25 @@ func TestAReadThatFailsIsNotTakenForDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestAPatientDiskWaitsAtItsQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var usedUp atomic.Bool
+		d, err := open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if usedUp.Load() && op.Kind == errorfs.OpFileWrite {
+				return syscall.EDQUOT
+			}
+			return nil
+		})))
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.Patient.Store(true)
+		usedUp.Store(true)
+		defer time.AfterFunc(time.Minute, func() { usedUp.Store(false) }).Stop()
+		_, _, err = work(d)
+		if err = errors.Join(err, d.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -27,7 +27,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -140,7 +139,7 @@ type ledger struct {
 
 func (l ledger) Save(contents []byte) error {
 	err := l.HotFile.Save(contents)
-	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, fs.ErrClosed) {
+	if err != nil && !disk.IsFull(err) && !errors.Is(err, fs.ErrClosed) {
 		l.host.node.Load().disk.Fail(fmt.Errorf("writing %s: %w", l.Path, err))
 	}
 	return err

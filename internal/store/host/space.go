@@ -3,10 +3,10 @@ package host
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -58,7 +58,7 @@ func (n *node) affords(p paddock.Partition, stagedBytes uint64) bool {
 func (h *Host) givenRoom(ctx context.Context, step func() error) error {
 	for warned := false; ; warned = true {
 		err := step()
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !disk.IsFull(err) {
 			return err
 		}
 		if !warned {
