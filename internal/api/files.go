@@ -115,6 +115,8 @@ type Attr struct {
 	// Version rises whenever the file's bytes change.
 	Version uint64
 	Target  string // of a symbolic link
+	// EmptiedAt is the Version that the last truncation to nothing made, if that is known.
+	EmptiedAt uint64
 }
 
 // IsDir reports whether the inode is a directory.

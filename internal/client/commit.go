@@ -94,6 +94,7 @@ func (d *draft) committed(attr *api.Attr, writes []api.Write) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.file.learnOwn(attr, writes)
+	d.advanceLeftovers(attr.Version)
 	if d.pin != nil && *d.pin+1 == attr.Version {
 		d.pin = new(attr.Version)
 	}

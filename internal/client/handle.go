@@ -285,6 +285,7 @@ func (h *Handle) Release() {
 	}
 	c.spawn(func() {
 		defer c.files.release(h.file)
+		h.draft.markLeftovers()
 		h.draft.publishUnasked()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
@@ -91,5 +92,63 @@ func TestAMapDoesNotBringBackWhatAnotherMountCutOff(t *testing.T) {
 		m.store(0, "N")
 		m.sync()
 		b.expectPublished("f", []byte("New"))
+	})
+}
+
+func TestStoresThatOutliveTheirMapGiveWayToLaterWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		flags, offset int
+		later, want   string
+	}{
+		"other bytes":    {0, 6, "22", "dead..22"},
+		"the same value": {0, 0, "d", "dead..xx"},
+		"in place":       {0, 0, "g..d", "g..d..xx"},
+		"afresh":         {os.O_TRUNC, 0, "........", "........"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+				m, mend := b.mapOn(0, "f", 8), b.cutOffBlocks()
+				m.store(0, "dead..xx")
+				m.handle.Release()
+				time.Sleep(100 * time.Millisecond)
+				h, err := b.Mounts[1].Client().Open(b.Context(), root, m.handle.Inode(), os.O_WRONLY|test.flags)
+				b.Must(err)
+				b.Must(h.WriteAt(b.Context(), []byte(test.later), uint64(test.offset)))
+				b.Must(h.Close(b.Context()))
+				mend()
+				time.Sleep(10 * time.Second)
+				b.expectPublished("f", []byte(test.want))
+			})
+		})
+	}
+}
+
+func TestStoresThatOutliveTheirMapSurviveAnEarlierTruncationAndLengthenNothing(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m, mend := b.mapOn(0, "f", 8), b.cutOffBlocks()
+		b.Must(b.Mounts[1].WriteFile("f", []byte("........")))
+		m.store(0, "12345678")
+		m.handle.Release()
+		time.Sleep(100 * time.Millisecond)
+		_, err := b.openThere("f").Truncate(b.Context(), 3)
+		b.Must(err)
+		mend()
+		time.Sleep(10 * time.Second)
+		b.expectPublished("f", []byte("123"))
+	})
+}
+
+func TestStoresThatOutliveTheirMapReplaceEarlierWrites(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m := b.mapOn(0, "f", 8)
+		b.Must(b.Mounts[1].WriteFile("f", []byte("earlier.")))
+		m.store(0, "12")
+		m.store(4, "56")
+		m.handle.Release()
+		time.Sleep(10 * time.Second)
+		b.expectPublished("f", []byte("12rl56r."))
 	})
 }
