@@ -15,6 +15,9 @@ func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into
 	fs.noteStorable(handle.Inode())
 	for tries := 0; ; tries++ { // the file may change again while its size is being lowered
 		n, err := handle.ReadPages(ctx, into, offset)
+		if err == nil && fs.outlastPadding(handle, offset, offset+uint64(len(into))) {
+			n, err = handle.ReadPages(ctx, into, offset)
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -144,6 +144,34 @@ func (fs *filesystem) mayPad(inode paddock.Inode, end uint64) bool {
 	return true
 }
 
+// outlastPadding is for a read of the pages from start up to end. If a padded one among them holds the size back, their
+// reader would get the new bytes only as far as the old end. It reports whether it has waited for that to pass.
+//
+// admit cannot be waited for, since it may be waiting for these pages. But the kernel asks only for pages
+// that it has dropped, and keeps them locked meanwhile. So the read itself can give earlier ones their time to finish.
+func (fs *filesystem) outlastPadding(handle *client.Handle, start, end uint64) (waited bool) {
+	const pause = 5 * time.Millisecond
+	inode, size := handle.Inode(), handle.LastAttr().Size
+	padding := fs.growth.admissible(inode, size)
+	if padding == size || padding < start || padding >= end {
+		return false
+	}
+	for began := time.Now(); time.Since(began) < cache.Slack; time.Sleep(pause) {
+		if fs.growth.admissible(inode, size) != padding {
+			return true
+		}
+	}
+	fs.growth.update(inode, func(f *paddedFile) {
+		if f.cached == padding {
+			f.cached = unpadded
+		}
+		if f.dropped == padding {
+			f.dropped = unpadded
+		}
+	})
+	return true
+}
+
 // admissible lowers the size to one that the kernel may be told at once.
 func (g *growth) admissible(inode paddock.Inode, size uint64) uint64 {
 	g.update(inode, func(f *paddedFile) { size = min(size, f.limit()) })

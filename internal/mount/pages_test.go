@@ -50,6 +50,7 @@ func TestCachedPages(t *testing.T) {
 		"a store follows a synced write":     storeFollowsSyncedWrite,
 		"a lock refreshes a map":             lockRefreshesMap,
 		"so does growth after a truncation":  growthAfterATruncationWaitsForStalledReaders,
+		"an extending write is sent whole":   extendingWriteIsSentWhole,
 		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
 	})
 }
@@ -90,6 +91,22 @@ func openSeesGrowthBesideReaders(t *testing.T, here, there string) {
 	_, err := unix.Sendfile(int(open(t, scratch, "copy", os.O_CREATE|os.O_WRONLY).Fd()), int(open(t, there, "f", os.O_RDONLY).Fd()), nil, 100)
 	must(t, err)
 	expectContent(t, scratch, "copy", []byte("oldnew"))
+}
+
+// The mount gives up on the kernel's size if it gets no CPU for half a second, so one whole file among a few will do.
+func extendingWriteIsSentWhole(t *testing.T, here, there string) {
+	var got string
+	for _, name := range []string{"a", "b", "c", "d"} {
+		put(t, here, name, []byte("old"))
+		reader := open(t, there, name, os.O_RDONLY)
+		sent(t, reader)
+		write(t, open(t, here, name, os.O_WRONLY|os.O_SYNC), []byte("new and longer"))
+		clustertest.Eventually(t, "the reader sees the new bytes", func() bool { got = sent(t, reader); return got != "old" })
+		if got == "new and longer" {
+			return
+		}
+	}
+	t.Fatalf("the reader got %q", got)
 }
 
 func truncationElsewhereLeavesNoZeros(t *testing.T, here, there string) {
