@@ -36,6 +36,7 @@
 // # The kernel keeps pages and sizes that another mount has made stale
 //
 //	pages.go     only maps and splices use pages, and stale ones are dropped before anything is answered
+//	followed.go  the files that are likeliest to be read without a request are looked at most often
 //	targets.go   a read into a memory map is not lost when that map's pages are dropped
 //	growth.go    a greater size is held back until no page is padded short of it
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours

@@ -13,6 +13,7 @@ import (
 // so where these pages would bring it to a false end, the kernel is given the true one first.
 func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
 	fs.noteStorable(handle.Inode())
+	defer fs.follow(handle.Inode())
 	for tries := 0; ; tries++ { // the file may change again while its size is being lowered
 		n, err := handle.ReadPages(ctx, into, offset)
 		if err == nil && fs.outlastPadding(handle, offset, offset+uint64(len(into))) {

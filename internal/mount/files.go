@@ -114,6 +114,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	}
 	if f.reads {
 		fs.growth.opened(handle)
+		fs.follow(handle.Inode())
 	}
 	fs.sizes.opened(handle.Inode())
 	out.Fh = fs.files.add(f)
@@ -301,7 +302,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	}
 	fs.sizes.closed(f.Inode())
 	if f.reads {
-		fs.growth.closed(f.Inode())
+		fs.growth.closed(f.Inode(), func() { fs.followed.Remove(f.Inode()) })
 	}
 	f.Release()
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cache"
@@ -39,6 +40,7 @@ type filesystem struct {
 
 	// What it believes of pages and sizes.
 	growth   growth
+	followed *lru.Cache[paddock.Inode, *followedFile]
 	sizes    *sizes
 	visitors visitors
 	refused  sync.Map // by inode; see clearRefusal
@@ -63,6 +65,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		retries:       newRetries(),
 		linked:        newLinked(),
 		sizes:         newSizes(),
+		followed:      newFollowed(),
 	}
 }
 

@@ -109,12 +109,13 @@ func (g *growth) opened(handle *client.Handle) {
 	g.files[inode].readers++
 }
 
-func (g *growth) closed(inode paddock.Inode) {
+func (g *growth) closed(inode paddock.Inode, ifLast func()) {
 	g.update(inode, func(f *paddedFile) {
 		if f.readers--; f.readers > 0 {
 			return
 		}
 		delete(g.files, inode)
+		ifLast()
 		if f.storable {
 			g.storable.Add(-1)
 		}

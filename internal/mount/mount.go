@@ -68,6 +68,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go fs.watch(watching)
+	go fs.watchFollowed(watching)
 	go fs.pruneIdle(watching)
 	go fs.sweepLobby(watching)
 	served := make(chan error, 1)

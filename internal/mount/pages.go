@@ -228,9 +228,13 @@ func (fs *filesystem) watch(ctx context.Context) {
 func (fs *filesystem) refresh(ctx context.Context, handle *client.Handle) error {
 	ctx, cancel := context.WithTimeout(ctx, watchPatience)
 	defer cancel()
+	known := handle.LastAttr().Version
 	attr, err := handle.Attr(ctx)
 	if err != nil {
 		return err
+	}
+	if attr.Version != known {
+		fs.follow(attr.Inode)
 	}
 	if err := fs.dropPages(ctx, attr.Inode, doubtfulPages); err != nil {
 		return err

@@ -51,6 +51,7 @@ func TestCachedPages(t *testing.T) {
 		"a lock refreshes a map":             lockRefreshesMap,
 		"so does growth after a truncation":  growthAfterATruncationWaitsForStalledReaders,
 		"an extending write is sent whole":   extendingWriteIsSentWhole,
+		"pages are soon dropped":             pagesAreSoonDropped,
 		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
 	})
 }
@@ -107,6 +108,24 @@ func extendingWriteIsSentWhole(t *testing.T, here, there string) {
 		}
 	}
 	t.Fatalf("the reader got %q", got)
+}
+
+// Each write follows the last drop at once, so the round of all open files would always come too late. A busy machine may be late too, but not every time.
+func pagesAreSoonDropped(t *testing.T, here, there string) {
+	put(t, here, "f", []byte("00"))
+	reader, writer := open(t, there, "f", os.O_RDONLY), open(t, here, "f", os.O_WRONLY|os.O_SYNC)
+	sent(t, reader)
+	for round := 1; round < 100; round++ {
+		want := fmt.Sprintf("%02d", round)
+		_, err := writer.WriteAt([]byte(want), 0)
+		must(t, err)
+		written := time.Now()
+		clustertest.Eventually(t, "the reader sees the new bytes", func() bool { return sent(t, reader) == want })
+		if round > 1 && time.Since(written) < 200*time.Millisecond {
+			return
+		}
+	}
+	t.Fatal("the old page always stayed for over 0.2 s")
 }
 
 func truncationElsewhereLeavesNoZeros(t *testing.T, here, there string) {
