@@ -22,5 +22,5 @@ A step that went through the pages is refused only if no map can have them: the 
 
 ## Cost
 
-Any other such copy is published in steps, as before (`cases/synced-copy-beside-a-reader-is-whole`). It cannot be stopped without harm to the pages.
-Nor can its syncs be put off, since nothing tells the last step, whose sync must be real.
+Any other such copy was published in steps, until [a later fix](bug-a-synced-copy-beside-a-reader-went-in-steps.md).
+Its syncs cannot be put off, since nothing tells the last step, whose sync must be real.

@@ -215,6 +215,9 @@ func (l *pageLog) wroteThrough(part *Part, storable bool) {
 		}
 	}
 	l.load(part.stretch(), false, true)
+	if part.Synced && part.Call != nil && part.Call.Stepwise {
+		l.Missed = l.Loaded // its sync ends the call, and the next step must find no pages; see takeBack
+	}
 	for index, r := range part.stretch().pages {
 		if missed[index] {
 			l.tracked[index].overtake(part, r)
@@ -223,6 +226,25 @@ func (l *pageLog) wroteThrough(part *Part, storable bool) {
 			l.newImage(index).data = slices.Clone(part.at(r))
 		}
 	}
+}
+
+// takeBack reports whether a part can be refused, though the kernel may have put it in its pages. It cannot
+// if those were there before, since it may have replaced stores. Pages of its own making must be dropped, and are never published.
+func (f *file) takeBack(part *Part) bool {
+	if !part.Exposed {
+		return true
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := &f.pages
+	for index := range part.stretch().pages {
+		if l.tracked[index] != nil {
+			return false
+		}
+	}
+	l.wroteThrough(part, true)
+	l.Stale, l.Missed = l.Loaded, l.Loaded
+	return true
 }
 
 // mayLack reports whether the page may have replaced the one into which the kernel copied the range.

@@ -39,7 +39,7 @@ type Part struct {
 	Synced bool
 	// Mended marks a Cached part whose caller drops the pages that have missed it, with no sync. See Pages.Missed.
 	Mended bool
-	// Exposed marks a Cached part whose pages a map may share. It has changed them already, so it is too late to refuse it.
+	// Exposed marks a Cached part whose pages a map may share. It has changed them already: see takeBack.
 	Exposed bool
 
 	// stored, unless it is nil, marks the bytes of a Mapped part that are not filler. That is no older than load. See stores.
@@ -60,7 +60,7 @@ type Call struct {
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
 	// Stepwise marks a copy within the kernel, which lets other calls in between its steps.
-	// One that does come ends it: its next part that is not Exposed is refused, and it returns a short count that is true.
+	// One that does come ends it: its next part is refused if it can be taken back, and it returns a short count that is true.
 	Stepwise bool
 }
 
@@ -74,7 +74,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	case <-ctx.Done():
 		return gaveUp(ctx)
 	}
-	if d.isOfEndedCopy(&part) && !part.Exposed {
+	if d.isOfEndedCopy(&part) && d.file.takeBack(&part) {
 		return syscall.EINTR
 	}
 	if d.endCallBefore(&part) {

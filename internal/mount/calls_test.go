@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -193,6 +194,29 @@ func TestStoppingAMountPublishesNoPartOfAWritev(t *testing.T) {
 }
 
 // The kernel puts each step of such a copy in its pages before it asks the mount.
+func TestASyncedCopyBesideAReaderEndsWithItsFirstSync(t *testing.T) {
+	t.Parallel()
+	const size, start = 256 << 10, 100
+	c, copied, local := smallCluster(t), randomBytes(size-start), t.TempDir()
+	put(t, local, "source", copied)
+	want := make([]byte, size)
+	put(t, c.Mount(1), "f", want)
+	target := open(t, c.Mount(1), "f", os.O_RDWR|unix.O_DSYNC)
+	_, err := target.Seek(start, 0)
+	must(t, err)
+	n, err := unix.Sendfile(int(target.Fd()), int(open(t, local, "source", os.O_RDONLY).Fd()), nil, len(copied))
+	if must(t, err); n == len(copied) {
+		t.Fatal("the copy went on after part of it had been published")
+	}
+	copy(want[start:], copied[:n])
+	got := make([]byte, size)
+	_, err = target.ReadAt(got, 0)
+	if must(t, err); !bytes.Equal(got, want) {
+		t.Error("the kernel's pages show bytes beyond the count")
+	}
+	expectContent(t, c.Mount(2), "f", want)
+}
+
 func TestASyncedCopyChangesNothingBeyondItsCount(t *testing.T) {
 	t.Parallel()
 	const size, start = 256 << 10, 4056

@@ -184,6 +184,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	if err != nil && part.Mapped {
 		fs.refused.Store(r.inode, true)
 	}
+	if err == syscall.EINTR && part.Exposed {
+		fs.mendPages(f.Handle, &part, missedPages)
+	}
 	if err == nil && !part.Mapped {
 		fs.wrote(&r, f, &part)
 	}
