@@ -89,6 +89,7 @@ func (c *Client) walkCached(who Caller, dir paddock.Inode, name string) (answer 
 func (c *Client) Stat(ctx context.Context, inode paddock.Inode) (Answer, error) {
 	asked := time.Now()
 	answer, err := c.stat(ctx, inode)
+	answer, err = c.withCertainSize(ctx, answer, err)
 	return c.notBefore(asked, answer, err)
 }
 

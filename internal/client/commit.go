@@ -95,6 +95,9 @@ func (d *draft) committed(attr *api.Attr, writes []api.Write) {
 	defer d.file.mu.Unlock()
 	d.file.learnOwn(attr, writes)
 	d.advanceLeftovers(attr.Version)
+	if d.sent.version+1 == attr.Version {
+		d.sent.version++
+	}
 	if d.pin != nil && *d.pin+1 == attr.Version {
 		d.pin = new(attr.Version)
 	}

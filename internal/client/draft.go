@@ -46,6 +46,8 @@ type draft struct {
 	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.
 	endedCopies map[uint32]step
 
+	sent *publication // nil unless one is under way
+
 	// See commit.go for these.
 	handles        int // that have not been released
 	lastCommit     *commit

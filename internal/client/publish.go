@@ -125,6 +125,9 @@ func (d *draft) publishCut() error {
 		return err
 	}
 	f, writes := d.file, writesOf(pieces)
+	f.mu.Lock()
+	d.sent = &publication{pieces, f.attr.Version, make(chan struct{})}
+	f.mu.Unlock()
 	if slices.ContainsFunc(pieces, (*piece).isMapped) {
 		err = d.publishMapped(author, pieces)
 	} else {
@@ -133,6 +136,8 @@ func (d *draft) publishCut() error {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	close(d.sent.ended)
+	d.sent = nil
 	if err != nil {
 		d.fail(err)
 	}

@@ -103,7 +103,7 @@ func (f *file) planWhole(ctx context.Context, s span) (whole, older plan, err er
 		rest := s.within(s.from+uint64(whole.length), s.end())
 		p, ok := f.plan(rest)
 		if !ok {
-			if err := f.fetchWindow(ctx, rest.from); err != nil {
+			if err := f.readyToPlan(ctx, rest); err != nil {
 				return plan{}, plan{}, err
 			}
 			continue
@@ -117,6 +117,14 @@ func (f *file) planWhole(ctx context.Context, s span) (whole, older plan, err er
 		whole = plan{whole.length + p.length, p.version, append(whole.unclaimed, p.unclaimed...), append(whole.fetches, p.fetches...), append(whole.overlays, p.overlays...)}
 	}
 	return whole, older, nil
+}
+
+func (f *file) readyToPlan(ctx context.Context, s span) error {
+	if _, err := f.awaitCertainty(ctx, stretch{s.from, s.end()}); err != nil {
+		return err
+	}
+	_, _, err := f.needWindow(ctx, s.from)
+	return err
 }
 
 // A span is the place for some bytes of a file.
@@ -155,13 +163,13 @@ func (f fetch) isLike(other fetch) bool {
 	return f.from == other.from && f.end() == other.end() && a.Piece.Arena == b.Piece.Arena && a.Piece.Offset == b.Piece.Offset
 }
 
-// plan covers as much of the span as the file and one window do. It fails if it needs a window that is not at hand.
+// plan covers as much of the span as the file and one window do. It fails if it needs a window that is not at hand, or a commit's answer.
 func (f *file) plan(s span) (p plan, ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	end := f.attr.Size
 	w, ok := f.windowAt(s.from)
-	if !ok && s.from < f.attr.Size {
+	if !ok && s.from < f.attr.Size || f.doubtAbout(stretch{s.from, s.end()}) != nil {
 		return plan{}, false
 	}
 	var pieces []*piece
