@@ -9,10 +9,15 @@ import (
 
 // restoreAllBut puts the other servers and the witness back to before some changes and elections, and has them confirm a new change.
 func (c *cluster) restoreAllBut(late *server) {
+	c.restoreWithout(late, func() { c.crash(c.servers...) })
+}
+
+// restoreWithout has the history that is to be abandoned end as it is told. That must stop every server but the late one.
+func (c *cluster) restoreWithout(late *server, end func()) {
 	c.put(key(0, "old"), "v")
 	c.crash(c.servers...)
-	backups := map[*server]*vfs.MemFS{}
-	for _, s := range c.except(late) {
+	backups, restored := map[*server]*vfs.MemFS{}, c.except(late)
+	for _, s := range restored {
 		backups[s] = s.copyDisk()
 	}
 	c.start(c.servers...)
@@ -24,7 +29,7 @@ func (c *cluster) restoreAllBut(late *server) {
 		c.start(leader)
 		c.awaitHealth()
 	}
-	c.crash(c.servers...)
+	end()
 	c.stopWitness()
 	time.Sleep(time.Minute)
 
@@ -32,7 +37,7 @@ func (c *cluster) restoreAllBut(late *server) {
 	for s, backup := range backups {
 		s.fs = backup
 	}
-	c.start(c.except(late)...)
+	c.start(restored...)
 	c.put(key(0, "new"), "v")
 }
 
@@ -69,6 +74,63 @@ func TestAServerLeftOutOfARestoreMakesNoMajority(t *testing.T) {
 		c.expectSilence()
 		c.start(away)
 		c.expect(key(0, "new"), "v")
+		c.awaitHealth()
+	})
+}
+
+func TestAServerThatRanThroughARestoreStopsAndIsRefilled(t *testing.T) {
+	t.Parallel()
+	for i := range 3 {
+		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+			c.boot()
+			late := c.servers[i]
+			var mend func()
+			c.restoreWithout(late, func() {
+				mend = c.net.Isolate(late.name)
+				c.crash(c.except(late)...)
+			})
+			mend()
+			l := late.life.Load()
+			select {
+			case <-l.done:
+				late.life.Store(nil)
+			case <-time.After(time.Minute):
+				t.Fatal("it runs on with the abandoned history")
+			}
+			c.expect(key(0, "new"), "v")
+			c.start(late)
+			time.Sleep(20 * time.Second)
+			c.awaitHealth()
+			c.crash(c.except(late)[0])
+			c.expect(key(0, "new"), "v")
+			c.expect(key(0, "undone"), "")
+		})
+	}
+}
+
+func TestAServerLeftOutOfARestoreGivesUpItsLaterRoster(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		late := c.servers[0]
+		c.restoreWithout(late, func() {
+			added := c.newServer()
+			c.start(added)
+			c.must(c.changeServers(AddServer, added))
+			c.put(key(0, "undone"), "v")
+			time.Sleep(20 * time.Second)
+			c.crash(c.servers...)
+			c.servers = c.servers[:3]
+		})
+		c.start(late)
+		time.Sleep(30 * time.Second)
+		c.expect(key(0, "new"), "v")
+		c.expect(key(0, "undone"), "")
+		for _, s := range c.servers {
+			if roster, err := s.store().host.Roster(t.Context()); err != nil || len(roster.Servers) != 3 {
+				t.Errorf("%v has the roster %+v: %v", s, roster, err)
+			}
+		}
 		c.awaitHealth()
 	})
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"context"
 	"slices"
 )
 
@@ -26,20 +27,59 @@ func mergeGaps(gaps, more []gap) []gap {
 }
 
 // Skip notes that this server has carried on from a disk with one mark, and raised it to another. Record tells the witnesses.
-func (p *Panel) Skip(from, to uint64) {
+func (p *Panel) Skip(ctx context.Context, from, to uint64) {
 	p.known.Gaps = mergeGaps(p.known.Gaps, []gap{{p.name, from, to}})
+	if p.Own != nil {
+		p.Own.exchange(ctx, &testimony{Gaps: p.known.Gaps}) // if that fails, the others will tell it
+	}
 }
 
-// IsAbandoned reports, after Ask, whether a majority of the metadata servers have carried on from before what
+// IsAbandoned reports, after Ask, whether the other metadata servers have carried on from before what
 // this server once heard of them. Ledger is what its own Ledger held before anybody could call it.
-// Fewer prove nothing, since one server may come back without a mark that only this one had heard.
 func (p *Panel) IsAbandoned(ledger []byte) bool {
-	wentBack := 0
-	for name, mark := range decode(ledger).Marks {
-		skipped := func(g gap) bool { return g.Server == name && g.After < mark && mark < g.Before }
-		if name != p.name && slices.ContainsFunc(p.known.Gaps, skipped) {
-			wentBack++
+	return decode(ledger).isAbandoned(p.name, p.known.Gaps)
+}
+
+// isAbandoned wants two others to have gone back, since one may return without a mark that only this server had heard.
+// It cannot ask for a majority, since the history that is in doubt may have had more servers.
+func (t *testimony) isAbandoned(self string, gaps []gap) bool { return t.countSkipped(self, gaps) >= 2 }
+
+// countSkipped returns how many of the other servers' marks lie in their gaps.
+func (t *testimony) countSkipped(self string, gaps []gap) int {
+	wentBack := map[string]bool{}
+	for _, g := range gaps {
+		if g.Server != self && g.has(t.Marks[g.Server]) {
+			wentBack[g.Server] = true
 		}
 	}
-	return 2*wentBack > len(p.Peers)+1
+	return len(wentBack)
+}
+
+func (g gap) has(mark uint64) bool { return g.After < mark && mark < g.Before }
+
+// Heard returns the highest mark that the witness has for a server.
+func (w *Witness) Heard(server string) uint64 { return w.latest.Load().Marks[server] }
+
+// Skipped reports whether the witness knows that the server has skipped the mark.
+func (w *Witness) Skipped(server string, mark uint64) bool {
+	return slices.ContainsFunc(w.latest.Load().Gaps, func(g gap) bool { return g.Server == server && g.has(mark) })
+}
+
+// A sentry watches for a running server, which may be cut off while the others are put back.
+type sentry struct {
+	self      string
+	abandoned func(ctx context.Context, ledger []byte) error
+}
+
+// OnAbandoned names a function that is given the ledger, just before the news that it is of an abandoned history overwrites it.
+func (w *Witness) OnAbandoned(self string, fn func(ctx context.Context, ledger []byte) error) {
+	w.sentry.Store(&sentry{self, fn})
+}
+
+// warn is called before the witness goes from one testimony to the next.
+func (w *Witness) warn(ctx context.Context, known, next *testimony) error {
+	if s := w.sentry.Load(); s != nil && known.isAbandoned(s.self, next.Gaps) {
+		return s.abandoned(ctx, encode(known))
+	}
+	return nil
 }

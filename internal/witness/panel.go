@@ -138,6 +138,9 @@ func (p *Panel) hear(ctx context.Context, a answer) bool {
 		}
 		return false
 	}
+	if p.Own != nil && p.Own.latest.Load().countSkipped(p.name, a.said.Gaps) > 0 {
+		p.Own.exchange(ctx, a.said) // nobody may ever call this witness
+	}
 	p.known.absorb(a.said)
 	p.keepFounding(ctx)
 	return true

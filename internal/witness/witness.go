@@ -25,7 +25,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit maps:65536 arrays:65536
 //msgp:tuple gap
-//msgp:ignore Ledger Witness
+//msgp:ignore Ledger Witness sentry
 
 // testimony is the highest known mark of each metadata server, by name.
 type testimony struct {
@@ -78,6 +78,7 @@ type Witness struct {
 	known chan *testimony
 	// latest is the same, for those who must not wait for the disk.
 	latest atomic.Pointer[testimony]
+	sentry atomic.Pointer[sentry]
 
 	mu sync.Mutex
 	// news is what the waiting calls have brought. One save takes it all, since a queue of
@@ -111,6 +112,9 @@ func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 	defer func() { w.known <- known }()
 	if next := known.clone(); next.absorb(told) {
 		w.shareNews(next)
+		if err := w.warn(ctx, known, next); err != nil {
+			return nil, err
+		}
 		if err := w.ledger.Save(encode(next)); err != nil {
 			return nil, err
 		}

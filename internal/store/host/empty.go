@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -27,9 +29,13 @@ const (
 	currentDisk diskKind = iota
 	// A foundingDisk is the first of a founder.
 	foundingDisk
-	// A replacementDisk is empty or old, and the server has run on another; or it has a history that the others have abandoned.
+	// A replacementDisk is empty or old, and the server has run on another.
 	replacementDisk
+	// An abandonedDisk has a history that the others have given up. Without its roster it is a replacementDisk.
+	abandonedDisk
 )
+
+const wentBack = "the other metadata servers were put back to a time before this disk's, and have carried on from there"
 
 // judgeDisk asks the witnesses about a disk with that mark. If ctx ends, it goes by those that have answered.
 func (n *node) judgeDisk(ctx context.Context, mark uint64, heard []byte) diskKind {
@@ -40,15 +46,41 @@ func (n *node) judgeDisk(ctx context.Context, mark uint64, heard []byte) diskKin
 		n.awaitFounding(ctx)
 	}
 	switch {
-	case n.panel.Highest() > mark || n.behind || mark == 0 && !isNew:
-		return replacementDisk
 	case n.panel.IsAbandoned(heard):
-		n.Log.Error("the other metadata servers were put back to a time before this disk's, and have carried on from there, so what only this disk has is given up")
+		n.Log.Error(wentBack + ", so what only this disk has is given up")
+		return abandonedDisk
+	case n.panel.Highest() > mark || n.behind || mark == 0 && !isNew:
 		return replacementDisk
 	case isNew:
 		return foundingDisk
 	}
 	return currentDisk
+}
+
+// stopIfServing ends a server that has run through a restore of the others, and leaves the evidence for its next start.
+// All that the process remembers is of the abandoned history, down to who leads.
+func (h *Host) stopIfServing(ctx context.Context, ledger []byte) error {
+	n := h.node.Load()
+	serving, err := ask(ctx, n, func() bool {
+		if n.mark.Load() == 0 {
+			return false // this start has yet to judge its disk
+		}
+		n.disk.Fail(cmp.Or(n.disk.Log.Set(heardKey, ledger, pebble.Sync), errors.New(wentBack+"; start this one again, and it will be refilled")))
+		return true
+	})
+	if serving {
+		<-n.stopped
+	}
+	return err
+}
+
+// forgetRoster goes back to the description, as on an empty disk.
+func (n *node) forgetRoster() error {
+	saved, err := ask(n.ctx, n, func() error {
+		n.useRoster(n.Founding)
+		return n.saveRoster(n.Founding, pebble.Sync)
+	})
+	return cmp.Or(err, saved)
 }
 
 // awaitFounding asks every other founder, since a quorum may all have started on empty directories too. If none

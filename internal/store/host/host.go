@@ -127,6 +127,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		h.lock.Close()
 		return nil, err
 	}
+	h.panel.Own.OnAbandoned(h.Name, h.stopIfServing)
 	h.handle()
 	return h, nil
 }

@@ -83,6 +83,12 @@ func (n *node) takeOath() error {
 	switch kind {
 	case foundingDisk:
 		n.foundReplicas(batch)
+	case abandonedDisk:
+		if err := n.forgetRoster(); err != nil {
+			return err
+		}
+		kind = replacementDisk
+		fallthrough
 	case replacementDisk:
 		if err := n.standBy(mark); err != nil {
 			return err
@@ -94,7 +100,7 @@ func (n *node) takeOath() error {
 		return err
 	}
 	if kind == currentDisk {
-		n.panel.Skip(found, mark)
+		n.panel.Skip(n.ctx, found, mark)
 	}
 	n.mark.Store(mark)
 	// This fails only if the operator has vouched, or the node has stopped.

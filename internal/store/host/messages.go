@@ -62,6 +62,8 @@ type envelope struct {
 	// Addr is the sender's, in its roster of that version. An older program sends none.
 	Addr          string
 	RosterVersion uint64
+	// Heard is the receiver's mark, as the sender's witness has it. An older program sends none.
+	Heard uint64
 }
 
 // A holding says where a replica's log ends.

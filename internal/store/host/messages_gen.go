@@ -939,8 +939,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Founding)
 	o = msgp.AppendUint16(o, uint16(z.From))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
@@ -980,6 +980,7 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Origin)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendUint64(o, z.RosterVersion)
+	o = msgp.AppendUint64(o, z.Heard)
 	return
 }
 
@@ -1124,6 +1125,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Heard, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1156,7 +1165,7 @@ func (z *envelope) Msgsize() (s int) {
 	for za0002 := range z.Attested {
 		s += z.Attested[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -28,6 +28,7 @@ const (
 type peer struct {
 	// us is this server's ID.
 	us     ServerID
+	name   string
 	addr   string
 	client *wire.Client
 	prober prober
@@ -141,10 +142,10 @@ func (n *node) useRoster(roster *Roster) {
 		id := ServerID(i + 1)
 		if known := n.peer(id); server.Removed || id == n.self {
 			continue
-		} else if known != nil && known.us == n.self && known.addr == server.Addr {
+		} else if known != nil && known.us == n.self && known.addr == server.Addr && known.name == server.Name {
 			peers[id] = known
 		} else {
-			peers[id] = &peer{us: n.self, addr: server.Addr, client: n.Pool.To(server.Addr), heardAt: longAgo, probation: minProbation}
+			peers[id] = &peer{us: n.self, name: server.Name, addr: server.Addr, client: n.Pool.To(server.Addr), heardAt: longAgo, probation: minProbation}
 		}
 	}
 	n.peers.Store(&peers)
@@ -201,11 +202,12 @@ func (n *node) sendEnvelopes() {
 
 func (n *node) sendEnvelope(to *peer, news *report) {
 	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
+	e.Heard = n.panel.Own.Heard(to.name)
 	if n.self != 0 {
 		e.Addr, e.RosterVersion = n.roster.Servers[n.self-1].Addr, n.roster.Version
 	}
-	// A server that is silent may be a new one, waiting to learn who it is.
-	if news != nil && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
+	// A server that is silent may be a new one, waiting to learn who it is. Until this disk has been judged, its roster may be an abandoned one.
+	if news != nil && n.started && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
 		e.Roster = n.roster
 	}
 	if !deliver.Notify(to.client, e) {
@@ -252,6 +254,9 @@ func (n *node) receive(e *envelope) {
 	}
 	if n.Origin().Conflicts(witness.Founding(e.Origin)) {
 		return
+	}
+	if n.panel.Own.Skipped(n.Name, e.Heard) {
+		return // it knows this server from a history that was abandoned, and has yet to hear of that
 	}
 	if e.Roster != nil {
 		n.adopt(e.Roster)
