@@ -25,6 +25,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | **Not known**: its message was not kept. The test's `SIGSTOP` can arrive after the rename that it should hold up, which would explain it. | Nothing. |
 | `TestARunningClusterIsTortured…` in CI at `db9921b`, seed 42871541 | [A busy mount took minutes to rejoin.](bug-a-busy-mount-took-minutes-to-rejoin.md) That is also the likeliest cause of seeds 513727967 and 635540526, whose fixes were then too narrow. | Fixed. |
 | That seed by hand, on five processors shared with a load of 250 | Deleting every file took over its three minutes. No call was stuck: the one under way was fresh, and 41 entries were left, which took 7 ms each after a restart. We take it for starvation of the torture's own process. | Nothing. |
+| `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | The command now logs only warnings, unless `PADDOCK_LOG` asks for more. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
 ## Changed

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,7 @@ It needs no mount. If it is cut short, run it again with the same number to fini
 			var made atomic.Int64
 			began, done := time.Now(), make(chan error)
 			go func() {
-				done <- populate.Run(command.Context(), console.router, console.pool, files, &made, newLogger())
+				done <- populate.Run(command.Context(), console.router, console.pool, files, &made, newLoggerFrom(slog.LevelWarn))
 			}()
 			if err := watchPopulate(done, &made, files); err != nil {
 				return err

@@ -27,10 +27,13 @@ func (o *output) print(result any, describe func(io.Writer)) error {
 }
 
 // newLogger logs to standard error, at the level in $PADDOCK_LOG and in JSON if $PADDOCK_LOG_FORMAT says so.
-func newLogger() *slog.Logger {
+func newLogger() *slog.Logger { return newLoggerFrom(slog.LevelInfo) }
+
+// newLoggerFrom has the level for when $PADDOCK_LOG gives none.
+func newLoggerFrom(usual slog.Level) *slog.Logger {
 	var level slog.Level
 	if level.UnmarshalText([]byte(os.Getenv("PADDOCK_LOG"))) != nil {
-		level = slog.LevelInfo
+		level = usual
 	}
 	options := &slog.HandlerOptions{Level: level}
 	if os.Getenv("PADDOCK_LOG_FORMAT") == "json" {
