@@ -24,7 +24,7 @@ The mount table shows the same source as before, so `mount -a` still works.
 The end of a `fuseblk` filesystem waits for the mount's answer. A mount that was killed as the last process of a mount namespace, as in a
 container, therefore waited for itself for ever, in 25 of 25 tries. It now holds a descriptor of the namespace, which makes the kernel close its files first: 0 of 25.
 
-The bug remains on older kernels, for mounts that root does not make, and where there is no loop device. Such a mount logs a warning.
+The bug remains on older kernels, for mounts that root does not make, and where there is no loop device. Such a mount logs a warning, and [since then syncs its writes](bug-syncfs-succeeded-without-a-loop-device.md).
 Once kernels offer the flag, it should replace all of this.
 
 ## Test

@@ -151,6 +151,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	r.ctx.savesWrites = true
 	f := fs.files.get(in.Fh)
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
+	var sync bool // no FSYNC follows a direct write
 	if !part.Mapped {
 		f.parts.begin()
 		defer f.parts.end()
@@ -165,6 +166,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		part.Synced = in.Flags&syscall.O_DSYNC != 0
 		part.Mended = part.Cached && !part.Synced && !part.Append
 		part.Call = fs.callOf(f, r.thread(), call, len(data))
+		sync = f.direct && (part.Synced || fs.standsInForSyncfs(call, &part))
 	}
 	if part.Cached {
 		fs.noteStorable(r.inode)
@@ -175,7 +177,6 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		return 0, r.endChange(syscall.ENOTCONN)
 	}
 	var err error
-	sync := f.direct && part.Synced // no FSYNC follows a direct write
 	if sync {
 		err, part.Call = fs.takeSynced(&r, f, part), nil
 	} else {

@@ -37,6 +37,7 @@ func TestACallBesideAPageReadOutlastsAShortOutage(t *testing.T) {
 func TestASyncTellsOfALossThatNoCloseHasReported(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
+	needSyncs(t, c)  // or the write itself would wait
 	c.Kill("block1") // so that nothing is published before the fence
 	// The shell exits without closing its output. It shows that it has written by a complaint, since a redirection would close a duplicate.
 	task := command(t, `exec >"$1"; printf lost; type nothing || read || true`, c.Mount(1, "f"))

@@ -134,6 +134,7 @@ func TestAProcessThatExitsUnaskedDoesNotEndBeforeItsCloseHas(t *testing.T) {
 	}
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
+	needSyncs(t, c) // or the write itself would wait
 	c.Pause("block1")
 	defer c.Resume("block1")
 	child, ended := inChild(t, c.Mount(1, "f")), make(chan error, 1)

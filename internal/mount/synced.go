@@ -32,6 +32,12 @@ type partID struct {
 	serial, offset uint64
 }
 
+// standsInForSyncfs reports whether a write must be synced because the kernel will answer syncfs(2) without asking us.
+// That is left undone where the call's end cannot be seen, since it would then be published in parts.
+func (fs *filesystem) standsInForSyncfs(call proc.Call, part *client.Part) bool {
+	return fs.device.NoSyncs != nil && (part.Call == nil || call.IsCounted() && !call.IsCopy())
+}
+
 // takeSynced puts the part in the draft, with all that is seen to follow it, unless it is there already.
 func (fs *filesystem) takeSynced(r *request, f *openFile, part client.Part) (err error) {
 	s := &f.synced

@@ -1,0 +1,24 @@
+# Open: copies by unseen callers go in steps
+
+`cases/whole-copy-own-pid-ns`. On a mount in its own PID namespace, another process's `fsync` publishes part of a `sendfile` or `copy_file_range`.
+
+## Measured
+
+We traced such a mount under Linux 7.3, while a process made one `sendfile` of 128 KiB, and then two `write` calls of 64 KiB to another file. Each gave these two requests, alike in every field but the file:
+
+    WRITE [0 +65536)     LOCKOWNER WRONLY,LARGEFILE  pid 0
+    WRITE [65536 +65536) LOCKOWNER WRONLY,LARGEFILE  pid 0
+
+A copy also [lets go of the file's lock between steps](bug-a-copy-was-published-in-steps.md), as separate calls do.
+
+## Why no rule will do
+
+Let an `FSYNC` come between the two.
+
+| The mount could | If they were two writes | If they were one copy |
+|---|---|---|
+| Publish the first, and take the second, as it does | right | torn |
+| Publish the first, and refuse the second | an ordinary `write` fails, whenever anybody has synced | right: a short count |
+| Leave the first out | `fsync` confirms a write that can be lost | right |
+
+Nor can the `FSYNC` wait for more, since it holds the lock that the next step needs. Run the mount in the host's PID namespace.
