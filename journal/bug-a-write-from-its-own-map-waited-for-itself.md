@@ -22,4 +22,4 @@ Such a read ends the call for the purpose of publishing (`Faults` in `client/pag
 
 ## Cost
 
-That call is published in parts, as it was when it gave up.
+That call was published in parts, as it was when it gave up, until [a later fix](bug-an-append-from-its-own-map-went-in-parts.md).

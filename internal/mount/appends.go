@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -33,4 +34,22 @@ func (fs *filesystem) syncsThroughPages(r *request, flags uint32) bool {
 		return false
 	}
 	return flags&syscall.O_APPEND == 0 || !fs.seesOpener(r)
+}
+
+// loadBuffer touches all the memory of a long append before its first part is taken, since that may be a map of the file itself.
+// Once the call has begun, the file's last page can be loaded only by publishing what has come so far (see Handle.Faults).
+func (fs *filesystem) loadBuffer(r *request, f *openFile, call proc.Call, part *client.Part) {
+	if !part.Append || !f.direct || len(part.Data) < maxPartBytes || !call.IsCounted() || f.Pages().Loaded == 0 {
+		return
+	}
+	if last := f.loadedFor.Swap(part.Call); last != nil && last.Thread == part.Call.Thread && last.Serial == part.Call.Serial {
+		return
+	}
+	_ = fs.device.AsOutsider(func() error { // a fault is a request of our own; without this the call still works, in parts
+		write, buffer := r.thread().VectoredWrite(), make([]byte, maxPartBytes)
+		for done := uint64(len(part.Data)); done < write.Length(); done += maxPartBytes {
+			write.Read(buffer, done, 0)
+		}
+		return nil
+	})
 }

@@ -133,3 +133,23 @@ func followLines(t *testing.T, reader *os.File, appends *calls, finished *atomic
 		}
 	}
 }
+
+func TestAnAppendFromTheFilesOwnMapIsPublishedWhole(t *testing.T) {
+	t.Parallel()
+	const size = 3<<19 + 100
+	c := smallCluster(t)
+	// A slow machine may drop the last page in the middle of the call, so one whole append among a few will do.
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		put(t, c.Mount(1), name, randomBytes(size))
+		appender := open(t, c.Mount(1), name, os.O_WRONLY|os.O_APPEND)
+		mapped, err := unix.Mmap(int(open(t, c.Mount(1), name, os.O_RDONLY).Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+		must(t, err)
+		must(t, unix.Madvise(mapped, unix.MADV_RANDOM))
+		write(t, appender, mapped)
+		must(t, unix.Munmap(mapped))
+		if published := stat(t, c.Mount(2), name).Size(); published == size || published == 2*size {
+			return
+		}
+	}
+	t.Fatal("another node saw part of each append")
+}

@@ -26,7 +26,8 @@ type openFile struct {
 	synced      syncedCall
 	parts       partClock
 	probing     atomic.Bool
-	unreachable atomic.Bool // to the last probe
+	unreachable atomic.Bool                 // to the last probe
+	loadedFor   atomic.Pointer[client.Call] // see loadBuffer
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -166,6 +167,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		part.Synced = in.Flags&syscall.O_DSYNC != 0
 		part.Mended = part.Cached && !part.Synced && !part.Append
 		part.Call = fs.callOf(f, r.thread(), call, len(data))
+		fs.loadBuffer(&r, f, call, &part)
 		sync = f.direct && (part.Synced || fs.standsInForSyncfs(call, &part))
 	}
 	if part.Cached {
