@@ -138,29 +138,58 @@ func (p *pass) conclude(m member) error {
 		return p.ctx.Err()
 	}
 	if m.up && (m.behind() || m.record.State != schema.Active || !m.tidied || p.routine) {
-		err := p.dismissStrays(m)
-		p.change(m.name, func(m *member) { m.tidied = err == nil })
-		if err == nil && m.behind() {
-			err = p.changeServer(m.name, func(s *schema.BlockServer) { s.Boot, s.Disk = m.said.Boot, m.said.Disk })
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", m.name, err)
+		if err := p.tidy(m); err != nil {
+			return errors.Join(p.keepForRepair(m), fmt.Errorf("%s: %w", m.name, err))
 		}
 	}
-	if m.record.State >= schema.Removing && p.listed[m.name] == 0 {
-		return p.forget(m)
+	if err := p.keepForRepair(m); err != nil || m.record.State < schema.Removing || p.listed[m.name] > 0 {
+		return err
 	}
-	return nil
+	return p.forget(m)
+}
+
+// tidy dismisses the server's stray copies, after which it has caught up.
+func (p *pass) tidy(m member) error {
+	err := p.dismissStrays(m)
+	var kept error
+	if err == nil && m.draining() {
+		kept = p.confirmEmpty(m)
+	}
+	p.change(m.name, func(m *member) { m.tidied = err == nil && kept == nil })
+	if err == nil && m.behind() {
+		err = p.changeServer(m.name, func(s *schema.BlockServer) { s.Boot, s.Disk = m.said.Boot, m.said.Disk })
+	}
+	if p.listed[m.name] > 0 {
+		return err // its moves say for themselves what holds them up
+	}
+	return errors.Join(err, kept)
+}
+
+// confirmEmpty asks the server itself, since files may have pieces in an arena whose record is lost.
+func (p *pass) confirmEmpty(m member) error {
+	var kept error
+	err := p.eachCopy(m, func(listed block.Listed, _ *schema.Arena) bool {
+		if listed.LiveBytes > 0 {
+			kept = fmt.Errorf(`it still holds arena %d, which no record gave it; if that lasts, run "paddock fsck --repair"`, listed.Arena)
+		}
+		return kept == nil
+	})
+	return errors.Join(err, kept)
+}
+
+// keepForRepair fails if a server that is on its way out must first be searched by fsck.
+func (p *pass) keepForRepair(m member) error {
+	switch {
+	case !p.salvaged || !m.draining():
+		return nil
+	case m.up:
+		return fmt.Errorf(`%s may hold arenas that the salvage forgot, and is kept until "paddock fsck --repair" has run`, m.name)
+	}
+	return fmt.Errorf(`%s is down, and copies may have moved to it in the time that the salvage lost; start it, or use "paddock block remove --force"`, m.name)
 }
 
 func (p *pass) forget(m member) error {
 	err := p.update(p.ctx, func(tx store.Tx) error {
-		if m.record.State != schema.Abandoned && schema.Salvaged.Read(tx, paddock.Control) != 0 {
-			if m.up {
-				return fmt.Errorf(`%s may hold arenas that the salvage forgot, and is kept until "paddock fsck --repair" has run`, m.name)
-			}
-			return fmt.Errorf(`%s is down, and copies may have moved to it in the time that the salvage lost; start it, or use "paddock block remove --force"`, m.name)
-		}
 		// The scan proves nothing if the server has been active at any time since.
 		if record := getServer(tx, m.name); record != nil && record.Orders == m.record.Orders {
 			tx.Delete(schema.BlockServerKey(m.name))

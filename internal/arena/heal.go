@@ -94,6 +94,8 @@ type pass struct {
 	began []member
 	// listed counts the arenas that listed or had missed each server in the scan.
 	listed map[string]int
+	// salvaged says that, as the scan began, fsck had yet to record the arenas that a salvage forgot. So listed may be too low.
+	salvaged bool
 	// doubted has the servers that the scan found reason to show as catching up.
 	doubted map[string]bool
 	// tasks are the arenas whose copies need work, and checks those that list a server which has restarted.

@@ -37,6 +37,7 @@ type member struct {
 	// doubted says that some arena has missed it, has it for unproved, or lists it among too few.
 	doubted bool
 	// tidied says that its stray copies have been dismissed in this term, since its last restart and its last order. The last leader may have died in the middle of a move.
+	// Of a server that is being drained, it also says that it holds nothing else.
 	tidied bool
 
 	probeWanted wait.Bell
@@ -62,6 +63,11 @@ func (m member) catchingUp() bool {
 // drained reports whether the server is out of service, and has no copy that is needed.
 func (m member) drained() bool {
 	return m.record.State != schema.Active && m.empty && (m.tidied || m.lost())
+}
+
+// draining reports whether the server is on its way out, and nothing that it holds has been given up.
+func (m member) draining() bool {
+	return m.record.State == schema.Draining || m.record.State == schema.Removing
 }
 
 // departing reports whether the server's copies should be elsewhere.

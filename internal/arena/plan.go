@@ -28,8 +28,15 @@ func (p *pass) plan() error {
 			}
 		}
 	}
+	err := p.view(p.ctx, func(tx store.Tx) error {
+		p.salvaged = schema.Salvaged.Read(tx, paddock.Control) != 0
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	scanBegan, atRisk := time.Now(), 0
-	err := p.scan(p.ctx, schema.Arenas, func(k store.Key, value []byte) {
+	err = p.scan(p.ctx, schema.Arenas, func(k store.Key, value []byte) {
 		id, record := schema.Number[paddock.ArenaID](k, 0), schema.Decoded[schema.Arena](value)
 		if record == nil && p.planDamaged(id) || record != nil && p.planArena(id, record, fleet) {
 			atRisk++
@@ -104,7 +111,7 @@ func (p *pass) publishPlan(atRisk int) {
 	}
 	for _, then := range p.began {
 		if m := p.members[then.name]; m != nil && m.passedOverSince(then) {
-			m.empty = p.listed[m.name] == 0
+			m.empty = p.listed[m.name] == 0 && p.keepForRepair(then) == nil
 		}
 	}
 	for name, m := range p.members {

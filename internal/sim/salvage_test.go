@@ -462,3 +462,53 @@ func TestAServerThatIsRemovedAfterASalvageIsKeptUntilTheRepair(t *testing.T) {
 		c.Await("it is forgotten", time.Minute, func() bool { return !isKnown() })
 	})
 }
+
+func TestNoServerIsDrainedBetweenASalvageAndItsRepair(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block = 4
+	Run(t, shape, func(c *Cluster) {
+		c.unmountAll()
+		c.backUpMetadata()()
+		up, down := c.Blocks[2], c.Blocks[3]
+		restart := down.Kill()
+		c.Must(c.setState(up.Name, schema.Draining))
+		c.Must(c.setState(down.Name, schema.Draining))
+		if time.Sleep(75 * time.Second); c.isDrained(up.Name) || c.isDrained(down.Name) {
+			t.Fatal("it is drained, and fsck has not searched it")
+		}
+		restart()
+		c.repairUntilClean()
+		c.Await("both are drained", time.Minute, func() bool { return c.isDrained(up.Name) && c.isDrained(down.Name) })
+	})
+}
+
+func TestNoServerIsDrainedWhileItHoldsAnArenaThatHasLostItsRecord(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		_, piece := c.extentOf(m, "old")
+		c.unmountAll()
+		time.Sleep(5 * time.Second)
+		var holder string
+		c.Tamper(paddock.Control, func(tx store.Tx) {
+			holder = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies[0]
+			arena.Delete(tx, piece.Arena)
+		})
+		c.Must(c.setState(holder, schema.Draining))
+		if time.Sleep(15 * time.Second); c.isDrained(holder) {
+			t.Fatal("it is drained, and has one of the file's two copies")
+		}
+		_, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: true})
+		c.Must(err)
+		c.Await("it is drained", time.Minute, func() bool { return c.isDrained(holder) })
+		if c.holdsBytes(holder) {
+			t.Fatal("it is drained, and still has its copy")
+		}
+	})
+}
+
+func (c *Cluster) isDrained(server string) bool {
+	return slices.ContainsFunc(c.blockStatus().Servers, func(s arena.ServerStatus) bool { return s.Name == server && s.Drained })
+}
