@@ -12,11 +12,10 @@ At first it wrote the piece again. An independent test found that this filled th
 
 Searching for the pieces by their checksums alone was rejected: among gigabytes of orphans, 32 bits often match the wrong bytes.
 
-**Still open.** A backup is older than notes that have been freed, or were never written because every replica was up. To write and keep them always would take room for every move
-for good, since nobody knows how old a backup may be. The same goes for a move in the second or two before a replica is seen to be down.
+**Since replaced.** These notes missed a salvage from a backup, so [each moved piece now carries its own](bug-a-salvage-from-a-backup-lost-moved-files.md).
 
-**Test.** `sim`: `TestRepairFindsWhatWasMovedBehindTheBackOfTheReplicaThatIsSalvaged`, `TestNotesOfMovesGoOnceEveryReplicaHasCaughtUp`.
-Cases: `compacted-files-survive-a-salvage-when-half-full`, `salvage-calls-no-moved-file-lost`; `compacted-files-survive-a-salvage-from-a-backup` still fails.
+**Test.** `sim`: `TestRepairFindsWhatWasMovedBehindTheBackOfTheReplicaThatIsSalvaged`.
+Cases: `compacted-files-survive-a-salvage-when-half-full`, `salvage-calls-no-moved-file-lost`.
 
 **Cost.** 48 bytes for each piece that is moved beside a down replica, and one more write for each batch. After a salvage, a repair that meets a loss reads every orphan, and leaks wait for that repair.
 There are two new counters, a new call, and fields at the ends of `Unlinked` and two messages. An older leader ignores them, and keeps no notes.

@@ -14,7 +14,7 @@ Compaction changes files that no user has touched, and ran while a replica could
 
 ## Fix
 
-Background compaction waits while any metadata server is down or catching up. An independent test of that found `ENOSPC` on a nearly empty filesystem beside one dead metadata server, so it waits only while each server of the arena has more room free than used, and over 4 GiB. A repack, which an operator asks for, does not. A salvage from a backup still loses what was moved since the backup.
+Background compaction waits while any metadata server is down or catching up. An independent test of that found `ENOSPC` on a nearly empty filesystem beside one dead metadata server, so it waits only while each server of the arena has more room free than used, and over 4 GiB. A repack, which an operator asks for, does not. A salvage from a backup [needed more](bug-a-salvage-from-a-backup-lost-moved-files.md).
 
 ## Test
 

@@ -181,6 +181,10 @@ func (q *inquiry) repoint(h holding) {
 		e.Piece = piece
 		q.putExtent(id, &e)
 	}
+	if note := int64(piece.Length) - int64(h.piece.Length); note > 0 {
+		h.owner.Length = piece.Length
+		q.tx.Add(schema.OwnedBytes.Key(id.Partition()), note)
+	}
 	schema.Put(q.tx, ownerKey(id, &piece), &h.owner)
 }
 

@@ -43,7 +43,7 @@ type checker struct {
 	pool   *wire.Pool
 	lease  *lease.Lease
 	writer *data.Writer
-	moves  reclaim.Forwarding // nil until they have been searched for
+	moves  *reclaim.Search // for the losses that are being repaired
 
 	mu     sync.Mutex // guards report while repairs run side by side
 	report *Report
@@ -216,7 +216,7 @@ func (c *checker) checkAccounts(ctx context.Context, r *round) error {
 // repair reports whether any of the findings was mended. One that cannot be is left for the next round to count.
 func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, err error) {
 	if findings[0].Kind == LostData {
-		if err := c.searchForMoves(ctx); err != nil {
+		if err := c.searchForMoves(ctx, findings); err != nil {
 			return false, err
 		}
 	}

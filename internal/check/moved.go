@@ -15,11 +15,16 @@ import (
 )
 
 // After a salvage, a piece that seems lost may only have been moved in the history that is gone.
-// Its copy is then an orphan, as are the compactor's notes of where it went (reclaim/forwarding.go).
+// Its copy is then an orphan.
 
-// searchForMoves gathers those notes, once, if a partition has been salvaged since the last repair.
-func (c *checker) searchForMoves(ctx context.Context) error {
-	if c.moves != nil || !slices.ContainsFunc(c.plans, func(plan planReply) bool { return plan.Salvaged }) {
+// searchForMoves looks for the copies of the findings' pieces, if a partition has been salvaged since the last repair.
+func (c *checker) searchForMoves(ctx context.Context, findings []Finding) error {
+	lost := make([]schema.Piece, len(findings))
+	for i := range findings {
+		lost[i] = findings[i].Piece
+	}
+	c.moves = reclaim.NewSearch(lost)
+	if !slices.ContainsFunc(c.plans, func(plan planReply) bool { return plan.Salvaged }) {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, serverPatience)
@@ -29,9 +34,8 @@ func (c *checker) searchForMoves(ctx context.Context) error {
 		return err
 	}
 	c.Log.Info("searching the block servers for pieces that were moved before the salvage")
-	c.moves = reclaim.Forwarding{}
 	for _, server := range status.Servers {
-		if err := c.moves.Search(ctx, c.router, c.partitions, c.pool, server.Addr); err != nil {
+		if err := c.moves.Visit(ctx, c.router, c.partitions, c.pool, server.Addr); err != nil {
 			return fmt.Errorf("search block server %s: %w", server.Name, err)
 		}
 	}
@@ -41,17 +45,25 @@ func (c *checker) searchForMoves(ctx context.Context) error {
 // restoreMoved gives a file the moved copy of a piece that seemed lost. It returns nil if the piece is nowhere.
 // The copy stays where it is, since room is likely to be short. The next round sees to its arena's record.
 func (c *checker) restoreMoved(ctx context.Context, f Finding) (*mendReply, error) {
-	moved := f.Piece
-	for _, place := range c.moves.Trail(reclaim.Place{Arena: moved.Arena, Offset: moved.Offset}) {
-		moved.Arena, moved.Offset = place.Arena, place.Offset
-		if bytes, err := c.read(ctx, &moved, false); err != nil {
-			return nil, err
-		} else if bytes != nil {
-			f.Kind = BadCopy
-			return c.mend(ctx, &mendRequest{Finding: f, Salvage: Salvage{Piece: moved}, Checker: c.lease.Epoch()})
-		}
+	moved, shared := c.moves.CopyOf(&f.Piece)
+	if moved == nil {
+		return nil, nil
 	}
-	return nil, nil
+	f.Kind = BadCopy
+	request := &mendRequest{Finding: f, Salvage: Salvage{Piece: *moved}, Checker: c.lease.Epoch()}
+	if shared {
+		bytes, err := c.read(ctx, moved, false)
+		if bytes == nil {
+			return nil, err
+		}
+		written, err := c.writer.Store(ctx, bytes)
+		if err != nil {
+			return nil, err
+		}
+		defer c.writer.Settle(written)
+		request.Salvage = Salvage{Piece: written.Piece, Token: written.Token}
+	}
+	return c.mend(ctx, request)
 }
 
 // releaseOrphans lets sweeps run again, now that no file can want what a salvage left without one.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -61,39 +62,33 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 	} else if err != nil {
 		return err
 	}
-	original := moved.Piece
-	original.Arena, original.Offset = arena, offset
-	if file.repoint(tx, owner, &original, &moved.Piece) != owner.Live {
+	original := file.pieceAt(tx, owner, arena, offset)
+	if original == nil || !isCopyOf(original, &moved.Piece) || file.repoint(tx, owner, original, &moved.Piece) != owner.Live {
 		return syscall.EINVAL // not a true copy, or the reverse map is wrong
 	}
-	file.bury(tx, &original, true)
+	file.bury(tx, original, true)
+	if note := moved.Piece.Length - original.Length; note > 0 {
+		owner.Length = moved.Piece.Length
+		tx.Add(schema.OwnedBytes.Key(p), int64(note))
+	}
 	schema.Put(tx, movedKey, owner)
 	return nil
 }
 
-// KeepForwarding appends a compactor's notes to a file of p that has no name, so that they are kept as any file's bytes are.
-func KeepForwarding(tx store.Tx, p paddock.Partition, epoch paddock.Epoch, notes *api.Write, now int64) error {
-	if err := checkUpkeepPiece(tx, p, epoch, notes); err != nil {
-		return err
-	}
-	id := paddock.Inode(schema.ForwardingFile.Read(tx, p))
-	var file node
-	if id.Partition() == p {
-		if listed := schema.Decoded[schema.Unlinked](tx.Get(schema.UnlinkedKey(id))); listed != nil && listed.Forwarding {
-			// Another time calls off a round of freeing that has begun.
-			now = max(now, listed.Time+1)
-			file = node{id, schema.Decoded[schema.Inode](tx.Get(schema.InodeKey(id)))}
+// pieceAt returns the piece at a place, as the first of its owner's extents has it, or nil.
+func (n node) pieceAt(tx store.Tx, owner *schema.Owner, arena paddock.ArenaID, offset uint64) *schema.Piece {
+	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
+		if e.Piece.Arena == arena && e.Piece.Offset == offset {
+			return &e.Piece
 		}
 	}
-	if file.Inode == nil || file.Freeing {
-		file = node{paddock.MakeInode(p, ReserveSerials(tx, p, 1)), &schema.Inode{Mode: syscall.S_IFREG}}
-		tx.Add(schema.InodeCount.Key(p), 1)
-		schema.ForwardingFile.Set(tx, p, int64(file.id))
-	}
-	file.insert(tx, file.Size, &notes.Piece)
-	file.save(tx)
-	schema.Put(tx, schema.UnlinkedKey(file.id), &schema.Unlinked{Time: now, Forwarding: true})
 	return nil
+}
+
+// isCopyOf allows a copy without the note, which a compactor of an earlier release makes.
+func isCopyOf(original, moved *schema.Piece) bool {
+	bare := moved.Length == original.Length && slices.Equal(moved.Sums, original.Sums)
+	return bare || moved.Equal(new(original.MovedTo(moved.Arena, moved.Offset)))
 }
 
 // checkUpkeepPiece refuses a piece that the epoch can no longer publish in p.

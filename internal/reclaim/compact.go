@@ -219,7 +219,7 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 }
 
 // awaitReplicas holds up background compaction while a metadata server lacks something that it should hold.
-// That server's copy may be all that a salvage has left, and its old files would then need a repair (forwarding.go).
+// That server's copy may be all that a salvage has left, and its old files would then need a repair (search.go).
 // It does not wait once room is short on a server of the arena, since a server may stay down for long, and writers must not run out.
 func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
 	isShort := func(said *block.Description) bool { return said.FreeBytes < max(said.UsedBytes, ampleBytes) }
@@ -227,12 +227,13 @@ func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddoc
 	}
 }
 
-// oneLoad returns as many of the pieces as fit in one write, and how many rows that used.
+// oneLoad returns as many of the pieces as fit in one write with their notes, and how many rows that used.
+// A piece that is too long for a note goes alone.
 func oneLoad(rows []store.Pair) (pieces []block.Range, used int) {
 	var total uint64
 	for _, row := range rows {
 		if piece, ok := RangeOf(row.Key, row.Value); ok {
-			if total += piece.To - piece.From; total > schema.MaxPieceBytes {
+			if total += piece.Length() + schema.NoteBytes; total > schema.MaxPieceBytes && len(pieces) > 0 {
 				break
 			}
 			pieces = append(pieces, piece)
@@ -268,28 +269,37 @@ func (c *compactor) moveFromAnyCopy(ctx context.Context, l arena.Layout, p paddo
 	return nil
 }
 
-// move writes the fetched bytes end to end, and repoints each piece that is wholly among them.
+// move writes the pieces that are wholly among the fetched bytes end to end, each with its note, and repoints them.
 // Relocate compares their checksums with the first writer's, and gives EINVAL if they differ.
 func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.ArenaRanges, fetched *block.FetchReply) error {
-	written, err := c.write(ctx, fetched.Data)
+	var packed []byte
+	var moves []move
+	var movedBytes uint64
+	for _, piece := range load.Ranges {
+		if at, ok := positionIn(fetched, piece); ok {
+			original, start := schema.Piece{Arena: load.Arena, Offset: piece.From, Length: uint32(piece.Length())}, len(packed)
+			packed = append(append(packed, fetched.Data[at:at+piece.Length()]...), original.Note()...)
+			copied := schema.Piece{Offset: uint64(start), Length: uint32(len(packed) - start), Sums: schema.Sums(packed[start:])}
+			moves, movedBytes = append(moves, move{From: piece.From, To: api.Write{Piece: copied}}), movedBytes+piece.Length()
+		}
+	}
+	if len(moves) == 0 {
+		return nil
+	}
+	written, err := c.write(ctx, packed)
 	if err != nil {
 		return err
 	}
 	defer c.writer.Settle(written)
-	var moves []move
-	for _, piece := range load.Ranges {
-		if at, ok := positionIn(fetched, piece); ok {
-			bytes := fetched.Data[at : at+piece.To-piece.From]
-			moves = append(moves, move{From: piece.From, To: api.Write{Token: written.Token, Piece: schema.Piece{
-				Arena: written.Piece.Arena, Offset: written.Piece.Offset + at, Length: uint32(len(bytes)), Sums: schema.Sums(bytes),
-			}}})
-		}
+	for i := range moves {
+		to := &moves[i].To
+		to.Token, to.Piece.Arena, to.Piece.Offset = written.Token, written.Piece.Arena, written.Piece.Offset+to.Piece.Offset
 	}
 	if err := inHalves(moves, func(some []move) error { return c.repoint(ctx, p, load.Arena, some) }); err != nil {
 		return err
 	}
-	c.movedBytes += uint64(len(fetched.Data))
-	c.metrics.compactedBytes.Add(float64(len(fetched.Data)))
+	c.movedBytes += movedBytes
+	c.metrics.compactedBytes.Add(float64(movedBytes))
 	return nil
 }
 
@@ -303,18 +313,9 @@ func (c *compactor) write(ctx context.Context, bytes []byte) (api.Write, error) 
 	}
 }
 
-// repoint commits the moves in one transaction, with their notes if a replica is down.
+// repoint commits the moves in one transaction.
 func (c *compactor) repoint(ctx context.Context, p paddock.Partition, from paddock.ArenaID, moves []move) error {
-	request := &relocateRequest{Partition: p, Epoch: c.epoch, Arena: from, Moves: moves}
-	if len(moves) > 0 && !c.store.IsWhole(ctx) {
-		notes, err := c.write(ctx, forwardingNotes(from, moves))
-		if err != nil {
-			return err
-		}
-		defer c.writer.Settle(notes)
-		request.Notes = notes
-	}
-	_, err := route.Call(ctx, c.store.Router(), p, relocate, request)
+	_, err := route.Call(ctx, c.store.Router(), p, relocate, &relocateRequest{Partition: p, Epoch: c.epoch, Arena: from, Moves: moves})
 	return err
 }
 
@@ -339,18 +340,13 @@ func (r *reclaimer) relocate(ctx context.Context, request *relocateRequest) (*wi
 		return nil, paddock.ErrNotLeader
 	}
 	return nil, r.store.Update(ctx, p, func(tx store.Tx) error {
-		moved := false
 		for _, m := range request.Moves {
 			err := namespace.Relocate(tx, p, request.Arena, m.From, request.Epoch, &m.To)
 			if err != nil && !errors.Is(err, syscall.ENOENT) {
 				return err
 			}
-			moved = moved || err == nil
 		}
-		if !moved || request.Notes.Piece.Length == 0 {
-			return nil
-		}
-		return namespace.KeepForwarding(tx, p, request.Epoch, &request.Notes, time.Now().UnixNano())
+		return nil
 	})
 }
 

@@ -53,8 +53,6 @@ type relocateRequest struct {
 	Epoch paddock.Epoch
 	Arena paddock.ArenaID
 	Moves []move
-	// Notes, unless it is empty, is a piece that repeats the moves (forwarding.go).
-	Notes api.Write
 }
 
 // A move gives the offset of a piece, and its copy.

@@ -456,8 +456,8 @@ func (z *piecesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *relocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -483,11 +483,6 @@ func (z *relocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Moves", za0001, "To")
 			return
 		}
-	}
-	o, err = z.Notes.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Notes")
-		return
 	}
 	return
 }
@@ -576,14 +571,6 @@ func (z *relocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Notes.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Notes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -602,7 +589,6 @@ func (z *relocateRequest) Msgsize() (s int) {
 	for za0001 := range z.Moves {
 		s += 1 + msgp.Uint64Size + z.Moves[za0001].To.Msgsize()
 	}
-	s += z.Notes.Msgsize()
 	return
 }
 

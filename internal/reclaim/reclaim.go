@@ -4,7 +4,7 @@
 //   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
 //   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
 //   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go).
-//   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go, forwarding.go).
+//   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go). After a salvage, fsck searches for the copies (search.go).
 //
 // All the work is stored, and a row is removed only after its work is done, so a
 // new leader carries on from whatever it finds (backlog.go). When in doubt a duty leaves the

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -60,6 +61,18 @@ func expectFile(c *sim.Cluster, m *sim.Mount, name string, want []byte) {
 	if got, err := m.ReadFile(name); err != nil || !bytes.Equal(got, want) {
 		c.Errorf("%s has %d bytes, not the same %d; error %v", name, len(got), len(want), err)
 	}
+}
+
+// notesAfter returns the bytes that moves have added to the pieces of all files, which were written with that length.
+func notesAfter(c *sim.Cluster, length int) (total int) {
+	for p := range paddock.Partition(c.Shape.Partitions) {
+		var rows []schema.Row[schema.Extent]
+		c.Tamper(p, func(tx store.Tx) { rows = schema.Scan[schema.Extent](tx, schema.Extents.In(p), math.MaxInt32) })
+		for _, row := range rows {
+			total += int(row.Record.Piece.Length) - length
+		}
+	}
+	return total
 }
 
 // strand stores the bytes on the block servers, and does not publish them.
@@ -255,7 +268,7 @@ func TestCompactionPacksScatteredPiecesBesideReadersAndWriters(t *testing.T) {
 		for i := 5; i < files; i++ {
 			expectFile(c, b, fmt.Sprint(i), contents(byte(i), length))
 		}
-		awaitLive(c, promptly, (files-2)*length+len("newer"))
+		awaitLive(c, promptly, (files-2)*(length+schema.NoteBytes)+len("newer"))
 	})
 }
 
@@ -270,7 +283,7 @@ func TestRepackingMovesEveryPieceOnceThoughItsWriterCarriesOn(t *testing.T) {
 			t.Fatalf("it moved %d bytes; error %v", moved, err)
 		}
 		c.Must(unpublished.Close())
-		awaitLive(c, promptly, 2*len(large)+5000)
+		awaitLive(c, promptly, 2*len(large)+5000+schema.NoteBytes)
 		expectFile(c, b, "large", large)
 		expectFile(c, b, "slow", large)
 		expectFile(c, a, "small", contents(2, 5000))
@@ -353,7 +366,9 @@ func TestReclaimingSurvivesAPowerCutAtAnyStep(t *testing.T) {
 					c.Must(b.Unlink("dir/0"))
 					c.Await("the power has gone and come back", 2*time.Minute, over.Load)
 					c.AwaitHealth()
-					awaitLive(c, time.Minute, (files-1)*length)
+					c.Await("the block servers hold the files and their notes twice", time.Minute, func() bool {
+						return c.LiveBytes() == uint64(copies*((files-1)*length+notesAfter(c, length)))
+					})
 					for i := 1; i < files; i++ {
 						expectFile(c, b, fmt.Sprint("dir/", i), contents(byte(i), length))
 					}

@@ -32,9 +32,8 @@ const (
 
 // An unlinked is a row of the list, as it was read before the census.
 type unlinked struct {
-	inode      paddock.Inode
-	time       int64
-	forwarding bool
+	inode paddock.Inode
+	time  int64
 }
 
 // freeUnlinked frees p's unlinked inodes for as long as this server leads it.
@@ -70,7 +69,7 @@ func (r *reclaimer) awaitUnheld(ctx context.Context, p paddock.Partition, b *bac
 		return nil
 	}
 	return slices.DeleteFunc(listed, func(u unlinked) bool {
-		held := open[u.inode] || u.forwarding && !r.store.IsWhole(ctx)
+		held := open[u.inode]
 		if held {
 			b.add(schema.UnlinkedKey(u.inode))
 		}
@@ -117,7 +116,7 @@ func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys 
 	for _, k := range keys {
 		// A row that does not decode is left for the checker.
 		if row := schema.Decoded[schema.Unlinked](view.Get(k)); row != nil {
-			listed = append(listed, unlinked{schema.Number[paddock.Inode](k, 0), row.Time, row.Forwarding})
+			listed = append(listed, unlinked{schema.Number[paddock.Inode](k, 0), row.Time})
 		}
 	}
 	return listed, view.Err()

@@ -211,8 +211,6 @@ const (
 	OwnedBytes Counter = "bytes"
 	// ClosedThrough is a time. An inode that was unlinked by then can no longer be opened.
 	ClosedThrough Counter = "closed"
-	// ForwardingFile is the inode that compaction last added its notes to.
-	ForwardingFile Counter = "forwarding"
 	// Salvaged is set from a salvage until fsck has repaired the files. Meanwhile no orphan is freed.
 	Salvaged Counter = "salvaged"
 )

@@ -101,11 +101,7 @@ type Lock struct {
 type Locks struct{ Held []Lock }
 
 // An Unlinked lists an inode that has lost its last name.
-type Unlinked struct {
-	Time int64
-	// Forwarding says that it never had one, and holds notes of where compaction has moved pieces.
-	Forwarding bool
-}
+type Unlinked struct{ Time int64 }
 
 // An Owner says which inode a piece was published in. It exists for exactly as
 // long as some extent refers to the piece.

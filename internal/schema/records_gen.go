@@ -2022,10 +2022,9 @@ func (z *Tenure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Unlinked) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 1
+	o = append(o, 0x91)
 	o = msgp.AppendInt64(o, z.Time)
-	o = msgp.AppendBool(o, z.Forwarding)
 	return
 }
 
@@ -2046,14 +2045,6 @@ func (z *Unlinked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Forwarding, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Forwarding")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2068,7 +2059,7 @@ func (z *Unlinked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Unlinked) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size
 	return
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -300,21 +301,61 @@ func TestRepairFindsWhatWasMovedBehindTheBackOfTheReplicaThatIsSalvaged(t *testi
 	})
 }
 
-func TestNotesOfMovesGoOnceEveryReplicaHasCaughtUp(t *testing.T) {
+func TestNotesOfMovesGoWithTheirPieces(t *testing.T) {
 	t.Parallel()
 	Run(t, Usual(), func(c *Cluster) {
 		c.Must(c.Mounts[0].WriteFile("old", []byte("old")))
 		c.unmountAll()
-		restart := c.Metas[2].Kill()
-		time.Sleep(5 * time.Second)
 		_, err := reclaim.Repack(c.ctx, c.router)
 		c.Must(err)
-		time.Sleep(5 * time.Second)
-		if report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{}); err != nil || report.Problems > 0 || c.LiveBytes() <= 2*uint64(len("old")) {
-			t.Fatalf("%d bytes are held, and the checker says %+v; error %v", c.LiveBytes(), report, err)
+		c.Await("the file and its note are left", time.Minute, func() bool { return c.LiveBytes() == 2*uint64(len("old")+schema.NoteBytes) })
+		if report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{}); err != nil || report.Problems > 0 {
+			t.Fatalf("the checker says %+v; error %v", report, err)
 		}
-		restart()
-		c.Await("the file alone is left", time.Minute, func() bool { return c.LiveBytes() == 2*uint64(len("old")) })
+		c.remountAll()
+		c.RemoveEverything()
+	})
+}
+
+func TestRepairFindsWhatWasMovedSinceTheBackupThatIsSalvaged(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.LogLevel = slog.LevelError
+	Run(t, shape, func(c *Cluster) {
+		noise := make([]byte, schema.MaxPieceBytes)
+		rand.NewChaCha8([32]byte{}).Read(noise)
+		files := map[string][]byte{
+			"small": []byte("old"), "a note across two checksums": noise[:schema.SumBytes-5],
+			"too long for a note": noise[7:], "twin 1": noise, "twin 2": noise,
+			"zeros 1": make([]byte, len(noise)), "zeros 2": make([]byte, len(noise)),
+		}
+		m := c.Mounts[0]
+		for name, content := range files {
+			c.Must(m.WriteFile(name, content))
+			if _, piece := c.extentOf(m, name); int(piece.Length) != len(content) {
+				t.Fatalf("%q is not in one piece", name)
+			}
+		}
+		repack := func() {
+			_, err := reclaim.Repack(c.ctx, c.router)
+			c.Must(err)
+		}
+		repack() // so that the backup has pieces with notes
+		salvage := c.backUpMetadata()
+		c.Must(m.Unlink("twin 1")) // whose bytes are still those of the other
+		c.unmountAll()
+		time.Sleep(10 * time.Second)
+		repack()
+		repack()
+		salvage()
+		c.repairUntilClean()
+		c.remountAll()
+		for name, content := range files {
+			if got, err := m.ReadFile(name); err != nil || !bytes.Equal(got, content) {
+				t.Errorf("%q has %d bytes, which are not its own; error %v", name, len(got), err)
+			}
+		}
+		c.RemoveEverything()
 	})
 }
 
