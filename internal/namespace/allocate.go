@@ -16,7 +16,7 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	if err = firstOf(err, checkAllocation(r)); err != nil {
 		return nil, err
 	}
-	if c.Cursor == afterOwnChange {
+	if c.hasCut(file) {
 		return c.resumeCut(file)
 	}
 	if err := c.markWritten(file); err != nil {

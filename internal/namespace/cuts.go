@@ -35,10 +35,16 @@ func (n node) shorten(tx store.Tx, size uint64) {
 // endStep ends a step of a call that has taken effect. The call itself ends once no Cut is left.
 func (c *Call) endStep(n node) (*api.Attr, error) {
 	if n.Cut != nil {
+		n.HasHadCut = true
 		return nil, c.pauseAt(n, afterOwnChange)
 	}
 	n.save(c.Tx)
 	return n.attr(), nil
+}
+
+// hasCut reports whether the call has taken effect. It must begin again if a server of an earlier release has dropped its Cut.
+func (c *Call) hasCut(n node) bool {
+	return c.Cursor == afterOwnChange && (n.Cut != nil || n.HasHadCut)
 }
 
 // resumeCut is every step of a truncation or a punch but the first.

@@ -37,6 +37,8 @@ type Inode struct {
 	Cut *Cut
 	// EmptiedAt is the Version that the last truncation to nothing made, or zero if none was recorded.
 	EmptiedAt uint64
+	// HasHadCut is set with the first Cut, and stays. A release that knows neither drops both when it writes the record.
+	HasHadCut bool
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
