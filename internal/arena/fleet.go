@@ -136,7 +136,7 @@ func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*w
 // refuseNamesake keeps a machine that was removed from taking its name back from another, which is running.
 func (t *term) refuseNamesake(ctx context.Context, request *block.RegisterRequest) error {
 	m := t.member(request.Name)
-	if m.record.Addr == "" || m.record.Addr == request.Addr || m.record.Disk == request.Disk {
+	if m.record.Addr == "" || m.record.Addr == request.Addr {
 		return nil
 	}
 	if said, err := ask(ctx, t.client(m), block.Describe, &wire.Empty{}); err == nil && said.Name == m.name && said.Disk != request.Disk {
