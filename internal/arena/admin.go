@@ -103,6 +103,9 @@ func (t *term) storeState(ctx context.Context, request *SetStateRequest) error {
 		}
 		record.Owed = request.State == schema.Active && (record.Owed || record.State != schema.Active)
 		record.State, record.Orders = request.State, record.Orders+1
+		if record.State == schema.Abandoned && t.member(request.Name).up {
+			record.State = schema.Removing // or one missed probe would give up what it has yet to hand over
+		}
 		schema.Put(tx, schema.BlockServerKey(request.Name), record)
 		return nil
 	})

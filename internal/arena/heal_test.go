@@ -392,3 +392,24 @@ func TestADiskWithABadSectorIsDrained(t *testing.T) {
 		f.checkEveryCopy()
 	})
 }
+
+func TestForceGivesUpNothingOfAServerThatWasUp(t *testing.T) {
+	inFarm(t, 2, 1, func(f *farm) {
+		m := f.mount("mount1")
+		m.fill(1)
+		m.fence()
+		holder := f.record(f.pieces[0].Arena).Copies[0]
+		other := map[string]string{"block1": "block2", "block2": "block1"}[holder]
+		mend := f.net.Cut(other, holder) // which holds up the move
+		f.expect(f.setState(holder, schema.Abandoned), nil)
+		disk := f.kill(holder)
+		mend()
+		time.Sleep(3 * grace)
+		if f.server(holder).Name == "" {
+			f.Fatal("it is forgotten, with the only copy")
+		}
+		f.start(holder, disk)
+		f.await("it is forgotten", func() bool { return f.server(holder).Name == "" })
+		f.checkEveryCopy()
+	})
+}
