@@ -93,6 +93,7 @@ func (r *Report) addOnline(findings []Finding, found func(*Finding)) (news []Fin
 // because what looks leaked may be the only copy of a file that fsck could restore.
 func (p *pass) mendOnline(ctx context.Context, reply *sliceReply, totals *schema.ScrubPass, log *slog.Logger, tell func(f *Finding, gone bool)) {
 	totals.Files += reply.Files
+	totals.Partial = totals.Partial || len(reply.Silent) > 0
 	for _, f := range reply.Findings {
 		totals.Tangled = totals.Tangled || f.Kind <= WrongAllocation && !kinds[f.Kind].safe
 	}

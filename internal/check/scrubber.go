@@ -159,7 +159,7 @@ func (s *scrubber) save(ctx context.Context, state *schema.Scrub, lostBefore int
 	if ended {
 		lost = state.Last.LostPieces
 	}
-	allSound := ended && shares == 1 && lost == 0
+	allSound := ended && shares == 1 && lost == 0 && !state.Last.Partial
 	_, err := s.change(ctx, func(_ store.Tx, stored *schema.Scrub) {
 		state.Paused, state.Rate = stored.Paused, stored.Rate
 		state.FoundLoss = lost > lostBefore || stored.FoundLoss && !allSound

@@ -98,6 +98,24 @@ func TestTheScrubberRemembersALossUntilAPassFindsNone(t *testing.T) {
 	})
 }
 
+func TestAPassBesideADownServerForgetsNoLoss(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.unmount()
+		copies := f.copies("top")
+		for _, server := range copies {
+			f.rot("top", server)
+		}
+		f.scrubber(check.ScrubRequest{Rate: new(int64(1000))})
+		f.awaitPasses(1, 2*time.Minute)
+		defer copies[0].Kill()()
+		passes := f.scrubber(check.ScrubRequest{}).Passes
+		f.Await("a whole pass has followed", 5*time.Minute, func() bool { return f.scrubber(check.ScrubRequest{}).Passes >= passes+2 })
+		if !f.scrubber(check.ScrubRequest{}).FoundLoss {
+			t.Fatal("the loss is forgotten")
+		}
+	})
+}
+
 // A slice has two minutes, which is too little for a file of many gigabytes.
 func TestTheScrubberKeepsItsPlaceWithinALargeFile(t *testing.T) {
 	const pieces = 16

@@ -286,4 +286,6 @@ type ScrubPass struct {
 	Mended, Unmended, LostPieces int64
 	// Tangled says that metadata is wrong in a way that makes it unsafe to free leaked space.
 	Tangled bool
+	// Partial says that some block server was not examined, so a loss may have gone unseen.
+	Partial bool
 }

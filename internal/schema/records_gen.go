@@ -1773,8 +1773,8 @@ func (z ScrubCursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScrubPass) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt64(o, z.Began)
 	o = msgp.AppendInt64(o, z.Ended)
 	o = msgp.AppendInt64(o, z.Files)
@@ -1784,6 +1784,7 @@ func (z *ScrubPass) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Unmended)
 	o = msgp.AppendInt64(o, z.LostPieces)
 	o = msgp.AppendBool(o, z.Tangled)
+	o = msgp.AppendBool(o, z.Partial)
 	return
 }
 
@@ -1868,6 +1869,14 @@ func (z *ScrubPass) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Partial, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1882,7 +1891,7 @@ func (z *ScrubPass) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScrubPass) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
