@@ -10,4 +10,4 @@
 
 **Test.** `credential`: `TestOneServersWordDoesNotOpenANetwork`.
 
-**Cost.** A block server that reaches only one metadata server opens 2 s later. If that one is the thief's, it cannot know better until it reaches another: to wait for good would let one cut link stop it.
+**Cost.** A block server that reaches only one metadata server opens 2 s later. It [now waits for good](bug-a-wait-made-one-servers-word-enough.md).

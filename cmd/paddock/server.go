@@ -74,7 +74,7 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	s.loadRevocations()
 	s.network.Save, s.network.Discover = s.saveRevocations, metaServersOf
 	// A metadata server must answer its peers and its operator whoever is down, and it can change no file without them.
-	s.network.Wary = role == cluster.RoleBlock
+	s.network.Wary, s.network.OneWillDo = role == cluster.RoleBlock, s.config.Replicas == 1
 	partners := s.config.MetaAddrs()
 	if role == cluster.RoleMeta && !slices.Contains(partners, self.Addr) {
 		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone

@@ -38,6 +38,8 @@ type Network struct {
 	Discover func(context.Context, *wire.Client) ([]string, error)
 	// Wary, if it is set before use, admits no caller until servers have said what is revoked. See noteInformant.
 	Wary bool
+	// OneWillDo says that the filesystem can work with a single metadata server, so a second may never answer.
+	OneWillDo bool
 
 	path       string
 	own        atomic.Pointer[Credential]

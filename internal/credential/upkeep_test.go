@@ -38,6 +38,27 @@ func TestOneServersWordDoesNotOpenANetwork(t *testing.T) {
 	wantRefusal(t, greet(t, thief, addr), "revoked")
 }
 
+func TestNoWaitMakesOneServersWordEnough(t *testing.T) {
+	t.Parallel()
+	a := must(NewAuthority("farm"))
+	thief := join(t, a, wire.Peer{Name: "meta1", Role: paddock.RoleServer}, time.Hour)
+	block := join(t, a, wire.Peer{Name: "block1", Role: paddock.RoleServer}, time.Hour)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	rounds := 0
+	block.Wary = true
+	block.Discover = func(context.Context, *wire.Client) ([]string, error) {
+		if rounds++; rounds == 2 {
+			cancel()
+		}
+		return nil, nil // the thief names no other server
+	}
+	addr, _ := serve(t, thief)
+	if block.Keep(ctx, []string{addr}, time.Millisecond); !block.isShut() {
+		t.Fatal("one server has opened the network")
+	}
+}
+
 func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 	a := must(NewAuthority("farm"))
 	n, saves := join(t, a, aServer, time.Hour), 0
