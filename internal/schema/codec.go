@@ -20,6 +20,10 @@ type Record interface {
 
 // Encode returns the stored form of r.
 func Encode(r Record) []byte {
+	if inode, ok := r.(*Inode); ok {
+		stored := *inode
+		stored.Sum, r = inode.sum(), &stored
+	}
 	value, err := r.MarshalMsg(append(make([]byte, 0, 1+r.Msgsize()), format))
 	if err != nil {
 		panic(err) // records hold only numbers, strings and slices
@@ -35,7 +39,27 @@ func Decode(value []byte, r Record) error {
 	if rest, err := r.UnmarshalMsg(value[1:]); err != nil || len(rest) > 0 {
 		return fmt.Errorf("%T does not decode: %w", r, paddock.ErrCorrupt)
 	}
+	if inode, ok := r.(*Inode); ok {
+		if inode.Sum != 0 && inode.Sum != inode.sum() {
+			return fmt.Errorf("%T fails its checksum: %w", r, paddock.ErrCorrupt)
+		}
+		inode.Sum = 0
+	}
 	return nil
+}
+
+// sum covers the permissions, the owners, the device and the target, which no other row repeats. They
+// could be damaged in memory before the disk's checksum is taken. Fsck can mend the type and the size without one.
+func (i *Inode) sum() uint32 {
+	const prime = 16777619 // FNV-1a, a word at a time
+	sum := uint32(2166136261)
+	for _, word := range [...]uint32{i.Mode & 0o7777, i.UID, i.GID, i.Rdev} {
+		sum = (sum ^ word) * prime
+	}
+	for at := range len(i.Target) {
+		sum = (sum ^ uint32(i.Target[at])) * prime
+	}
+	return sum
 }
 
 // Decoded returns the record in value, or nil if there is none or it is damaged. Unlike Get it dooms no transaction.

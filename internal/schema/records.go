@@ -39,6 +39,8 @@ type Inode struct {
 	EmptiedAt uint64
 	// HasHadCut is set with the first Cut, and stays. A release that knows neither drops both when it writes the record.
 	HasHadCut bool
+	// Sum is set only in the stored form, and is zero there if an earlier release wrote it. See sum.
+	Sum uint32
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
