@@ -7,15 +7,28 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/clustertest"
 	"github.com/paddockfs/paddock/internal/store"
 )
+
+func TestEitherTheDescriptionOrANoteSaysThatAServerHasRun(t *testing.T) {
+	t.Parallel()
+	config := &cluster.Config{Path: filepath.Join(t.TempDir(), cluster.ConfigName), Filesystem: "farm", Meta: []cluster.Server{{Name: "meta1"}, {Name: "meta2"}}}
+	if must(t, config.NoteJoined("meta1")); !config.HasJoined("meta1") || config.HasJoined("meta2") {
+		t.Error("the notes do not decide")
+	}
+	if config.Founded = true; !config.HasJoined("meta2") || config.HasJoined("added") {
+		t.Error("the description does not speak for the founders alone")
+	}
+}
 
 func TestServersThatAllStartBeforeTheirDisksAreMountedLoseNothing(t *testing.T) {
 	t.Parallel()
 	c := startWithFile(t)
 	servers := []string{"meta1", "meta2", "meta3", "block1", "block2"}
 	c.Kill(append(servers, "mount1")...)
+	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined"))) // the description is enough
 	for _, name := range servers {
 		must(t, os.Rename(c.Node(name).Data, c.Node(name).Data+".unmounted"))
 	}
@@ -68,6 +81,10 @@ func TestABlockServerTakesNoOrdersFromASecondFounding(t *testing.T) {
 	metas, blocks := []string{"meta1", "meta2", "meta3"}, []string{"block1", "block2"}
 	c.Kill(slices.Concat(metas, blocks, []string{"mount1"})...)
 	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
+	config, err := cluster.Load(filepath.Join(c.Dir(), cluster.ConfigName))
+	must(t, err)
+	config.Founded = false
+	must(t, config.Save())
 	for _, name := range metas {
 		must(t, os.Rename(c.Node(name).Data, c.Node(name).Data+".unmounted"))
 	}

@@ -107,6 +107,10 @@ func (u *up) start(ctx context.Context) (*cluster.Config, error) {
 	if err := u.launch(ctx, missing, isNew); err != nil {
 		return nil, errors.Join(err, cluster.StopAll(missing))
 	}
+	if !config.Founded {
+		config.Founded = true
+		return config, config.Save()
+	}
 	return config, nil
 }
 

@@ -52,6 +52,8 @@ type Config struct {
 	// RootUID and RootGID are the first owners of the top directory: those of whoever made the filesystem.
 	RootUID uint32 `json:"root_uid"`
 	RootGID uint32 `json:"root_gid"`
+	// Founded says that the metadata servers above have all run, so none may take an empty directory for a new filesystem.
+	Founded bool `json:"founded"`
 	// Nodes are the processes that "paddock up" runs. A cluster on many machines has none.
 	Nodes []Node `json:"nodes,omitempty"`
 

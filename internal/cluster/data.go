@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -14,9 +15,14 @@ import (
 // outside the server's data, because it must be there when that disk has failed to mount.
 func (c *Config) JoinedPath(name string) string { return c.path("joined", name) }
 
-// HasJoined reports whether NoteJoined has been called for the server and this filesystem.
-// A note that cannot be read counts, since to found a filesystem twice is worse than to wait.
+// HasJoined reports whether the description, or a note, says that the server has run.
 func (c *Config) HasJoined(name string) bool {
+	return c.Founded && slices.ContainsFunc(c.Meta, func(s Server) bool { return s.Name == name }) || c.hasNote(name)
+}
+
+// hasNote reports whether NoteJoined has been called for the server and this filesystem.
+// A note that cannot be read counts, since to found a filesystem twice is worse than to wait.
+func (c *Config) hasNote(name string) bool {
 	note, err := os.ReadFile(c.JoinedPath(name))
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
@@ -26,7 +32,7 @@ func (c *Config) HasJoined(name string) bool {
 
 // NoteJoined records durably that the server has run.
 func (c *Config) NoteJoined(name string) error {
-	if c.HasJoined(name) {
+	if c.hasNote(name) {
 		return nil
 	}
 	path := c.JoinedPath(name)
