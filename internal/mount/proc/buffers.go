@@ -70,7 +70,7 @@ func (t Thread) fdinfo(descriptor uint32) []byte {
 // InSharedMaps returns the parts of the targets that lie in shared maps of files on the device.
 func (t Thread) InSharedMaps(targets []Target, device uint64) (mapped []Target) {
 	onDevice := fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device))
-	for line := range strings.Lines(string(t.read("maps"))) {
+	for line := range strings.Lines(string(t.unlessDeadlocked(func() []byte { return t.read("maps") }))) {
 		if !strings.Contains(line, onDevice) {
 			continue
 		}

@@ -228,8 +228,12 @@ func (t Thread) gather(into []byte, from []unix.RemoteIovec) int {
 	if len(into) == 0 {
 		return 0
 	}
-	local := unix.Iovec{Base: &into[0]}
-	local.SetLen(len(into))
-	n, _ := unix.ProcessVMReadv(int(t), []unix.Iovec{local}, from, 0)
-	return max(n, 0)
+	from, length := slices.Clone(from), len(into)
+	return copy(into, t.unlessDeadlocked(func() []byte {
+		got := make([]byte, length)
+		local := unix.Iovec{Base: &got[0]}
+		local.SetLen(length)
+		n, _ := unix.ProcessVMReadv(int(t), []unix.Iovec{local}, from, 0)
+		return got[:max(n, 0)]
+	}))
 }
