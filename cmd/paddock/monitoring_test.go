@@ -97,8 +97,9 @@ func TestARealPrometheusFillsEveryPanelAndRaisesAnAlert(t *testing.T) {
 	must(t, err)
 	for _, metric := range regexp.MustCompile(`paddock_\w+`).FindAllString(string(rules), -1) {
 		// A healthy filesystem has no findings to count.
-		if metric != "paddock_scrub_findings_total" && !prometheus.finds(metric) {
-			t.Errorf("an alert rests on %s, which no server has", metric)
+		if metric != "paddock_scrub_findings_total" {
+			// One scrape that times out takes away all of its server's series until the next.
+			clustertest.Eventually(t, "a server has "+metric+", which an alert rests on", func() bool { return prometheus.finds(metric) })
 		}
 	}
 	c.Kill("block3")
