@@ -20,6 +20,8 @@ type sighting struct {
 	path string
 	// salvaged says that the file's partition has gone back in time, and has not been repaired since.
 	salvaged bool
+	// hidden says that no reader can reach the piece, so its bytes are no loss.
+	hidden bool
 }
 
 func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err error) {
@@ -27,11 +29,20 @@ func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err err
 		s = nil
 		q := e.inquire(tx)
 		if h, ok := q.holdingUnder(k); ok {
-			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), schema.Salvaged.Read(tx, k.Partition()) != 0}
+			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), schema.Salvaged.Read(tx, k.Partition()) != 0, q.isHidden(k, &h.owner)}
 		}
 		return nil
 	})
 	return s, err
+}
+
+// isHidden reports whether a truncation or a punch has taken all of the piece from its file, and has only to drop the extents.
+func (q *inquiry) isHidden(k store.Key, owner *schema.Owner) bool {
+	file := schema.Decoded[schema.Inode](q.tx.Get(schema.InodeKey(owner.Inode)))
+	if file == nil || file.Cut == nil {
+		return false
+	}
+	return !slices.ContainsFunc(q.extentsOf(k, owner), func(e schema.Extent) bool { return e.Start < file.Cut.From || e.End() > file.Cut.To })
 }
 
 func (s *sighting) finding(kind Kind, format string, args ...any) Finding {
@@ -57,7 +68,7 @@ func (x *examination) judgeCopies(ctx context.Context, k store.Key) error {
 	}
 	inParts := len(v.sound) == 0 && len(v.unsound) > 1 && len(v.lacking) == 0 && x.isSoundInParts(ctx, before)
 	s, err := x.sight(ctx, k)
-	if s == nil || err != nil || !slices.Equal(before.FullCopies(id), s.FullCopies(id)) {
+	if s == nil || s.hidden || err != nil || !slices.Equal(before.FullCopies(id), s.FullCopies(id)) {
 		return err
 	}
 	switch lost := !inParts && len(v.unsound) == len(s.FullCopies(id)); {

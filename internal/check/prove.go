@@ -151,7 +151,7 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 		return fmt.Errorf(`%q: %w, since a server has discarded its own; run "paddock fsck --repair"`, s.path, arena.ErrUnmendable)
 	}
 	// What every copy has discarded belongs to a deleted file that a restore brought back. No disk will bring its bytes.
-	excused := s.owner.Lost || dead == len(proof.Listed)
+	excused := s.owner.Lost || s.hidden || dead == len(proof.Listed)
 	if s.salvaged && !proof.Away && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.held }) {
 		excused = true // likewise, once its whole arena was dropped; fsck will name the file
 	}

@@ -235,3 +235,18 @@ func TestAReportWithFindingsCanBeReadBackFromItsJSON(t *testing.T) {
 		t.Fatalf("%s gave %+v: %v", text, read, err)
 	}
 }
+
+func TestBytesThatATruncationHidesAreNoLoss(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.unmount()
+		for _, server := range f.copies("top") {
+			f.rot("top", server)
+		}
+		for from, damaged := range []int64{0, 1} {
+			edit(f, f.inodeKey("top"), func(record *schema.Inode) { record.Cut = &schema.Cut{From: uint64(from), To: 1 << 40, Shortens: true} })
+			if report := f.fsck(check.Options{VerifyData: true}); int64(report.DamagedFiles) != damaged {
+				t.Errorf("with %d bytes left, %q are named", from, report.DamagedPaths)
+			}
+		}
+	})
+}
