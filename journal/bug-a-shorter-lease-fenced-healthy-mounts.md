@@ -24,4 +24,4 @@ says so, and is held to it from then on.
 ## Cost
 
 The epoch's record and both messages of a renewal have an optional field. After a cut, a mount that dies just as the leader changes is allowed its old lease.
-An epoch that an older server granted has no length on record, so shorten the lease only once the mounts have joined again.
+An epoch that an older server granted [gets its length later](bug-a-cut-fenced-leases-from-the-last-release.md).

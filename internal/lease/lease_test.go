@@ -155,6 +155,32 @@ func TestAShorterLeaseHoldsForAMountOnceItHasHeardOfIt(t *testing.T) {
 	})
 }
 
+func TestALeaseThatAnEarlierReleaseGrantedOutlastsALaterCut(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		restartWith := func(lease time.Duration) {
+			f.depose()
+			f.keeper.Length = lease
+			f.elect()
+		}
+		restartWith(24 * length)
+		l := f.mount("a")
+		err := f.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+			record := schema.GetEpoch(tx, l.Epoch())
+			record.LeaseNanoseconds = 0
+			schema.Put(tx, schema.EpochKey(l.Epoch()), record)
+			return nil
+		})
+		if err != nil {
+			f.Fatal(err)
+		}
+		restartWith(24 * length) // the upgrade
+		time.Sleep(5 * length)
+		restartWith(length)
+		time.Sleep(5 * length)
+		f.expect(l, schema.Live)
+	})
+}
+
 func TestOutageOfTheStoreEndsNoLease(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		l := f.mount("a")
