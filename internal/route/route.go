@@ -28,6 +28,8 @@ type Router struct {
 	pool *wire.Pool
 
 	seeds []string
+	// polling holds a value while one of the calls that wait for news keeps asking for it. The others sleep.
+	polling chan struct{}
 
 	mu          sync.Mutex
 	site        []string // of the last map that was believed
@@ -42,7 +44,8 @@ type Router struct {
 
 // New returns a router that starts from the addresses of some metadata servers.
 func New(pool *wire.Pool, seeds []string) *Router {
-	return &Router{pool: pool, seeds: slices.Clone(seeds), servers: slices.Clone(seeds), changed: make(chan struct{}), asking: map[string]bool{}}
+	return &Router{pool: pool, seeds: slices.Clone(seeds), servers: slices.Clone(seeds),
+		polling: make(chan struct{}, 1), changed: make(chan struct{}), asking: map[string]bool{}}
 }
 
 // Call calls the method on p's leader. It tries again after transient failures
@@ -65,16 +68,13 @@ func (r *Router) Do(ctx context.Context, p paddock.Partition, attempt func(conte
 func (r *Router) DoHeld(ctx context.Context, p paddock.Partition, hold time.Duration, attempt func(context.Context, *wire.Client) error) error {
 	for pause := time.Millisecond; ; pause = min(2*pause, maxRetryPause) {
 		addr, changed, err := r.leader(p)
-		if addr != "" {
-			if err = r.try(ctx, p, addr, hold, attempt); !paddock.Transient(err) {
-				return err
-			}
-		}
-		r.refresh()
-		select {
-		case <-changed:
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if addr == "" {
+			r.poll(ctx, changed, pause)
+		} else if err = r.try(ctx, p, addr, hold, attempt); paddock.Transient(err) {
+			r.refresh()
+			awaitNews(ctx, changed, pause)
+		} else {
+			return err
 		}
 		if ctx.Err() != nil {
 			return fmt.Errorf("partition %d: %w (%v)", p, paddock.ErrUnavailable, err)
@@ -93,18 +93,39 @@ func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, hold
 				return
 			}
 			if hold == 0 {
-				r.refresh()
-			}
-			select {
-			case <-changed:
-			case <-time.After(max(hold, patience/2)):
+				r.poll(ctx, changed, patience/2)
+			} else if !awaitNews(ctx, changed, max(hold, patience/2)) {
 				hold = 0
-			case <-ctx.Done():
 			}
 		}
 	})
 	defer watchdog.Stop()
 	return attempt(ctx, r.pool.To(addr))
+}
+
+// poll asks for the map, and waits for news or for its turn to ask again. If each of thousands of calls woke up
+// to ask, they would starve the goroutines that bring the answer.
+func (r *Router) poll(ctx context.Context, changed <-chan struct{}, pause time.Duration) {
+	r.refresh()
+	select {
+	case r.polling <- struct{}{}:
+		defer func() { <-r.polling }()
+		r.refresh()
+		awaitNews(ctx, changed, pause)
+	case <-changed:
+	case <-ctx.Done():
+	}
+}
+
+// awaitNews reports whether the leads changed within limit.
+func awaitNews(ctx context.Context, changed <-chan struct{}, limit time.Duration) bool {
+	select {
+	case <-changed:
+		return true
+	case <-time.After(limit):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // Partitions returns how many there are, or zero if no server has said yet.

@@ -3,6 +3,7 @@ package route_test
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -161,4 +162,41 @@ func TestAServerOfAnotherSiteLeadsNoCallAstray(t *testing.T) {
 		time.AfterFunc(10*time.Second, func() { g.elect("b", nil) })
 		g.mustReach(t, "b")
 	})
+}
+
+// Each wake-up makes a timer, so allocations count them.
+func TestCallsThatWaitForNewsDoNotEachWakeUpToAsk(t *testing.T) {
+	for name, stall := range map[string]func(*testing.T, *group) (undo func()){
+		"with no leader": func(*testing.T, *group) func() { return func() {} },
+		"on a paused leader": func(t *testing.T, g *group) func() {
+			g.elect("a", nil)
+			g.mustReach(t, "a")
+			return g.nodes["a"].Pause()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inGroup(t, servers, func(t *testing.T, g *group) {
+				const calls = 1000
+				defer stall(t, g)()
+				var callers sync.WaitGroup
+				for range calls {
+					callers.Go(func() {
+						if reply, err := g.call(t); err != nil || reply.Addr != "b" {
+							t.Errorf("got %v, %v", reply, err)
+						}
+					})
+				}
+				var before, after runtime.MemStats
+				time.Sleep(time.Second)
+				runtime.ReadMemStats(&before)
+				time.Sleep(time.Second)
+				runtime.ReadMemStats(&after)
+				if made := after.Mallocs - before.Mallocs; made > 10*calls {
+					t.Errorf("%d waiting calls made %d allocations in a second", calls, made)
+				}
+				g.elect("b", nil)
+				callers.Wait()
+			})
+		})
+	}
 }
