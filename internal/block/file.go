@@ -165,16 +165,12 @@ func (f *File) uncache(offset int64, length int) {
 
 // WriteAt implements Disk.
 func (f *File) WriteAt(data []byte, offset int64) (int, error) {
-	// A write beyond a cut would hide it.
-	if err := f.checkIntact(); err != nil {
-		return 0, err
-	}
 	if len(data) < largeBytes {
-		return f.file.WriteAt(data, offset)
+		return f.write(data, offset)
 	}
 	f.largeWrites <- struct{}{}
 	defer func() { <-f.largeWrites }()
-	n, err := f.file.WriteAt(data, offset)
+	n, err := f.write(data, offset)
 	if err != nil {
 		return n, err
 	}
@@ -183,6 +179,26 @@ func (f *File) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	f.uncache(offset, n)
 	return n, nil
+}
+
+// write checks the file first if it could hide a cut, by making the file as long again. The next Sync finds any other.
+func (f *File) write(data []byte, offset int64) (int, error) {
+	if offset+int64(len(data)) >= f.reached.Load() {
+		if err := f.checkIntact(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.file.WriteAt(data, offset)
+	if n > 0 {
+		f.reach(offset + int64(n))
+	}
+	return n, err
+}
+
+func (f *File) reach(end int64) {
+	for reached := f.reached.Load(); end > reached && !f.reached.CompareAndSwap(reached, end); {
+		reached = f.reached.Load()
+	}
 }
 
 // Sync implements Disk.
@@ -209,7 +225,7 @@ func (f *File) checkIntact() error {
 	case stat.Size < reached:
 		return fmt.Errorf("%s has been cut from %d bytes to %d", f.file.Name(), reached, stat.Size)
 	}
-	f.reached.CompareAndSwap(reached, stat.Size)
+	f.reach(stat.Size)
 	return nil
 }
 

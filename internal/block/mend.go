@@ -9,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // mendTimeout is how long one source may take to give a piece.
@@ -33,10 +34,15 @@ func (s *server) readPiece(p *schema.Piece, buffer []byte) ([]byte, error) {
 
 func (s *server) verify(ctx context.Context, request *VerifyRequest) (*VerifyReply, error) {
 	reply := &VerifyReply{}
-	var buffer []byte
+	longest := 0
+	for _, piece := range request.Pieces {
+		longest = max(longest, min(int(piece.Length), schema.MaxPieceBytes))
+	}
+	var spare wire.Buffer
+	defer spare.Free()
+	buffer := spare.Take(longest)
 	for i := range request.Pieces {
-		var err error
-		switch buffer, err = s.readPiece(&request.Pieces[i], buffer); {
+		switch _, err := s.readPiece(&request.Pieces[i], buffer); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case errors.Is(err, paddock.ErrCorrupt):

@@ -79,3 +79,21 @@ func TestAFileThatIsDeletedOrCutUnderItsServerIsAFailedDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestNoWriteHidesACutFromTheNextSync(t *testing.T) {
+	const end = 3 * chunkBytes
+	for _, writeEnd := range []int64{pageBytes, end - 1, end, end + 1} {
+		dir := t.TempDir()
+		file := openTestFile(t, dir)
+		if _, err := file.WriteAt([]byte{1}, end-1); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.Truncate(filepath.Join(dir, FileName), chunkBytes); err != nil {
+			t.Fatal(err)
+		}
+		file.WriteAt([]byte{1}, writeEnd-1) // either this or the sync may be the first to fail
+		if file.Sync() == nil {
+			t.Errorf("the sync succeeded after a write that ended at %d", writeEnd)
+		}
+	}
+}

@@ -104,7 +104,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	if 0 < len(p) && len(p) <= recordBytes {
 		return c.Conn.Write(p)
 	}
-	c.socket.hold()
+	c.socket.hold(len(p))
 	n, err := c.Conn.Write(p)
 	return n, cmp.Or(err, c.socket.release())
 }
@@ -113,7 +113,7 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) Offer(p []byte) (sent bool, _ error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	c.socket.hold()
+	c.socket.hold(len(p))
 	_, err := c.Conn.Write(p)
 	return c.socket.releaseHastily(), err
 }

@@ -2,6 +2,7 @@ package credential
 
 import (
 	"net"
+	"slices"
 	"sync"
 )
 
@@ -9,6 +10,8 @@ const (
 	// recordBytes is the most that crypto/tls puts in one record.
 	recordBytes = 16 << 10
 	burstBytes  = 256 << 10
+	// shortBytes is the longest write that is gathered without a burst.
+	shortBytes = 2 << 10
 )
 
 type burst [burstBytes]byte
@@ -19,7 +22,7 @@ var bursts = sync.Pool{New: func() any { return new(burst) }}
 // one for each record in either direction, which is 64 for a 1 MiB piece.
 //
 // A server has thousands of connections and most carry only small messages, so a
-// socket owns no buffer. It borrows one for as long as a burst of records lasts.
+// socket owns no large buffer. It borrows one for as long as a burst of records lasts.
 type socket struct {
 	net.Conn
 
@@ -31,6 +34,9 @@ type socket struct {
 	// TLS also writes on its own account, from inside Read.
 	mu   sync.Mutex
 	held []byte // non-nil between hold and release
+	// out is what held lies in, if it is borrowed. Otherwise short keeps its room for the next time.
+	out   *burst
+	short []byte
 	// owed is what releaseHastily could not send. It goes before anything else.
 	owed []byte
 }
@@ -74,11 +80,16 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// hold gathers writes until release.
-func (s *socket) hold() {
+// hold gathers writes, of about so many bytes, until release.
+func (s *socket) hold(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held = bursts.Get().(*burst)[:0]
+	if bytes <= shortBytes {
+		s.held = slices.Grow(s.short[:0], 1)
+		return
+	}
+	s.out = bursts.Get().(*burst)
+	s.held = s.out[:0]
 }
 
 func (s *socket) release() error {
@@ -103,8 +114,12 @@ func (s *socket) releaseHastily() bool {
 }
 
 func (s *socket) giveBack() {
-	bursts.Put((*burst)(s.held[:burstBytes]))
-	s.held = nil
+	if s.out != nil {
+		bursts.Put(s.out)
+	} else {
+		s.short = s.held
+	}
+	s.held, s.out = nil, nil
 }
 
 // send needs the mutex.

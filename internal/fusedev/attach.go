@@ -15,15 +15,16 @@ var mountFlags = map[string]uintptr{
 	"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC, "suid": 0, "dev": 0,
 }
 
-// attach mounts a new FUSE connection, and returns its descriptor.
+// attach mounts a new FUSE connection, and returns its descriptor. It asks for syncs unless NoSyncs is set already.
 func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
 	words := append([]string{fmt.Sprintf("max_read=%d", maxReadBytes)}, options.Options...)
 	if options.AllowOther {
 		words = append(words, "allow_other")
 	}
-	fd, d.NoSyncs = attachWithSyncs(mountpoint, options.FsName, options.Name, words)
 	if d.NoSyncs == nil {
-		return fd, nil
+		if fd, d.NoSyncs = attachWithSyncs(mountpoint, options.FsName, options.Name, words); d.NoSyncs == nil {
+			return fd, nil
+		}
 	}
 	if os.Geteuid() == 0 {
 		return attachAsRoot(mountpoint, options.FsName, options.Name, words)

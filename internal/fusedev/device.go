@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -72,7 +73,10 @@ type Device struct {
 	offered  uint64
 	minor    uint32 // of the kernel's protocol
 
-	larges  sync.Pool
+	// keptLarges, which may be nil, holds spare buffers for good. The rest are in larges, until the collector takes them.
+	keptLarges chan *large
+	larges     sync.Pool
+
 	work    chan request
 	idle    atomic.Int32
 	workers sync.WaitGroup
@@ -92,7 +96,18 @@ func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointe
 
 // Mount mounts fs, and returns once the kernel and it have agreed on a protocol. Calls wait until Serve.
 func Mount(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	d := &Device{protocol: fuse.NewProtocolServer(fs, options), work: make(chan request)}
+	return mount(new(Device), mountpoint, fs, options)
+}
+
+// MountDisk is Mount for a filesystem that stands in for a server's disk. It may stall without holding up
+// the machine's sync(2), and keeps more memory at hand, since most of its requests are large.
+func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+	d := &Device{Overdue: math.MaxInt64, NoSyncs: errors.New("they were not asked for"), keptLarges: make(chan *large, maxIdleWorkers)}
+	return mount(d, mountpoint, fs, options)
+}
+
+func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+	d.protocol, d.work = fuse.NewProtocolServer(fs, options), make(chan request)
 	fd, err := d.attach(mountpoint, options)
 	if err != nil {
 		return nil, err
@@ -114,7 +129,7 @@ func (d *Device) greet(fd int) error {
 		return err
 	}
 	d.reader = rawio.NewReader(d.raw)
-	buffer := d.larges.Get().(*large)
+	buffer := d.takeLarge()
 	n, err := d.reader.Read(buffer[:])
 	if err != nil {
 		return err
@@ -153,7 +168,7 @@ func (d *Device) Serve() error {
 	defer d.file.Close()
 	defer d.workers.Wait()
 	defer close(d.work)
-	buffer := d.larges.Get().(*large)
+	buffer := d.takeLarge()
 	for {
 		n, err := d.reader.Read(buffer[:])
 		switch {
@@ -164,7 +179,7 @@ func (d *Device) Serve() error {
 			d.dispatch(request{frame: append(make([]byte, 0, max(n, inHeaderBytes)), buffer[:n]...)})
 		default:
 			d.dispatch(request{frame: buffer[:n], borrowed: buffer})
-			buffer = d.larges.Get().(*large)
+			buffer = d.takeLarge()
 		}
 	}
 }
@@ -201,6 +216,23 @@ func (d *Device) answerFrom(r request) {
 	}
 }
 
+func (d *Device) takeLarge() *large {
+	select {
+	case buffer := <-d.keptLarges:
+		return buffer
+	default:
+		return d.larges.Get().(*large)
+	}
+}
+
+func (d *Device) giveBack(buffer *large) {
+	select {
+	case d.keptLarges <- buffer:
+	default:
+		d.larges.Put(buffer)
+	}
+}
+
 func isBulky(opcode uint32) bool {
 	switch opcode {
 	case opRead, opReadDir, opReadDirPlus, opGetXattr, opListXattr, opIoctl:
@@ -211,7 +243,7 @@ func isBulky(opcode uint32) bool {
 
 func (d *Device) answer(r request, reply []byte) {
 	if r.borrowed != nil {
-		defer d.larges.Put(r.borrowed)
+		defer d.giveBack(r.borrowed)
 	}
 	switch r.header().Opcode {
 	case opSyncFS:
@@ -220,8 +252,8 @@ func (d *Device) answer(r request, reply []byte) {
 		r = asFsyncDir(r, Unmounting)
 	}
 	if isBulky(r.header().Opcode) {
-		borrowed := d.larges.Get().(*large)
-		defer d.larges.Put(borrowed)
+		borrowed := d.takeLarge()
+		defer d.giveBack(borrowed)
 		reply = borrowed[:]
 	}
 	began := time.Now()

@@ -33,6 +33,18 @@ func (s Stamp) bytes() []byte {
 	return data[:s.length()]
 }
 
+// begins reports whether data, which is no shorter, begins with the write's bytes.
+func (s Stamp) begins(data []byte) bool {
+	whole := s.length() / wordBytes * wordBytes
+	for at := 0; at < whole; at += wordBytes {
+		if stampAt(data, at) != s {
+			return false
+		}
+	}
+	last := binary.LittleEndian.AppendUint64(nil, uint64(s)^scramble(whole))
+	return bytes.HasPrefix(last, data[whole:s.length()])
+}
+
 func stampAt(data []byte, offset int) Stamp {
 	return Stamp(binary.LittleEndian.Uint64(data[offset:]) ^ scramble(offset))
 }
@@ -44,7 +56,7 @@ func sequenceIn(data []byte) (stamps []Stamp, err error) {
 		if len(rest) >= wordBytes {
 			s = stampAt(rest, 0)
 		}
-		if s.length() < wordBytes || s.length() > len(rest) || !bytes.HasPrefix(rest, s.bytes()) {
+		if s.length() < wordBytes || s.length() > len(rest) || !s.begins(rest) {
 			return stamps, fmt.Errorf("no whole write at byte %d of %d; it begins like %v", len(data)-len(rest), len(data), s)
 		}
 		stamps, rest = append(stamps, s), rest[s.length():]

@@ -30,6 +30,8 @@ type worker struct {
 	// troubled says that a call has failed without a POSIX reason.
 	troubled bool
 	hurried  int
+	// buffer is what long files are read into.
+	buffer []byte
 }
 
 func (w *worker) play(s *stage) {
@@ -189,10 +191,10 @@ func (f *openFile) truncate(size int64) error {
 func (f *openFile) sync() error  { return f.w.doSince(f.opened, "fsync", f.path, f.file.Sync) }
 func (f *openFile) close() error { return f.w.doSince(f.opened, "close", f.path, f.file.Close) }
 
-// readFrom reads the file from offset to its end.
+// readFrom reads the file from offset to its end, with ever longer reads. The bytes last until the worker reads again.
 func (f *openFile) readFrom(offset int64) (data []byte, ok bool) {
 	for n := 1; n > 0; data = data[:len(data)+n] {
-		data = slices.Grow(data, max(4096, 2*len(data)))
+		data = f.w.grow(data)
 		if f.w.doSince(f.opened, "read", f.path, func() (err error) {
 			n, err = f.file.Read(data[len(data):cap(data)], offset+int64(len(data)))
 			return err
@@ -201,6 +203,23 @@ func (f *openFile) readFrom(offset int64) (data []byte, ok bool) {
 		}
 	}
 	return data, true
+}
+
+// grow makes room for at least twice as much again as has been read. What is long goes into the worker's buffer.
+func (w *worker) grow(data []byte) []byte {
+	const longBytes, stepBytes = 32 << 10, 8 << 10
+	more := max(4096, 2*len(data))
+	if len(data)+more <= max(longBytes, cap(data)) {
+		return slices.Grow(data, more)
+	}
+	room := (len(data) + more + stepBytes - 1) / stepBytes * stepBytes
+	if room > len(w.buffer) {
+		w.buffer = make([]byte, 2*room)
+	}
+	if &w.buffer[0] != &data[0] {
+		copy(w.buffer, data)
+	}
+	return w.buffer[:len(data):room]
 }
 
 // writeNew makes a file that nobody else knows of yet.

@@ -1,13 +1,16 @@
 package torture
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/rawio"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -152,7 +155,10 @@ func (l *lane) carry(ctx context.Context, from, to net.Conn) {
 		data []byte
 		due  time.Time
 	}
+	from, out := rawio.Socket(from), rawio.Socket(to)
+	hasty, _ := out.(interface{ TryWrite([]byte) int })
 	underWay := make(chan chunk, 256)
+	var undelivered atomic.Int32 // chunks
 	go func() {
 		defer close(underWay)
 		buffer := make([]byte, 64<<10)
@@ -161,14 +167,22 @@ func (l *lane) carry(ctx context.Context, from, to net.Conn) {
 			if err != nil {
 				return
 			}
-			_, delay := l.state()
-			underWay <- chunk{append([]byte(nil), buffer[:n]...), time.Now().Add(delay)}
+			data := buffer[:n]
+			held, delay := l.state()
+			if !held && delay == 0 && undelivered.Load() == 0 && hasty != nil {
+				data = data[hasty.TryWrite(data):]
+			}
+			if len(data) > 0 {
+				undelivered.Add(1)
+				underWay <- chunk{bytes.Clone(data), time.Now().Add(delay)}
+			}
 		}
 	}()
 	for c := range underWay {
 		time.Sleep(time.Until(c.due))
 		l.awaitOpen(ctx)
-		to.Write(c.data) // if the receiver is gone, the other lane will say so
+		out.Write(c.data) // if the receiver is gone, the other lane will say so
+		undelivered.Add(-1)
 	}
 	l.awaitOpen(ctx)
 	to.(*net.TCPConn).CloseWrite()

@@ -1,10 +1,13 @@
 package torture
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +54,23 @@ func TestAHeldWriteArrivesAfterItsSenderHasDied(t *testing.T) {
 	server.SetReadDeadline(time.Time{})
 	if got, err := io.ReadAll(server); string(got) != "late" || err != nil {
 		t.Fatalf("got %q, %v", got, err)
+	}
+}
+
+func TestBytesStayInOrderWhetherOrNotTheyWereHeld(t *testing.T) {
+	n, mount, server := connected(t)
+	sent := make([]byte, 4<<20)
+	rand.Read(sent)
+	go func() {
+		defer mount.Close()
+		for part := range slices.Chunk(sent, 100_000) {
+			undo := impair(n.lanes("mount", "server"), int(part[0]%2), 0)
+			mount.Write(part[:len(part)/2])
+			undo()
+			mount.Write(part[len(part)/2:])
+		}
+	}()
+	if got, err := io.ReadAll(server); !bytes.Equal(got, sent) || err != nil {
+		t.Fatalf("%d of %d bytes came, or others: %v", len(got), len(sent), err)
 	}
 }

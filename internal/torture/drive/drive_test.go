@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -104,5 +105,14 @@ func TestAFileStaysWhileItsOtherNameIsRemoved(t *testing.T) {
 		if err := errors.Join(os.Link(file.Name(), other), os.Remove(other)); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// A server that had the device would keep its own drive alive after the torture was killed, and wait for it for ever.
+func TestAChildDoesNotInheritTheDevice(t *testing.T) {
+	openOnDrive(t)
+	listing, err := exec.Command("ls", "-l", "/proc/self/fd/").Output()
+	if err != nil || bytes.Contains(listing, []byte("/dev/fuse")) {
+		t.Fatalf("%v\n%s", err, listing)
 	}
 }

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -14,6 +15,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/fusedev"
 )
 
 const pageBytes = 4096
@@ -34,22 +37,43 @@ func (d *Drive) Attach(ctx context.Context) (path string, detach func(), err err
 	defer os.Remove(mountpoint)
 	// A server syncs the parent of its directory too.
 	top := &node{&fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: filepath.Dir(d.Dir)}}, d, ctx, new(sync.RWMutex)}
-	server, err := fs.Mount(mountpoint, top, &fs.Options{MountOptions: fuse.MountOptions{
-		Name: "paddock-drive", DirectMount: true, DisableXAttrs: true, DisableSplice: true, MaxWrite: 1 << 20,
-		Logger: log.New(io.Discard, "", 0)}})
+	device, err := fusedev.MountDisk(mountpoint, fs.NewNodeFS(top, &fs.Options{}), &fuse.MountOptions{
+		Name: "paddock-drive", FsName: "paddock-drive", Options: []string{"nosuid", "nodev"}, DisableXAttrs: true, MaxWrite: 1 << 20,
+		Logger: log.New(io.Discard, "", 0)})
 	if err != nil {
 		return "", nil, err
 	}
+	go device.Serve()
 	held, err := unix.Open(mountpoint, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err == nil && unix.Unmount(mountpoint, unix.MNT_DETACH) != nil {
-		err = exec.Command("fusermount3", "-u", "-z", mountpoint).Run()
-	}
-	if err != nil {
+	if err = errors.Join(err, refusePolling(mountpoint), unlist(mountpoint)); err != nil {
 		unix.Close(held)
-		server.Unmount()
+		device.Close()
 		return "", nil, err
 	}
 	return fmt.Sprintf("/proc/%d/fd/%d/%s", os.Getpid(), held, filepath.Base(d.Dir)), func() { unix.Close(held) }, nil
+}
+
+// refusePolling has the kernel learn that the drive's files cannot be polled. It would otherwise ask when the first is opened,
+// and if this process did that, its poller would wait for an answer that needs the poller. go-fuse keeps this name for the purpose.
+func refusePolling(mountpoint string) error {
+	fd, err := unix.Open(filepath.Join(mountpoint, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	for {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); err != unix.EINTR {
+			return err
+		}
+	}
+}
+
+// unlist takes a mount out of the table. It lasts while it is in use.
+func unlist(mountpoint string) error {
+	if unix.Unmount(mountpoint, unix.MNT_DETACH) == nil {
+		return nil
+	}
+	return exec.Command("fusermount3", "-u", "-z", mountpoint).Run()
 }
 
 // A node is a file or directory on a drive.
