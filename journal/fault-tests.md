@@ -22,11 +22,22 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestVisitorsNeedNoLockOfTheRoot`, once | [A deadlock, once the kernel has shed its names.](bug-a-forgotten-name-deadlocked-futimens.md) | Fixed. |
 | `TestSmallPiecesGoWhereTheDiskIsWrittenAlready`, 15 runs of 600 | The test depended on the scheduler. | Replaced; see below. |
 | `TestAFullDeviceIsCompacted` | A data race in the first form of a fix for full disks. | Fixed in `d42eb6e`. |
-| `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | **Not known**: its message was not kept. The test's `SIGSTOP` can arrive after the rename that it should hold up, which would explain it. | Nothing. |
 | `TestARunningClusterIsTortured…` in CI at `db9921b`, seed 42871541 | [A busy mount took minutes to rejoin.](bug-a-busy-mount-took-minutes-to-rejoin.md) That is also the likeliest cause of seeds 513727967 and 635540526, whose fixes were then too narrow. | Fixed. |
 | That seed by hand, on five processors shared with a load of 250 | Deleting every file took over its three minutes. No call was stuck: the one under way was fresh, and 41 entries were left, which took 7 ms each after a restart. We take it for starvation of the torture's own process. | Nothing. |
 | `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | The command now logs only warnings, unless `PADDOCK_LOG` asks for more. |
+| `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | Its message was not kept. `SIGSTOP` stops nothing until the thread that gets it has had a processor. With that thread starved, the mount that should have been paused won the rename in 1 run of 6. | The test was wrong; see below. Starved in the same way, it held in 8 runs of 8. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
+
+### One run of `db9921b` on a slow host
+
+Its processors were being stolen, and compute-bound packages took 3.5 times as long. The run was repeated unchanged and passed, which proves nothing.
+
+| Test | Cause | What was done |
+|---|---|---|
+| Three tortures outlasted their 270 s | [Needless work](bug-the-torture-starved-its-own-disks.md), most of it in the process that serves the drives and relays. | That was removed. **They can still fail on a slow enough host**: a torture without drives was hardly helped. |
+| `TestARunawayNodeCostsOthersNoLeaseAndNoError` had no answer | Probably [a storm of wake-ups](bug-waiting-calls-starved-their-own-router.md). | Fixed. The failure itself was not reproduced. |
+| `TestStatusTellsOfALossThatAScrubHasFound` | Probably its helper `rot`, which changed only the first match. A write that timed out leaves an orphan before the copy. It was not reproduced. | The helper was replaced; see below. |
+| `internal/mount` took 899 s of its 900 | Its serial tests took most of that. | Six of the longest now run in parallel; see below. |
 
 ## Changed
 
@@ -54,3 +65,7 @@ Someone who had not written them read all of these. Where that reader found one 
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
 | `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |
 | `awaitFreeing`, `TestAFenceCostsAReaderOnly…` | They saw that a file was freed by an `O_PATH` descriptor going stale, [which was a bug](bug-a-bound-file-was-freed.md). They watch a symbolic link instead, and assert the same. |
+| `clustertest.Pause` | It returns once the process has stopped, and not once the signal is sent. |
+| The helper `rot` | It changes every match, and fails if there is none. |
+| The three `TestOnlyOneOfTwoRacingRenames…`, `TestLinkSucceedsWhileAnotherNameOfTheFileIsRemoved`, `TestCreateSucceedsWhileASymbolicLinkComesAndGoes…`, `TestCreateSucceedsWhereverAFlickeringLinkLeads…` | They run in parallel, each on its own cluster, with the same rounds and checks. |
+| The torture's drives and relays, and the recorded load | They [allocate less](bug-the-torture-starved-its-own-disks.md). The load's last read of a file over 10 KiB, which finds its end, may ask for a somewhat different length. |

@@ -28,7 +28,7 @@ func expectCheck(t *testing.T, c *clustertest.Cluster, status int, args ...strin
 	return report
 }
 
-// rot changes the first byte of pattern on the servers' disks.
+// rot changes the first byte of pattern, wherever the servers' disks have it. A write that was tried again has left it more than once.
 func rot(t *testing.T, c *clustertest.Cluster, pattern []byte, servers ...string) {
 	t.Helper()
 	for _, server := range servers {
@@ -42,8 +42,14 @@ func rot(t *testing.T, c *clustertest.Cluster, pattern []byte, servers ...string
 			t.Fatal(err)
 		}
 		defer disk.Close()
-		if _, err := disk.WriteAt([]byte{^pattern[0]}, int64(bytes.Index(all, pattern))); err != nil {
-			t.Fatal(err)
+		if !bytes.Contains(all, pattern) {
+			t.Fatalf("%s does not have %q", server, pattern)
+		}
+		for at := bytes.Index(all, pattern); at >= 0; at = bytes.Index(all, pattern) {
+			all[at] = ^pattern[0]
+			if _, err := disk.WriteAt(all[at:at+1], int64(at)); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 }

@@ -202,8 +202,27 @@ func (c *Cluster) Rejoin(n int) {
 	}
 }
 
-// Pause freezes a node until Resume.
-func (c *Cluster) Pause(name string) { c.Node(name).Signal(syscall.SIGSTOP) }
+// Pause freezes a node until Resume. The signal stops nothing until the one thread that
+// the kernel gave it to has had a processor, and the others work on meanwhile.
+func (c *Cluster) Pause(name string) {
+	n := c.Node(name)
+	n.Signal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(patience); isAwake(n.Pid()); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Errorf("%s still runs %v after SIGSTOP", name, patience)
+			return
+		}
+	}
+}
+
+// isAwake reports whether the process exists and has no stopped thread. The first to stop stops the rest.
+func isAwake(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+	return len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool {
+		status, _ := os.ReadFile(path)
+		return bytes.Contains(status, []byte("\nState:\tT"))
+	})
+}
 
 // Resume wakes a node.
 func (c *Cluster) Resume(name string) { c.Node(name).Signal(syscall.SIGCONT) }

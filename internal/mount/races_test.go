@@ -21,6 +21,7 @@ import (
 )
 
 func TestOnlyOneOfTwoRacingRenamesWins(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	for round := range 400 {
 		from, to := fmt.Sprint("todo", round), fmt.Sprint("taken", round)
@@ -45,6 +46,7 @@ func TestOnlyOneOfTwoRacingRenamesWins(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoRacingRenamesOfADirectoryWinsByARoundaboutPath(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	must(t, errors.Join(os.Mkdir(c.Mount(1, "0"), 0o755), os.Mkdir(c.Mount(1, "detour"), 0o755)))
 	for round := range 400 {
@@ -127,6 +129,7 @@ func TestUnmountingInTheMiddleOfAWritePublishesNoPartOfIt(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoRacingRenamesWinsWhenTheTargetHasChangedElsewhere(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, "--mounts", "3")
 	must(t, errors.Join(os.Mkdir(c.Mount(3, "todo"), 0o755), os.Mkdir(c.Mount(3, "taken"), 0o755)))
 	for round := range 600 {
@@ -148,6 +151,7 @@ func TestOnlyOneOfTwoRacingRenamesWinsWhenTheTargetHasChangedElsewhere(t *testin
 }
 
 func TestLinkSucceedsWhileAnotherNameOfTheFileIsRemoved(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	must(t, errors.Join(os.Mkdir(c.Mount(1, "a"), 0o755), os.Mkdir(c.Mount(1, "b"), 0o755)))
 	file, going, coming := c.Mount(1, "file"), c.Mount(1, "a", "going"), c.Mount(1, "b", "coming")
@@ -212,6 +216,7 @@ func TestAStatBesideATruncationShowsNoReplacedSize(t *testing.T) {
 }
 
 func TestCreateSucceedsWhileASymbolicLinkComesAndGoesAtItsName(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	var done atomic.Bool
 	var linker sync.WaitGroup
@@ -231,6 +236,7 @@ func TestCreateSucceedsWhileASymbolicLinkComesAndGoesAtItsName(t *testing.T) {
 }
 
 func TestCreateSucceedsWhereverAFlickeringLinkLeadsAndWhoeverMakesIt(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	must(t, os.Symlink("indirect", c.Mount(1, "via")))
 	for _, race := range []struct {
