@@ -7,6 +7,7 @@ The main job on an idle machine of 32 cores: 32 mounts, flat out for 10 s, three
 | `2b9dddc`: the kernel checks permissions, and no look-up is guessed | 1,927 / 1,975 / 1,910 | 4,151 / 4,479 / 4,515 | 101 to 103, against 42 to 47 |
 | `eb273d4`: all the fixes but the last few | 1,738 / 1,521 / 1,676 | 3,661 / 4,022 / 4,118 | 107 to 123, against 47 to 61 |
 | `5518a3a`: no name is lent to the kernel, and all the other fixes. The machine's host was busy. | 984 / 1,242 / 1,000 | 3,331 / 3,417 / 4,154 | 163 to 262, against 49 to 70 |
+| `149ec30`: the fixes to maps, synced writes, rejoins and restores | 1,054 / 813 / 1,167 | 2,792 / 2,618 / 2,833 | 173 to 242, against 72 to 78 |
 
 So most of the loss had come by the first of those commits, which adds a request for each directory of a path. The other fixes were not timed one by one.
 On a busy machine, a second read of a file fell from 700 MB/s or more to 170, and a loop of `write` and `fstat` became 30 times slower.

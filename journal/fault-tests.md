@@ -26,6 +26,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | That seed by hand, on five processors shared with a load of 250 | Deleting every file took over its three minutes. No call was stuck: the one under way was fresh, and 41 entries were left, which took 7 ms each after a restart. We take it for starvation of the torture's own process. | Nothing. |
 | `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | The command now logs only warnings, unless `PADDOCK_LOG` asks for more. |
 | `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | Its message was not kept. `SIGSTOP` stops nothing until the thread that gets it has had a processor. With that thread starved, the mount that should have been paused won the rename in 1 run of 6. | The test was wrong; see below. Starved in the same way, it held in 8 runs of 8. |
+| `TestARealPrometheus…` and torture seed 477670708, at a load of 200, without loop devices | Both clusters stood still for the same 20 s, so probably the machine did. Not confirmed. | The first asked only once for a metric; see below. Nothing for the second. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
 ### One run of `db9921b` on a slow host
@@ -37,7 +38,7 @@ Its processors were being stolen, and compute-bound packages took 3.5 times as l
 | Three tortures outlasted their 270 s | [Needless work](bug-the-torture-starved-its-own-disks.md), most of it in the process that serves the drives and relays. | That was removed. **They can still fail on a slow enough host**: a torture without drives was hardly helped. |
 | `TestARunawayNodeCostsOthersNoLeaseAndNoError` had no answer | Probably [a storm of wake-ups](bug-waiting-calls-starved-their-own-router.md). | Fixed. The failure itself was not reproduced. |
 | `TestStatusTellsOfALossThatAScrubHasFound` | Probably its helper `rot`, which changed only the first match. A write that timed out leaves an orphan before the copy. It was not reproduced. | The helper was replaced; see below. |
-| `internal/mount` took 899 s of its 900 | Its serial tests took most of that. | Six of the longest now run in parallel; see below. |
+| `internal/mount` took 899 s of its 900 | Its serial tests took most of that. | Five of the longest now run in parallel; see below. |
 
 ## Changed
 
@@ -67,5 +68,11 @@ Someone who had not written them read all of these. Where that reader found one 
 | `awaitFreeing`, `TestAFenceCostsAReaderOnly…` | They saw that a file was freed by an `O_PATH` descriptor going stale, [which was a bug](bug-a-bound-file-was-freed.md). They watch a symbolic link instead, and assert the same. |
 | `clustertest.Pause` | It returns once the process has stopped, and not once the signal is sent. |
 | The helper `rot` | It changes every match, and fails if there is none. |
-| The three `TestOnlyOneOfTwoRacingRenames…`, `TestLinkSucceedsWhileAnotherNameOfTheFileIsRemoved`, `TestCreateSucceedsWhileASymbolicLinkComesAndGoes…`, `TestCreateSucceedsWhereverAFlickeringLinkLeads…` | They run in parallel, each on its own cluster, with the same rounds and checks. |
+| Two of the `TestOnlyOneOfTwoRacingRenames…`, `TestLinkSucceedsWhileAnotherNameOfTheFileIsRemoved`, `TestCreateSucceedsWhileASymbolicLinkComesAndGoes…`, `TestCreateSucceedsWhereverAFlickeringLinkLeads…` | They run in parallel, each on its own cluster, with the same rounds and checks. Each still fails with its guard removed. The third, by a roundabout path, had too thin a margin, and is serial again. |
 | The torture's drives and relays, and the recorded load | They [allocate less](bug-the-torture-starved-its-own-disks.md). The load's last read of a file over 10 KiB, which finds its end, may ask for a somewhat different length. |
+| The recorded load's buffer | Its first form kept the last read's bytes, which could hide a read that filled nothing. It is cleared. |
+| `TestServersThatAllStartBeforeTheirDisksAreMounted…` | It runs once with only the notes, and once with only the description. `TestABlockServerTakesNoOrdersFromASecondFounding` clears both. |
+| `TestWritesWhoseCloseWasGivenUp…` | One row required that a dead task's append lands on its rerun, [which was the bug](../cases/killed-task-spares-its-rerun). |
+| Three tests of compaction, and `TestNotesOfMoves…` | Their exact counts of bytes now have each move's note. The file of notes, which the last one tested, is gone. |
+| `TestASyncTellsOfALoss…`, `TestAProcessThatExitsUnasked…` | They skip on a mount without `syncfs`, where no write returns unpublished. |
+| `TestARealPrometheus…` | It waits for each metric that an alert names. One that never comes still fails it. |

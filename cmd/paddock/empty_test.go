@@ -25,10 +25,24 @@ func TestEitherTheDescriptionOrANoteSaysThatAServerHasRun(t *testing.T) {
 
 func TestServersThatAllStartBeforeTheirDisksAreMountedLoseNothing(t *testing.T) {
 	t.Parallel()
+	for name, forget := range map[string]func(*clustertest.Cluster) error{
+		"with only the description": func(c *clustertest.Cluster) error { return os.RemoveAll(filepath.Join(c.Dir(), "joined")) },
+		"with only the notes": func(c *clustertest.Cluster) error {
+			config := *c.Config
+			config.Founded = false
+			return config.Save()
+		},
+	} {
+		t.Run(name, func(t *testing.T) { startBeforeTheDisks(t, forget) })
+	}
+}
+
+func startBeforeTheDisks(t *testing.T, forget func(*clustertest.Cluster) error) {
+	t.Parallel()
 	c := startWithFile(t)
 	servers := []string{"meta1", "meta2", "meta3", "block1", "block2"}
 	c.Kill(append(servers, "mount1")...)
-	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined"))) // the description is enough
+	must(t, forget(c))
 	for _, name := range servers {
 		must(t, os.Rename(c.Node(name).Data, c.Node(name).Data+".unmounted"))
 	}

@@ -219,6 +219,7 @@ func (w *worker) grow(data []byte) []byte {
 	if &w.buffer[0] != &data[0] {
 		copy(w.buffer, data)
 	}
+	clear(w.buffer[len(data):room]) // or a read that filled nothing could pass with the last one's bytes
 	return w.buffer[:len(data):room]
 }
 

@@ -46,7 +46,6 @@ func TestOnlyOneOfTwoRacingRenamesWins(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoRacingRenamesOfADirectoryWinsByARoundaboutPath(t *testing.T) {
-	t.Parallel()
 	c := clustertest.Start(t)
 	must(t, errors.Join(os.Mkdir(c.Mount(1, "0"), 0o755), os.Mkdir(c.Mount(1, "detour"), 0o755)))
 	for round := range 400 {
