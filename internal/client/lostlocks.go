@@ -165,7 +165,12 @@ func (h *Handle) MayRead(ctx context.Context, who Caller) error {
 
 // MayLoad is MayRead for the kernel's pages, which it gives to any process without asking. So while one still believes
 // in a lost lock, nobody may load them with bytes that the next holder may have written.
+//
+// That ends with a rejoin, after which new tasks must be able to run. A refused page kills one that has it mapped.
 func (h *Handle) MayLoad() error {
+	if !h.file.client.Held() {
+		return nil
+	}
 	version, dirty := h.LastAttr().Version, h.file.dirty()
 	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool {
 		taker, _ := l.holding.takenBy()

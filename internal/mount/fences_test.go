@@ -233,6 +233,14 @@ func TestAProcessThatHasLostItsLockIsNotShownTheNextHoldersBytes(t *testing.T) {
 }
 
 func TestNoPageIsLoadedWithTheNextHoldersBytesUntilALostLockIsLetGo(t *testing.T) {
+	expectNoLoadsUntil(t, func(_ *clustertest.Cluster, endHolder func()) { endHolder() })
+}
+
+func TestALostLockKeepsNoNewTaskFromItsPagesAfterARejoin(t *testing.T) {
+	expectNoLoadsUntil(t, func(c *clustertest.Cluster, _ func()) { c.Rejoin(1) })
+}
+
+func expectNoLoadsUntil(t *testing.T, release func(c *clustertest.Cluster, endHolder func())) {
 	t.Parallel()
 	c := smallCluster(t, "--lease", "10m")
 	put(t, c.Mount(2), "db", []byte("AAAA"))
@@ -245,7 +253,6 @@ func TestNoPageIsLoadedWithTheNextHoldersBytesUntilALostLockIsLetGo(t *testing.T
 	_, err = output.Read(make([]byte, 1)) // so it has the lock
 	must(t, err)
 	c.Must("fence", "mount1")
-	c.Rejoin(1)
 	bystander := open(t, c.Mount(1), "db", os.O_RDONLY)
 	if got := sent(t, bystander); got != "AAAA" {
 		t.Errorf("a bystander got %q of a file that had not changed", got)
@@ -256,9 +263,11 @@ func TestNoPageIsLoadedWithTheNextHoldersBytesUntilALostLockIsLetGo(t *testing.T
 	if _, err := unix.Sendfile(int(sink.Fd()), int(bystander.Fd()), nil, 4); err != unix.EIO {
 		t.Errorf("a bystander's load of the next holder's bytes gave %v", err)
 	}
-	must(t, errors.Join(input.Close(), holder.Wait()))
+	endHolder := sync.OnceFunc(func() { must(t, errors.Join(input.Close(), holder.Wait())) })
+	defer endHolder()
+	release(c, endHolder)
 	if got := sent(t, bystander); got != "BBBB" {
-		t.Errorf("once the holder had gone, a bystander got %q", got)
+		t.Errorf("in the end a bystander got %q", got)
 	}
 }
 
