@@ -9,13 +9,13 @@ Its rerun wrote the file afresh on another node. All 100,000 bytes then became t
 
 **Fix.** `client/leftovers.go`. To drop them whenever the file has changed would lose the stores of healthy programs that share a file between nodes.
 To answer a write-back only once it is published would cost a commit for each page that the kernel launders.
-So when the last handle that could be mapped is released, the mount notes the file's version. If another mount changes the file after that, the stores
-are dropped where it has been emptied or cut off, and so is each run of them, within a page, under which the bytes are neither those that it replaced nor its own.
+So when the last handle that could be mapped is released, the mount notes the file's version. If another mount empties or shortens the file after that, the stores
+that it cut off are dropped. At first they gave way to changed bytes too, but that [lost healthy programs' stores](bug-a-maps-last-store-gave-way-to-an-earlier-write.md).
 
-A rerun is not told from a neighbour if it does not empty the file and writes again just the bytes that were there before, or if it has finished before the mount has handled the release.
+A rerun is not told from a neighbour if it does not empty the file, or if it has done so before the mount has learnt the version, or if the mount cannot learn that within a second.
 Stores are not leftovers while another process on their node has the file open `O_RDWR`.
 
-**Test.** `internal/client`: the three `TestStoresThatOutliveTheirMap…`. Case: `killed-tasks-stores-spare-its-rerun`.
+**Test.** `internal/client`: `TestStoresThatOutliveTheirMap…`. Case: `killed-tasks-stores-spare-its-rerun`.
 
-**Cost.** Unpublished stores keep the bytes that they replaced in memory, unless those are zeros. A release that leaves stores asks for the file's attributes.
-Protocol: `Attr` has one more field, `EmptiedAt`. Without it, from an older server, only the bytes are compared.
+**Cost.** A release that leaves stores asks for the file's attributes.
+Protocol: `Attr` has one more field, `EmptiedAt`. Without it, from an older server, only the sizes are compared.

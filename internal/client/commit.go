@@ -94,7 +94,6 @@ func (d *draft) committed(attr *api.Attr, writes []api.Write) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.file.learnOwn(attr, writes)
-	d.advanceLeftovers(attr.Version)
 	if d.sent.version+1 == attr.Version {
 		d.sent.version++
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 )
 
@@ -11,65 +10,54 @@ import (
 // when their process may have been killed and run again elsewhere. They cannot simply be dropped if the file
 // has changed, as a deserted draft is: other nodes may be storing to their own parts of it, with nothing amiss.
 //
-// So such leftovers give way only if the file changes after the release. They all do to a truncation to nothing, and they lengthen
-// no file. Each run of them does if the file has anything there but the bytes that it replaced, or its own.
+// So such leftovers give way only to a truncation that certainly came after them. Bytes that differ from
+// what the map showed prove nothing, since they may have been written before the stores.
 
-// releasePatience is how long a release waits to learn the file's version. A later answer may show the rerun already.
-const releasePatience = 250 * time.Millisecond
+// releasePatience is how long a release waits to learn the file's version. Without it, the stores are kept.
+const releasePatience = time.Second
+
+// A leftover is the state of the file at some time after a piece's stores were made.
+type leftover struct {
+	version, size uint64
+	length        int // of the piece, which a new map may lengthen with later stores
+}
 
 // markLeftovers must follow the release of a handle.
 func (d *draft) markLeftovers() {
-	f := d.file
+	f, lengths := d.file, map[*piece]int{}
 	f.mu.Lock()
-	left := slices.DeleteFunc(slices.Clone(d.pieces), func(p *piece) bool { return !p.isMapped() || f.isStorable() })
+	for _, p := range d.pieces {
+		if p.isMapped() && !f.isStorable() {
+			lengths[p] = p.length
+		}
+	}
 	f.mu.Unlock()
-	if len(left) == 0 {
+	if len(lengths) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(d.life.lease.Context(), releasePatience)
 	defer cancel()
-	_, _ = f.client.GetAttr(ctx, f.inode) // or else the last that was heard will do
+	if _, err := f.client.GetAttr(ctx, f.inode); err != nil {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, p := range left {
-		p.leftAt = cmp.Or(p.leftAt, new(f.attr.Version))
+	for p, length := range lengths {
+		p.left = cmp.Or(p.left, &leftover{f.attr.Version, f.attr.Size, length})
 	}
 }
 
-// advanceLeftovers is for a version of the draft's own making. It needs file.mu.
-func (d *draft) advanceLeftovers(version uint64) {
-	for _, p := range d.pieces {
-		if p.leftAt != nil && *p.leftAt+1 == version {
-			p.leftAt = new(version)
-		}
-	}
-}
-
-// room returns where the piece's stores must end, and whether they must give way short of that.
-func (f *file) room(p *piece) (end uint64, givesWay bool) {
+// room returns where the piece's stores must end.
+func (f *file) room(p *piece) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
-	case p.leftAt == nil || *p.leftAt == f.attr.Version:
-		return p.end(), false
-	case *p.leftAt < f.attr.EmptiedAt:
-		return 0, false
+	case p.left == nil || p.left.length != p.length:
+		return p.end()
+	case p.left.version < f.attr.EmptiedAt:
+		return 0
+	case f.attr.Size < p.left.size:
+		return f.attr.Size
 	}
-	return f.attr.Size, !p.stores.blind
-}
-
-// giveWay unmarks each run of stores, within one page, that the bytes beneath show to have been overwritten.
-func (o *overlay) giveWay() {
-	for _, page := range (stretch{o.onto.from, o.onto.end()}).pages {
-		for from := page.start; from < page.end; from++ {
-			run, overwritten := from, false
-			for ; from < page.end && o.stores.has(from-o.start); from++ {
-				present := o.onto.into[from-o.onto.from]
-				overwritten = overwritten || present != o.stores.replacedAt(from-o.start) && present != o.pages.into[from-o.onto.from]
-			}
-			for ; overwritten && run < from; run++ {
-				o.stores.unmark(run - o.start)
-			}
-		}
-	}
+	return p.end()
 }

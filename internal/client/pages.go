@@ -285,9 +285,6 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 		if part.stored != nil {
 			rest.stored = part.stored[r.start-part.Offset : r.end-part.Offset]
 		}
-		if part.replaced != nil {
-			rest.replaced = part.replaced[r.start-part.Offset : r.end-part.Offset]
-		}
 		parts = append(parts, rest)
 	}
 	return parts
@@ -295,7 +292,6 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 
 // markStores takes the bytes of a write-back that equal their pages' images for filler.
 func (l *pageLog) markStores(part *Part) {
-	var replaced []byte
 	for index, r := range part.stretch().pages {
 		page := l.tracked[index]
 		if page == nil || page.image.at(r) == nil {
@@ -309,12 +305,6 @@ func (l *pageLog) markStores(part *Part) {
 		for i, b := range part.at(r) {
 			stored[i] = b != before[i]
 		}
-		if len(page.overtaken) == 0 {
-			replaced = append(replaced, before...)
-		}
-	}
-	if len(replaced) == len(part.Data) {
-		part.replaced = replaced
 	}
 }
 

@@ -18,8 +18,8 @@ type piece struct {
 	appended bool
 	bytes    []byte
 	stores   *stores // nil unless it has filler
-	// leftAt is nil unless its stores are leftovers, and then the last version that has no later change by another mount.
-	leftAt *uint64
+	// left is nil unless its stores are leftovers.
+	left *leftover
 	// stored is nil while the piece is the tail. It closes once write is set, or the draft has failed.
 	stored chan struct{}
 	write  *api.Write

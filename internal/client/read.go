@@ -190,7 +190,7 @@ func (f *file) plan(s span) (p plan, ok bool) {
 			continue
 		}
 		for _, beneath := range p.unclaimed {
-			p.overlay(piece, beneath, false)
+			p.overlay(piece, beneath)
 		}
 	}
 	for _, extent := range w.overlapping(s.from, s.end()) {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -21,9 +20,6 @@ import (
 type stores struct {
 	bits []byte // one for each of the piece's bytes
 	load uint64 // the earliest that any filler is from; see Pages
-	// replaced has what the file had in their place, without the zeros at its end. It means nothing if they are blind.
-	replaced []byte
-	blind    bool
 }
 
 // add notes the first n bytes of the part, which go to that place in the piece.
@@ -35,24 +31,7 @@ func (s *stores) add(at int, part *Part, n int) {
 		}
 	}
 	s.load, part.stored = min(s.load, part.load), part.stored[n:]
-	if part.replaced == nil {
-		s.blind = true
-		return
-	}
-	if replaced := bytes.TrimRight(part.replaced[:n], "\x00"); len(replaced) > 0 {
-		s.replaced = append(append(s.replaced, make([]byte, at-len(s.replaced))...), replaced...)
-	}
-	part.replaced = part.replaced[n:]
 }
-
-func (s *stores) replacedAt(at uint64) byte {
-	if at < uint64(len(s.replaced)) {
-		return s.replaced[at]
-	}
-	return 0
-}
-
-func (s *stores) unmark(at uint64) { s.bits[at/8] &^= 1 << (at % 8) }
 
 func (s *stores) has(at uint64) bool { return s.bits[at/8]&(1<<(at%8)) != 0 }
 
@@ -63,21 +42,19 @@ func (f *file) hasStaleFiller(p *piece) bool { return p.isMapped() && p.stores.l
 
 // An overlay lays a piece's stores over a span that a plan has filled with what lies beneath them.
 type overlay struct {
-	onto     span
-	pages    span // of the same range, for the piece's bytes
-	source   plan // which fills pages
-	start    uint64
-	stores   stores
-	givesWay bool // see leftovers.go
+	onto   span
+	pages  span // of the same range, for the piece's bytes
+	source plan // which fills pages
+	start  uint64
+	stores stores
 }
 
 // overlay needs file.mu, unless the piece has been stored.
-func (p *plan) overlay(piece *piece, onto span, givesWay bool) {
+func (p *plan) overlay(piece *piece, onto span) {
 	if onto = onto.within(piece.start, piece.end()); len(onto.into) == 0 {
 		return
 	}
-	o := overlay{onto: onto, pages: span{onto.from, make([]byte, len(onto.into))}, start: piece.start, stores: *piece.stores, givesWay: givesWay}
-	o.stores.bits = slices.Clone(o.stores.bits)
+	o := overlay{onto: onto, pages: span{onto.from, make([]byte, len(onto.into))}, start: piece.start, stores: stores{bits: slices.Clone(piece.stores.bits)}}
 	o.source.unclaimed = []span{o.pages}
 	o.source.claimForPiece(piece)
 	p.overlays = append(p.overlays, o)
@@ -86,9 +63,6 @@ func (p *plan) overlay(piece *piece, onto span, givesWay bool) {
 func (o *overlay) apply(ctx context.Context, c *Client) error {
 	if err := o.source.carryOut(ctx, c, new(readAhead)); err != nil {
 		return err
-	}
-	if o.givesWay {
-		o.giveWay()
 	}
 	for i, b := range o.pages.into {
 		if o.stores.has(o.onto.from - o.start + uint64(i)) {
@@ -167,14 +141,14 @@ func (d *draft) merge(ctx context.Context, author Caller, stored *piece, from, e
 	if w.through < size {
 		end = min(end, w.through)
 	}
-	limit, givesWay := d.file.room(stored)
+	limit := d.file.room(stored)
 	if limit <= from {
 		return end, nil
 	}
 	end = min(end, limit)
 	merged, extents := span{from, make([]byte, end-from)}, w.overlapping(from, end)
 	p := planOf(merged, extents)
-	p.overlay(stored, merged, givesWay)
+	p.overlay(stored, merged)
 	if err := p.carryOut(ctx, d.file.client, new(readAhead)); err != nil {
 		return 0, err
 	}

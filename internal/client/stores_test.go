@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/sim"
 )
 
 // A mapping plays the kernel's part for a file's pages.
@@ -95,14 +96,13 @@ func TestAMapDoesNotBringBackWhatAnotherMountCutOff(t *testing.T) {
 	})
 }
 
-func TestStoresThatOutliveTheirMapGiveWayToLaterWrites(t *testing.T) {
+func TestStoresThatOutliveTheirMapGiveWayOnlyToALaterTruncation(t *testing.T) {
 	for name, test := range map[string]struct {
 		flags, offset int
 		later, want   string
 	}{
-		"other bytes":    {0, 6, "22", "dead..22"},
+		"other bytes":    {0, 4, "22", "dead22xx"},
 		"the same value": {0, 0, "d", "dead..xx"},
-		"in place":       {0, 0, "g..d", "g..d..xx"},
 		"afresh":         {os.O_TRUNC, 0, "........", "........"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -150,5 +150,38 @@ func TestStoresThatOutliveTheirMapReplaceEarlierWrites(t *testing.T) {
 		m.handle.Release()
 		time.Sleep(10 * time.Second)
 		b.expectPublished("f", []byte("12rl56r."))
+	})
+}
+
+func TestStoresThatOutliveTheirMapReplaceEarlierWritesBesideALaterOne(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m, mend := b.mapOn(0, "f", 8), b.cutOffBlocks()
+		other := b.openThere("f")
+		b.Must(other.WriteAt(b.Context(), []byte("BUSY"), 0))
+		b.Must(other.Sync(b.Context()))
+		m.store(0, "done")
+		m.handle.Release()
+		time.Sleep(100 * time.Millisecond)
+		b.Must(other.WriteAt(b.Context(), []byte("x"), 7))
+		b.Must(other.Close(b.Context()))
+		mend()
+		time.Sleep(10 * time.Second)
+		b.expectPublished("f", []byte("done...x"))
+	})
+}
+
+func TestStoresThatOutliveTheirMapSurviveAnEarlierTruncationThatTheirReleaseCouldNotLearnOf(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m := b.mapOn(0, "f", 8)
+		b.Must(b.Mounts[1].WriteFile("f", []byte("........")))
+		m.store(0, "done")
+		mend := b.Net.Partition([]string{"mount1"}, sim.Names(b.Metas))
+		m.handle.Release()
+		time.Sleep(1500 * time.Millisecond)
+		mend()
+		time.Sleep(10 * time.Second)
+		b.expectPublished("f", []byte("done...."))
 	})
 }

@@ -45,8 +45,6 @@ type Part struct {
 	// stored, unless it is nil, marks the bytes of a Mapped part that are not filler. That is no older than load. See stores.
 	stored []bool
 	load   uint64
-	// replaced has what the file had in place of its bytes, if that is known for them all.
-	replaced []byte
 }
 
 // A Call is a write(2) of which more may be coming.
