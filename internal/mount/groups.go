@@ -40,6 +40,7 @@ func (r *request) passedXattr(name string, want uint32) {
 func (r *request) passedSetAttr(change api.SetAttrRequest, throughOpenFile bool) {
 	switch {
 	case r.thread() != 0:
+	case r.caller.UID == 0: // the kernel passes root whatever its groups, and the servers may squash it
 	case change.Set&api.SetGID != 0:
 		r.addGroups(func() []uint32 { return []uint32{change.GID} })
 	case change.Set&api.SetMode != 0 && change.Mode&syscall.S_ISGID != 0:

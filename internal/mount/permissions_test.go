@@ -2,8 +2,10 @@ package mount_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -115,4 +117,18 @@ func TestSupplementaryGroupsCountOnAMountThatCannotSeeItsCallers(t *testing.T) {
 			mv other sub; mv old sub; rm new; rmdir dir; cd ..; perl -e "truncate q(shared), 1 or die"; chgrp 77 own; chmod g+s own'
 		test -g own; no member chgrp 78 own; no member cat barred
 		stranger cat barred; no stranger cat shared; no stranger ls team; no stranger touch team/more`, place)
+}
+
+func TestASquashedRootIsInNoGroupOnAMountThatCannotSeeItsCallers(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	c.Must("credential", "issue", "desk", "--squash-root")
+	squashed := []string{"sh", "-c", `exec "$@" --credential "$0"`, filepath.Join(c.Dir(), "credentials", "desk.pem")}
+	if exec.Command(inOwnPIDNamespace[0], append(inOwnPIDNamespace[1:], "true")...).Run() != nil {
+		t.Skip("it needs a PID namespace")
+	}
+	place := t.TempDir()
+	mountAt(t, c, place, "desk", slices.Concat(inOwnPIDNamespace, squashed)...)
+	shell(t, `install -d -o 65534 -g 77 "$1/nobodys"`, c.Mount(1))
+	shell(t, `cd "$1"; chmod g+s nobodys; test ! -g nobodys; touch nobodys/file; if chgrp 78 nobodys/file; then exit 1; fi`, place)
 }
