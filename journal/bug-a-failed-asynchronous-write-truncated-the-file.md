@@ -11,7 +11,8 @@ The other node's bytes were gone.
 from another PID namespace, it is a program's if the same caller has just asked for `security.capability`, as the kernel does before those, or if the kernel holds another size.
 Any other changes nothing, and fails unless the file has that size.
 
-An unseen caller can still be misjudged: if the last thing asked about the file was that attribute and its write then fails without a request, or if the mount has no way to its own files.
+An unseen caller can still be misjudged: if any unseen program has asked for that attribute and a write then fails without a request, or if the mount has no way to its own files.
+The note of the asking neither expires nor ends at a direct write that succeeds (`failed-write-truncates-nothing-after-getcap-own-pid-ns`). To end it sooner would narrow that, and has not been tried.
 
 **Test.** `internal/mount`: `TestAFailedAsynchronousWriteTruncatesNothingAndAProgramStillCan`. Cases: `failed-write-truncates-nothing` and `stopped-writer-truncates-nothing`.
 
