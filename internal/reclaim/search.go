@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -16,10 +17,16 @@ import (
 // Most are known by the note that follows them (schema/moved.go), and are then checked against their checksums.
 // One checksum alone would too often match the wrong bytes. A piece that is too long for
 // a note has sixteen, and was written by itself, so it is known by those at the start of a page.
+//
+// Matches can overlap: a run of zeros matches at every page, whoever's it was. No byte is given to two pieces.
 type Search struct {
 	noted map[place]*schema.Piece
 	long  map[fingerprint][]*content
+	// found has the copies that pieces may keep, and taken has their bytes, in order.
 	found map[place]schema.Piece
+	taken map[paddock.ArenaID][]block.Range
+	// shared has the copies of noted pieces that overlap what is taken.
+	shared map[place]schema.Piece
 }
 
 // A place is where a piece begins.
@@ -36,14 +43,18 @@ type fingerprint [schema.MaxPieceBytes/schema.SumBytes - 1]uint32
 // A content is the bytes of a long piece, which several may have in common.
 type content struct {
 	length, lastSum uint32
-	// unfound are the pieces that have yet to be given one of copies.
+	// unfound are the pieces that have yet to be given a copy of their own.
 	unfound []place
-	copies  []schema.Piece
+	// sample is any match, whether or not its bytes are taken.
+	sample *schema.Piece
 }
 
 // NewSearch returns a search for the pieces.
 func NewSearch(lost []schema.Piece) *Search {
-	s := &Search{noted: map[place]*schema.Piece{}, long: map[fingerprint][]*content{}, found: map[place]schema.Piece{}}
+	s := &Search{
+		noted: map[place]*schema.Piece{}, long: map[fingerprint][]*content{},
+		found: map[place]schema.Piece{}, taken: map[paddock.ArenaID][]block.Range{}, shared: map[place]schema.Piece{},
+	}
 	for i := range lost {
 		piece := &lost[i]
 		if piece.Note() != nil || len(piece.Sums) != len(fingerprint{})+1 {
@@ -72,13 +83,16 @@ func (s *Search) contentOf(piece *schema.Piece) *content {
 	return nil
 }
 
-// CopyOf returns a copy of the piece, if one was found. If it is shared, another piece has been given it.
+// CopyOf returns a copy of the piece, if one was found. If it is shared, another piece has been given some of its bytes.
 func (s *Search) CopyOf(piece *schema.Piece) (found *schema.Piece, shared bool) {
 	if own, ok := s.found[placeOf(piece)]; ok {
 		return &own, false
 	}
-	if c := s.contentOf(piece); c != nil && len(c.copies) > 0 {
-		return new(c.copies[0]), true
+	if other, ok := s.shared[placeOf(piece)]; ok {
+		return &other, true
+	}
+	if c := s.contentOf(piece); c != nil && c.sample != nil {
+		return new(*c.sample), true
 	}
 	return nil, false
 }
@@ -138,7 +152,9 @@ func (s *Search) examine(start place, run []byte) {
 	for at, original := range schema.Notes(run) {
 		piece := s.noted[placeOf(&original)]
 		if piece != nil && piece.Length == original.Length && slices.Equal(piece.Sums, schema.Sums(run[at:][:piece.Length])) {
-			s.found[placeOf(piece)] = piece.MovedTo(start.arena, start.offset+uint64(at))
+			if moved := piece.MovedTo(start.arena, start.offset+uint64(at)); !s.give(placeOf(piece), moved) {
+				s.shared[placeOf(piece)] = moved
+			}
 		}
 	}
 	if len(s.long) > 0 {
@@ -169,15 +185,26 @@ func (s *Search) examinePages(start place, run []byte) {
 	}
 }
 
-// offer gives the copy to a piece that has none, unless it has been met before. A run of zeros matches at every page.
+// offer gives the copy, if it can, to a piece of the content that has none.
 func (s *Search) offer(c *content, found schema.Piece) {
-	overlaps := func(other schema.Piece) bool {
-		return other.Arena == found.Arena && other.Offset < found.End() && found.Offset < other.End()
+	if c.sample == nil {
+		c.sample = &found
 	}
-	if len(c.unfound) > 0 && !slices.ContainsFunc(c.copies, overlaps) {
-		s.found[c.unfound[0]] = found
-		c.unfound, c.copies = c.unfound[1:], append(c.copies, found)
+	if len(c.unfound) > 0 && s.give(c.unfound[0], found) {
+		c.unfound = c.unfound[1:]
 	}
+}
+
+// give lets a lost piece keep the copy, unless any of its bytes are taken.
+func (s *Search) give(lost place, found schema.Piece) bool {
+	taken := s.taken[found.Arena]
+	next := sort.Search(len(taken), func(i int) bool { return taken[i].To > found.Offset })
+	if next < len(taken) && taken[next].From < found.End() {
+		return false
+	}
+	s.found[lost] = found
+	s.taken[found.Arena] = slices.Insert(taken, next, block.Range{From: found.Offset, To: found.End()})
+	return true
 }
 
 func callPatiently[Request, Reply any](ctx context.Context, pool *wire.Pool, addr string, method wire.Caller[Request, Reply], request *Request) (*Reply, error) {
