@@ -42,7 +42,21 @@ func (p *Panel) IsAbandoned(ledger []byte) bool {
 
 // isAbandoned wants two others to have gone back, since one may return without a mark that only this server had heard.
 // It cannot ask for a majority, since the history that is in doubt may have had more servers.
-func (t *testimony) isAbandoned(self string, gaps []gap) bool { return t.countSkipped(self, gaps) >= 2 }
+func (t *testimony) isAbandoned(self string, gaps []gap) bool {
+	return t.countSkipped(self, gaps) >= 2 && t.countSkipped(self, withoutUndone(self, gaps)) >= 2
+}
+
+// withoutUndone leaves out the gaps from before a start at which the server carried on from a mark that it had once skipped.
+// A second restore has then brought back the history that the first abandoned. The gaps are the newest first.
+func withoutUndone(self string, gaps []gap) []gap {
+	for i, start := range gaps {
+		skipped := func(older gap) bool { return older.Server == self && older.has(start.After) }
+		if start.Server == self && slices.ContainsFunc(gaps[i+1:], skipped) {
+			return gaps[:i]
+		}
+	}
+	return gaps
+}
 
 // countSkipped returns how many of the other servers' marks lie in their gaps.
 func (t *testimony) countSkipped(self string, gaps []gap) int {
