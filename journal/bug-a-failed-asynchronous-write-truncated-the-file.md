@@ -12,7 +12,8 @@ from another PID namespace, it is a program's if the same caller has just asked 
 Any other changes nothing, and fails unless the file has that size.
 
 An unseen caller can still be misjudged: if any unseen program has asked for that attribute and a write then fails without a request, or if the mount has no way to its own files.
-The note of the asking neither expires nor ends at a direct write that succeeds (`failed-write-truncates-nothing-after-getcap-own-pid-ns`). To end it sooner would narrow that, and has not been tried.
+An independent test of this fix found that the note of the asking never expired (`failed-write-truncates-nothing-after-getcap-own-pid-ns`). It now lasts a second: `TestAnEarlierLookAtCapabilitiesLetsNoRollbackThrough`.
+Within that second the two requests are just those of an `ftruncate` (`failed-write-truncates-nothing-beside-getcap-own-pid-ns`).
 
 **Test.** `internal/mount`: `TestAFailedAsynchronousWriteTruncatesNothingAndAProgramStillCan`. Cases: `failed-write-truncates-nothing` and `stopped-writer-truncates-nothing`.
 

@@ -16,12 +16,15 @@ import (
 // capabilityAttribute is what the kernel asks for before a program's truncation, unless it remembers the answer. It does not before a rollback.
 const capabilityAttribute = "security.capability"
 
+// noticeLasts is how long after that a truncation is expected. Programs ask for the attribute too, and unseen ones all look alike.
+const noticeLasts = time.Second
+
 var errRollback = fmt.Errorf("the truncation may be the kernel's own, after a failed write: %w", syscall.ESTALE)
 
 // noteTruncator is for a request for capabilityAttribute.
 func (fs *filesystem) noteTruncator(r *request) {
 	if fs.client.Writes(r.inode) {
-		fs.sizes.update(r.inode, 0, func(t *toldSize) { t.truncator = new(r.thread()) })
+		fs.sizes.update(r.inode, 0, func(t *toldSize) { t.truncator, t.askedAt = new(r.thread()), time.Now() })
 	}
 }
 
@@ -48,11 +51,12 @@ func (fs *filesystem) truncate(r *request, f *openFile, request api.SetAttrReque
 }
 
 func (fs *filesystem) mayBeRollback(r *request, f *openFile, size uint64) bool {
-	truncator := fs.sizes.of(r.inode).truncator
+	told := fs.sizes.of(r.inode)
+	isExpected := told.truncator != nil && *told.truncator == r.thread() && (r.thread() != 0 || time.Since(told.askedAt) < noticeLasts)
 	switch call, _ := fs.callIn(r); {
 	case call.IsCounted(), call.Number == unix.SYS_IO_SUBMIT:
 		return true
-	case truncator != nil && *truncator == r.thread(), call.Number == unix.SYS_FTRUNCATE:
+	case isExpected, call.Number == unix.SYS_FTRUNCATE:
 		return false
 	}
 	isKernels := make(chan bool, 1)

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,4 +34,20 @@ func TestAFailedAsynchronousWriteTruncatesNothingAndAProgramStillCan(t *testing.
 			expectContent(t, c.Mount(2), name, []byte("mine")[:size])
 		}
 	}
+}
+
+func TestAnEarlierLookAtCapabilitiesLetsNoRollbackThrough(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	unreadable, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	defer unix.Munmap(unreadable)
+	f := open(t, mountThrough(t, c, inOwnPIDNamespace), "log", os.O_CREATE|os.O_WRONLY)
+	unix.Fgetxattr(int(f.Fd()), "security.capability", nil)
+	put(t, c.Mount(2), "log", []byte("another node's"))
+	time.Sleep(2 * time.Second) // longer than the mount expects a truncation
+	if result := submit(t, f, unreadable, 0); result != -int64(unix.EFAULT) {
+		t.Fatalf("the write gave %d", result)
+	}
+	expectContent(t, c.Mount(2), "log", []byte("another node's"))
 }

@@ -51,6 +51,7 @@ type toldSize struct {
 	handles     int
 	writer      proc.Thread  // of the latest write
 	truncator   *proc.Thread // that may be about to truncate; see rollbacks.go
+	askedAt     time.Time
 }
 
 // unsettled reports whether the kernel may be in the middle of a truncation.
