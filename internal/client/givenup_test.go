@@ -295,3 +295,19 @@ func TestChangesGoThroughALinkThatIsSlowerThanTheyAreAllowed(t *testing.T) {
 		b.expectPublished("f", []byte("slow"))
 	})
 }
+
+func TestASyncedWriteThatFailedOverwritesNothingLater(t *testing.T) {
+	for flags, sync := range map[int]func(*client.Handle, context.Context) error{0: (*client.Handle).SyncWrite, os.O_SYNC: (*client.Handle).Sync} {
+		run(t, func(b bench) {
+			b.Must(b.Mounts[0].WriteFile("takes an arena", noise(1)))
+			h := b.create("f", os.O_WRONLY|flags)
+			b.Must(h.WriteAt(b.Context(), []byte("failed"), 0))
+			mend := b.cutOffBlocks()
+			b.killed(func(ctx context.Context) error { return sync(h, ctx) })
+			b.Must(b.Mounts[1].WriteFile("f", []byte("second")))
+			mend()
+			time.Sleep(10 * time.Second)
+			b.expectPublished("f", []byte("second"))
+		})
+	}
+}

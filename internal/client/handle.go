@@ -228,8 +228,17 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 //
 // It also fails, once, if such writes have been dropped since the handle was opened. So it does if they were
 // dropped before that with nobody to tell, unless the handle has written, and so started from what was published.
-func (h *Handle) Sync(ctx context.Context) error {
+func (h *Handle) Sync(ctx context.Context) error { return h.sync(ctx, h.flags&syscall.O_DSYNC != 0) }
+
+// SyncWrite is Sync for a write that fails if this does. As after a Flush, it can then overwrite nothing later.
+// Under O_DSYNC every Sync is taken for one, since the kernel does not say which are.
+func (h *Handle) SyncWrite(ctx context.Context) error { return h.sync(ctx, true) }
+
+func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	err := h.Publish(ctx)
+	if err != nil && ofWrite && h.draft != nil {
+		h.draft.desert()
+	}
 	return cmp.Or(err, h.file.client.losses.report(h.Inode(), &h.heard, !h.wrote.Load()))
 }
 

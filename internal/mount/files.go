@@ -194,7 +194,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		fs.wrote(&r, f, &part)
 	}
 	if err == nil && sync {
-		err = f.Sync(r.ctx)
+		err = f.SyncWrite(r.ctx)
 	}
 	if !part.Mapped && (!f.direct || err != nil) {
 		fs.forgetTruncator(&r)
