@@ -49,7 +49,9 @@ One file for each decision: the problem, the options with their numbers, the cho
 Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [fault-tests.md](fault-tests.md) the fault tests that failed or were changed meanwhile.
 
 - [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md)
+- [A block server without room ignored SIGTERM](bug-a-block-server-without-room-ignored-sigterm.md)
 - [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md)
+- [A busy mount took minutes to rejoin, and still let some old calls through](bug-a-busy-mount-took-minutes-to-rejoin.md)
 - [A bystander's stat waited for the block servers](bug-a-bystanders-stat-waited-for-block-servers.md)
 - [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md)
 - [A change that was given up took effect later](bug-a-change-that-was-given-up-took-effect-later.md)
@@ -58,13 +60,20 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
 - [A copy was published in steps](bug-a-copy-was-published-in-steps.md)
 - [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md)
+- [A shorter lease fenced mounts that had joined before an upgrade](bug-a-cut-fenced-leases-from-the-last-release.md)
+- [A link's target that was damaged in memory went unnoticed](bug-a-damaged-link-target-went-unnoticed.md)
 - [A raw device's waste was hidden by the other copy](bug-a-devices-waste-was-hidden-by-its-partner.md)
 - [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md)
 - [A domain with its server's name was ignored](bug-a-domain-with-its-servers-name-was-ignored.md)
+- [A drain overlooked arenas that had no record](bug-a-drain-overlooked-forgotten-arenas.md)
 - [A drain beside a dead server stopped all writes](bug-a-drain-stopped-all-writes.md)
 - [A drained metadata server was said to be catching up](bug-a-drained-server-was-catching-up.md)
 - [A dropped write stayed in the kernel's pages](bug-a-dropped-write-stayed-in-the-pages.md)
+- [A failed asynchronous write truncated the file](bug-a-failed-asynchronous-write-truncated-the-file.md)
+- [A failed change went on waiting at its server, and took effect later](bug-a-failed-change-went-on-waiting-at-its-server.md)
 - [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
+- [A synced write that had failed landed later](bug-a-failed-synced-write-landed-later.md)
+- [A synced write that failed reported its first parts as written](bug-a-failed-synced-write-reported-its-first-parts.md)
 - [A fenced write was published by a later map](bug-a-fenced-write-was-published-by-a-later-map.md)
 - [A follower of a log read zeros, before Linux 6.6](bug-a-follower-read-zeros-on-older-kernels.md)
 - [A follower of a log tore its appends, and read wrong bytes](bug-a-follower-tore-appends.md)
@@ -77,29 +86,41 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A half-done truncation kept its space](bug-a-half-done-truncation-kept-its-space.md)
 - [A held mount's open files were freed under it](bug-a-held-mount-lost-its-open-files.md)
 - [A killed repair left a file with another's bytes unlisted](bug-a-killed-repair-left-a-file-unlisted.md)
+- [A killed task's appends landed in its rerun's output](bug-a-killed-tasks-appends-landed-in-its-reruns-output.md)
+- [A killed task's stores landed on its rerun's output](bug-a-killed-tasks-stores-landed-on-its-reruns-output.md)
 - [A killed task's writes landed over its rerun's](bug-a-killed-tasks-writes-landed-over-its-reruns.md)
 - [A killed writer held up the locks that were taken after it](bug-a-killed-writer-held-up-later-locks.md)
 - [A large overwrite starved beside a writer](bug-a-large-overwrite-starved-beside-a-writer.md)
 - [A look-up that raced a rename still detached mounts](bug-a-late-check-detached-a-parked-directory.md)
 - [A reply that was taken late kept a renamed name for 2 s](bug-a-late-reply-kept-a-pinned-name.md)
+- [A later list of servers outlived a restore](bug-a-later-roster-outlived-a-restore.md)
 - [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md)
 - [A lock beside a close gave EBADF](bug-a-lock-beside-a-close-gave-ebadf.md)
 - [A lock outlasted SIGKILL](bug-a-lock-outlasted-sigkill.md)
 - [A lock that gave EBADF stayed held](bug-a-lock-that-gave-ebadf-stayed-held.md)
 - [A long truncation was seen half done, and starved beside writers](bug-a-long-truncation-was-seen-half-done.md)
 - [A lost lock barred the first process that had asked for it, and not its holder](bug-a-lost-lock-barred-its-first-asker.md)
+- [A lost lock did not bar sendfile](bug-a-lost-lock-did-not-bar-sendfile.md)
+- [A lost lock killed new tasks](bug-a-lost-lock-killed-new-tasks.md)
 - [The loser of two renames hid a directory that had not changed](bug-a-lost-rename-hid-a-directory.md)
+- [A map beside a synced write deadlocked the mount](bug-a-map-beside-a-synced-write-deadlocked.md)
 - [A memory map undid a hole](bug-a-map-undid-a-hole.md)
 - [A memory map undid a plain write, before Linux 6.6](bug-a-map-undid-a-plain-write-on-older-kernels.md)
 - [A memory map undid a synced write](bug-a-map-undid-a-synced-write.md)
+- [A memory map undid another node's stores](bug-a-map-undid-another-nodes-stores.md)
 - [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md)
+- [A map's last store gave way to an earlier write](bug-a-maps-last-store-gave-way-to-an-earlier-write.md)
 - [A moved directory that had mounts beneath it could not be renamed](bug-a-moved-directory-could-not-be-renamed.md)
+- [A FIFO or socket that had been renamed connected nobody](bug-a-moved-fifo-connected-nobody.md)
 - [A new mount fenced one that was still publishing, before Linux 6.18](bug-a-new-mount-fenced-one-that-was-publishing.md)
 - [A new owner cannot change the top directory's mode](bug-a-new-owner-could-not-chmod.md)
+- [A scrubber's pass beside a down server forgot a loss](bug-a-pass-beside-a-down-server-forgot-a-loss.md)
 - [A pause detached what was mounted on the filesystem](bug-a-pause-detached-other-mounts.md)
 - [A name was found after another node had renamed it](bug-a-pinned-name-outlasted-its-rename.md)
 - [A proof of tiny files crawled](bug-a-proof-of-tiny-files-crawled.md)
+- [A draft that had been published hid a later write](bug-a-published-draft-hid-a-later-write.md)
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
+- [A quota stopped a metadata server](bug-a-quota-stopped-a-metadata-server.md)
 - [A quota stopped block servers](bug-a-quota-stopped-block-servers.md)
 - [A read into a memory map was lost](bug-a-read-into-a-map-was-lost.md)
 - [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md)
@@ -117,10 +138,13 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A revocation whose save failed was never saved](bug-a-revocation-was-not-saved-again.md)
 - [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md)
 - [A salvage could not find the pieces that compaction had moved](bug-a-salvage-could-not-find-moved-pieces.md)
+- [A salvage from a backup lost the files that compaction had moved](bug-a-salvage-from-a-backup-lost-moved-files.md)
+- [After a salvage, fsck gave two files the same bytes](bug-a-salvage-gave-two-files-the-same-bytes.md)
 - [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md)
 - [A second locker read old pages](bug-a-second-locker-read-old-pages.md)
 - [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md)
 - [A metadata server that was left out of a restore replaced what was confirmed since](bug-a-server-left-out-of-a-restore-took-over.md)
+- [A metadata server that ran through a restore wrecked it](bug-a-server-ran-through-a-restore.md)
 - [A block server could be removed before a salvage was repaired](bug-a-server-was-removed-before-a-salvage-was-repaired.md)
 - [After a salvage, a block server with the only copies was removed unasked](bug-a-server-was-removed-unasked-after-a-salvage.md)
 - [A setxattr after a splice waited for itself](bug-a-setxattr-after-a-splice-waited-for-itself.md)
@@ -131,17 +155,21 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md)
 - [A read that waited for a block server kept a mount from rejoining](bug-a-slow-read-held-up-a-rejoin.md)
 - [A slow copy was never waited for while the other lacked the bytes](bug-a-slow-sound-copy-was-never-waited-for.md)
+- [A squashed root gave its files to any group](bug-a-squashed-root-gave-files-to-any-group.md)
 - [A stalled new leader kept its lead](bug-a-stalled-new-leader-kept-its-lead.md)
 - [A metadata server that restarted waited for a lost rack](bug-a-start-waited-for-a-lost-rack.md)
 - [A stat missed its own mount's write](bug-a-stat-missed-its-own-mounts-write.md)
 - [A stopped mount left attributes in the kernel](bug-a-stopped-mount-left-attributes-in-the-kernel.md)
 - [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md)
 - [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md)
+- [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md)
 - [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md)
+- [A synced copy beside a reader went in steps](bug-a-synced-copy-beside-a-reader-went-in-steps.md)
 - [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
 - [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
 - [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md)
 - [A trial's mount was led to the original](bug-a-trials-mount-reached-the-original.md)
+- [After 2 s, a revoked server's own word opened a block server](bug-a-wait-made-one-servers-word-enough.md)
 - [A waiting create stopped all freeing](bug-a-waiting-create-stopped-all-freeing.md)
 - [A watch of the top directory got names that no file has](bug-a-watch-of-the-root-got-false-names.md)
 - [A write from its file's own map waited for itself](bug-a-write-from-its-own-map-waited-for-itself.md)
@@ -150,17 +178,25 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A writer waited longer for each disk that it could not reach](bug-a-writer-waited-longer-for-each-unreachable-disk.md)
 - [A writer went back and forth between servers that it could not reach](bug-a-writer-went-back-to-unreachable-servers.md)
 - [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bug-abandoned-calls-filled-connections.md)
+- [`access` misled a squashed root about directories and overlays](bug-access-misled-a-squashed-root-of-directories-and-overlays.md)
 - [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md)
 - [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md)
 - [Limits that the documents admitted, and that no test showed](bug-admitted-limits-had-no-tests.md)
 - [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md)
+- [An append from its own map went in parts](bug-an-append-from-its-own-map-went-in-parts.md)
 - [An append's guessed size outlasted a truncation](bug-an-appends-guessed-size-lasted.md)
 - [An arena with many ranges never healed](bug-an-arena-with-many-ranges-never-healed.md)
+- [An earlier release undid a fence](bug-an-earlier-release-undid-a-fence.md)
 - [An exit counted as having heard of a loss](bug-an-exit-counted-as-hearing-of-a-loss.md)
+- [An old block server took its name back while its replacement caught up](bug-an-old-disk-displaced-its-replacement.md)
 - [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md)
 - [An old server could resume a punch past its start](bug-an-old-server-could-resume-a-punch-past-its-start.md)
+- [A restore that had been undone condemned the servers of the next](bug-an-undone-restore-condemned-the-restored.md)
 - [An append's flag cannot be heeded where its call is not seen](bug-an-unseen-append-flag-cannot-be-heeded.md)
+- [A caller outside the mount's PID namespace had no supplementary groups](bug-an-unseen-caller-had-no-groups.md)
 - [A caller that is not seen outlasts SIGKILL](bug-an-unseen-caller-outlasts-sigkill.md)
+- [The kernel still answered some renames from outside the mount's PID namespace](bug-an-unseen-rename-was-answered-by-the-kernel.md)
+- [A rolling upgrade could leave a truncation half done](bug-an-upgrade-left-a-truncation-half-done.md)
 - [Another user's long synced appends were torn](bug-another-users-synced-appends-were-torn.md)
 - [autofs and the mount waited for each other](bug-autofs-and-the-mount-waited-for-each-other.md)
 - [Calls beside a memory map failed in a short outage](bug-calls-beside-a-map-failed-in-a-short-outage.md)
@@ -186,11 +222,14 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A fence gave errors to processes that had lost nothing](bug-fence-failed-bystanders.md)
 - [A fenced task's mapping was written back under the next epoch](bug-fenced-mapping-was-written-back.md)
 - [A fenced node destroyed its successor's frames](bug-fenced-node-destroyed-its-successors-frames.md)
+- [`block remove --force` could give up a server that was up](bug-force-gave-up-a-live-server.md)
 - [Founders could not change their addresses once the roster had changed](bug-founders-could-not-be-renumbered.md)
+- [fsck named a sound file for bytes that it had given up](bug-fsck-named-a-file-for-bytes-that-it-had-given-up.md)
 - [fsck took a slow disk for a dead one](bug-fsck-took-a-slow-disk-for-a-dead-one.md)
 - [An fsync or an unlock succeeded for writes that were lost](bug-fsync-and-unlock-succeeded-for-lost-writes.md)
 - [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md)
 - [Archives took different files for links to one](bug-inode-numbers-collided-in-archives.md)
+- [Servers without their disks and their notes founded a second filesystem](bug-late-disks-needed-a-note.md)
 - [A merge or a mend that was late for a drop left bytes behind](bug-late-merge-outlived-a-drop.md)
 - [A block server that was left out of a restore destroyed files](bug-left-out-server-deleted-restored-files.md)
 - [A link said that a busy name was missing](bug-link-missed-a-busy-name.md)
@@ -204,6 +243,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md)
 - [Mending a bad sector stopped the server](bug-mend-stopped-on-a-bad-sector.md)
 - [A missing device became a directory in memory](bug-missing-device-became-a-directory.md)
+- [msync returned without a store that was made beside another thread's fault](bug-msync-missed-a-store-beside-a-fault.md)
 - [A drain or a rebuild left its new copy rotten](bug-new-copy-stayed-rotten.md)
 - [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md)
 - [One epoch took arenas without end](bug-one-epoch-took-arenas-without-end.md)
@@ -235,6 +275,8 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A salvage gave out arena, epoch and token numbers again](bug-salvage-reused-numbers.md)
 - [After a salvage, adding servers took the votes of others](bug-salvage-reused-roster-versions.md)
 - [Scattered discards took quadratic time](bug-scattered-discards-took-quadratic-time.md)
+- [sendfile and io_uring lagged behind other nodes](bug-sendfile-and-io-uring-lagged.md)
+- [sendfile met the old end within a write](bug-sendfile-met-the-old-end-within-a-write.md)
 - [Slow disks elected no leader](bug-slow-disks-elected-no-leader.md)
 - [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md)
 - [A squashed credential could rewrite root's files](bug-squashed-mount-rewrote-roots-files.md)
@@ -245,9 +287,11 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Stopping a mount dropped writes that had finished](bug-stopping-a-mount-dropped-finished-writes.md)
 - [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md)
 - [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md)
+- [syncfs succeeded without a loop device](bug-syncfs-succeeded-without-a-loop-device.md)
 - [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md)
 - [The kernel checked no permission](bug-the-kernel-checked-no-permission.md)
 - [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md)
+- [The torture starved its own disks, and left servers that could not be killed](bug-the-torture-starved-its-own-disks.md)
 - [The torture of a copy emptied the disks of the original](bug-torture-wiped-the-original.md)
 - [Two execs waited for each other](bug-two-execs-waited-for-each-other.md)
 - [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md)
@@ -257,4 +301,14 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Unread replies filled a block server](bug-unread-replies-filled-a-block-server.md)
 - [A drain dropped the only sound copy while it could not be read](bug-unreadable-copy-was-dropped.md)
 - [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md)
+- [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md)
 - [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md)
+
+## Attempts that failed
+
+- [A read or an msync misses a store that was made beside another thread's fault](open-a-store-beside-a-fault.md)
+- [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
+- [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)
+- [A directory that another node moves is a new one to the kernel](open-moved-directories-get-new-nodes.md)
+- [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
+- [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)

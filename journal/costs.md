@@ -19,6 +19,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 |---|---|
 | [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md) | The address travels in the TLS handshake, as `addr1:`, which older servers ignore. It let [a revoked metadata server open a block server](bug-a-revoked-server-opened-a-block-server.md). |
 | [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md) | Each renewal also lists the files that were looked up in the last 1.5 s, and a file that another node has just looked at is freed up to that much later. The kernel now forgets idle files, and looks up a forgotten name for one caller at a time. So during an outage the others outlast `SIGKILL` until the first has ended: `sigkill-ends-a-second-lookup`, which held at `f7c9a75`. |
+| [A busy mount took minutes to rejoin, and still let some old calls through](bug-a-busy-mount-took-minutes-to-rejoin.md) | A rejoin reads `/proc` once for each thread of the machine, and keeps looking at those that stay in a call, ever more seldom. A thread that gets almost no processor throughout a rejoin may have one new change refused. |
 | [A bystander's stat waited for the block servers](bug-a-bystanders-stat-waited-for-block-servers.md) | On such a mount, if storing takes over a second, a writer may see the file's times change between its `fstat` and its `close`. |
 | [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md) | A reading of `/proc` for each write. On a saturated machine a write of 100 bytes took 30 to 48 µs, where it took 24 to 27. |
 | [A change that was given up took effect later](bug-a-change-that-was-given-up-took-effect-later.md) | - A signal ends a waiting change up to 0.5 s later than it did, or later still for 10 s after a link has been slow. - A change that is slow to arrive costs two more round trips. An unlock can wait for a partition other than its file's. - A truncation or a punch of many steps that is withdrawn stops between two of them. - Protocol: `CallID` has three more fields, and there is a new call, `Clock`. An older server ignores the fields, so it completes a withdrawn change where a newer one drops it. The mount still waits for that outcome. No format has changed. |
@@ -26,10 +27,17 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A close changed the times that fstat had shown](bug-a-close-changed-the-times-that-fstat-had-shown.md) | Such a `stat` takes as long as an `fsync`, and waits if the servers are away. |
 | [A copy was published in steps](bug-a-copy-was-published-in-steps.md) | A program that ignores a short count from these calls now meets one more often, and always with `O_SYNC`. A mount that cannot see the caller still publishes a copy in steps. |
 | [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md) | A server that is cured after such a loop is taken back 30 s later. Meanwhile it is no source for others. A new leader starts the count again. No format or protocol changed. |
+| [A shorter lease fenced mounts that had joined before an upgrade](bug-a-cut-fenced-leases-from-the-last-release.md) | One write for up to a thousand such epochs. Do not shorten the lease in the same restart as the upgrade: nothing then knows the old length. |
+| [A link's target that was damaged in memory went unnoticed](bug-a-damaged-link-target-went-unnoticed.md) | Five optional bytes in the inode, which an earlier release ignores and drops. Times and extended attributes have no checksum, nor has a request before it is encoded. |
 | [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md) | - A commit waits for the slowest of three replicas and not the second, for 20 ms at most. After that, and while a replica is down, it waits for one more round of syncs, on other metadata servers and on block servers. - An election takes one more such round. - With one of three metadata servers down, changes wait unless half of the block servers that are witnesses are up, or an operator vouches. - Envelopes, reports and the status have new fields at their ends, which an older server ignores. A report says whether its server attests, and the acknowledgements of one that does not are taken as before. |
 | [A domain with its server's name was ignored](bug-a-domain-with-its-servers-name-was-ignored.md) | A field at the end of each. An older leader drops it, until the server next starts. |
+| [A drain overlooked arenas that had no record](bug-a-drain-overlooked-forgotten-arenas.md) | A drain waits for the sweep of any deleted arena that the server still holds. After a salvage or a restore it may wait for `fsck --repair`, and says so. |
 | [A drain beside a dead server stopped all writes](bug-a-drain-stopped-all-writes.md) | An order to drain or remove first probes every server, which takes a second at most, or four if it is refused. |
+| [A failed asynchronous write truncated the file](bug-a-failed-asynchronous-write-truncated-the-file.md) | Each `ftruncate` reads its caller's call in `/proc`. The kernel does not ask for the attribute again after a write through its pages or an allocation. An unseen caller's `ftruncate` to the kernel's size then gets `ESTALE` if another node has resized the file, and otherwise leaves the file's times alone. |
+| [A failed change went on waiting at its server, and took effect later](bug-a-failed-change-went-on-waiting-at-its-server.md) | A change that waits or works for over 0.4 s at its server is run again, after two more round trips, with twice the time. For 10 s after that, a signal takes that much longer to end a change whose server does not answer. Reads of a key wait behind a commit that is that slow. No message or format has changed. An older server still looks at no deadline. |
 | [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md) | A sector that stays unreadable now stops a metadata server, and an operator must replace the disk. It used to refill itself. |
+| [A synced write that had failed landed later](bug-a-failed-synced-write-landed-later.md) | If the file has changed, the node's other unpublished writes to it are dropped too, and their writers get `EIO`. |
+| [A synced write that failed reported its first parts as written](bug-a-failed-synced-write-reported-its-first-parts.md) | The bytes of a synced direct write of several parts are copied out of its caller twice. |
 | [A fenced write was published by a later map](bug-a-fenced-write-was-published-by-a-later-map.md) | On that mount, stores to a map of the file fail until the old descriptor is closed. |
 | [A follower of a log read zeros, before Linux 6.6](bug-a-follower-read-zeros-on-older-kernels.md) | Before Linux 6.6, a file that is open and has been read takes half a second to show each growth from another node, even if its last page has not been read. A follower beside a local appender now waits as long at nearly every read. With the older code path forced on Linux 7.3, `no-end-beside-a-local-append` met 24 ends of file where it had met 470, which is too few for a verdict. |
 | [A follower of a log tore its appends, and read wrong bytes](bug-a-follower-tore-appends.md) | A synced append of over 1 MB through io_uring is now published in parts, as one with `RWF_DSYNC` is. |
@@ -42,23 +50,35 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A half-done truncation kept its space](bug-a-half-done-truncation-kept-its-space.md) | An optional field in the scrubber's request. The space waits for the scrubber's next pass. |
 | [A held mount's open files were freed under it](bug-a-held-mount-lost-its-open-files.md) | Beside a held mount, space comes back up to 3 s later. |
 | [A killed repair left a file with another's bytes unlisted](bug-a-killed-repair-left-a-file-unlisted.md) | A new call, and a counter for each such file until then. A repair that is killed just after printing has its files listed twice. |
+| [A killed task's appends landed in its rerun's output](bug-a-killed-tasks-appends-landed-in-its-reruns-output.md) | A task that is killed in a slow `close` can lose its last, unconfirmed lines of a log that other nodes are writing. Format: an inode has one more field, `EmptiedAt`, which an older server drops. Protocol: `PublishRequest` has one more, without which an older server applies the stricter condition. |
+| [A killed task's stores landed on its rerun's output](bug-a-killed-tasks-stores-landed-on-its-reruns-output.md) | A release that leaves stores asks for the file's attributes. Protocol: `Attr` has one more field, `EmptiedAt`. Without it, from an older server, only the sizes are compared. |
 | [A killed task's writes landed over its rerun's](bug-a-killed-tasks-writes-landed-over-its-reruns.md) | If a task is killed in a slow `close` of a file that other nodes are changing too, the other writers of that file on its node get `EIO`. Protocol: `PublishRequest` has one more field, which an older server ignores. |
 | [A killed writer held up the locks that were taken after it](bug-a-killed-writer-held-up-later-locks.md) | None. A lock that was held when the writer was killed still waits, since nothing says whose writes it covers. |
 | [A large overwrite starved beside a writer](bug-a-large-overwrite-starved-beside-a-writer.md) | `PublishRequest` has an optional field, which only a join fills. An older server ignores it and compares the version. |
 | [A look-up that raced a rename still detached mounts](bug-a-late-check-detached-a-parked-directory.md) | More calls get `EINTR`. If a directory moves twice in 30 s, look-ups of the name between read the mount tables for that long. For callers outside the mount's PID namespace it is still a race, since their requests cannot be told apart. |
 | [A reply that was taken late kept a renamed name for 2 s](bug-a-late-reply-kept-a-pinned-name.md) | Every rename of a directory reads the mount tables before it asks the server, and no longer meanwhile: about 3 ms. If it has mounts, calls through its parents wait for it, up to 0.25 s at each step. |
+| [A later list of servers outlived a restore](bug-a-later-roster-outlived-a-restore.md) | After a cold start, a newer list spreads only once its holder has heard from its witnesses. |
 | [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md) | One new call between servers. While the route stays bad the server is tried again every few minutes, and each time no arena is lent for about 10 s. A leader that is cut from only some block servers still takes them for lost. |
 | [A lock that gave EBADF stayed held](bug-a-lock-that-gave-ebadf-stayed-held.md) | Two readings of `/proc` for each `fcntl` lock. A mount that cannot see the caller still keeps the lock: the close of a duplicate, after which the lock is good, sends it the very same request. |
 | [A long truncation was seen half done, and starved beside writers](bug-a-long-truncation-was-seen-half-done.md) | An optional field in the inode, of one byte when empty. A server or a caching mount of an earlier release ignores it, and shows the steps as before. Writers wait for the steps. If the call fails between them, the hidden extents take space until the file is next written, [scrubbed](bug-a-half-done-truncation-kept-its-space.md) or removed. |
+| [A lost lock did not bar sendfile](bug-a-lost-lock-did-not-bar-sendfile.md) | Until the old holder unlocks, closes or ends, [or the mount rejoins](bug-a-lost-lock-killed-new-tasks.md), a bystander's map of that file gives `SIGBUS`, and its `sendfile` gives `EIO`. Its `read` works, unless that [goes through the pages](../docs/posix.md#reading) too. |
+| [A lost lock killed new tasks](bug-a-lost-lock-killed-new-tasks.md) | After a rejoin, the old holder can again be given pages that a bystander has loaded (`cases/lost-lock-bars-sendfile-after-a-rejoin`). The kernel gives them to both or to neither. |
+| [A map beside a synced write deadlocked the mount](bug-a-map-beside-a-synced-write-deadlocked.md) | A copy and a goroutine for each reading. In that race the call waits 0.3 s, and an `RWF_APPEND` of `io_submit` goes unseen. |
 | [A memory map undid a hole](bug-a-map-undid-a-hole.md) | A punch drops all the pages of a file that has any on that node. |
 | [A memory map undid a plain write, before Linux 6.6](bug-a-map-undid-a-plain-write-on-older-kernels.md) | Only before Linux 6.6: a write to a page that has been read since the last write mostly drops the file's pages, and can wait 4 ms. In the case, which races on purpose, writes are about six times slower. |
 | [A memory map undid a synced write](bug-a-map-undid-a-synced-write.md) | A synced write to a page that has just been read or mapped drops the file's pages, which are then read again. |
+| [A memory map undid another node's stores](bug-a-map-undid-another-nodes-stores.md) | - The mount keeps a copy of each loaded page of a file that is open `O_RDWR`. Beyond 256 MiB for one file, where it was 4 GiB, the file's pages are dropped and read again. - Once another node has changed the file, each piece of a write-back is read back, stored again and published by itself. - `OrIfExtents` can name a hole. An older server goes by the version alone, which only makes for more tries. |
 | [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md) | A file that is both mapped and written on one node has its pages dropped every 0.4 s. A `stat` of a mapped file that has grown elsewhere waits 0.5 s. |
+| [A map's last store gave way to an earlier write](bug-a-maps-last-store-gave-way-to-an-earlier-write.md) | Part of the older bug is open again. A killed task's stores can land on any rerun that writes in place (`killed-tasks-stores-spare-its-rerun-in-place`), and on one that empties the file if the task's node could not reach the metadata servers at the release. |
 | [A moved directory that had mounts beneath it could not be renamed](bug-a-moved-directory-could-not-be-renamed.md) | One more `EINTR`. |
+| [A FIFO or socket that had been renamed connected nobody](bug-a-moved-fifo-connected-nobody.md) | None of its own. |
 | [A new mount fenced one that was still publishing, before Linux 6.18](bug-a-new-mount-fenced-one-that-was-publishing.md) | There, mounting again after `umount -l` takes 10 s more while the old mount is in use. |
+| [A scrubber's pass beside a down server forgot a loss](bug-a-pass-beside-a-down-server-forgot-a-loss.md) | One optional field in the scrubber's record. |
 | [A pause detached what was mounted on the filesystem](bug-a-pause-detached-other-mounts.md) | Each directory of a busy path takes two requests where it took one; both are answered from the mount's memory. A `stat` eight deep took 221 µs for 137 µs. The main job's rate did not change by more than a busy machine's noise. Renaming or removing a busy directory no longer waits 2.5 s. |
 | [A name was found after another node had renamed it](bug-a-pinned-name-outlasted-its-rename.md) | None now: this was not enough, and [the timeout has since gone](bug-a-late-reply-kept-a-pinned-name.md). |
+| [A draft that had been published hid a later write](bug-a-published-draft-hid-a-later-write.md) | Such a read or `stat`, of a file that several nodes are writing, can wait for one commit. |
 | [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md) | An emptied server that is cut off from most voters of some partition is not refilled until it hears them. |
+| [A quota stopped a metadata server](bug-a-quota-stopped-a-metadata-server.md) | None. A server cannot see its quota coming, so it gives no `ENOSPC` ahead of it. |
 | [A quota stopped block servers](bug-a-quota-stopped-block-servers.md) | A server cannot see its quota coming, so it keeps nothing back for its journal, which then waits for room. Set `--capacity` below the quota. |
 | [A read into a memory map was lost](bug-a-read-into-a-map-was-lost.md) | One reading of `/proc` for each open of a still file, and three for each read while a file is both mapped and open for writing on the mount. |
 | [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md) | A piece that is rotten everywhere is read once more. |
@@ -72,41 +92,55 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md) | While such a server is down, a true `ENOSPC` comes only after `--rebuild-after`. |
 | [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md) | A real crash loop is noticed only a minute after the other server's copies have been made good. A server in a loop is still no source for a piece that is rotten on its partner; its copy is kept until a run has lasted. |
 | [A retrying task kept a mount from rejoining](bug-a-retrying-task-kept-a-mount-from-rejoining.md) | One more assumption: the callers in a long queue wait less than about 4 ms each, on average, for a processor. |
-| [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md) | A block server that reaches only one metadata server opens 2 s later. If that one is the thief's, it cannot know better until it reaches another: to wait for good would let one cut link stop it. |
+| [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md) | A block server that reaches only one metadata server opens 2 s later. It [now waits for good](bug-a-wait-made-one-servers-word-enough.md). |
 | [A salvage could not find the pieces that compaction had moved](bug-a-salvage-could-not-find-moved-pieces.md) | 48 bytes for each piece that is moved beside a down replica, and one more write for each batch. After a salvage, a repair that meets a loss reads every orphan, and leaks wait for that repair. There are two new counters, a new call, and fields at the ends of `Unlinked` and two messages. An older leader ignores them, and keeps no notes. |
+| [A salvage from a backup lost the files that compaction had moved](bug-a-salvage-from-a-backup-lost-moved-files.md) | A piece grows by 24 bytes at each move, which `used_bytes` counts. After a salvage, fsck holds up to one arena in memory, and checksums orphans sixteen times over if it has lost a long piece. A leader of an earlier release refuses a copy with a note, so compaction skips its partitions until the upgrade is done. What an earlier release moved has no note. |
+| [After a salvage, fsck gave two files the same bytes](bug-a-salvage-gave-two-files-the-same-bytes.md) | Such a piece takes new room during the repair. |
 | [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md) | All data is read once after a salvage, before fsck can begin. |
 | [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md) | In that second, such a caller's rename onto that name can again succeed beside another node's. To serve the open of a twin instead would give the file pages that no recall reaches. |
 | [A metadata server that was left out of a restore replaced what was confirmed since](bug-a-server-left-out-of-a-restore-took-over.md) | One more sync at each start, under a new key of the log database. The witnesses' message and ledger have one more field, of a few kilobytes at most, which older programs pass over. |
+| [A metadata server that ran through a restore wrecked it](bug-a-server-ran-through-a-restore.md) | One more field in an envelope, which an older release ignores, and one more sync at a start. |
 | [A block server could be removed before a salvage was repaired](bug-a-server-was-removed-before-a-salvage-was-repaired.md) | Such a removal waits for fsck. |
 | [After a salvage, a block server with the only copies was removed unasked](bug-a-server-was-removed-unasked-after-a-salvage.md) | That needs `--force` even for a server that held nothing. |
-| [A short copy wrote beyond its count](bug-a-short-copy-wrote-beyond-its-count.md) | Any other such copy is published in steps, as before (`cases/synced-copy-beside-a-reader-is-whole`). It cannot be stopped without harm to the pages. Nor can its syncs be put off, since nothing tells the last step, whose sync must be real. |
-| [A shorter lease fenced healthy mounts](bug-a-shorter-lease-fenced-healthy-mounts.md) | The epoch's record and both messages of a renewal have an optional field. After a cut, a mount that dies just as the leader changes is allowed its old lease. An epoch that an older server granted has no length on record, so shorten the lease only once the mounts have joined again. |
+| [A short copy wrote beyond its count](bug-a-short-copy-wrote-beyond-its-count.md) | Any other such copy was published in steps, until [a later fix](bug-a-synced-copy-beside-a-reader-went-in-steps.md). Its syncs cannot be put off, since nothing tells the last step, whose sync must be real. |
+| [A shorter lease fenced healthy mounts](bug-a-shorter-lease-fenced-healthy-mounts.md) | The epoch's record and both messages of a renewal have an optional field. After a cut, a mount that dies just as the leader changes is allowed its old lease. An epoch that an older server granted [gets its length later](bug-a-cut-fenced-leases-from-the-last-release.md). |
 | [A shorter lease left stale names](bug-a-shorter-lease-left-stale-names.md) | With a lease under 5.3 s, a dead mount's cached keys hold up changes for 4 s after an election, where they did for three quarters of the lease. |
 | [A shredded file stopped every repack](bug-a-shredded-file-stopped-every-repack.md) | Such a piece keeps its arena from being emptied. |
 | [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md) | A mount that cannot clear its recalls in 4 s loses its cache of that partition. No format or protocol changed. |
 | [A read that waited for a block server kept a mount from rejoining](bug-a-slow-read-held-up-a-rejoin.md) | None. Before Linux 6.6 every read is still waited for. |
+| [A squashed root gave its files to any group](bug-a-squashed-root-gave-files-to-any-group.md) | An unseen, squashed root's true supplementary groups do not count. |
 | [A stalled new leader kept its lead](bug-a-stalled-new-leader-kept-its-lead.md) | Such a partition still stands for about 6 s. No format or protocol changed. |
 | [A stat missed its own mount's write](bug-a-stat-missed-its-own-mounts-write.md) | A few MiB of memory at most. |
 | [A stopped mount left attributes in the kernel](bug-a-stopped-mount-left-attributes-in-the-kernel.md) | A mount that is in use takes 2.5 s to stop, where it took 1 s. |
 | [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md) | Images of up to 1,024 pages (4 MiB) for each file that is open for writing and read through the kernel's pages. |
 | [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md) | Up to 4 MiB more for each file that is mapped and written, and one more copy of each write-back. |
+| [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md) | One visit for each read of pages of a file that is open `O_RDWR` and also written through its pages: under `O_SYNC`, or before Linux 6.6. |
 | [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md) | Between a salvage and its repair, empty arenas stay, and so do dead pieces on a copy that missed their discard. One optional field in a call between metadata servers. |
+| [A synced copy beside a reader went in steps](bug-a-synced-copy-beside-a-reader-went-in-steps.md) | Such a copy returns a short count after 64 KiB, as it does with no reader, and drops the file's pages twice. |
 | [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md) | Where the mount cannot see the caller's buffers, a long synced write is always published in parts, one transaction each. |
 | [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md) | During an outage, such a process takes up to the mount's patience to end, as one with a single thread always did. So does one that crashes in another thread. |
 | [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md) | The digests travel in the TLS handshake, as `site1:`, which older servers ignore. A cluster cannot change every one of its addresses without restarting its servers on the way. |
 | [A trial's mount was led to the original](bug-a-trials-mount-reached-the-original.md) | A field at the end of the map. A server of an older release gives none, and is believed. |
+| [After 2 s, a revoked server's own word opened a block server](bug-a-wait-made-one-servers-word-enough.md) | A block server that starts, and reaches only one metadata server, counts as down until it reaches another. Two that both missed the revocation still open it. |
 | [A waiting create stopped all freeing](bug-a-waiting-create-stopped-all-freeing.md) | Two optional fields in a renewal. The partition in which the create waits still frees nothing meanwhile. |
 | [A watch of the top directory got names that no file has](bug-a-watch-of-the-root-got-false-names.md) | A watch of a file's own directory may be told of an open and a close that the mount made. |
-| [A write from its file's own map waited for itself](bug-a-write-from-its-own-map-waited-for-itself.md) | That call is published in parts, as it was when it gave up. |
+| [A write from its file's own map waited for itself](bug-a-write-from-its-own-map-waited-for-itself.md) | That call was published in parts, as it was when it gave up, until [a later fix](bug-an-append-from-its-own-map-went-in-parts.md). |
 | [A writer said `ENOSPC` beside empty servers](bug-a-writer-gave-up-beside-empty-servers.md) | A true `ENOSPC` can take one try for each nearly full server. |
 | [A writer waited longer for each disk that it could not reach](bug-a-writer-waited-longer-for-each-unreachable-disk.md) | A node whose own link is so slow that it hears nothing for 0.7 s tries more servers before it waits longer. No format or protocol changed. |
 | [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bug-abandoned-calls-filled-connections.md) | A context and a map entry for each call. A connection can hold more: 128 calls or 2 MiB for each method that its credential may use. The notice has method 0, which older servers ignore, so the protocol's number is unchanged. |
+| [`access` misled a squashed root about directories and overlays](bug-access-misled-a-squashed-root-of-directories-and-overlays.md) | On squashed mounts, root's steps along a path read `/proc`, and its `access` walks the path again for each directory on it that lacks the permission. A mount that cannot see the call still says yes. |
 | [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md) | On squashed mounts, one more request for each `stat` and `open` of a cached file, and for root a look at `/proc`. |
 | [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md) | None. Root's own `access` through an overlay is still refused. |
 | [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md) | For each write by AIO, one reading of the caller's memory for every request that was submitted with it. |
+| [An append from its own map went in parts](bug-an-append-from-its-own-map-went-in-parts.md) | An append of over 1 MB to a file that has had pages loaded reads its buffer twice. |
 | [An arena with many ranges never healed](bug-an-arena-with-many-ranges-never-healed.md) | A new call, `block.SurveyPage`. Such an arena heals only once its servers are upgraded. |
+| [An earlier release undid a fence](bug-an-earlier-release-undid-a-fence.md) | One new field in a join, and in the replies to `Held` and `Leave`. A leader of the older release ignores them, and has the bug. |
 | [An exit counted as having heard of a loss](bug-an-exit-counted-as-hearing-of-a-loss.md) | Where the mount cannot see its callers, a loss that a `close` has reported also fails one later `fsync`. |
+| [An old block server took its name back while its replacement caught up](bug-an-old-disk-displaced-its-replacement.md) | A server that moves to a new address waits up to a second for the old one. To bring the old disk back, stop its replacement first. |
 | [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md) | A server that is truly too small has its copies listed at each pass. |
+| [A caller outside the mount's PID namespace had no supplementary groups](bug-an-unseen-caller-had-no-groups.md) | One more reading of attributes when such a caller's groups matter. For those callers, a change of mode or group in the instant after the kernel's check no longer stops the call. |
+| [The kernel still answered some renames from outside the mount's PID namespace](bug-an-unseen-rename-was-answered-by-the-kernel.md) | A suspect look-up takes 4 ms, or 0.25 s if its name was suspect just before. `mkdir`, `link` and `open` with `O_CREAT` hold the lock too, and can [rarely](../docs/posix.md#names-and-attributes) get `ESTALE`. Without that 0.25 s, one such `open` in a thousand did, beside processes that kept opening each file under its earlier name. |
+| [A rolling upgrade could leave a truncation half done](bug-an-upgrade-left-a-truncation-half-done.md) | One optional byte in the inode. An old server still shows the steps. A dropped `Cut` is still missed if another long cut of that file begins before the call's next step. |
 | [autofs and the mount waited for each other](bug-autofs-and-the-mount-waited-for-each-other.md) | None. A Ctrl-C of `mount` now reaches a mount that is still starting, which the helper killed anyway. |
 | [Calls beside a memory map failed in a short outage](bug-calls-beside-a-map-failed-in-a-short-outage.md) | On a mount without `CAP_DAC_READ_SEARCH`, the rare deadlock of a seek to the end with a rename now lasts for the patience. |
 | [Calls deadlocked on the top directory's lock](bug-calls-deadlocked-on-the-top-directory.md) | A few more system calls for each visit. |
@@ -127,9 +161,12 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A start on an empty directory made the real disk old](bug-empty-start-made-the-real-disk-old.md) | While any partition has no leader, a server with a new disk is not refilled for the others either. |
 | [A fenced task's mapping was written back under the next epoch](bug-fenced-mapping-was-written-back.md) | A new task's mapped stores fail for as long as an old task keeps the same file open to read and write, even if that never mapped it. |
 | [A fenced node destroyed its successor's frames](bug-fenced-node-destroyed-its-successors-frames.md) | A fenced node writes nothing until somebody lets it in. A rejoin takes half a second or more, and waits for any call that is stuck on a server. There are two new calls, `Held` and `Release`, and new optional fields. Under a leader of the older version a mount is held and rejoins just the same, but `status` does not show it and `release` does not reach it. |
+| [`block remove --force` could give up a server that was up](bug-force-gave-up-a-live-server.md) | If that server then dies for good with the only copy of something, the command must be repeated. |
 | [Founders could not change their addresses once the roster had changed](bug-founders-could-not-be-renumbered.md) | One more key in the log's database, which an older release ignores. A server must have started once under this release before only some of the addresses are changed. |
+| [fsck named a sound file for bytes that it had given up](bug-fsck-named-a-file-for-bytes-that-it-had-given-up.md) | None. Damage to the hidden part of a piece that the file still uses is reported as before. |
 | [fsck took a slow disk for a dead one](bug-fsck-took-a-slow-disk-for-a-dead-one.md) | Each slice of data takes about four more calls to each block server. No format or protocol changed. |
 | [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md) | `make fuzz` takes longer on a small machine. |
+| [Servers without their disks and their notes founded a second filesystem](bug-late-disks-needed-a-note.md) | One optional field, which an earlier release ignores. |
 | [A merge or a mend that was late for a drop left bytes behind](bug-late-merge-outlived-a-drop.md) | Every server's copies are listed once a minute, or for a hundredth of the time if that is less, but at least once an hour. |
 | [A block server that was left out of a restore destroyed files](bug-left-out-server-deleted-restored-files.md) | A returning server gets its room back a sweep later. `block.Merge` and `api.Renew` have more fields, which an older release ignores, and tokens have sixteen digits. |
 | [A link said that a busy name was missing](bug-link-missed-a-busy-name.md) | A `stat` of a file that has no name reads `/proc`. |
@@ -141,6 +178,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [Many epochs broke `fence` and `status`](bug-many-epochs-broke-fence-and-status.md) | One credential serves about 20,000 mounts at most. Eight hostile ones together could still overfill the list, until they are revoked. |
 | [Many open files got a mount fenced](bug-many-open-files-got-a-mount-fenced.md) | One user can use up the million, and the others then get `ENFILE` too. |
 | [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md) | A look that waits for a page holds up the stats of other files in its lane, if their sizes have changed too. |
+| [msync returned without a store that was made beside another thread's fault](bug-msync-missed-a-store-beside-a-fault.md) | After each `fsync`, `msync` or `O_SYNC` write, a map of that file must load its pages again. That was not measured. Files with no pages pay nothing. |
 | [A drain or a rebuild left its new copy rotten](bug-new-copy-stayed-rotten.md) | The proof of a rebuild reads every copy, where it read one. |
 | [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md) | Only before Linux 6.6, and only beside a reader on the same mount: such a write drops all of the file's pages, which takes a visitor. |
 | [One epoch took arenas without end](bug-one-epoch-took-arenas-without-end.md) | One read for each arena that is lent. A credential that may write can still multiply the bound by joining many times. |
@@ -166,6 +204,8 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [After a salvage, fsck called files lost that a running block server had](bug-salvage-forgot-a-block-server.md) | One small call a second from each block server. One that was removed and left running joins again after a salvage, as it would at a restart. |
 | [A salvage gave out arena, epoch and token numbers again](bug-salvage-reused-numbers.md) | After a salvage, epochs and arenas have numbers of sixteen digits, and fsck shares out the arenas less evenly. Partition 0 gains two counters, which an older release ignores. A repack that an older release leads would not end after a salvage by this one. |
 | [After a salvage, adding servers took the votes of others](bug-salvage-reused-roster-versions.md) | None. The skipped IDs are entries of removed servers, which every release understands. |
+| [sendfile and io_uring lagged behind other nodes](bug-sendfile-and-io-uring-lagged.md) | Twenty calls a second for each such file whose attributes are not cached: at most 640 for a mount. |
+| [sendfile met the old end within a write](bug-sendfile-met-the-old-end-within-a-write.md) | A map or a `sendfile` that needs the last page of a file that has just grown elsewhere waits half a second. A `stat` behind it can wait a second, where it waited half. |
 | [Slow disks elected no leader](bug-slow-disks-elected-no-leader.md) | A split vote takes longer to repeat on slow disks. In the simulated cluster under load, a new leader serves after 2-8 s with syncs of 300 ms, and after 5-25 s with 700 ms. That is still slower than before votes waited for witnesses. No format or protocol changed. |
 | [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md) | A raised quota is noticed only after ten minutes or a restart. |
 | [A squashed credential could rewrite root's files](bug-squashed-mount-rewrote-roots-files.md) | On a squashed mount, writes through an open descriptor fail with `EACCES` once the file has become writable by root alone. No change of format or protocol. |
@@ -175,6 +215,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md) | On a mount in its own PID namespace, the `close` of a file of 30 KB took 5.7 ms on a busy machine, where it took 3.7. A stream of writes is no slower. The first `setxattr` after a write waits a second there. Calls that are counted cost what they did. |
 | [The kernel checked no permission](bug-the-kernel-checked-no-permission.md) | One more request for each directory of a path, which goes to a server if the directory has just changed; [costs.md](costs.md) has the timing. Setuid programs and devices need `-o suid,dev`. The kernel no longer passes `access` on, so it does not show that root is squashed, and it judges `fchmod` by the owner that it last heard of ([docs/posix.md](../docs/posix.md#permissions)). |
 | [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md) | One more file in the data directory, which older servers ignore. |
+| [The torture starved its own disks, and left servers that could not be killed](bug-the-torture-starved-its-own-disks.md) | A connection keeps a few KiB more, and a drive up to 16 MiB. A deleted block file is noticed at the next sync, which is still before any write is confirmed. |
 | [Two execs waited for each other](bug-two-execs-waited-for-each-other.md) | A goroutine for each look at a call that a publication is waiting for. |
 | [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md) | A mount that follows a crashed one cannot start while any partition has no leader. `Join` has version 1. Mounts and servers of version 0 work with it, and keep the old behaviour. |
 | [Two renames of one file both won](bug-two-renames-both-won.md) | A rename that finds a target reads its caller's flags in `/proc`, and looks its source up again if the kernel might answer it. |
@@ -183,4 +224,5 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [Unread replies filled a block server](bug-unread-replies-filled-a-block-server.md) | One mount has at most 128 reads on one server's disk at a time. |
 | [A drain dropped the only sound copy while it could not be read](bug-unreadable-copy-was-dropped.md) | Such a drain waits until the sector reads, the file is deleted, or the server is stopped and removed by force. |
 | [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md) | None. A server that an older release started is still taken for a mount. |
+| [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md) | None known. |
 | [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md) | Format: a metadata server's directory has two more files, `witness.0` and `witness.1`. An older release ignores them, and so remembers the others' marks only as of the newer one's last start. |

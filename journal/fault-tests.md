@@ -27,6 +27,9 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | The command now logs only warnings, unless `PADDOCK_LOG` asks for more. |
 | `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | Its message was not kept. `SIGSTOP` stops nothing until the thread that gets it has had a processor. With that thread starved, the mount that should have been paused won the rename in 1 run of 6. | The test was wrong; see below. Starved in the same way, it held in 8 runs of 8. |
 | `TestARealPrometheus…` and torture seed 477670708, at a load of 200, without loop devices | Both clusters stood still for the same 20 s, so probably the machine did. Not confirmed. | The first asked only once for a metric; see below. Nothing for the second. |
+| An independent record of calls, in all six seeds at `dc2caac` to `5a664f3` | Two mounts stored to the same bytes of a map without a lock, and the result mixed them. [Stores are now merged by the byte.](../cases/store-of-what-a-stale-map-shows-survives) | Nothing: it is a known issue. |
+| `internal/mount` by hand, with `-timeout 270s` | One test got `ENOTCONN` at 268 s, when its cluster is taken down ahead of that limit. | Nothing. |
+| The case `fenced-mapping-changes-nothing` at `5a664f3` | [A lost lock killed new tasks.](bug-a-lost-lock-killed-new-tasks.md) | Fixed. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
 ### One run of `db9921b` on a slow host
@@ -76,3 +79,5 @@ Someone who had not written them read all of these. Where that reader found one 
 | Three tests of compaction, and `TestNotesOfMoves…` | Their exact counts of bytes now have each move's note. The file of notes, which the last one tested, is gone. |
 | `TestASyncTellsOfALoss…`, `TestAProcessThatExitsUnasked…` | They skip on a mount without `syncfs`, where no write returns unpublished. |
 | `TestARealPrometheus…` | It waits for each metric that an alert names. One that never comes still fails it. |
+| `TestStoresThatOutliveTheirMap…`, and the case `killed-tasks-stores-spare-its-rerun-in-place` | **They are weaker than when they were first written**: two rows tested [a rule that lost healthy stores](bug-a-maps-last-store-gave-way-to-an-earlier-write.md), and was undone. |
+| `TestNoPageIsLoadedWithTheNextHoldersBytes…` | It no longer rejoins first, since [that now ends the refusal](bug-a-lost-lock-killed-new-tasks.md). |
