@@ -131,6 +131,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A removed metadata server spoke for its successor](bug-a-removed-server-spoke-for-its-successor.md)
 - [A rename detached what was mounted beneath a directory](bug-a-rename-detached-other-mounts.md)
 - [A repeated overwrite was never published](bug-a-repeated-overwrite-was-never-published.md)
+- [A rerun saw stores that had given way, and lost its own](bug-a-rerun-saw-stores-that-had-given-way.md)
 - [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md)
 - [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md)
 - [A retrying task kept a mount from rejoining](bug-a-retrying-task-kept-a-mount-from-rejoining.md)

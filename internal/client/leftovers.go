@@ -51,6 +51,11 @@ func (d *draft) markLeftovers() {
 func (f *file) room(p *piece) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.roomOf(p)
+}
+
+// roomOf is room, and needs f.mu.
+func (f *file) roomOf(p *piece) uint64 {
 	switch {
 	case p.left == nil || p.left.length != p.length:
 		return p.end()

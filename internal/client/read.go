@@ -177,7 +177,7 @@ func (f *file) plan(s span) (p plan, ok bool) {
 		pieces = slices.DeleteFunc(slices.Clone(f.draft.pieces), func(p *piece) bool { return p.appended })
 	}
 	for _, piece := range pieces {
-		end = max(end, piece.end())
+		end = max(end, min(piece.end(), f.roomOf(piece)))
 	}
 	if ok && w.through < f.attr.Size {
 		end = w.through
@@ -185,12 +185,13 @@ func (f *file) plan(s span) (p plan, ok bool) {
 	s = s.within(0, end)
 	p = plan{length: len(s.into), version: f.attr.Version, unclaimed: []span{s}}
 	for _, piece := range slices.Backward(pieces) {
-		if !f.hasStaleFiller(piece) {
+		room := f.roomOf(piece)
+		if room >= piece.end() && !f.hasStaleFiller(piece) {
 			p.claimForPiece(piece)
 			continue
 		}
 		for _, beneath := range p.unclaimed {
-			p.overlay(piece, beneath)
+			p.overlay(piece, beneath.within(0, room))
 		}
 	}
 	for _, extent := range w.overlapping(s.from, s.end()) {

@@ -185,3 +185,26 @@ func TestStoresThatOutliveTheirMapSurviveAnEarlierTruncationThatTheirReleaseCoul
 		b.expectPublished("f", []byte("done...."))
 	})
 }
+
+// A rerun that saw them would store the same bytes, and those would not count as stores.
+func TestStoresThatHaveGivenWayAreNotShown(t *testing.T) {
+	for want, size := range map[string]uint64{"\x00\x00\x00\x00": 4, "dea": 3} {
+		run(t, func(b bench) {
+			b.Must(b.Mounts[0].WriteFile("f", make([]byte, 8)))
+			m, mend := b.mapOn(0, "f", 8), b.cutOffBlocks()
+			m.store(0, "dead....")
+			m.handle.Release()
+			time.Sleep(100 * time.Millisecond)
+			there := b.openThere("f")
+			for _, size := range []uint64{size % 4, size} {
+				_, err := there.Truncate(b.Context(), size)
+				b.Must(err)
+			}
+			time.AfterFunc(time.Second, mend)
+			defer time.Sleep(2 * time.Second)
+			if got, err := b.Mounts[0].ReadFile("f"); string(got) != want {
+				t.Errorf("it read %q: %v", got, err)
+			}
+		})
+	}
+}
