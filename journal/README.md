@@ -244,7 +244,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md)
 - [Mending a bad sector stopped the server](bug-mend-stopped-on-a-bad-sector.md)
 - [A missing device became a directory in memory](bug-missing-device-became-a-directory.md)
-- [msync returned without a store that was made beside another thread's fault](bug-msync-missed-a-store-beside-a-fault.md)
 - [A drain or a rebuild left its new copy rotten](bug-new-copy-stayed-rotten.md)
 - [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md)
 - [One epoch took arenas without end](bug-one-epoch-took-arenas-without-end.md)
@@ -284,6 +283,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [With no leader, `status` said that nobody was catching up](bug-status-called-unknown-caught-up.md)
 - [`status --json` gave `null` for no problems](bug-status-gave-null-for-no-problems.md)
 - [`status` said "All is well" after a scrub had found a loss](bug-status-said-all-is-well-after-a-loss.md)
+- [`status` took slow servers for down](bug-status-took-slow-servers-for-down.md)
 - [A mount that was stopped unmounted its successor](bug-stopped-mount-unmounted-its-successor.md)
 - [Stopping a mount dropped writes that had finished](bug-stopping-a-mount-dropped-finished-writes.md)
 - [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md)

@@ -178,7 +178,6 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [Many epochs broke `fence` and `status`](bug-many-epochs-broke-fence-and-status.md) | One credential serves about 20,000 mounts at most. Eight hostile ones together could still overfill the list, until they are revoked. |
 | [Many open files got a mount fenced](bug-many-open-files-got-a-mount-fenced.md) | One user can use up the million, and the others then get `ENFILE` too. |
 | [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md) | A look that waits for a page holds up the stats of other files in its lane, if their sizes have changed too. |
-| [msync returned without a store that was made beside another thread's fault](bug-msync-missed-a-store-beside-a-fault.md) | After each `fsync`, `msync` or `O_SYNC` write, a map of that file must load its pages again. That was not measured. Files with no pages pay nothing. |
 | [A drain or a rebuild left its new copy rotten](bug-new-copy-stayed-rotten.md) | The proof of a rebuild reads every copy, where it read one. |
 | [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md) | Only before Linux 6.6, and only beside a reader on the same mount: such a write drops all of the file's pages, which takes a visitor. |
 | [One epoch took arenas without end](bug-one-epoch-took-arenas-without-end.md) | One read for each arena that is lent. A credential that may write can still multiply the bound by joining many times. |
@@ -210,6 +209,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md) | A raised quota is noticed only after ten minutes or a restart. |
 | [A squashed credential could rewrite root's files](bug-squashed-mount-rewrote-roots-files.md) | On a squashed mount, writes through an open descriptor fail with `EACCES` once the file has become writable by root alone. No change of format or protocol. |
 | [`status` said "All is well" after a scrub had found a loss](bug-status-said-all-is-well-after-a-loss.md) | One more call in `status`, and an optional field in the scrubber's record and its call. The warning outlasts the files until the next pass; beyond 8 TiB, until a `scrub --once`. |
+| [`status` took slow servers for down](bug-status-took-slow-servers-for-down.md) | `status` takes 3 s if a server has only just stopped, or if only the asker cannot reach it. |
 | [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md) | A stop can take a second longer. Where the mount cannot see a writer that is still writing, or is unmounted by force from outside, it also drops the unsynced calls of the last 2 s that it cannot tell from the cut one. |
 | [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md) | - The type in the mount table is `fuseblk.paddock`, and each mount takes a loop device. An older program does not know that type, so it does not clear such a mount that has died: `umount` it. - `sync` on the machine waits for the mount: up to its patience if it holds writes that it cannot publish, and for as long as its process is frozen. - So does the unmount that ends the filesystem, even a lazy one, while the process is frozen. `umount -f`, or killing the process, ends that wait. |
 | [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md) | On a mount in its own PID namespace, the `close` of a file of 30 KB took 5.7 ms on a busy machine, where it took 3.7. A stream of writes is no slower. The first `setxattr` after a write waits a second there. Calls that are counted cost what they did. |

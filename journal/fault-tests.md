@@ -30,6 +30,8 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | An independent record of calls, in all six seeds at `dc2caac` to `5a664f3` | Two mounts stored to the same bytes of a map without a lock, and the result mixed them. [Stores are now merged by the byte.](../cases/store-of-what-a-stale-map-shows-survives) | Nothing: it is a known issue. |
 | `internal/mount` by hand, with `-timeout 270s` | One test got `ENOTCONN` at 268 s, when its cluster is taken down ahead of that limit. | Nothing. |
 | The case `fenced-mapping-changes-nothing` at `5a664f3` | [A lost lock killed new tasks.](bug-a-lost-lock-killed-new-tasks.md) | Fixed. |
+| `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Probably [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md). The test kept too little to prove that. | That is fixed. |
+| An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, **which is not explained**, and did not repeat. | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
 ### One run of `db9921b` on a slow host

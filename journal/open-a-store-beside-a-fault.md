@@ -12,5 +12,8 @@ A disk's filesystem marks it earlier, in `page_mkwrite`, but FUSE does not. In b
 Its call has the kernel write back the dirty pages, of which there are none yet, so the mount gets the READ or FSYNC and no WRITE.
 With a map for each thread the second must fault too, and waits for the page's lock. That is the control, and it held in 17,000 tries.
 
-**What is left.** `msync` and `fsync` are [fixed](bug-msync-missed-a-store-beside-a-fault.md), by dropping the file's pages first. The same would do for a direct read,
-but each `pread` of a mapped file would then cost all of its pages, and that was not tried. `close` probably has the same gap, and was not tested.
+**What could be done.** Nothing tells the mount of the fault, but dropping a page waits for its lock. So the mount could drop a file's pages
+before every sync, close and direct read, while they may be stored to.
+
+**Tried** for syncs, in `3292738`. `msync` then held for 5,118 tries. But another thread's `fsync` dropped the pages that a direct read into the map had pinned, and a third of those reads were lost for good
+(`cases/direct-read-into-a-map-survives-a-sync`). That was worse, so it was undone.

@@ -23,6 +23,8 @@ import (
 const (
 	leaderTimeout = 3500 * time.Millisecond
 	memberTimeout = 700 * time.Millisecond
+	// A server that another still hears from is only slow, and gets longer, out of the time that the leader did not need.
+	slowMemberTimeout = 3 * time.Second
 )
 
 const (
@@ -111,7 +113,10 @@ func (s *status) count(state string) (n int) {
 // survey gathers what can be learned in a few seconds, whatever is down.
 func (c *console) survey(ctx context.Context) *status {
 	s := &status{CatchingUp: []string{}, Problems: []string{}}
+	began := time.Now()
 	blocks, leaderErr := c.askLeader(ctx, s)
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout+max(leaderTimeout-time.Since(began), 0))
+	defer cancel()
 	c.askMembers(ctx, s)
 	s.Servers = append(s.Servers, blocks...)
 	if leaderErr != nil {
@@ -243,9 +248,19 @@ func memberAt(view *store.Status, addr string) store.MemberStatus {
 	return store.MemberStatus{}
 }
 
+// hearOfOthers reports whether any server hears from one that has yet to answer.
+func hearOfOthers(views map[string]*store.Status, answered map[string]bool) bool {
+	for _, view := range views {
+		if slices.ContainsFunc(view.Members, func(m store.MemberStatus) bool { return m.Up && !answered[m.Addr] }) {
+			return true
+		}
+	}
+	return false
+}
+
 // memberViews asks the founders, and every other metadata server that they name. Its keys are addresses.
 func (c *console) memberViews(ctx context.Context) map[string]*store.Status {
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	ctx, cancel := context.WithTimeout(ctx, slowMemberTimeout)
 	defer cancel()
 	type answer struct {
 		addr string
@@ -264,13 +279,21 @@ func (c *console) memberViews(ctx context.Context) map[string]*store.Status {
 	for _, addr := range c.config.MetaAddrs() {
 		ask(addr)
 	}
-	views := map[string]*store.Status{}
-	for heard := 0; heard < len(asked); heard++ {
-		if a := <-answers; a.view != nil {
-			views[a.addr] = a.view
-			for _, m := range a.view.Members {
-				ask(m.Addr)
+	views, answered := map[string]*store.Status{}, map[string]bool{}
+	for due := time.After(memberTimeout); len(answered) < len(asked); {
+		select {
+		case <-due:
+			due = nil
+		case a := <-answers:
+			if answered[a.addr] = true; a.view != nil {
+				views[a.addr] = a.view
+				for _, m := range a.view.Members {
+					ask(m.Addr)
+				}
 			}
+		}
+		if due == nil && len(views) > 0 && !hearOfOthers(views, answered) {
+			cancel()
 		}
 	}
 	return views

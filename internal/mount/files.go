@@ -244,10 +244,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f := fs.files.get(in.Fh)
-	err := fs.takeStores(&r) // the kernel has passed over any page that another thread's fault has yet to mark dirty
-	if err == nil {
-		err = f.Sync(r.ctx)
-	}
+	err := f.Sync(r.ctx)
 	if err == nil {
 		err = fs.dropMissedPages(&r)
 	}

@@ -305,20 +305,3 @@ func expectReadPastThePageCache(t *testing.T, dir, name string, content []byte) 
 		t.Fatal("the kernel keeps the file's page")
 	}
 }
-
-// A page that is in the middle of a fault cannot be arranged. What covers it is that the sync takes every page, clean or not.
-func TestASyncTakesThePagesThatLookClean(t *testing.T) {
-	t.Parallel()
-	here := smallCluster(t, "--mounts", "1").Mount(1)
-	put(t, here, "f", []byte("old"))
-	f := open(t, here, "f", os.O_RDWR)
-	sent(t, f) // which loads the page
-	must(t, f.Sync())
-	var pages unix.Cachestat_t
-	if err := unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
-		t.Skip("it needs cachestat:", err)
-	}
-	if pages.Cache != 0 {
-		t.Error("the sync has left a page, which may have a store and not yet be marked dirty")
-	}
-}
