@@ -255,6 +255,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Open directories filled a mount](bug-open-directories-filled-a-mount.md)
 - [Edges of names that are still open](bug-open-edges-of-names.md)
 - [An open FIFO went stale once its name was removed](bug-open-fifo-went-stale.md)
+- [`bench populate` printed its retries](bug-populate-printed-its-retries.md)
 - [Readers got the kernel's old pages and sizes](bug-readers-got-the-kernels-old-pages.md)
 - [Readers of the kernel's pages can get wrong bytes](bug-readers-of-pages-get-wrong-bytes.md)
 - [A page that was refused after a fence failed a later task](bug-refused-page-failed-a-later-task.md)

@@ -24,13 +24,13 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestAFullDeviceIsCompacted` | A data race in the first form of a fix for full disks. | Fixed in `d42eb6e`. |
 | `TestARunningClusterIsTortured…` in CI at `db9921b`, seed 42871541 | [A busy mount took minutes to rejoin.](bug-a-busy-mount-took-minutes-to-rejoin.md) That is also the likeliest cause of seeds 513727967 and 635540526, whose fixes were then too narrow. | Fixed. |
 | That seed by hand, on five processors shared with a load of 250 | Deleting every file took over its three minutes. No call was stuck: the one under way was fresh, and 41 entries were left, which took 7 ms each after a restart. We take it for starvation of the torture's own process. | Nothing. |
-| `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | The command now logs only warnings, unless `PADDOCK_LOG` asks for more. |
+| `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | [Fixed.](bug-populate-printed-its-retries.md) |
 | `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | Its message was not kept. `SIGSTOP` stops nothing until the thread that gets it has had a processor. With that thread starved, the mount that should have been paused won the rename in 1 run of 6. | The test was wrong; see below. Starved in the same way, it held in 8 runs of 8. |
 | `TestARealPrometheus…` and torture seed 477670708, at a load of 200, without loop devices | Both clusters stood still for the same 20 s, so probably the machine did. Not confirmed. | The first asked only once for a metric; see below. Nothing for the second. |
 | An independent record of calls, in all six seeds at `dc2caac` to `5a664f3` | Two mounts stored to the same bytes of a map without a lock, and the result mixed them. [Stores are now merged by the byte.](../cases/store-of-what-a-stale-map-shows-survives) | Nothing: it is a known issue. |
 | `internal/mount` by hand, with `-timeout 270s` | One test got `ENOTCONN` at 268 s, when its cluster is taken down ahead of that limit. | Nothing. |
 | The case `fenced-mapping-changes-nothing` at `5a664f3` | [A lost lock killed new tasks.](bug-a-lost-lock-killed-new-tasks.md) | Fixed. |
-| `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Probably [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md). The test kept too little to prove that. | That is fixed. |
+| `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Not known. [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md), but a server that stands still for 0.4 s is called catching up even now. | Only the first is fixed. **The test can still fail on a starved machine.** |
 | An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, **which is not explained**, and did not repeat. | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
