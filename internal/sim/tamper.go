@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -18,10 +20,17 @@ func (c *Cluster) Admin() (*route.Router, *wire.Pool) { return c.router, c.pool 
 // Tamper runs a transaction behind the back of every rule, as only a bug could.
 func (c *Cluster) Tamper(home paddock.Partition, change func(store.Tx)) {
 	c.Helper()
-	c.Must(c.Leader(home).store.Load().Update(c.ctx, home, func(tx store.Tx) error {
-		change(tx)
-		return nil
-	}))
+	c.Await(fmt.Sprint("partition ", home, " has a leader"), time.Minute, func() bool {
+		err := c.Leader(home).store.Load().Update(c.ctx, home, func(tx store.Tx) error {
+			change(tx)
+			return nil
+		})
+		if errors.Is(err, paddock.ErrNotLeader) { // it has just handed over, and did nothing
+			return false
+		}
+		c.Must(err)
+		return true
+	})
 }
 
 // AwaitEmptyDisks returns once the block servers hold nothing, and have given the room back to their disks.
