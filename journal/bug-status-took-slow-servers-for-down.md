@@ -4,7 +4,7 @@
 
 **How it showed.** Just after `up`, `status` had two of three sound metadata servers catching up.
 
-**Cause.** Each had 0.7 s to connect and answer, or it counted as down and catching up. It is not known that this is what the test met: with or without the fix, `status` has a server catching up that was paused for 0.4 s just then.
+**Cause.** Each had 0.7 s to connect and answer, or it counted as down and catching up. It is not known that this is what the test met: [a second cause](bug-a-hiccup-left-servers-catching-up.md) gave the same words.
 
 **Fix.** A server that another still hears from gets 3 s, and so do all if none has answered. A survey still ends within 5 s.
 

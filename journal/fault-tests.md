@@ -30,7 +30,8 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | An independent record of calls, in all six seeds at `dc2caac` to `5a664f3` | Two mounts stored to the same bytes of a map without a lock, and the result mixed them. [Stores are now merged by the byte.](../cases/store-of-what-a-stale-map-shows-survives) | Nothing: it is a known issue. |
 | `internal/mount` by hand, with `-timeout 270s` | One test got `ENOTCONN` at 268 s, when its cluster is taken down ahead of that limit. | Nothing. |
 | The case `fenced-mapping-changes-nothing` at `5a664f3` | [A lost lock killed new tasks.](bug-a-lost-lock-killed-new-tasks.md) | Fixed. |
-| `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Not known. [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md), but a server that stands still for 0.4 s is called catching up even now. | Only the first is fixed. **The test can still fail on a starved machine.** |
+| `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Either [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md), or it [passed on a leader's doubt after a hiccup](bug-a-hiccup-left-servers-catching-up.md). | Both are fixed. |
+| `TestReclaimingSurvivesAPowerCutAtAnyStep` in CI at `903f0f1`, and in 5 runs of 60 by hand | Its helper read rows from a server that had just handed its partition over, and took "not the leader" for a failure. | The helper was wrong; see `Tamper` below. |
 | An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, **which is not explained**, and did not repeat. | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
@@ -83,3 +84,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestARealPrometheus…` | It waits for each metric that an alert names. One that never comes still fails it. |
 | `TestStoresThatOutliveTheirMap…`, and the case `killed-tasks-stores-spare-its-rerun-in-place` | **They are weaker than when they were first written**: two rows tested [a rule that lost healthy stores](bug-a-maps-last-store-gave-way-to-an-earlier-write.md), and was undone. |
 | `TestNoPageIsLoadedWithTheNextHoldersBytes…` | It no longer rejoins first, since [that now ends the refusal](bug-a-lost-lock-killed-new-tasks.md). |
+| The simulation's `Tamper` | It asks again, for up to a minute, if the server says that it is not the leader and did nothing. Any other error still fails the test. |

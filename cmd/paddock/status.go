@@ -36,7 +36,7 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			defer console.close()
 			surveyed, foundLoss := make(chan *status, 1), make(chan bool, 1)
 			go func() { foundLoss <- console.foundLoss(command.Context()) }()
-			go func() { surveyed <- console.survey(command.Context()) }()
+			go func() { surveyed <- settled(command.Context(), console.survey) }()
 			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
 				return err
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/paddockfs/paddock/internal/credential"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -25,6 +26,8 @@ const (
 	memberTimeout = 700 * time.Millisecond
 	// A server that another still hears from is only slow, and gets longer, out of the time that the leader did not need.
 	slowMemberTimeout = 3 * time.Second
+	// For a moment after an election or a hiccup, a leader has no word of servers that lack nothing.
+	settlingTime = 2 * time.Second
 )
 
 const (
@@ -136,6 +139,24 @@ func (c *console) survey(ctx context.Context) *status {
 	}
 	c.diagnose(s, leaderErr)
 	return s
+}
+
+// settled surveys again, for a moment, while every server answers and yet some are said to be catching up.
+// It takes no longer than one survey may.
+func settled(ctx context.Context, survey func(context.Context) *status) *status {
+	began, s := time.Now(), survey(ctx)
+	ctx, cancel := context.WithDeadline(ctx, began.Add(leaderTimeout+memberTimeout))
+	defer cancel()
+	for s.allAnswer() && len(s.CatchingUp) > 0 && time.Since(began) < settlingTime && wait.For(ctx, 200*time.Millisecond) {
+		if next := survey(ctx); ctx.Err() == nil {
+			s = next
+		}
+	}
+	return s
+}
+
+func (s *status) allAnswer() bool {
+	return s.Leader != "" && !slices.ContainsFunc(s.Servers, func(server serverStatus) bool { return !server.Up })
 }
 
 // askLeader fills in the mounts and the space, and returns the block servers.

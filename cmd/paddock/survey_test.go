@@ -37,3 +37,36 @@ func TestASurveyWaitsForASlowServerOnlyIfAnotherHearsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusOutwaitsAPassingDoubtAndNoMore(t *testing.T) {
+	for _, row := range []struct {
+		name           string
+		up             bool
+		doubt, answers time.Duration // how long the server is said to be catching up, and how long surveys are prompt
+		want           int
+		within         time.Duration
+	}{
+		{"a passing doubt", true, time.Second, time.Hour, 0, settlingTime},
+		{"a server that is behind", true, time.Hour, time.Hour, 1, 3 * time.Second},
+		{"a server that is down", false, time.Hour, time.Hour, 1, 0},
+		{"a survey that is cut short", true, time.Hour, time.Second, 1, 5 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			got := settled(t.Context(), func(ctx context.Context) *status {
+				if time.Since(began) >= row.answers {
+					<-ctx.Done()
+					return &status{}
+				}
+				s := &status{Leader: "meta1", Servers: []serverStatus{{Name: "meta1", Up: true}, {Name: "meta2", Up: row.up}}}
+				if time.Since(began) < row.doubt {
+					s.CatchingUp = []string{"meta2"}
+				}
+				return s
+			})
+			if took := time.Since(began); len(got.CatchingUp) != row.want || took > row.within {
+				t.Errorf("with %s, %v are catching up after %v", row.name, got.CatchingUp, took)
+			}
+		})
+	}
+}
