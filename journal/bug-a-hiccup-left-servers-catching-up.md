@@ -8,6 +8,6 @@
 
 **Fix.** While every server answers and some are said to be catching up, `status` asks again, for up to 2 s. It prints only what a whole survey said, so it is no quicker to call a server well.
 
-**Test.** `cmd/paddock`: `TestStatusOutwaitsAPassingDoubtAndNoMore`. The case `hiccup-leaves-nobody-catching-up` fails without the fix, and holds with it for pauses of 0.4, 1.5 and 3 s. The test that found it is unchanged.
+**Test.** `cmd/paddock`: `TestStatusOutwaitsAPassingDoubtAndNoMore`. The case `hiccup-leaves-nobody-catching-up` fails without the fix, and holds with it for pauses of 0.4, 1.5 and 3 s. The test that found it is unchanged. It would now miss an `up` that returned a moment early, so `TestUpWaitsForANewServerThatIsCatchingUp…` checks that.
 
 **Cost.** `status` takes 2 s while a server is really catching up.

@@ -70,3 +70,12 @@ func TestStatusOutwaitsAPassingDoubtAndNoMore(t *testing.T) {
 		})
 	}
 }
+
+func TestUpWaitsForANewServerThatIsCatchingUpAndNotForAnOldOne(t *testing.T) {
+	s := &status{Servers: []serverStatus{{Name: "meta1", Up: true, CatchingUp: true}}}
+	for _, isNew := range []bool{true, false} {
+		if got := s.serves([]cluster.Node{{Name: "meta1"}}, isNew); got == isNew {
+			t.Errorf("with the filesystem new %v, it serves %v", isNew, got)
+		}
+	}
+}

@@ -221,14 +221,18 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 			return fmt.Errorf("%s stopped: %w", dead[0].Name, cluster.LastWords(dead[0].Log))
 		}
 		status := console.survey(ctx)
-		awaited := func(s serverStatus) bool {
-			return (!s.Up || isNew && s.CatchingUp) && slices.ContainsFunc(started, func(n cluster.Node) bool { return n.Name == s.Name })
-		}
-		if len(status.leaderless()) == 0 && !slices.ContainsFunc(status.Servers, awaited) {
+		if status.serves(started, isNew) {
 			return nil
 		}
 		if !wait.For(ctx, 20*time.Millisecond) {
 			return fmt.Errorf("%w: %s", context.Cause(ctx), status.Problems[0])
 		}
 	}
+}
+
+func (s *status) serves(started []cluster.Node, isNew bool) bool {
+	awaited := func(s serverStatus) bool {
+		return (!s.Up || isNew && s.CatchingUp) && slices.ContainsFunc(started, func(n cluster.Node) bool { return n.Name == s.Name })
+	}
+	return len(s.leaderless()) == 0 && !slices.ContainsFunc(s.Servers, awaited)
 }
