@@ -10,7 +10,7 @@ The mount woke 20 s later and rejoined by itself, and its task replaced the reru
 **Fix.** Such a fence moves the time in the epoch's record. A release, or the first step of a rejoin, gives the mount a pardon: the time as it then stood.
 A join whose pardon is older than the record is refused, and the mount stays held. `paddock fence` then lists the epochs again, in case the join came first.
 
-**Still open:** a rejoin that has yet to reach the servers gets its pardon after the fence (`cases/fence-outlasts-a-waiting-rejoin`). No fix has been tried.
+A rejoin that had yet to reach the servers got its pardon after the fence. That was [fixed later](bug-a-waiting-rejoin-undid-a-fence.md).
 
 **Test.** `internal/lease`: `TestAFenceOverrulesAnEarlierWordToRejoin`.
 

@@ -4,6 +4,7 @@
  * The mount starts with the first epoch of its name. Any epoch may be fenced at any
  * moment, and the mount hears of that late or never. A task's call may begin at any moment,
  * reach the mount much later, and reach the store later still. The reply to a join may be lost.
+ * An epoch may be fenced again while the word to rejoin is on its way. The two are taken to be dated exactly.
  * A second mount may start under the same name.
  * The drain is taken to be exact: internal/fusedev/drain.go says how near the real one comes.
  *
@@ -21,11 +22,13 @@ byte latest = 1;
 mtype state[EPOCHS + 1] = live;
 mtype nonce[EPOCHS + 1] = ours;
 bool refuses[EPOCHS + 1];
+bool voided; /* there has been a fence since the mount's pardon */
 
 /* The mount. */
 byte life = 1;
 bool held = false;
 bool allowed = false; /* somebody has run "paddock rejoin" */
+bool overruled = false; /* there has been a fence since */
 bool underWay[TASKS];
 bool awaited[TASKS];
 
@@ -95,11 +98,19 @@ active proctype Mount()
 	byte granted;
 end_live:
 	state[life] != live -> held = true;
-#ifndef WITHOUT_HOLD
 end_held:
+#ifndef WITHOUT_HOLD
 	allowed;
 #endif
-	state[life] == fenced; /* Leave */
+	atomic {
+		state[life] == fenced -> voided = false; /* Leave */
+#ifndef WITHOUT_DATING_THE_WORD
+		if
+		:: overruled -> allowed = false; goto end_held
+		:: else
+		fi
+#endif
+	}
 	Drain();
 join:
 	atomic {
@@ -116,7 +127,13 @@ join:
 			assert(nonce[latest] == ours); /* it fences no successor */
 			if
 			:: state[latest] == fenced && latest < EPOCHS - 1 ->
-				assert(latest <= forgiven); /* it stays out until it is let in */
+#ifndef WITHOUT_PARDON
+				if
+				:: voided -> allowed = false; goto end_held
+				:: else
+				fi;
+#endif
+				assert(latest <= forgiven && !overruled); /* it stays out until it is let in */
 				Grant(ours);
 				granted = latest
 			:: else -> goto join
@@ -137,7 +154,8 @@ end_replaced:
 active proctype Scheduler()
 {
 end:	do
-	:: atomic { held && !allowed -> allowed = true; forgiven = life }
+	:: atomic { held && !allowed -> allowed = true; overruled = false; forgiven = life }
+	:: atomic { allowed && !voided -> overruled = true; voided = true }
 	od
 }
 

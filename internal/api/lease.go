@@ -132,19 +132,25 @@ type ReleaseRequest struct{ Epochs []paddock.Epoch }
 type LeaveRequest struct{ Epoch paddock.Epoch }
 
 // A LeaveReply is for a mount that has been told on its own machine to rejoin. An older release sends no bytes at all.
-type LeaveReply struct{ Pardon Pardon }
+type LeaveReply struct {
+	Pardon Pardon
+	// FenceAge is how long ago the last fence was that the pardon covers. Zero, as from an older release, counts as long ago.
+	FenceAge time.Duration
+}
 
 // MarshalMsg implements wire.Message.
 func (r *LeaveReply) MarshalMsg(b []byte) ([]byte, error) {
-	return msgp.AppendInt64(b, int64(r.Pardon)), nil
+	return msgp.AppendInt64(msgp.AppendInt64(b, int64(r.Pardon)), int64(r.FenceAge)), nil
 }
 
 // UnmarshalMsg implements wire.Message.
-func (r *LeaveReply) UnmarshalMsg(b []byte) ([]byte, error) {
-	if len(b) == 0 {
-		return nil, nil
+func (r *LeaveReply) UnmarshalMsg(b []byte) (rest []byte, err error) {
+	for _, field := range []*int64{(*int64)(&r.Pardon), (*int64)(&r.FenceAge)} {
+		if err == nil && len(b) > 0 {
+			*field, b, err = msgp.ReadInt64Bytes(b)
+		}
 	}
-	return r.Pardon.UnmarshalMsg(b)
+	return b, err
 }
 
 // A FenceRequest names the epoch to fence. Naming the mount would let a repeated request hit its next epoch.

@@ -44,8 +44,23 @@ type life struct {
 
 type rejoinRequest struct {
 	ctx    context.Context
-	pardon api.Pardon // zero but for a release
+	word   word
 	result chan error
+}
+
+// A word to rejoin is dated, so that a later fence overrules it. A client that resumes by itself needs none.
+type word struct {
+	pardon api.Pardon           // of a release
+	age    func() time.Duration // of one that was given on this machine
+}
+
+// leave returns the word's pardon, once the fence of the lease's epoch is recorded.
+func (w word) leave(ctx context.Context, ended *lease.Lease) (api.Pardon, error) {
+	if w.age != nil {
+		return ended.PardonAsOf(ctx, w.age)
+	}
+	pardon, err := ended.LeaveToRejoin(ctx)
+	return cmp.Or(w.pardon, pardon), err
 }
 
 // ended returns ErrFenced once the epoch is known to be over.
@@ -93,7 +108,7 @@ func (c *Client) hold(ended *life) *life {
 	for {
 		select {
 		case request := <-ended.rejoins:
-			next, err := c.follow(request.ctx, ended, request.pardon)
+			next, err := c.follow(request.ctx, ended, request.word)
 			request.result <- err
 			if next != nil {
 				return next
@@ -118,7 +133,7 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 		if !allowed {
 			return
 		}
-		err := c.rejoinAfter(ctx, ended, pardon)
+		err := c.rejoinAfter(ctx, ended, word{pardon: pardon})
 		if errors.Is(err, syscall.EBUSY) {
 			log.Warn("this mount stays held", "error", err)
 			return
@@ -133,6 +148,12 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 // Rejoin lets a fenced client change things again, under a new epoch. It does nothing if the servers
 // say that the epoch stands. It fails with EBUSY if another client has since taken the name.
 func (c *Client) Rejoin(ctx context.Context) error {
+	began := time.Now()
+	return c.RejoinAsOf(ctx, func() time.Duration { return time.Since(began) })
+}
+
+// RejoinAsOf is Rejoin, and age says how long ago that was asked for. It fails with ErrFenced if a fence has come since.
+func (c *Client) RejoinAsOf(ctx context.Context, age func() time.Duration) error {
 	current := c.latest()
 	if current.ended() == nil {
 		asking, cancel := c.patiently(ctx)
@@ -141,15 +162,18 @@ func (c *Client) Rejoin(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.rejoinAfter(ctx, current, 0)
+	if c.config.Resume {
+		return c.rejoinAfter(ctx, current, word{})
+	}
+	return c.rejoinAfter(ctx, current, word{age: age})
 }
 
 // rejoinAfter names the life, so that a request which is slow to be served cannot undo a later fence.
-func (c *Client) rejoinAfter(ctx context.Context, ended *life, pardon api.Pardon) error {
+func (c *Client) rejoinAfter(ctx context.Context, ended *life, w word) error {
 	ctx, cancel := c.patiently(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	request := rejoinRequest{ctx, pardon, make(chan error, 1)}
+	request := rejoinRequest{ctx, w, make(chan error, 1)}
 	select {
 	case ended.rejoins <- request:
 		return <-request.result
@@ -192,9 +216,9 @@ func (c *Client) drainCalls(ctx context.Context) error {
 //
 // The order is what keeps a call that began before the fence from taking effect:
 // the fence is recorded, then every call that is under way ends or is marked, and only then are changes let in.
-func (c *Client) follow(ctx context.Context, ended *life, released api.Pardon) (*life, error) {
+func (c *Client) follow(ctx context.Context, ended *life, w word) (*life, error) {
 	began := time.Now()
-	pardon, err := ended.lease.LeaveToRejoin(ctx)
+	pardon, err := w.leave(ctx, ended.lease)
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +233,7 @@ func (c *Client) follow(ctx context.Context, ended *life, released api.Pardon) (
 	c.mu.Lock()
 	c.joining = joining
 	c.mu.Unlock()
-	next, err := c.join(ctx, ended.lease, cmp.Or(released, pardon))
+	next, err := c.join(ctx, ended.lease, pardon)
 	if err != nil {
 		return nil, err
 	}

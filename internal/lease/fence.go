@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,10 +37,29 @@ func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*api.Leave
 		return nil, err
 	}
 	pardons, err := t.pardons(ctx, request.Epoch)
-	return &api.LeaveReply{Pardon: pardons[request.Epoch]}, err
+	pardon := pardons[request.Epoch]
+	return &api.LeaveReply{Pardon: pardon, FenceAge: t.fenceAge(request.Epoch, pardon)}, err
+}
+
+// dateFence must come before the epoch's record changes, so that no pardon is given with the age of an earlier fence.
+func (t *term) dateFence(e paddock.Epoch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.fencedAt[e] = time.Now()
+}
+
+// fenceAge is never zero. It goes by the date only for an earlier leader's fence, since a clock may be set.
+func (t *term) fenceAge(e paddock.Epoch, pardon api.Pardon) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if at, ours := t.fencedAt[e]; ours {
+		return max(time.Since(at), 1)
+	}
+	return max(time.Since(time.Unix(0, int64(pardon))), time.Since(t.began), 1)
 }
 
 func (t *term) fenceOnRequest(ctx context.Context, request *api.FenceRequest) (*api.FenceReply, error) {
+	t.dateFence(request.Epoch)
 	if err := t.voidPardons(ctx, request.Epoch); err != nil {
 		return nil, err
 	}
@@ -118,6 +138,9 @@ func (t *term) fence(e paddock.Epoch, log *slog.Logger, reason string) bool {
 func (t *term) revoke(e paddock.Epoch, reason string) error {
 	return t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
 		if record := schema.GetEpoch(tx, e); record != nil && record.State == schema.Live {
+			if reason != reasonLeft {
+				t.dateFence(e)
+			}
 			record.State, record.Reason, record.Ended = schema.Fencing, reason, time.Now().UnixNano()
 			schema.Put(tx, schema.EpochKey(e), record)
 		}
@@ -165,6 +188,9 @@ func (t *term) record(e paddock.Epoch) error {
 // It reports whether there may be more.
 func (t *term) forgetOldEpochs() (more bool) {
 	const atMost = 1000
+	t.mu.Lock()
+	maps.DeleteFunc(t.fencedAt, func(_ paddock.Epoch, at time.Time) bool { return time.Since(at) > rememberFor })
+	t.mu.Unlock()
 	cutoff, forgotten := time.Now().Add(-rememberFor).UnixNano(), 0
 	err := t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
 		forgotten = 0

@@ -25,7 +25,13 @@ const (
 	offlinePause = 500 * time.Millisecond
 	// longestHeldPause bounds how long a held mount takes to hear of its release.
 	longestHeldPause = time.Second
+	// A fence counts as before a word to rejoin that it may have preceded, as far as one round trip can tell.
+	// If that took closeCall or more, a quicker one is sought, up to datingTries in all.
+	closeCall   = 50 * time.Millisecond
+	datingTries = 3
 )
+
+var errOverruled = fmt.Errorf("the fence is newer than the word to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
 
 // A Request says who wants an epoch, and what for.
 type Request struct {
@@ -233,6 +239,27 @@ func (l *Lease) LeaveToRejoin(ctx context.Context) (api.Pardon, error) {
 		return 0, err
 	}
 	return reply.Pardon, nil
+}
+
+// PardonAsOf is LeaveToRejoin for a word to rejoin that may have waited, and whose age the function gives.
+// It fails with ErrFenced if a fence has come since. The two machines compare ages, so their dates need not agree.
+func (l *Lease) PardonAsOf(ctx context.Context, age func() time.Duration) (api.Pardon, error) {
+	l.Abandon()
+	for try := 1; ; try++ {
+		asked := age()
+		reply, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
+		if err != nil {
+			return 0, err
+		}
+		switch answered := age(); {
+		case reply.FenceAge == 0 || reply.FenceAge >= answered:
+			return reply.Pardon, nil
+		case reply.FenceAge < asked:
+			return 0, errOverruled
+		case answered-asked < closeCall || try == datingTries:
+			return reply.Pardon, nil
+		}
+	}
 }
 
 // report puts the open files in a renewal, as the answer to a roll that was heard at rolledAt.

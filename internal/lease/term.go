@@ -24,16 +24,18 @@ const ticksPerLease = 40
 type term struct {
 	Config
 	ctx     context.Context
+	began   time.Time
 	joining chan struct{} // joins would all conflict on one counter, so they queue here
 
-	mu      sync.Mutex
-	tenants map[paddock.Epoch]*tenant
-	held    map[heldKey]*heldMount
-	newest  paddock.Epoch // every unfenced epoch up to this one is in tenants
-	roll    uint64        // see census
-	ticked  chan struct{} // closed, and replaced, at each tick
-	closed  bool
-	fences  sync.WaitGroup
+	mu       sync.Mutex
+	tenants  map[paddock.Epoch]*tenant
+	held     map[heldKey]*heldMount
+	fencedAt map[paddock.Epoch]time.Time // the last fence of each that this term has lately fenced, unless it left
+	newest   paddock.Epoch               // every unfenced epoch up to this one is in tenants
+	roll     uint64                      // see census
+	ticked   chan struct{}               // closed, and replaced, at each tick
+	closed   bool
+	fences   sync.WaitGroup
 }
 
 // A tenant is an epoch whose fence is not yet recorded.
@@ -52,7 +54,7 @@ type tenant struct {
 }
 
 func newTerm(ctx context.Context, cfg Config) *term {
-	return &term{Config: cfg, ctx: ctx, joining: make(chan struct{}, 1),
+	return &term{Config: cfg, ctx: ctx, began: time.Now(), joining: make(chan struct{}, 1), fencedAt: map[paddock.Epoch]time.Time{},
 		tenants: map[paddock.Epoch]*tenant{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
 }
 

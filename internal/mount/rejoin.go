@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 )
 
 // Reading rejoinAttribute asks the mount to rejoin. Its value says why that failed, and is empty if it did not.
+// A dot and the uptime at which it was asked may follow the name, since a mount that is paused reads the request much later.
 //
 // No other request will do. This one reaches the mount from any namespace that sees it, even if it
 // is read-only, needs no server, and holds no lock that the calls which must end first could be waiting for.
@@ -32,11 +35,15 @@ var ErrNotMounted = errors.New("not the mount point of a Paddock filesystem")
 
 // Rejoin lets the mount at the mount point change things again, if it was fenced.
 func Rejoin(mountpoint string) error {
+	dated := fmt.Sprintf("%s.%d", rejoinAttribute, uptime())
 	if !mounted(mountpoint) {
 		return fmt.Errorf("%s is %w", mountpoint, ErrNotMounted)
 	}
 	failure := make([]byte, 1024)
-	n, err := unix.Getxattr(mountpoint, rejoinAttribute, failure)
+	n, err := unix.Getxattr(mountpoint, dated, failure)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		n, err = unix.Getxattr(mountpoint, rejoinAttribute, failure) // its program may know no dates
+	}
 	switch {
 	case errors.Is(err, unix.EOPNOTSUPP):
 		return nil // its program is from before mounts were held
@@ -50,14 +57,38 @@ func Rejoin(mountpoint string) error {
 	return nil
 }
 
-func (fs *filesystem) rejoin(r *request, into []byte) (uint32, fuse.Status) {
+// rejoinAskedAt returns the uptime at which a rejoin was asked for, if that is what reading the attribute does.
+func rejoinAskedAt(attribute string) (asked time.Duration, ok bool) {
+	if attribute == rejoinAttribute {
+		return uptime(), true
+	}
+	date, ok := strings.CutPrefix(attribute, rejoinAttribute+".")
+	if !ok {
+		return 0, false
+	}
+	nanoseconds, err := strconv.ParseInt(date, 10, 64)
+	return min(time.Duration(nanoseconds), uptime()), err == nil
+}
+
+// uptime is a clock that cannot be set, and that reads the same in every time namespace of the machine.
+func uptime() time.Duration {
+	var now, offset unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every kernel has it
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")
+	if _, line, ok := strings.Cut(string(offsets), "boottime"); ok {
+		_, _ = fmt.Sscan(line, &offset.Sec, &offset.Nsec)
+	}
+	return time.Duration(now.Nano() - offset.Nano())
+}
+
+func (fs *filesystem) rejoin(r *request, asked time.Duration, into []byte) (uint32, fuse.Status) {
 	if r.caller.UID != 0 && int(r.caller.UID) != os.Geteuid() {
 		return 0, r.endChange(syscall.EPERM)
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, rejoinPatience)
 	defer cancel()
 	var n int
-	if err := fs.client.Rejoin(ctx); err != nil {
+	if err := fs.client.RejoinAsOf(ctx, func() time.Duration { return uptime() - asked }); err != nil {
 		n = copy(into, err.Error())
 	} else {
 		fs.takers.forgiveUnseen()

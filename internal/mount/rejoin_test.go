@@ -108,3 +108,18 @@ func slowRelay(t *testing.T, to string, delay *atomic.Int64) string {
 	}()
 	return listener.Addr().String()
 }
+
+// The request is as one that has waited for a paused mount since the machine started.
+func TestAFenceOverrulesARejoinThatTheMountHadYetToRead(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	c.Must("fence", "mount1")
+	failure := make([]byte, 1024)
+	n, err := unix.Getxattr(c.Mount(1), "system.paddock.rejoin.0", failure)
+	must(t, err)
+	if err := unix.Mkdir(c.Mount(1, "early"), 0o755); n == 0 || err != syscall.EROFS {
+		t.Errorf("the rejoin gave %q, and a change then %v", failure[:n], err)
+	}
+	c.Rejoin(1)
+	put(t, c.Mount(1), "later", nil)
+}

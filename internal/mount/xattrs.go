@@ -11,8 +11,8 @@ import (
 
 func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, into []byte) (uint32, fuse.Status) {
 	r := fs.begin(cancel, in)
-	if name == rejoinAttribute {
-		return fs.rejoin(&r, into)
+	if asked, ok := rejoinAskedAt(name); ok {
+		return fs.rejoin(&r, asked, into)
 	}
 	if name == capabilityAttribute {
 		fs.noteTruncator(&r)
