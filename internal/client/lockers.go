@@ -33,9 +33,10 @@ type locker struct {
 	// sureOf is a version of the file that no next holder of its locks has made.
 	sureOf atomic.Uint64
 
-	// turn holds a value while a change is under way, and guards retired.
+	// turn holds a value while a change is under way, and guards retired and failed.
 	turn    chan struct{}
 	retired bool
+	failed  *failedLock
 	holding holding
 }
 
@@ -61,7 +62,8 @@ var errRetired = errors.New("its owner has closed a descriptor of the file")
 
 var wholeFile = schema.Lock{Last: math.MaxInt64}
 
-func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
+// lock is given a version that the file had before the call.
+func (l *locker) lock(ctx context.Context, lock schema.Lock, version uint64) error {
 	// An exclusive lock may be about to become a shared one.
 	if err := l.file.flush(ctx); err != nil {
 		return err
@@ -69,26 +71,46 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock) error {
 	if err := l.awaitGivenUp(ctx); err != nil {
 		return err
 	}
+	ctx, cancel := l.file.client.patiently(ctx)
+	defer cancel()
 	return l.inTurn(ctx, func() error {
 		if l.retired {
 			return errRetired
 		}
-		held := l.holding.get()
-		if len(held) == 0 {
-			l.desertions.Store(l.file.client.desertions.Load())
+		if err := l.takeBack(ctx); err != nil {
+			return err
 		}
-		l.askedBy(lock.PID)
-		l.hold(l.holding.with(lock))
-		err := l.send(ctx, lock, false)
-		if _, refused := errors.AsType[syscall.Errno](err); refused || err != nil && l.life.ended() != nil {
-			l.hold(held)
-		}
-		if len(held) > 0 && lock.Flock && errors.Is(err, syscall.EAGAIN) {
-			// As on Linux. Two that both kept their shared lock would wait for each other.
-			return cmp.Or(l.send(ctx, wholeFile, true), err)
-		}
-		return err
+		return l.take(ctx, lock, version)
 	})
+}
+
+// take gets the lock, and learns what its last holder wrote. It needs the turn.
+func (l *locker) take(ctx context.Context, lock schema.Lock, version uint64) error {
+	held := l.holding.get()
+	if len(held) == 0 {
+		l.desertions.Store(l.file.client.desertions.Load())
+	}
+	l.askedBy(lock.PID)
+	l.hold(l.holding.with(lock))
+	err := l.send(ctx, lock, false)
+	_, refused := errors.AsType[syscall.Errno](err)
+	if err == nil {
+		l.sureOf.Store(version)
+		_, err = l.file.client.GetAttr(ctx, l.file.inode)
+	}
+	switch {
+	case err == nil:
+	case refused || l.life.ended() != nil:
+		l.hold(held)
+	default:
+		l.failed = &failedLock{lock, held}
+		l.file.client.spawn(l.insistOnTakingBack)
+	}
+	if len(held) > 0 && lock.Flock && errors.Is(err, syscall.EAGAIN) {
+		// As on Linux. Two that both kept their shared lock would wait for each other.
+		return cmp.Or(l.send(ctx, wholeFile, true), err)
+	}
+	return err
 }
 
 func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
@@ -126,7 +148,11 @@ func (l *locker) sendUnlock(ctx context.Context, lock schema.Lock) error {
 	done := make(chan error, 1)
 	l.file.client.spawn(func() {
 		defer func() { <-l.turn }()
-		done <- l.send(l.life.lease.Context(), lock, true)
+		err := l.takeBack(l.life.lease.Context())
+		if err == nil {
+			err = l.send(l.life.lease.Context(), lock, true)
+		}
+		done <- err
 	})
 	select {
 	case err := <-done:
@@ -139,9 +165,8 @@ func (l *locker) sendUnlock(ctx context.Context, lock schema.Lock) error {
 // retire unlocks all that the locker holds, however long that takes.
 func (l *locker) retire() {
 	ctx := l.life.lease.Context()
-	err := l.inTurn(ctx, func() error { l.retired = true; return nil })
-	for err == nil && l.holding.any() && paddock.Transient(l.unlock(ctx, wholeFile)) {
-		err = ctx.Err()
+	err := l.inTurn(l.file.client.ctx, func() error { l.retired, l.failed = true, nil; return nil })
+	for err == nil && ctx.Err() == nil && l.holding.any() && paddock.Transient(l.unlock(ctx, wholeFile)) {
 	}
 	l.hold(nil)
 }

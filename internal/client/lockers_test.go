@@ -1,15 +1,19 @@
 package client_test
 
 import (
+	"context"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/sim"
 )
 
 // deadTakers lists the processes that it is told of, each of which then ends.
@@ -47,4 +51,44 @@ func TestALockThatACloseOvertakesIsTaken(t *testing.T) {
 		b.Must(<-locked)
 		b.expectErrno("a rival's lock", h.TryLock(ctx, schema.Lock{Owner: 2}), syscall.EAGAIN)
 	})
+}
+
+func TestALockThatFailedLeavesItsOwnersLocksAsTheyWere(t *testing.T) {
+	for _, unanswered := range []string{api.SetLock.Name, api.GetAttr.Name} {
+		t.Run(unanswered, func(t *testing.T) {
+			run(t, func(b bench) {
+				ctx, h, rival := b.Context(), b.create("f", os.O_RDWR), b.openThere("f")
+				b.Must(h.TryLock(ctx, schema.Lock{Owner: 1, First: 1, Last: 1}))
+				b.Must(h.TryLock(ctx, schema.Lock{Owner: 1, First: 2, Last: 2, Exclusive: true}))
+				var release func()
+				stall := sync.OnceFunc(func() { release = b.Net.Stall(b.Metas[0].Name, "mount1") })
+				stop := b.Watch(func(a sim.Answer) {
+					if a.Caller == "mount1" && a.Method == unanswered {
+						stall()
+					}
+				})
+				b.killed(func(ctx context.Context) error { return h.TryLock(ctx, exclusive) })
+				stop()
+				stall()
+				release()
+				time.Sleep(5 * time.Second)
+				var kinds string
+				for at := range uint64(4) {
+					obstacle, err := rival.TestLock(ctx, schema.Lock{First: at, Last: at, Exclusive: true})
+					b.Must(err)
+					switch {
+					case obstacle == nil:
+						kinds += "-"
+					case obstacle.Exclusive:
+						kinds += "w"
+					default:
+						kinds += "r"
+					}
+				}
+				if kinds != "-rw-" {
+					b.Fatalf("the bytes are locked as %s", kinds)
+				}
+			})
+		})
+	}
 }

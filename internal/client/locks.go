@@ -58,15 +58,8 @@ func (h *Handle) takeLock(ctx context.Context, lock schema.Lock) error {
 	}
 	// If another thread's close overtakes the lock, that comes after it, with a new locker.
 	for err = errRetired; err == errRetired; {
-		l, version := c.lockers.enrol(h, under, lock), h.LastAttr().Version
-		if err = l.lock(ctx, lock); err == nil {
-			l.sureOf.Store(version)
-		}
+		err = c.lockers.enrol(h, under, lock).lock(ctx, lock, h.LastAttr().Version)
 	}
-	if err != nil {
-		return err
-	}
-	_, err = c.GetAttr(ctx, h.Inode())
 	return err
 }
 

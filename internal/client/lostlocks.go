@@ -40,7 +40,10 @@ type holding struct {
 	pid    uint32      // of the taker
 }
 
-type byteRange struct{ first, last uint64 }
+type byteRange struct {
+	first, last uint64
+	exclusive   bool
+}
 
 // any is false only if the locker certainly holds nothing.
 func (h *holding) any() bool { return len(h.get()) > 0 }
@@ -54,10 +57,10 @@ func (h *holding) get() []byteRange {
 func (h *holding) without(lock schema.Lock) (kept []byteRange) {
 	for _, r := range h.get() {
 		if r.first < lock.First {
-			kept = append(kept, byteRange{r.first, min(r.last, lock.First-1)})
+			kept = append(kept, byteRange{r.first, min(r.last, lock.First-1), r.exclusive})
 		}
 		if r.last > lock.Last {
-			kept = append(kept, byteRange{max(r.first, lock.Last+1), r.last})
+			kept = append(kept, byteRange{max(r.first, lock.Last+1), r.last, r.exclusive})
 		}
 	}
 	return kept
@@ -65,10 +68,10 @@ func (h *holding) without(lock schema.Lock) (kept []byteRange) {
 
 // with joins neighbours, as the servers do, so that their limit on ranges bounds these too.
 func (h *holding) with(lock schema.Lock) (kept []byteRange) {
-	added := byteRange{lock.First, lock.Last}
+	added := byteRange{lock.First, lock.Last, lock.Exclusive}
 	for _, r := range h.without(lock) {
-		if r.last+1 == lock.First || lock.Last+1 == r.first {
-			added = byteRange{min(added.first, r.first), max(added.last, r.last)}
+		if r.exclusive == lock.Exclusive && (r.last+1 == lock.First || lock.Last+1 == r.first) {
+			added = byteRange{min(added.first, r.first), max(added.last, r.last), r.exclusive}
 		} else {
 			kept = append(kept, r)
 		}
