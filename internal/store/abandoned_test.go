@@ -134,3 +134,71 @@ func TestAServerLeftOutOfARestoreGivesUpItsLaterRoster(t *testing.T) {
 		c.awaitHealth()
 	})
 }
+
+// restoreBesideAnIdleServer has two servers carry on while the third is off, and puts one of them and the witness
+// back. That one and the third then confirm a new change. End must stop the one that is put back.
+func (c *cluster) restoreBesideAnIdleServer(idle, restored, late *server, end func()) {
+	c.put(key(0, "old"), "v")
+	c.crash(idle)
+	backup := restored.copyDisk()
+	for _, s := range []*server{late, restored, late, restored} {
+		c.crash(s)
+		time.Sleep(10 * time.Second)
+		c.start(s)
+		c.put(key(0, "undone"), "v")
+	}
+	end()
+	c.stopWitness()
+	time.Sleep(time.Minute)
+
+	c.startWitness()
+	restored.fs = backup
+	c.start(idle, restored)
+	c.put(key(0, "new"), "v")
+}
+
+func (c *cluster) expectOnlyTheNewHistory(without *server) {
+	time.Sleep(20 * time.Second)
+	c.expect(key(0, "new"), "v")
+	c.awaitHealth()
+	c.crash(without)
+	c.expect(key(0, "new"), "v")
+	c.expect(key(0, "undone"), "")
+}
+
+func TestOneRestoredServerShowsALateOneThatItsHistoryIsAbandoned(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		idle, restored, late := c.servers[0], c.servers[1], c.servers[2]
+		c.restoreBesideAnIdleServer(idle, restored, late, func() { c.crash(restored, late) })
+		c.crash(idle, restored)
+		c.start(idle, late) // the one that went back is not even there to object
+		time.Sleep(20 * time.Second)
+		c.start(restored)
+		c.expectOnlyTheNewHistory(restored)
+	})
+}
+
+func TestAServerThatWasIdleIgnoresOneThatRanThroughARestore(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		idle, restored, late := c.servers[0], c.servers[1], c.servers[2]
+		var mend func()
+		c.restoreBesideAnIdleServer(idle, restored, late, func() {
+			mend = c.net.Isolate(late.name)
+			c.crash(restored)
+		})
+		c.crash(restored)
+		mend()
+		select {
+		case <-late.life.Load().done:
+			late.life.Store(nil)
+		case <-time.After(time.Minute):
+			t.Fatal("it runs on with the abandoned history")
+		}
+		c.start(restored, late)
+		c.expectOnlyTheNewHistory(restored)
+	})
+}

@@ -27,21 +27,27 @@ func mergeGaps(gaps, more []gap) []gap {
 }
 
 // Skip notes that this server has carried on from a disk with one mark, and raised it to another. Record tells the witnesses.
-func (p *Panel) Skip(ctx context.Context, from, to uint64) {
-	p.known.Gaps = mergeGaps(p.known.Gaps, []gap{{p.name, from, to}})
+// Vouched means that an operator answered for the disk.
+func (p *Panel) Skip(ctx context.Context, from, to uint64, vouched bool) {
+	news := &testimony{Gaps: mergeGaps(p.known.Gaps, []gap{{p.name, from, to}})}
+	if vouched {
+		news.Marks = map[string]uint64{vouchedKey(p.name): to}
+	}
+	p.known.absorb(news)
 	if p.Own != nil {
-		p.Own.exchange(ctx, &testimony{Gaps: p.known.Gaps}) // if that fails, the others will tell it
+		p.Own.exchange(ctx, news) // if that fails, the others will tell it
 	}
 }
 
 // IsAbandoned reports, after Ask, whether the other metadata servers have carried on from before what
 // this server once heard of them. Ledger is what its own Ledger held before anybody could call it.
 func (p *Panel) IsAbandoned(ledger []byte) bool {
-	return decode(ledger).isAbandoned(p.name, p.known.Gaps)
+	heard := decode(ledger)
+	return heard.isAbandoned(p.name, p.known.Gaps) || p.known.abandons(heard.Recorded)
 }
 
 // isAbandoned wants two others to have gone back, since one may return without a mark that only this server had heard.
-// It cannot ask for a majority, since the history that is in doubt may have had more servers.
+// It cannot ask for a majority, since the history that is in doubt may have had more servers. For one alone, see recorded.go.
 func (t *testimony) isAbandoned(self string, gaps []gap) bool {
 	return t.countSkipped(self, gaps) >= 2 && t.countSkipped(self, withoutUndone(self, gaps)) >= 2
 }
@@ -76,7 +82,11 @@ func (w *Witness) Heard(server string) uint64 { return w.latest.Load().Marks[ser
 
 // Skipped reports whether the witness knows that the server has skipped the mark.
 func (w *Witness) Skipped(server string, mark uint64) bool {
-	return slices.ContainsFunc(w.latest.Load().Gaps, func(g gap) bool { return g.Server == server && g.has(mark) })
+	return isSkipped(w.latest.Load().Gaps, server, mark)
+}
+
+func isSkipped(gaps []gap, server string, mark uint64) bool {
+	return slices.ContainsFunc(gaps, func(g gap) bool { return g.Server == server && g.has(mark) })
 }
 
 // A sentry watches for a running server, which may be cut off while the others are put back.
@@ -92,7 +102,7 @@ func (w *Witness) OnAbandoned(self string, fn func(ctx context.Context, ledger [
 
 // warn is called before the witness goes from one testimony to the next.
 func (w *Witness) warn(ctx context.Context, known, next *testimony) error {
-	if s := w.sentry.Load(); s != nil && known.isAbandoned(s.self, next.Gaps) {
+	if s := w.sentry.Load(); s != nil && (known.isAbandoned(s.self, next.Gaps) || next.abandons(known.Recorded)) {
 		return s.abandoned(ctx, encode(known))
 	}
 	return nil

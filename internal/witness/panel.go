@@ -79,7 +79,11 @@ func (p *Panel) Recall(ctx context.Context, mark uint64) {
 func (p *Panel) Record(ctx context.Context, mark uint64) error {
 	p.known.Marks[p.name] = max(p.Highest(), mark)
 	p.keepFounding(ctx)
-	return p.consult(ctx, p.isQuorum, 0)
+	err := p.consult(ctx, p.isQuorum, 0)
+	if err == nil && p.Own != nil {
+		p.Own.noteRecorded(mark)
+	}
+	return err
 }
 
 // Missing returns the addresses of the witnesses that the call under way has not heard from. Any goroutine may call it.
@@ -102,7 +106,7 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	told, answers := p.known.clone(), make(chan answer)
+	told, answers := p.known.tell(p.name, p.Own), make(chan answer)
 	everyone := union(p.Peers, slices.Concat(p.OtherPeers...), p.blocks, p.spread)
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })

@@ -75,6 +75,7 @@ func (r *Recorder) Record(ctx context.Context, mark uint64, seatings ...[]string
 			return missing
 		}
 	}
+	r.own.noteRecorded(mark)
 	return nil
 }
 
@@ -87,7 +88,7 @@ func (r *Recorder) isEnough(seatings [][]string, has func(addr string) bool) boo
 func (r *Recorder) call(addr string, mark uint64) {
 	ctx, cancel := context.WithTimeout(r.life, callTimeout)
 	defer cancel()
-	told := r.own.latest.Load().clone()
+	told := r.own.latest.Load().tell(r.name, r.own)
 	told.Marks[r.name] = mark
 	said, err := exchange.Call(ctx, r.pool.To(addr), told)
 	if err != nil || told.founding().Conflicts(said.founding()) {

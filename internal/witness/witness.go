@@ -32,7 +32,15 @@ type testimony struct {
 	Marks map[string]uint64
 	// Gaps is never changed in place. An older program passes over it.
 	Gaps []gap
+	// Recorded is what a witness has been told first hand, and is never changed in place. A message from a
+	// metadata server has its name and its own part of that instead. An older program passes over all three.
+	Recorded        Recorded `msg:",omitempty"`
+	Teller          string   `msg:",omitempty"`
+	TellersRecorded uint64   `msg:",omitempty"`
 }
+
+// Recorded has a recorded mark of some metadata servers, by name. See recorded.go.
+type Recorded map[string]uint64
 
 // A gap is the marks between two that a server skipped at a start. See gaps.go.
 type gap struct {
@@ -40,7 +48,9 @@ type gap struct {
 	After, Before uint64
 }
 
-func (t *testimony) clone() *testimony { return &testimony{maps.Clone(t.Marks), t.Gaps} }
+func (t *testimony) clone() *testimony {
+	return &testimony{Marks: maps.Clone(t.Marks), Gaps: t.Gaps, Recorded: t.Recorded}
+}
 
 // exchange tells a witness some marks, and returns all that it has durably recorded.
 // Callers pass on every mark that they know, so a witness that lost its own disk soon knows them again.
@@ -60,6 +70,7 @@ func (t *testimony) absorb(other *testimony) (rose bool) {
 		merged := mergeGaps(t.Gaps, other.Gaps)
 		t.Gaps, rose = merged, rose || !slices.Equal(merged, t.Gaps)
 	}
+	t.takeRecorded(other) // it is not worth a save of its own
 	return rose
 }
 
@@ -79,6 +90,8 @@ type Witness struct {
 	// latest is the same, for those who must not wait for the disk.
 	latest atomic.Pointer[testimony]
 	sentry atomic.Pointer[sentry]
+	// recorded is the last mark of this witness's own server that is known to be.
+	recorded atomic.Uint64
 
 	mu sync.Mutex
 	// news is what the waiting calls have brought. One save takes it all, since a queue of

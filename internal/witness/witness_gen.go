@@ -13,6 +13,68 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Recorded) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendMapHeader(o, uint32(len(z)))
+	for za0001, za0002 := range z {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendUint64(o, za0002)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recorded) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0003 > za18b25e4limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if (*z) == nil {
+		(*z) = make(Recorded, zb0003)
+	} else if len((*z)) > 0 {
+		clear((*z))
+	}
+	var field []byte
+	_ = field
+	for zb0003 > 0 {
+		var zb0002 uint64
+		zb0003--
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		(*z)[zb0001] = zb0002
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Recorded) Msgsize() (s int) {
+	s = msgp.MapHeaderSize
+	if z != nil {
+		for zb0004, zb0005 := range z {
+			_ = zb0005
+			s += msgp.StringPrefixSize + len(zb0004) + msgp.Uint64Size
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z gap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -63,23 +125,63 @@ func (z gap) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Marks"
-	o = append(o, 0x82, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Marks)))
-	for za0001, za0002 := range z.Marks {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendUint64(o, za0002)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Recorded == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Gaps"
-	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
-	for za0003 := range z.Gaps {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Gaps[za0003].Server)
-		o = msgp.AppendUint64(o, z.Gaps[za0003].After)
-		o = msgp.AppendUint64(o, z.Gaps[za0003].Before)
+	if z.Teller == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.TellersRecorded == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Marks"
+		o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Marks)))
+		for za0001, za0002 := range z.Marks {
+			o = msgp.AppendString(o, za0001)
+			o = msgp.AppendUint64(o, za0002)
+		}
+		// string "Gaps"
+		o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+		for za0003 := range z.Gaps {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendString(o, z.Gaps[za0003].Server)
+			o = msgp.AppendUint64(o, z.Gaps[za0003].After)
+			o = msgp.AppendUint64(o, z.Gaps[za0003].Before)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Recorded"
+			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x65, 0x64)
+			o = msgp.AppendMapHeader(o, uint32(len(z.Recorded)))
+			for za0004, za0005 := range z.Recorded {
+				o = msgp.AppendString(o, za0004)
+				o = msgp.AppendUint64(o, za0005)
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Teller"
+			o = append(o, 0xa6, 0x54, 0x65, 0x6c, 0x6c, 0x65, 0x72)
+			o = msgp.AppendString(o, z.Teller)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "TellersRecorded"
+			o = append(o, 0xaf, 0x54, 0x65, 0x6c, 0x6c, 0x65, 0x72, 0x73, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.TellersRecorded)
+		}
 	}
 	return
 }
@@ -181,6 +283,50 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Recorded":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recorded")
+				return
+			}
+			if zb0005 > za18b25e4limitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Recorded == nil {
+				z.Recorded = make(Recorded, zb0005)
+			} else if len(z.Recorded) > 0 {
+				clear(z.Recorded)
+			}
+			for zb0005 > 0 {
+				var za0005 uint64
+				zb0005--
+				var za0004 string
+				za0004, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recorded")
+					return
+				}
+				za0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recorded", za0004)
+					return
+				}
+				z.Recorded[za0004] = za0005
+			}
+		case "Teller":
+			z.Teller, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Teller")
+				return
+			}
+		case "TellersRecorded":
+			z.TellersRecorded, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TellersRecorded")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -206,5 +352,13 @@ func (z *testimony) Msgsize() (s int) {
 	for za0003 := range z.Gaps {
 		s += 1 + msgp.StringPrefixSize + len(z.Gaps[za0003].Server) + msgp.Uint64Size + msgp.Uint64Size
 	}
+	s += 9 + msgp.MapHeaderSize
+	if z.Recorded != nil {
+		for za0004, za0005 := range z.Recorded {
+			_ = za0005
+			s += msgp.StringPrefixSize + len(za0004) + msgp.Uint64Size
+		}
+	}
+	s += 7 + msgp.StringPrefixSize + len(z.Teller) + 16 + msgp.Uint64Size
 	return
 }

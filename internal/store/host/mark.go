@@ -100,7 +100,7 @@ func (n *node) takeOath() error {
 		return err
 	}
 	if kind == currentDisk {
-		n.panel.Skip(n.ctx, found, mark)
+		n.panel.Skip(n.ctx, found, mark, ctx.Err() != nil)
 	}
 	n.mark.Store(mark)
 	// This fails only if the operator has vouched, or the node has stopped.

@@ -10,7 +10,7 @@ import (
 // The limit on arrays is also the limit on the bytes of an entry.
 //
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:limit arrays:16777216
+//msgp:limit arrays:16777216 maps:65536
 //msgp:vartuple envelope message entry report holding claim probe question chunk chunkReceipt digestRequest digest endings position progress membership Roster Server
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
@@ -64,6 +64,8 @@ type envelope struct {
 	RosterVersion uint64
 	// Heard is the receiver's mark, as the sender's witness has it. An older program sends none.
 	Heard uint64
+	// Recorded is the sender's witness.Recorded. It goes only with a report, or to a server that has been silent. An older program sends none.
+	Recorded map[string]uint64
 }
 
 // A holding says where a replica's log ends.

@@ -11,6 +11,7 @@ import (
 // Size limits for msgp deserialization
 const (
 	z2c18a699limitArrays = 16777216
+	z2c18a699limitMaps   = 65536
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -939,8 +940,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Founding)
 	o = msgp.AppendUint16(o, uint16(z.From))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
@@ -981,6 +982,11 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendUint64(o, z.Heard)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Recorded)))
+	for za0003, za0004 := range z.Recorded {
+		o = msgp.AppendString(o, za0003)
+		o = msgp.AppendUint64(o, za0004)
+	}
 	return
 }
 
@@ -1133,6 +1139,42 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recorded")
+			return
+		}
+		if zb0005 > z2c18a699limitMaps {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Recorded == nil {
+			z.Recorded = make(map[string]uint64, zb0005)
+		} else if len(z.Recorded) > 0 {
+			clear(z.Recorded)
+		}
+		var field []byte
+		_ = field
+		for zb0005 > 0 {
+			var za0004 uint64
+			zb0005--
+			var za0003 string
+			za0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recorded")
+				return
+			}
+			za0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recorded", za0003)
+				return
+			}
+			z.Recorded[za0003] = za0004
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1165,7 +1207,13 @@ func (z *envelope) Msgsize() (s int) {
 	for za0002 := range z.Attested {
 		s += z.Attested[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.Uint64Size + msgp.MapHeaderSize
+	if z.Recorded != nil {
+		for za0003, za0004 := range z.Recorded {
+			_ = za0004
+			s += msgp.StringPrefixSize + len(za0003) + msgp.Uint64Size
+		}
+	}
 	return
 }
 

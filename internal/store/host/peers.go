@@ -38,6 +38,8 @@ type peer struct {
 	report  report
 	heardAt tick
 	up      bool
+	// abandoned lasts until a report shows otherwise.
+	abandoned bool
 	// wellSince is when it last came up with a working disk, or zero while it is unwell.
 	wellSince, probation tick
 	outbox               []message
@@ -203,6 +205,9 @@ func (n *node) sendEnvelopes() {
 func (n *node) sendEnvelope(to *peer, news *report) {
 	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
 	e.Heard = n.panel.Own.Heard(to.name)
+	if news != nil || !to.up {
+		e.Recorded = n.panel.Own.Recorded()
+	}
 	if n.self != 0 {
 		e.Addr, e.RosterVersion = n.roster.Servers[n.self-1].Addr, n.roster.Version
 	}
@@ -255,8 +260,8 @@ func (n *node) receive(e *envelope) {
 	if n.Origin().Conflicts(witness.Founding(e.Origin)) {
 		return
 	}
-	if n.panel.Own.Skipped(n.Name, e.Heard) {
-		return // it knows this server from a history that was abandoned, and has yet to hear of that
+	if n.isOfAbandonedHistory(e) {
+		return
 	}
 	if e.Roster != nil {
 		n.adopt(e.Roster)
@@ -279,6 +284,16 @@ func (n *node) receive(e *envelope) {
 		from.report = *e.Report
 		n.noteClaims(slices.DeleteFunc(e.Report.Claims, func(c claim) bool { return int(c.Partition) >= len(n.slots) }))
 	}
+}
+
+// isOfAbandonedHistory reports whether the sender took part in a history that was abandoned, and has yet to hear of that.
+func (n *node) isOfAbandonedHistory(e *envelope) bool {
+	abandoned := n.panel.Own.Abandons(e.Recorded)
+	if from := n.peer(e.From); from != nil {
+		from.abandoned = abandoned || from.abandoned && e.Report == nil
+		abandoned = from.abandoned
+	}
+	return abandoned || n.panel.Own.Skipped(n.Name, e.Heard)
 }
 
 func (n *node) noteClaims(claims []claim) {
