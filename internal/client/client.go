@@ -34,6 +34,7 @@ import (
 	"github.com/paddockfs/paddock/internal/data"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // What a Config means by zero, and the least memory that keeps a pipeline moving.
@@ -124,6 +125,8 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.router = route.New(c.pool, config.Meta)
 	c.reader = data.NewReader(c.router, c.pool)
+	bystander := witness.NewBystander(c.router, sync.OnceFunc(c.disown))
+	c.pool.Greet = bystander.Greet
 	first, err := c.join(ctx, nil, 0)
 	if err != nil {
 		c.pool.Close()
@@ -136,7 +139,15 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	c.metrics = newMetrics(c, config.Metrics)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.running.Go(func() { c.stayJoined(first) })
+	c.running.Go(func() { bystander.Follow(c.ctx) })
 	return c, nil
+}
+
+// disown fails every call for good. Rejoining would not do, since open files and the kernel's pages go by versions that will be given again.
+func (c *Client) disown() {
+	c.config.Log.Error("this mount refuses every call", "error", witness.ErrWentBack)
+	c.pool.CloseFor(witness.ErrWentBack)
+	c.latest().lease.Notice(witness.ErrWentBack)
 }
 
 // Sync is syncfs(2). It publishes every write that has returned, and fails if any has been dropped since the last Sync.

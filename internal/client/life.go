@@ -15,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/witness"
 )
 
 const (
@@ -134,7 +135,7 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 			return
 		}
 		err := c.rejoinAfter(ctx, ended, word{pardon: pardon})
-		if errors.Is(err, syscall.EBUSY) {
+		if errors.Is(err, syscall.EBUSY) || errors.Is(err, witness.ErrWentBack) {
 			log.Warn("this mount stays held", "error", err)
 			return
 		}

@@ -15,7 +15,7 @@ import (
 
 // forMounts is all that a mount's credential may call. Think of docs/security.md before adding to it.
 var forMounts = strings.Fields(`
-	route.GetMap store.GetStatus
+	route.GetMap store.GetStatus witness.Confront
 	Join Renew Leave Held TakeArena Seal Locate Space ReportDamage
 	Lookup GetAttr Open Extents List Make Link Remove Rename SetAttr Publish Allocate
 	GetXattr ListXattrs SetXattr SetLock TestLock Clock

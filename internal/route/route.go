@@ -149,6 +149,13 @@ func (r *Router) ToLeader(p paddock.Partition) *wire.Client {
 	return nil
 }
 
+// Knows reports whether addr is a metadata server's.
+func (r *Router) Knows(addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.servers, addr)
+}
+
 // Others returns a client of each known server but p's leader.
 func (r *Router) Others(p paddock.Partition) (others []*wire.Client) {
 	leader := r.Leader(p)

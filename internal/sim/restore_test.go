@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -116,16 +117,51 @@ func TestAMountThatJoinedAfterABackupIsFencedThoughItsEpochIsGivenAgain(t *testi
 		if fresh.Client().Epoch() != e {
 			t.Fatalf("epoch %d was not given again", e)
 		}
-		told := make(chan error, 1)
-		defer c.Watch(func(answer Answer) {
-			if answer.Method == api.Renew.Name && answer.Err != nil && len(told) == 0 {
-				told <- answer.Err
-			}
-		})()
 		resume()
 		time.Sleep(5 * time.Second)
-		if len(told) == 0 || !errors.Is(<-told, paddock.ErrFenced) {
+		if !old.Client().Held() {
 			t.Error("it was not told that its epoch is over")
+		}
+		// A mount that has seen no later mark gets as far as this.
+		if _, err := route.Call(c.ctx, c.router, paddock.Control, api.Renew, &api.RenewRequest{Epoch: e, Nonce: 1}); !errors.Is(err, paddock.ErrFenced) {
+			t.Errorf("a renewal for another join gave %v", err)
+		}
+	})
+}
+
+func TestAMountThatRanThroughARestoreOfEveryServerRefusesEveryCall(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m, fresh := c.Mounts[0], c.Mounts[1]
+		c.Must(m.WriteFile("old", []byte("old")))
+		c.Must(fresh.Unmount())
+		var restores []func()
+		restart := Together(c.Servers(), (*Node).Kill)
+		for i := range c.Metas {
+			restores = append(restores, c.Metas[i].BackUp(), c.Blocks[i].BackUp())
+		}
+		restart()
+		c.AwaitHealth()
+		c.Must(m.WriteFile("lost", []byte("lost")))
+		time.Sleep(5 * time.Second)
+
+		restart = Together(c.Servers(), (*Node).Kill)
+		all(restores...)()
+		waiting := make(chan error, 2)
+		go func() { waiting <- m.Mkdir("waiting") }()
+		go func() { _, err := m.Stat("lost"); waiting <- err }()
+		time.Sleep(5 * time.Second)
+		restart()
+		for _, err := range []error{<-waiting, <-waiting, m.Client().Rejoin(c.ctx)} {
+			if !errors.Is(err, paddock.ErrFenced) {
+				t.Errorf("a call gave %v", err)
+			}
+		}
+		fresh.remount()
+		c.Await("the other has joined", time.Minute, func() bool { return fresh.Client() != nil })
+		c.expectText(fresh, "old", "old")
+		if names, err := fresh.List("."); err != nil || !slices.Equal(names, []string{"old"}) {
+			t.Errorf("the top has %v: %v", names, err)
 		}
 	})
 }

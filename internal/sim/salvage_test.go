@@ -159,9 +159,16 @@ func TestAnOldDescriptorReachesNoNewFileAfterEveryServerIsRestored(t *testing.T)
 		})
 		log, err := c.Mounts[0].Open("log", os.O_WRONLY|os.O_CREATE)
 		c.Must(err)
+		lost, err := c.Mounts[0].Client().Lookup(c.ctx, root, paddock.Root, "log")
+		c.Must(err)
 		time.Sleep(time.Second)
 		restartAll(all(restores...))
+		c.Mounts[1].Kill()()
+		c.AwaitMounts()
 		c.Must(c.Mounts[1].WriteFile("frame", []byte("pixels")))
+		if frame, _ := c.extentOf(c.Mounts[1], "frame"); frame <= lost.Inode {
+			t.Errorf("inode %d follows %d, which a mount of an older release could still write to", frame, lost.Inode)
+		}
 		log.Write([]byte("a line"), 0) // either may fail
 		log.Close()
 		c.expectText(c.Mounts[1], "frame", "pixels")

@@ -1,9 +1,11 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
+	"net"
 	"sync"
 	"time"
 
@@ -32,14 +34,20 @@ type Client struct {
 	addr    string
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	greet   Greeting // may be nil
+	// greeting marks the client that a Greeting is given, whose calls do not wait for the connection to be ready.
+	greeting bool
 
 	mu      sync.Mutex
 	current *connection
 }
 
+// A Greeting has the sole use of a new connection, through a client that lasts until it returns. If it fails, so does the connection.
+type Greeting func(context.Context, *Client) error
+
 // A connection is one attempt to reach the peer, and the calls that went over it.
 type connection struct {
-	ready chan struct{} // closed once link or err is set
+	ready chan struct{} // closed once err is set, or the link may be used
 	link  *link
 	err   error
 
@@ -107,17 +115,19 @@ func (c *Client) run(conn *connection) {
 		defer c.mu.Unlock()
 		c.current = nil
 	}()
-	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
-	socket, err := c.network.Dial(ctx, c.addr)
-	cancel()
+	socket, err := c.dial()
 	if err != nil {
-		conn.err = unavailable(err)
+		conn.err = c.failure(err)
 		close(conn.ready)
 		wait.For(c.ctx, redialPause)
 		return
 	}
 	conn.link = newLink(c.ctx, socket)
-	close(conn.ready)
+	if c.greet == nil {
+		close(conn.ready)
+	} else {
+		go c.greetOver(conn)
+	}
 	conn.link.cancel(conn.readLoop())
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
@@ -125,6 +135,31 @@ func (c *Client) run(conn *connection) {
 		waiter.answered <- answer{err: conn.link.failure()}
 	}
 	conn.waiting = nil
+}
+
+func (c *Client) dial() (net.Conn, error) {
+	if err := c.ctx.Err(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	return c.network.Dial(ctx, c.addr)
+}
+
+func (c *Client) greetOver(conn *connection) {
+	defer close(conn.ready)
+	if err := c.greet(conn.link.ctx, &Client{addr: c.addr, current: conn, greeting: true}); err != nil {
+		conn.link.cancel(err)
+		conn.err = c.failure(context.Cause(conn.link.ctx))
+	}
+}
+
+// failure is the error of a connection that could not be made.
+func (c *Client) failure(err error) error {
+	if cause := context.Cause(c.ctx); cause != nil && cause != errClosed {
+		return cause
+	}
+	return unavailable(err)
 }
 
 // A call is on its way, unless err is set.
@@ -137,9 +172,11 @@ type call struct {
 
 func (c *Client) start(ctx context.Context, method uint16, request Message, buffered bool) call {
 	conn := c.connection()
-	select {
-	case <-conn.ready:
-	case <-ctx.Done():
+	if !c.greeting {
+		select {
+		case <-conn.ready:
+		case <-ctx.Done():
+		}
 	}
 	if ctx.Err() != nil {
 		return call{err: unavailable(ctx.Err())}
@@ -287,10 +324,12 @@ func (conn *connection) watch() {
 // A Pool keeps one Client for each address.
 type Pool struct {
 	network Network
+	// Greet, if it is set before the first call, comes first on every connection.
+	Greet Greeting
 
 	mu      sync.Mutex
 	clients map[string]*Client
-	closed  bool
+	closed  error
 }
 
 // NewPool returns an empty pool.
@@ -305,20 +344,23 @@ func (p *Pool) To(addr string) *Client {
 	c := p.clients[addr]
 	if c == nil {
 		c = NewClient(p.network, addr)
-		p.clients[addr] = c
-		if p.closed {
-			c.Close()
+		p.clients[addr], c.greet = c, p.Greet
+		if p.closed != nil {
+			c.cancel(p.closed)
 		}
 	}
 	return c
 }
 
 // Close closes every client, and those that are asked for later.
-func (p *Pool) Close() {
+func (p *Pool) Close() { p.CloseFor(errClosed) }
+
+// CloseFor is Close, after which new calls fail with the reason. So they are not repeated, unless that is transient.
+func (p *Pool) CloseFor(reason error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.closed = true
+	p.closed = cmp.Or(p.closed, reason)
 	for _, c := range p.clients {
-		c.Close()
+		c.cancel(reason)
 	}
 }

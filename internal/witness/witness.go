@@ -42,6 +42,18 @@ type testimony struct {
 // Recorded has a recorded mark of some metadata servers, by name. See recorded.go.
 type Recorded map[string]uint64
 
+// A Sighting is what a Bystander has seen.
+type Sighting struct {
+	Founding uint64
+	Marks    Recorded
+}
+
+// A Verdict says whether the servers have abandoned what was seen. If not, it may bring that up to date.
+type Verdict struct {
+	WentBack bool
+	Newer    Sighting
+}
+
 // A gap is the marks between two that a server skipped at a start. See gaps.go.
 type gap struct {
 	Server        string

@@ -75,6 +75,176 @@ func (z Recorded) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Founding"
+	o = append(o, 0x82, 0xa8, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+	o = msgp.AppendUint64(o, z.Founding)
+	// string "Marks"
+	o = append(o, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Marks)))
+	for za0001, za0002 := range z.Marks {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendUint64(o, za0002)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za18b25e4limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Founding":
+			z.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Founding")
+				return
+			}
+		case "Marks":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks")
+				return
+			}
+			if zb0002 > za18b25e4limitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Marks == nil {
+				z.Marks = make(Recorded, zb0002)
+			} else if len(z.Marks) > 0 {
+				clear(z.Marks)
+			}
+			for zb0002 > 0 {
+				var za0002 uint64
+				zb0002--
+				var za0001 string
+				za0001, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks")
+					return
+				}
+				za0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks", za0001)
+					return
+				}
+				z.Marks[za0001] = za0002
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sighting) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint64Size + 6 + msgp.MapHeaderSize
+	if z.Marks != nil {
+		for za0001, za0002 := range z.Marks {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "WentBack"
+	o = append(o, 0x82, 0xa8, 0x57, 0x65, 0x6e, 0x74, 0x42, 0x61, 0x63, 0x6b)
+	o = msgp.AppendBool(o, z.WentBack)
+	// string "Newer"
+	o = append(o, 0xa5, 0x4e, 0x65, 0x77, 0x65, 0x72)
+	o, err = z.Newer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Newer")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > za18b25e4limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "WentBack":
+			z.WentBack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WentBack")
+				return
+			}
+		case "Newer":
+			bts, err = z.Newer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newer")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Verdict) Msgsize() (s int) {
+	s = 1 + 9 + msgp.BoolSize + 6 + z.Newer.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z gap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3

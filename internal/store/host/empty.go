@@ -9,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/wire"
 	"github.com/paddockfs/paddock/internal/witness"
 )
 
@@ -72,6 +73,22 @@ func (h *Host) stopIfServing(ctx context.Context, ledger []byte) error {
 		<-n.stopped
 	}
 	return err
+}
+
+// confront waits until this start has told the witnesses which marks it skipped.
+func (h *Host) confront(ctx context.Context, seen *witness.Sighting) (*witness.Verdict, error) {
+	n := h.node.Load()
+	if _, err := await(ctx, n, n.marked); err != nil {
+		return nil, err
+	}
+	verdict, err := h.panel.Own.Judge(seen, h.Name, n.slots[paddock.Control].term.Load() != nil)
+	if err == nil && verdict.WentBack {
+		h.confronted.Do(func() {
+			h.Log.Error("a mount has seen changes that the servers no longer have: they were put back to older disks; if that was not meant, stop them all and mount the right ones",
+				"credential", wire.PeerOf(ctx).Name)
+		})
+	}
+	return verdict, err
 }
 
 // forgetRoster goes back to the description, as on an empty disk.

@@ -81,6 +81,7 @@ type Host struct {
 	Config
 	fingerprint uint64
 	complaint   sync.Once
+	confronted  sync.Once
 	foreigners  sync.Map // the addresses that complainOfFounding has named
 	lock        io.Closer
 	ledger      disk.HotFile
@@ -202,6 +203,7 @@ func (h *Host) handle() {
 	route.GetMap.Handle(h.Server, func(context.Context, *wire.Empty) (*route.Map, error) {
 		return h.node.Load().routes.Load(), nil
 	})
+	witness.Confront.Handle(h.Server, h.confront)
 	deliver.Handle(h.Server, func(_ context.Context, e *envelope) (*wire.Empty, error) {
 		n := h.node.Load()
 		n.post(func() { n.receive(e) })
