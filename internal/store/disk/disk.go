@@ -170,6 +170,11 @@ func (db *Database) Commit(batch *pebble.Batch, options *pebble.WriteOptions) er
 	return db.write(func() error { return batch.Commit(options) })
 }
 
+// Set writes one key.
+func (db *Database) Set(key, value []byte, options *pebble.WriteOptions) error {
+	return db.write(func() error { return db.DB.Set(key, value, options) })
+}
+
 // Flush returns once all that has been committed is durable.
 func (db *Database) Flush() error {
 	var flushed <-chan struct{}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -176,6 +177,35 @@ func TestAPatientDiskWaitsAtItsQuota(t *testing.T) {
 		defer time.AfterFunc(time.Minute, func() { usedUp.Store(false) }).Stop()
 		_, _, err = work(d)
 		if err = errors.Join(err, d.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// Pebble syncs under a mutex when it changes journals. A writer that waited for that mutex would stop the clock for good.
+func TestASetWaitsItsTurnBehindACommitThatChangesJournals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		d, err := open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slow.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer d.Close()
+		slow.Store(true)
+		defer slow.Store(false)
+		committed := make(chan error)
+		go func() {
+			batch := d.Log.NewBatch()
+			batch.Set([]byte("large"), make([]byte, 4<<20), nil)
+			committed <- d.Log.Commit(batch, pebble.Sync)
+		}()
+		synctest.Wait()
+		if err := errors.Join(d.Log.Set([]byte("small"), nil, pebble.Sync), <-committed); err != nil {
 			t.Error(err)
 		}
 	})
