@@ -25,3 +25,5 @@ it counts as unwell for a minute and hands over its leads.
 
 One new call between servers. While the route stays bad the server is tried again every few minutes, and each time no arena is lent for about 10 s.
 A leader that is cut from only some block servers still takes them for lost.
+
+**Since then** [connections go round a bad route](bug-nothing-went-round-one-bad-route.md), and this is what is left when they cannot.

@@ -11,3 +11,5 @@
 **Test.** `sim`: `TestMountCutOffFromOnlyTheLeaderLosesItsLocks`. Case: `dead-holders-lock-comes-free-behind-a-bad-route`.
 
 **Cost.** A bad route to the leader of partition 0 still fences the mounts that hold locks.
+
+**Since then** [connections go round a bad route](bug-nothing-went-round-one-bad-route.md), and this is what is left when they cannot.

@@ -24,3 +24,5 @@ Other calls are not passed on: they wait for the route, or for `--patience`.
 ## Cost
 
 One new call between servers, and an optional field. A mount that holds locks [is still fenced](bug-a-relayed-lease-kept-a-dead-holders-lock.md).
+
+**Since then** [connections go round a bad route](bug-nothing-went-round-one-bad-route.md), and this is what is left when they cannot.

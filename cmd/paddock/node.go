@@ -44,7 +44,7 @@ func (n *node) addFlags(command *cobra.Command) {
 	flags.StringVar(&n.pidfile, "pidfile", "", "write the process id to this `FILE`")
 	flags.StringVar(&n.metricsAddr, "metrics", "", "serve Prometheus metrics at this `HOST:PORT`, or \"off\"")
 	flags.BoolVar(&n.pprof, "pprof", false, "serve /debug/pprof beside the metrics")
-	flags.StringToStringVar(&n.connectTo, "connect-to", nil, "reach the server at one address through another: `ADVERTISED=ACTUAL`")
+	flags.StringToStringVar(&n.connectTo, "connect-to", nil, "reach the server at one address through another, and in no other way: `ADVERTISED=ACTUAL`")
 }
 
 // start needs n.config. It claims the pidfile, loads the named credential and serves

@@ -80,7 +80,7 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone
 	}
 	tuneServer()
-	err = work(self, &boundNetwork{Network: s.network, Listener: listener, serving: sync.OnceFunc(func() {
+	err = work(self, &boundNetwork{Network: s.network, Detourer: s.network, Listener: listener, serving: sync.OnceFunc(func() {
 		s.log.Info("serving", "addr", self.Addr, "data", s.data)
 		s.ready()
 		go s.network.Keep(ctx, partners, serverComparePeriod)
@@ -134,6 +134,7 @@ func bindable(addr string) string {
 // A boundNetwork listens on a port that was taken beforehand, and says when serving begins.
 type boundNetwork struct {
 	wire.Network
+	wire.Detourer
 	net.Listener
 	serving func()
 }

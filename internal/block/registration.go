@@ -20,6 +20,7 @@ const (
 // salvaged may be older than this server, and fsck would then call the files that are here lost. It fails only as register does.
 func (s *server) stayRegistered(ctx context.Context, config Config) error {
 	router := route.New(s.peers, config.Meta)
+	s.peers.AllowDetours(router.Vias) // a merge needs every one of its sources
 	if err := s.register(ctx, config, router); err != nil {
 		return err
 	}

@@ -124,6 +124,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		aheadRoom:    semaphore.NewWeighted(config.BufferBytes / 4),
 	}
 	c.router = route.New(c.pool, config.Meta)
+	c.pool.AllowDetours(c.detoursTo)
 	c.reader = data.NewReader(c.router, c.pool)
 	bystander := witness.NewBystander(c.router, sync.OnceFunc(c.disown))
 	c.pool.Greet = bystander.Greet
@@ -214,4 +215,12 @@ func gaveUp(ctx context.Context) error {
 		return cause
 	}
 	return paddock.Interrupted(ctx)
+}
+
+// detoursTo has none for a block server. Another copy or arena does as well, and spares the metadata servers a farm's data.
+func (c *Client) detoursTo(addr string) []string {
+	if !c.router.IsServer(addr) {
+		return nil
+	}
+	return c.router.Vias(addr)
 }

@@ -21,23 +21,22 @@ type conn struct {
 	network *Network
 	peer    Holder
 	writing sync.Mutex
+	// dialled is the address that we called. onward is the one to which a caller wants its bytes passed on.
+	dialled, onward string
 }
 
-func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role) *conn {
+func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role, protocols ...string) *conn {
 	c := &conn{socket: &socket{Conn: rawio.Socket(tcp)}, network: n}
 	// A label travels as the name of an application protocol, which costs no round trip. Servers accept none, and so any.
 	var label, addr string
-	var protocols []string
-	if accepted == paddock.RoleServer { // we are the caller
-		protocols = n.protocols()
-	}
 	c.Conn = side(c.socket, &tls.Config{
 		NextProtos:                  protocols,
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			label, addr = cmp.Or(hello.SupportedProtos...), addrAmong(hello.SupportedProtos)
+			label, addr = cmp.Or(hello.SupportedProtos...), among(hello.SupportedProtos, addrPrefix)
+			c.onward = detourAsked(hello)
 			return &n.Credential().pair, nil
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },

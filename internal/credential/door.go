@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/paddockfs/paddock"
 )
 
@@ -21,6 +23,8 @@ const maxStrangers = 4096
 // Servers and administrators are trusted, and are not counted.
 type door struct {
 	strangerLimit, mountLimit int
+	// detours bounds those that are passed on for mounts, since each takes a second descriptor.
+	detours *semaphore.Weighted
 
 	mu        sync.Mutex
 	queue     list.List // of strangers, oldest first
@@ -36,7 +40,7 @@ func newDoor() *door {
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
 	available := int(min(descriptors.Cur, 1<<17))
 	return &door{
-		strangerLimit: min(maxStrangers, available/4), mountLimit: available / 2,
+		strangerLimit: min(maxStrangers, available/4), mountLimit: available / 2, detours: semaphore.NewWeighted(int64(available / 8)),
 		strangers: map[*conn]*list.Element{}, mounts: map[*conn]origin{}, from: map[origin]int{},
 	}
 }

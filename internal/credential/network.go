@@ -1,7 +1,6 @@
 package credential
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -98,12 +97,19 @@ func (n *Network) Credential() *Credential {
 
 // Dial implements wire.Network.
 func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(n.ConnectTo[addr], addr))
+	tcp, err := n.dialTCP(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	c := n.secure(tcp, tls.Client, paddock.RoleServer)
-	if err = c.HandshakeContext(ctx); err == nil {
+	return n.greet(ctx, tcp, addr, n.protocols())
+}
+
+// greet makes the caller's handshake with the server at addr. It closes the transport if that fails.
+func (n *Network) greet(ctx context.Context, transport net.Conn, addr string, protocols []string) (net.Conn, error) {
+	c := n.secure(transport, tls.Client, paddock.RoleServer, protocols...)
+	c.dialled = addr
+	err := c.HandshakeContext(ctx)
+	if err == nil {
 		err = n.track(c)
 	}
 	if err != nil {

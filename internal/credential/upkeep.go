@@ -98,10 +98,11 @@ func (n *Network) isShut() bool { return n.Wary && n.informed.Err() == nil }
 // A shut network calls that back, since it may know only of founders, and they may all be gone.
 const addrPrefix = "addr1:"
 
-func addrAmong(protocols []string) string {
+// among returns the rest of the first protocol name that has the prefix.
+func among(protocols []string, prefix string) string {
 	for _, protocol := range protocols {
-		if addr, ok := strings.CutPrefix(protocol, addrPrefix); ok {
-			return addr
+		if rest, ok := strings.CutPrefix(protocol, prefix); ok {
+			return rest
 		}
 	}
 	return ""

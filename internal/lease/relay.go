@@ -14,7 +14,7 @@ import (
 
 // A bad route may keep mounts from the leader while the other servers still reach it. It then
 // leads on, and would fence the whole farm. So a late renewal is also sent by way of the others.
-// But not that of a mount which holds locks: its unlocks are not passed on, so only a fence would free them.
+// But not that of a mount which holds locks: unless it finds a detour (see package wire), only a fence would free them.
 
 // renew calls the leader until it answers, directly or through another server.
 func (l *Lease) renew(request api.RenewRequest) (*api.RenewReply, error) {

@@ -26,6 +26,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/populate"
 	"github.com/paddockfs/paddock/internal/reclaim"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/traffic"
 	"github.com/paddockfs/paddock/internal/wire"
@@ -90,6 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	pool.AllowDetours(detoursToBlockServers(s.Router(), cfg.Addr))
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { grantor.Lead(ctx, s, p) })
 	assemble(cfg, s, pool, server)
 	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
@@ -112,6 +114,16 @@ func Run(ctx context.Context, cfg Config) error {
 	stop()
 	<-served
 	return err
+}
+
+// detoursToBlockServers has none between metadata servers, which move their leads away from a bad route instead.
+func detoursToBlockServers(router *route.Router, own string) func(addr string) []string {
+	return func(addr string) []string {
+		if router.IsServer(addr) {
+			return nil
+		}
+		return router.Vias(own)
+	}
 }
 
 // assemble gives the store its duties and the server its methods.

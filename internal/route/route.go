@@ -169,6 +169,20 @@ func (r *Router) Others(p paddock.Partition) (others []*wire.Client) {
 	return others
 }
 
+// Vias returns the metadata servers but the one at addr, as ways to reach that address. See wire.Pool.AllowDetours.
+func (r *Router) Vias(addr string) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.servers), func(server string) bool { return server == addr })
+}
+
+// IsServer reports whether addr is known as that of a metadata server.
+func (r *Router) IsServer(addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.servers, addr)
+}
+
 func (r *Router) leader(p paddock.Partition) (addr string, changed <-chan struct{}, whyNot error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/wait"
@@ -34,6 +35,7 @@ type Client struct {
 	addr    string
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	detours *detours // nil unless it is a pool's, on a network that has them
 	greet   Greeting // may be nil
 	// greeting marks the client that a Greeting is given, whose calls do not wait for the connection to be ready.
 	greeting bool
@@ -115,7 +117,7 @@ func (c *Client) run(conn *connection) {
 		defer c.mu.Unlock()
 		c.current = nil
 	}()
-	socket, err := c.dial()
+	socket, isDetour, err := c.dial()
 	if err != nil {
 		conn.err = c.failure(err)
 		close(conn.ready)
@@ -123,6 +125,9 @@ func (c *Client) run(conn *connection) {
 		return
 	}
 	conn.link = newLink(c.ctx, socket)
+	if isDetour {
+		go c.endWhenDirect(conn.link)
+	}
 	if c.greet == nil {
 		close(conn.ready)
 	} else {
@@ -135,15 +140,6 @@ func (c *Client) run(conn *connection) {
 		waiter.answered <- answer{err: conn.link.failure()}
 	}
 	conn.waiting = nil
-}
-
-func (c *Client) dial() (net.Conn, error) {
-	if err := c.ctx.Err(); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
-	defer cancel()
-	return c.network.Dial(ctx, c.addr)
 }
 
 func (c *Client) greetOver(conn *connection) {
@@ -324,6 +320,7 @@ func (conn *connection) watch() {
 // A Pool keeps one Client for each address.
 type Pool struct {
 	network Network
+	vias    atomic.Pointer[func(addr string) []string]
 	// Greet, if it is set before the first call, comes first on every connection.
 	Greet Greeting
 
@@ -344,6 +341,9 @@ func (p *Pool) To(addr string) *Client {
 	c := p.clients[addr]
 	if c == nil {
 		c = NewClient(p.network, addr)
+		if network, ok := p.network.(Detourer); ok {
+			c.detours = &detours{network: network, vias: &p.vias, found: make(chan net.Conn)}
+		}
 		p.clients[addr], c.greet = c, p.Greet
 		if p.closed != nil {
 			c.cancel(p.closed)

@@ -103,6 +103,9 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 		conn.Close()
 		return
 	}
+	if network, ok := s.network.(Detourer); ok && network.PassOn(serving, conn) {
+		return
+	}
 	l := newLink(context.WithValue(serving, peerKey{}, peer), conn)
 	connection := context.WithValue(l.ctx, connectionKey{}, l.ctx)
 	calls := newUnderWay()
