@@ -114,7 +114,7 @@ func (c *console) mounts(ctx context.Context) ([]mountStatus, error) {
 	}
 	for _, e := range reply.Epochs {
 		if e.Purpose == schema.ForMount {
-			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Reason, e.Held})
+			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Reason, e.Held, e.Pardon})
 		}
 	}
 	return mounts, nil

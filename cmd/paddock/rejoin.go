@@ -84,7 +84,8 @@ func newReleaseCommand() *cobra.Command {
 		Short: "Let held mounts change things again, wherever they are",
 		Long: `Release does what "paddock rejoin" would on each of the mounts, and returns once they have rejoined.
 First end the tasks that they had when they were fenced. It reaches only the mounts that "paddock status"
-shows as held: one that is paused or cut off now will be held when it returns. Names are as for fence.`,
+shows as held: one that is paused or cut off now will be held when it returns. So will one that is
+fenced again meanwhile, and the command then fails. Names are as for fence.`,
 		Example: `  paddock release --dir /etc/paddock render042 render043
   paddock release --dir /etc/paddock --all`,
 		RunE: func(command *cobra.Command, names []string) error {
@@ -98,7 +99,11 @@ shows as held: one that is paused or cut off now will be held when it returns. N
 				return err
 			}
 			defer console.close()
-			released, err := console.release(ctx, names)
+			atFirst, err := console.mounts(ctx)
+			if err != nil {
+				return err
+			}
+			released, err := console.release(ctx, names, atFirst)
 			if err != nil {
 				return err
 			}
@@ -115,13 +120,22 @@ shows as held: one that is paused or cut off now will be held when it returns. N
 }
 
 // release returns the names of the held mounts that it chose, once each has a later epoch. No names choose all.
-func (c *console) release(ctx context.Context, names []string) ([]string, error) {
+// It counts from the listing atFirst, so any fence since then overrules it, however often it is repeated.
+func (c *console) release(ctx context.Context, names []string, atFirst []mountStatus) ([]string, error) {
 	held, err := c.heldMounts(ctx, names)
+	pardons := map[paddock.Epoch]api.Pardon{}
+	for _, m := range held {
+		pardons[m.Epoch] = api.FirstPardon
+	}
+	for _, m := range atFirst {
+		pardons[m.Epoch] = m.pardon
+	}
 	released := namesOf(held)
+	var overruled []string
 	for err == nil && len(held) > 0 {
 		request := &api.ReleaseRequest{}
 		for _, m := range held {
-			request.Epochs = append(request.Epochs, m.Epoch)
+			request.Epochs, request.Pardons = append(request.Epochs, m.Epoch), append(request.Pardons, pardons[m.Epoch])
 		}
 		var mounts []mountStatus
 		// It is repeated because a new leader knows nothing of it.
@@ -130,21 +144,33 @@ func (c *console) release(ctx context.Context, names []string) ([]string, error)
 			mounts, err = c.mounts(ctx)
 		}
 		held = slices.DeleteFunc(held, func(old mountStatus) bool {
-			return slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Name == old.Name && m.Epoch > old.Epoch && m.State == stateLive })
+			if slices.ContainsFunc(mounts, old.hasRejoinedAs) {
+				return true
+			}
+			pardon := pardons[old.Epoch]
+			isVoid := pardon != 0 && slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Epoch == old.Epoch && m.pardon > pardon })
+			if isVoid {
+				overruled = append(overruled, old.Name)
+			}
+			return isVoid
 		})
 	}
 	if len(held) > 0 {
-		return nil, fmt.Errorf("%s may still be held (%w); the mount's log says why", someOf(namesOf(held)), err)
+		return nil, fmt.Errorf("%s may still be held (%w); the mount's log says why", someOf(append(namesOf(held), overruled...)), err)
+	}
+	if len(overruled) > 0 {
+		return nil, fmt.Errorf("a fence that came after this command began keeps %s held; end the tasks there, and release again", someOf(overruled))
 	}
 	return released, err
+}
+
+func (m mountStatus) hasRejoinedAs(later mountStatus) bool {
+	return later.Name == m.Name && later.Epoch > m.Epoch && later.State == stateLive
 }
 
 // heldMounts fails if a name is that of no mount that is live or held.
 func (c *console) heldMounts(ctx context.Context, names []string) ([]mountStatus, error) {
 	// The fence, or the leader, may be so new that a mount has yet to say that it is held.
-	if _, err := c.mounts(ctx); err != nil {
-		return nil, err
-	}
 	wait.For(ctx, heldPeriod)
 	mounts, err := c.mounts(ctx)
 	if err != nil {

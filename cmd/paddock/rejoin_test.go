@@ -66,3 +66,27 @@ func TestAFencedMountIsShownAsHeldUntilItRejoinsOrIsReleased(t *testing.T) {
 	wantOneLine(t, c.Run("release", "mount9"), "no mount called")
 	wantOneLine(t, clustertest.Run(t, "rejoin", t.TempDir()), "not the mount point")
 }
+
+func TestAFenceOverrulesAReleaseThatIsStillRunning(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1", "--partitions", "1", "--lease", "1m")
+	console, err := (&target{config: c.Path}).connect(t.Context())
+	must(t, err)
+	defer console.close()
+	c.Must("fence", "mount1")
+	atFirst, err := console.mounts(t.Context())
+	must(t, err)
+	for n, name := range []string{"mount1", "mount2"} { // one for the second time, and one that was live
+		c.Must("fence", name)
+		os.Mkdir(c.Mount(n+1, name), 0o755) // tells it
+	}
+	clustertest.Eventually(t, "both are held", func() bool { return len(c.Status().Held()) == 2 })
+	if released, err := console.release(t.Context(), nil, atFirst); err == nil && len(released) > 0 {
+		t.Errorf("it released %v", released)
+	}
+	for n := 1; n <= 2; n++ {
+		if err := syscall.Mkdir(c.Mount(n, "late"), 0o755); err != syscall.EROFS {
+			t.Errorf("mount%d gave %v", n, err)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/credential"
@@ -74,6 +75,8 @@ type mountStatus struct {
 	Reason string        `json:"reason,omitempty"`
 	// Held is true of a fenced epoch whose mount still runs, and refuses changes until it rejoins.
 	Held bool `json:"held,omitempty"`
+
+	pardon api.Pardon
 }
 
 type serverStatus struct {

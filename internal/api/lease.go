@@ -61,6 +61,9 @@ type JoinRequest struct {
 // just after the last fence of the mount's epoch. Zero, as from an older release, is never overruled.
 type Pardon int64
 
+// FirstPardon is overruled by any fence that is on record.
+const FirstPardon Pardon = 1
+
 // A JoinReply grants one.
 type JoinReply struct {
 	Epoch      paddock.Epoch
@@ -126,7 +129,11 @@ type HeldReply struct {
 }
 
 // A ReleaseRequest names fenced epochs. Naming the mounts would let a late request undo their next fence.
-type ReleaseRequest struct{ Epochs []paddock.Epoch }
+type ReleaseRequest struct {
+	Epochs []paddock.Epoch
+	// Pardons has one for each epoch, as listed when the release was ordered. Without it, the release counts from its arrival.
+	Pardons []Pardon
+}
 
 // A LeaveRequest gives an epoch back.
 type LeaveRequest struct{ Epoch paddock.Epoch }
@@ -171,6 +178,8 @@ type EpochStatus struct {
 	Reason  string
 	// Held says that the epoch is fenced, and that its mount still runs and has not rejoined.
 	Held bool
+	// Pardon is that of a release which is ordered now, or zero from an older server.
+	Pardon Pardon
 }
 
 // A CensusRequest asks about one partition's inodes.

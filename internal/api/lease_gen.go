@@ -134,8 +134,8 @@ func (z *CensusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -150,6 +150,7 @@ func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.State)
 	o = msgp.AppendString(o, z.Reason)
 	o = msgp.AppendBool(o, z.Held)
+	o = msgp.AppendInt64(o, int64(z.Pardon))
 	return
 }
 
@@ -210,6 +211,18 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pardon")
+				return
+			}
+			z.Pardon = Pardon(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -224,7 +237,7 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EpochStatus) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -840,8 +853,8 @@ func (z Pardon) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
 	for za0001 := range z.Epochs {
 		o, err = z.Epochs[za0001].MarshalMsg(o)
@@ -849,6 +862,10 @@ func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Epochs", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pardons)))
+	for za0002 := range z.Pardons {
+		o = msgp.AppendInt64(o, int64(z.Pardons[za0002]))
 	}
 	return
 }
@@ -887,6 +904,35 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pardons")
+			return
+		}
+		if zb0003 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pardons) >= int(zb0003) {
+			z.Pardons = (z.Pardons)[:zb0003]
+		} else {
+			z.Pardons = make([]Pardon, zb0003)
+		}
+		for za0002 := range z.Pardons {
+			{
+				var zb0004 int64
+				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pardons", za0002)
+					return
+				}
+				z.Pardons[za0002] = Pardon(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -905,6 +951,7 @@ func (z *ReleaseRequest) Msgsize() (s int) {
 	for za0001 := range z.Epochs {
 		s += z.Epochs[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Pardons) * (msgp.Int64Size))
 	return
 }
 

@@ -68,6 +68,11 @@ func (t *term) release(ctx context.Context, request *api.ReleaseRequest) (*wire.
 	if err != nil {
 		return nil, err
 	}
+	for i, ordered := range request.Pardons[:min(len(request.Pardons), len(request.Epochs))] {
+		if e := request.Epochs[i]; ordered != 0 && ordered < pardons[e] {
+			delete(pardons, e)
+		}
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for key, m := range t.held {
@@ -87,11 +92,13 @@ func (t *term) pardons(ctx context.Context, epochs ...paddock.Epoch) (map[paddoc
 }
 
 // leastPardon returns the earliest that lets the mount of an ended epoch rejoin.
-func leastPardon(tx store.Tx, e paddock.Epoch) api.Pardon {
-	if record := schema.GetEpoch(tx, e); record != nil {
-		return api.Pardon(record.Ended + 1)
+func leastPardon(tx store.Tx, e paddock.Epoch) api.Pardon { return pardonAfter(schema.GetEpoch(tx, e)) }
+
+func pardonAfter(record *schema.Epoch) api.Pardon {
+	if record == nil {
+		return api.FirstPardon
 	}
-	return 1
+	return api.FirstPardon + api.Pardon(record.Ended)
 }
 
 // voidPardons fences an epoch again, if it has ended. Its mount may be on its way back.
@@ -131,7 +138,8 @@ func (t *term) withHeld(tx store.Tx, epochs []api.EpochStatus) []api.EpochStatus
 		case listed:
 			epochs[i].Held = true
 		default:
-			epochs = slices.Insert(epochs, i, api.EpochStatus{Epoch: key.epoch, Name: name, Purpose: schema.ForMount, State: schema.Fenced.String(), Held: true})
+			epochs = slices.Insert(epochs, i, api.EpochStatus{Epoch: key.epoch, Name: name, Purpose: schema.ForMount, State: schema.Fenced.String(), Held: true,
+				Pardon: pardonAfter(record)})
 		}
 	}
 	return epochs

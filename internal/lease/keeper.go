@@ -136,7 +136,7 @@ func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error
 		reply.Epochs = nil
 		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
 			reply.Epochs = append(reply.Epochs, api.EpochStatus{
-				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
+				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason, Pardon: pardonAfter(record),
 			})
 		})
 		reply.Epochs = t.withHeld(tx, withoutOldest(reply.Epochs))

@@ -413,3 +413,30 @@ func TestAFenceOverrulesAnEarlierWordToRejoin(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatedReleaseKeepsItsDate(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		admin, old := f.router("admin", paddock.RoleAdmin), f.take(f.router("node", paddock.RoleMount), lease.Request{Name: "node"})
+		fenceAndList := func() api.Pardon {
+			_, fencing := route.Call(f.Context(), admin, paddock.Control, api.Fence, &api.FenceRequest{Epoch: old.Epoch()})
+			list, err := route.Call(f.Context(), admin, paddock.Control, api.Epochs, &wire.Empty{})
+			if err != nil || fencing != nil {
+				f.Fatal(err, fencing)
+			}
+			return list.Epochs[len(list.Epochs)-1].Pardon
+		}
+		earlier, later := fenceAndList(), fenceAndList()
+		released := make(chan bool, 1)
+		go func() {
+			_, ok := old.AwaitRelease(f.Context())
+			released <- ok
+		}()
+		time.Sleep(time.Second)
+		for heard, pardon := range []api.Pardon{earlier, later} {
+			_, err := route.Call(f.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{old.Epoch()}, Pardons: []api.Pardon{pardon}})
+			if time.Sleep(2 * time.Second); err != nil || len(released) != heard {
+				f.Fatalf("after release %d, the mount has heard of %d (%v)", heard+1, len(released), err)
+			}
+		}
+	})
+}
