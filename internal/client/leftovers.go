@@ -1,8 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"time"
 )
 
@@ -12,6 +12,27 @@ import (
 //
 // So such leftovers give way only to a truncation that certainly came after them. Bytes that differ from
 // what the map showed prove nothing, since they may have been written before the stores.
+// Where the mount sees that their process was killed, nothing is owed to it, and the draft is deserted after all.
+
+// FlushStores is the close that a killed process did not make. If ctx ends first, the draft is deserted.
+func (h *Handle) FlushStores(ctx context.Context) {
+	if h.hasStores() {
+		_ = h.FlushFor(ctx, func() bool { return false }) // the draft remembers a failure, for its handles
+	}
+}
+
+// AwaitStores publishes what has been written back from maps. That goes on if ctx ends.
+func (h *Handle) AwaitStores(ctx context.Context) {
+	if h.hasStores() {
+		_ = h.draft.flush(ctx) // likewise
+	}
+}
+
+func (h *Handle) hasStores() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.draft != nil && slices.ContainsFunc(h.draft.pieces, (*piece).isMapped)
+}
 
 // releasePatience is how long a release waits to learn the file's version. Without it, the stores are kept.
 const releasePatience = time.Second
@@ -22,12 +43,12 @@ type leftover struct {
 	length        int // of the piece, which a new map may lengthen with later stores
 }
 
-// markLeftovers must follow the release of a handle.
+// markLeftovers must follow the release of a handle. Some of the stores may be of a map that lives on, but those too came before now.
 func (d *draft) markLeftovers() {
 	f, lengths := d.file, map[*piece]int{}
 	f.mu.Lock()
 	for _, p := range d.pieces {
-		if p.isMapped() && !f.isStorable() {
+		if p.isMapped() {
 			lengths[p] = p.length
 		}
 	}
@@ -43,7 +64,9 @@ func (d *draft) markLeftovers() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for p, length := range lengths {
-		p.left = cmp.Or(p.left, &leftover{f.attr.Version, f.attr.Size, length})
+		if p.left == nil || p.left.length < length {
+			p.left = &leftover{f.attr.Version, f.attr.Size, length}
+		}
 	}
 }
 

@@ -21,6 +21,9 @@ type openFile struct {
 	*client.Handle
 	direct bool
 	reads  bool // so it can be mapped, or spliced from; see growth
+	stores bool // so a map of it can be stored to; see mappers.go
+	// faulter is the last thread to have read pages through it.
+	faulter atomic.Uint32
 
 	// These find the ends of its calls; see calls.go.
 	synced      syncedCall
@@ -102,7 +105,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 // And before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) {
 	mode := flags & syscall.O_ACCMODE
-	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY}
+	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR}
 	cached := f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, flags) || mode == syscall.O_RDONLY && fs.readsThroughPages(r, handle)
 	if cached {
 		handle.WritesThroughPages()
@@ -130,6 +133,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if direct {
 		n, err = fs.readDirect(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	} else {
+		fs.noteMapper(f, r.thread())
 		f.Faults(in.Pid, in.Offset+uint64(in.Size))
 		n, err = fs.readPages(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	}
@@ -183,6 +187,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		err, part.Call = fs.takeSynced(&r, f, part), nil
 	} else {
 		err = f.WritePart(r.ctx, part)
+	}
+	if err == nil && part.Mapped {
+		fs.awaitLastStores(f)
 	}
 	if err != nil && part.Mapped {
 		fs.refused.Store(r.inode, true)
@@ -306,6 +313,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if f.LeavesStalePages() {
 		fs.reopen(f.Handle)
 	}
+	fs.releaseStores(f)
 	fs.sizes.closed(f.Inode())
 	if f.reads {
 		fs.growth.closed(f.Inode(), func() { fs.followed.Remove(f.Inode()) })

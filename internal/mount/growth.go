@@ -54,6 +54,8 @@ type paddedFile struct {
 	storable bool
 	// dropper is the visitor of the latest of drops.
 	dropper proc.Thread
+	// mappers are the processes that may have stored to its pages. See mappers.go.
+	mappers []uint32
 
 	// These are for pages.go, and need no lock.
 	drops, settles singleflight.Group
