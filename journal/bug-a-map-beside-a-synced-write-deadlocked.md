@@ -8,7 +8,7 @@
 
 **Fix.** Every reading of a caller's memory or maps runs aside. It is given up if it sleeps for a lock while a thread of that process sleeps for a page, and the mount then does as for a caller that it cannot trace.
 
-**Still open:** a mapper that shares the memory without being a thread is not looked for (`cases/map-in-shared-memory-beside-a-write-ends`).
+A mapper that shares the memory without being a thread was not looked for until [a later fix](bug-a-map-in-shared-memory-deadlocked.md).
 
 **Test.** `internal/mount`: `TestAMapBesideASyncedWriteOfTheSameProcessEnds`. The load that showed it hung in 8 runs of 9 before, and in none of 6 after.
 

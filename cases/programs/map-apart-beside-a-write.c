@@ -1,4 +1,5 @@
-// map-beside-a-write FILE PID: pauses the mount, starts a synced write by io_submit and then a map of the same page, and wakes the mount.
+// map-apart-beside-a-write FILE PID: is map-beside-a-write, with a mapper that shares the writer's memory and is not its thread.
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <pthread.h>

@@ -10,9 +10,17 @@ import (
 )
 
 func TestAMapBesideASyncedWriteOfTheSameProcessEnds(t *testing.T) {
+	mapBesideASyncedWrite(t, "map-beside-a-write.c")
+}
+
+func TestAMapBesideASyncedWriteOfAProcessWithTheSameMemoryEnds(t *testing.T) {
+	mapBesideASyncedWrite(t, "map-apart-beside-a-write.c")
+}
+
+func mapBesideASyncedWrite(t *testing.T, source string) {
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "program")
-	shell(t, `cc -pthread -o "$1" ../../cases/programs/map-beside-a-write.c`, program)
+	shell(t, `cc -pthread -o "$1" "../../cases/programs/$2"`, program, source)
 	c := smallCluster(t)
 	ended := make(chan error, 1)
 	go func() { ended <- exec.Command(program, c.Mount(1, "f"), fmt.Sprint(c.Node("mount1").Pid())).Run() }()
