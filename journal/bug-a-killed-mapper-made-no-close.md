@@ -12,8 +12,8 @@ And stores were marked as left over only by the release of the file's last `O_RD
 
 | What it sees | What it does before it answers |
 |---|---|
-| A killed process, and no other mapper | The close that the process did not make: it waits 0.25 s for the publication, and then deserts the draft. |
-| A killed process with no descriptor, and another mapper | It waits for the publication. The stores may be the neighbour's, so they cannot be given up. |
+| A killed process, and [nobody else who may have stored](bug-a-killed-mapper-took-its-neighbours-stores.md) | The close that the process did not make: it waits 0.25 s for the publication, and then deserts the draft. |
+| A killed process with no descriptor, and such a neighbour | It waits for the publication. The stores may be the neighbour's, so they cannot be given up. |
 | A process with no descriptor that exits by itself | It waits for the publication, for up to 2 s. |
 
 Stores that were written back before the kill are deserted at the release, if all the mappers were killed. A pidfd keeps the status of one that has been reaped.
@@ -25,7 +25,7 @@ To answer every write-back only once it is published would need no `/proc`, but 
 **What is left.** The stores can still land on a rerun that writes in place:
 
 - if the mount cannot see the task (`killed-tasks-stores-spare-its-rerun-in-place-own-pid-ns`), or others loaded all the pages that it used;
-- if all had been written back before the kill, and a living process on that node has mapped the file or shares the task's handle;
+- if all had been written back before the kill, and a living process on that node has mapped the file or has it open `O_RDWR`;
 - if the task unmapped, or exited by itself, and the servers stay away for longer than it waits;
 - now and then before Linux 6.16, where a process does not wait for its write-backs.
 

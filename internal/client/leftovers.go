@@ -16,19 +16,20 @@ import (
 
 // FlushStores is the close that a killed process did not make. If ctx ends first, the draft is deserted.
 func (h *Handle) FlushStores(ctx context.Context) {
-	if h.hasStores() {
+	if h.HasStores() {
 		_ = h.FlushFor(ctx, func() bool { return false }) // the draft remembers a failure, for its handles
 	}
 }
 
 // AwaitStores publishes what has been written back from maps. That goes on if ctx ends.
 func (h *Handle) AwaitStores(ctx context.Context) {
-	if h.hasStores() {
+	if h.HasStores() {
 		_ = h.draft.flush(ctx) // likewise
 	}
 }
 
-func (h *Handle) hasStores() bool {
+// HasStores reports whether anything that was written back from maps is unpublished.
+func (h *Handle) HasStores() bool {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	return h.draft != nil && slices.ContainsFunc(h.draft.pieces, (*piece).isMapped)

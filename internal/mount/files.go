@@ -22,8 +22,10 @@ type openFile struct {
 	direct bool
 	reads  bool // so it can be mapped, or spliced from; see growth
 	stores bool // so a map of it can be stored to; see mappers.go
-	// faulter is the last thread to have read pages through it.
+	opener proc.Thread
+	// faulter is the last thread to have read pages through it. It is known once one of those and its opener are among the file's mappers.
 	faulter atomic.Uint32
+	known   atomic.Bool
 
 	// These find the ends of its calls; see calls.go.
 	synced      syncedCall
@@ -105,7 +107,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 // And before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) {
 	mode := flags & syscall.O_ACCMODE
-	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR}
+	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR, opener: r.thread()}
 	cached := f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, flags) || mode == syscall.O_RDONLY && fs.readsThroughPages(r, handle)
 	if cached {
 		handle.WritesThroughPages()
@@ -119,6 +121,9 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if f.reads {
 		fs.growth.opened(handle)
 		fs.follow(handle.Inode())
+	}
+	if f.stores {
+		fs.addStrangers(handle.Inode(), 1)
 	}
 	fs.sizes.opened(handle.Inode())
 	out.Fh = fs.files.add(f)

@@ -23,20 +23,32 @@ const (
 	exitPatience = 2 * time.Second
 )
 
-// noteMapper must come before a thread's read of pages is answered.
+// noteMapper must come before a thread's read of pages is answered. The handle's opener may share its map.
 func (fs *filesystem) noteMapper(f *openFile, faulter proc.Thread) {
 	if !f.stores || proc.Thread(f.faulter.Swap(uint32(faulter))) == faulter {
 		return
 	}
-	pid, added := faulter.Program(), false
-	fs.growth.update(f.Inode(), func(file *paddedFile) {
-		if added = pid != 0 && len(file.mappers) < maxMappers && !slices.Contains(file.mappers, pid); added {
-			file.mappers = append(file.mappers, pid)
+	if fs.addMapper(f.Inode(), faulter) && !f.known.Load() && fs.addMapper(f.Inode(), f.opener) && !f.known.Swap(true) {
+		fs.addStrangers(f.Inode(), -1)
+	}
+}
+
+func (fs *filesystem) addMapper(inode paddock.Inode, thread proc.Thread) (listed bool) {
+	pid, added := thread.Program(), false
+	fs.growth.update(inode, func(f *paddedFile) {
+		listed = slices.Contains(f.mappers, pid)
+		if added = pid != 0 && !listed && len(f.mappers) < maxMappers; added {
+			f.mappers = append(f.mappers, pid)
 		}
 	})
 	if added {
 		fs.exits.Watch(pid)
 	}
+	return listed || added
+}
+
+func (fs *filesystem) addStrangers(inode paddock.Inode, n int) {
+	fs.growth.update(inode, func(f *paddedFile) { f.strangers += n })
 }
 
 // awaitLastStores must come before a write-back is answered. A mapper that had ended before it did not make these stores.
@@ -44,7 +56,7 @@ func (fs *filesystem) awaitLastStores(f *openFile) {
 	fates := fs.fatesOfMappers(f.Inode())
 	killed, exiting := fates[proc.Fate{Ending: true, Killed: true}], fates[proc.Fate{Ending: true}]
 	switch {
-	case len(killed) > 0 && len(fates[proc.Fate{}]) == 0 && len(exiting) == 0:
+	case len(killed) > 0 && fs.allWereKilled(f.Inode(), fates):
 		within(uninterruptibleFor, f.FlushStores) // as long as its own close would wait
 	case fs.anyLacksDescriptor(killed, f.Inode()):
 		f.AwaitStores(context.Background()) // they cannot be given up, since they may be a healthy neighbour's
@@ -58,15 +70,25 @@ func (fs *filesystem) releaseStores(f *openFile) {
 	if !f.stores {
 		return
 	}
-	fates := fs.fatesOfMappers(f.Inode())
+	if fs.allWereKilled(f.Inode(), fs.fatesOfMappers(f.Inode())) {
+		within(0, f.FlushStores) // nothing holds the rerun back
+	} else if f.HasStores() {
+		fs.addStrangers(f.Inode(), 1)
+	}
+	if !f.known.Load() {
+		fs.addStrangers(f.Inode(), -1)
+	}
+}
+
+// allWereKilled reports whether the file's unpublished stores are owed to nobody.
+func (fs *filesystem) allWereKilled(inode paddock.Inode, fates map[proc.Fate][]uint32) (all bool) {
 	for fate := range fates {
 		if !fate.Killed {
-			return
+			return false
 		}
 	}
-	if len(fates) > 0 {
-		within(0, f.FlushStores) // nothing holds the rerun back
-	}
+	fs.growth.update(inode, func(f *paddedFile) { all = len(fates) > 0 && f.strangers == 0 })
+	return all
 }
 
 func (fs *filesystem) anyLacksDescriptor(pids []uint32, inode paddock.Inode) bool {
