@@ -1,13 +1,12 @@
-# A directory that another node moves is a new one to the kernel
+# Edges of moved directories, and of callers that cannot be seen
 
-**Found by** independent tests of the mount.
+**Found by** reading the code, and the tests of [the fix that keeps a directory's node](bug-moved-directories-got-new-nodes.md).
 
-**How it shows.** Two processes on one node hold a directory's `flock` (`directory-lock-outlasts-a-move`), and mounts beneath it that `/proc` does not show are detached (`unseen-mounts-follow-a-rename`).
-
-**Cause.** The mount gives a directory a new node in each place, since the kernel cannot always move the old one: from another parent that takes the lock of renames, and gives `ESTALE` if it is taken.
-
-**Tried.** A directory kept its node if it was open, or was met by an unseen caller. A thread of the mount first found it in the new parent under a name that no file can have, trying until that lock was free,
-and the caller's walk was started again with `ECHILD`. Both cases then held once, and so did `moved-bearer-is-found-beside-renames`.
-
-It is not merged, because it was not tested in time. It also needs Linux 7.3, made a load of renames 2.6 times slower, and a `mkdir` of the old name still detached unseen mounts.
-The kernel does not list mount namespaces to a process in another PID namespace, so those mounts cannot be found in that way.
+| Case | Why it is open |
+|---|---|
+| `directory-lock-outlasts-two-moves` | A rename holds the locks that a move of the node needs, so a directory that it is the first to meet gets a second node. To give it the old one anyway was tried, and gave `ESTALE`. An open of `.` looks nothing up, so it cannot be sent to the other node, and to refuse it would fail `ls`. |
+| `unseen-mounts-outlast-a-reused-name` | `mkdir` looks up under the parent's lock, so the directory cannot be set aside, and the kernel does not start that look-up again. Only `EINTR` keeps the mounts, and every program would get it, since the kernel does not list mount namespaces to a process in another PID namespace. |
+| `mounts-follow-a-local-rename-own-pid-ns`, `getcwd-survives-a-local-rename` | The kernel checks a name under no lock, and drops it wherever it has got to by the answer. A directory that is known to have mounts is pinned against that, at the price of `EINTR`. |
+| `directory-rename-error-is-true-own-pid-ns`, `mkdir-error-is-true-own-pid-ns` | To the mount, the last look-up of an unseen rename and that of a `mkdir` are the same request under the same lock. The first needs a refusal, which the second passes on to its caller. To refuse more often mends one case and widens the other. |
+| `moved-directories-give-no-errors-own-pid-ns` | Such a refusal can meet both tries of a rename, and the kernel starts a walk again only once for `ECHILD`. Unseen callers cannot be told apart, so a second try is known only by its time. |
+| `capability-gives-no-group-own-pid-ns` | A request carries neither groups nor capabilities, and the kernel's check passes for either. To refuse both would end `chgrp` for members. A local filesystem allows this call too. |

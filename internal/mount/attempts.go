@@ -18,8 +18,8 @@ const (
 var errLocked = errors.New("it waits for one of the kernel's locks")
 
 // attempt runs work on a thread that may use the mount, for a request whose own caller may hold a lock that the work needs.
-// It returns errLocked if the work waits for any lock, and leaves it to end by itself.
-func (fs *filesystem) attempt(work func() error) error {
+// It returns errLocked if the work waits for any lock for so many looks, and leaves it to end by itself.
+func (fs *filesystem) attempt(patience int, work func() error) error {
 	began, done := make(chan proc.Thread, 1), make(chan error, 1)
 	go func() {
 		done <- fs.device.AsOutsider(func() error {
@@ -28,7 +28,7 @@ func (fs *filesystem) attempt(work func() error) error {
 		})
 	}()
 	var worker proc.Thread
-	for looks, since := 0, time.Now(); looks < lockedLooks && time.Since(since) < attemptPatience; {
+	for looks, since := 0, time.Now(); looks < patience && time.Since(since) < attemptPatience; {
 		select {
 		case err := <-done:
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fusedev"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // An openDir takes one request at a time.
@@ -18,11 +19,17 @@ type openDir struct {
 }
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.refusesSecondNode(in.NodeId, proc.Thread(in.Pid)) {
+		return stale
+	}
+	fs.nodes.countOpens(in.NodeId, 1)
 	r := fs.begin(cancel, &in.InHeader)
 	r.passed(r.inode, access.Read)
 	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
 	if err == nil {
 		out.Fh = fs.dirs.add(&openDir{Dir: dir})
+	} else {
+		fs.nodes.countOpens(in.NodeId, -1)
 	}
 	return r.end(err)
 }
@@ -59,6 +66,7 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 
 func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) {
 	if dir := fs.dirs.remove(in.Fh); dir != nil {
+		fs.nodes.countOpens(in.NodeId, -1)
 		dir.mu.Lock()
 		defer dir.mu.Unlock()
 		dir.Close()

@@ -24,9 +24,11 @@
 //
 // # The kernel decides things from the names that it holds
 //
-//	nodes.go     what it holds where; a directory has an alias for each place, so another mount may move it
+//	nodes.go     what it holds where; a directory goes by an alias, so that it can be given another
+//	moves.go     a directory keeps its node when another mount moves it, and no call fails for that
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
 //	pins.go      the same, while this mount renames the directory
+//	vacancies.go the same, as far as it costs no error, for mounts that /proc does not show
 //	trails.go    each thread's last look-ups, which show a rename
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments

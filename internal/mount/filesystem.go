@@ -38,6 +38,8 @@ type filesystem struct {
 	holds     holds
 	submounts submounts
 	pins      pins
+	moves     moves
+	vacancies vacancies
 
 	// What it believes of pages and sizes.
 	growth   growth

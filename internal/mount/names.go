@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,9 +25,8 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return refuseLobby()
 	}
 	had := fs.nodes.at(at)
-	if fs.isEchoed(in) && name == knockName {
-		fs.unseen.noRenameIn(at.parent)
-		return fuse.Status(syscall.ENAMETOOLONG)
+	if fs.isEchoed(in) && strings.HasPrefix(name, lobbyName) {
+		return fuse.Status(paddock.Errno(fs.lookUpHidden(at, out)))
 	}
 	if fs.isEchoed(in) {
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
@@ -48,10 +48,13 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	case refused:
 		answer, err = client.Answer{}, syscall.ESTALE
 	}
-	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), err); err == nil {
+	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), err); err != nil {
+		return r.end(err)
+	}
+	if !answer.IsDir() || !fs.fillMoved(&r, had, source, now, &answer.Attr, out) {
 		fs.fillFound(&r, at, &answer, how == twinned, out)
 	}
-	return r.end(err)
+	return r.end(nil)
 }
 
 // find is Walk, but for a call's second try.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"syscall"
@@ -24,11 +25,9 @@ const watchedPlaces = 1024
 
 // nodes numbers what the kernel holds. A file's node id is its inode number.
 //
-// A directory gets an alias for each place where it is found. The kernel allows one node
-// only one place in its tree, and to follow a move by another mount it must take locks
-// that it will not wait for: it fails the call with ESTALE instead. To the kernel, then, a
-// moved directory is a new one. The old alias still works for whoever has it open or works in it.
-// The exception is a directory that has mounts beneath it. See submounts.
+// A directory goes by an alias. The kernel allows one node only one place in its tree, and cannot
+// always follow a move by another mount (see moves). The directory then gets a second alias,
+// and the first still works for whoever has it open or works in it.
 type nodes struct {
 	mu      sync.RWMutex
 	last    uint64
@@ -37,6 +36,8 @@ type nodes struct {
 	placed map[place]*alias
 	// latest has the alias that each directory was last found as.
 	latest map[paddock.Inode]*alias
+	// open has an alias of each directory that is open.
+	open map[paddock.Inode]*alias
 	// left has when a bearer was last parked from each place.
 	left *lru.Cache[place, time.Time]
 	// offered has the roaming alias that was last given at each place. The kernel may take replies in another order, or fail to move it.
@@ -72,12 +73,30 @@ type alias struct {
 	branched bool
 	// pinned says that this mount is renaming it as a bearer.
 	pinned bool
+	// aside is where it was last set aside, and isAside says that it has not been found since. See moves.
+	aside   place
+	isAside bool
+	// landed says that the kernel did move it there. If not, it may be anywhere.
+	landed bool
+	// arrived is when it was last found after that, or after it was vacated.
+	arrived time.Time
+	// dead says that the kernel has marked it as removed.
+	dead bool
+	// opens counts its open handles, and renames its moves through this mount.
+	opens, renames int
+	// refused is when an unseen caller was last refused an open by another alias.
+	refused time.Time
+}
+
+func (a alias) isAsideIn(parent uint64) bool {
+	return a.isAside && a.landed && a.aside.parent == parent
 }
 
 func newNodes() *nodes {
 	left, _ := lru.New[place, time.Time](watchedPlaces) // fails only for a size below 1
 	offered, _ := lru.New[place, offer](watchedPlaces)
-	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{}, left: left, offered: offered}
+	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{},
+		open: map[paddock.Inode]*alias{}, left: left, offered: offered}
 }
 
 func isAlias(node uint64) bool { return node&aliasBit != 0 }
@@ -108,9 +127,22 @@ func (n *nodes) found(attr *api.Attr, at place) uint64 {
 	if latest := n.latest[attr.Inode]; latest != nil && latest.roams && !latest.pinned {
 		a = latest
 		n.offered.Add(at, offer{node: a.id, when: time.Now()})
+	} else if latest != nil && latest.isAsideIn(at.parent) {
+		a = latest
 	} else if a == nil || a.inode != attr.Inode {
 		a = n.add(attr.Inode, aliasBit)
 	}
+	return n.give(a, attr, at)
+}
+
+// foundAnew is found for a directory that must not get a node which the kernel has.
+func (n *nodes) foundAnew(attr *api.Attr, at place) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.give(n.add(attr.Inode, aliasBit), attr, at)
+}
+
+func (n *nodes) give(a *alias, attr *api.Attr, at place) uint64 {
 	n.put(a, at)
 	n.latest[attr.Inode], a.attr = a, *attr
 	a.held++
@@ -154,6 +186,60 @@ func (n *nodes) latestOf(dir paddock.Inode) alias {
 		return *a
 	}
 	return alias{}
+}
+
+// toBring returns the alias, if any, that must be moved for the directory to keep its node at the place. One that is open comes first.
+func (n *nodes) toBring(dir paddock.Inode, to place) alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	latest, there := n.latest[dir], n.placed[to]
+	a := cmp.Or(n.open[dir], latest)
+	if a == nil || a == there || a.roams || a.pinned || latest != nil && (latest.roams || latest.pinned) {
+		return alias{}
+	}
+	if there != nil && there.inode == dir && (there.opens > 0 || a.opens == 0) {
+		return alias{}
+	}
+	return *a
+}
+
+// wasRenamed reports whether this mount has since renamed a directory that is no bearer.
+func (n *nodes) wasRenamed(dir alias) bool {
+	now := n.get(dir.id)
+	return now.renames > dir.renames && !now.roams && !now.pinned && now.place != dir.place
+}
+
+// isSecond reports whether the directory is open, but not by this alias.
+func (n *nodes) isSecond(node uint64) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	a := n.aliases[node]
+	return a != nil && a.opens == 0 && n.open[a.inode] != nil
+}
+
+// refuse notes that an open of a second alias is refused, unless one of the same directory was just now.
+func (n *nodes) refuse(node uint64) (first bool) {
+	n.update(node, func(a *alias) {
+		if open := n.open[a.inode]; open != nil && time.Since(open.refused) > walkLasts {
+			first, open.refused = true, time.Now()
+		}
+	})
+	return first
+}
+
+func (n *nodes) countOpens(node uint64, more int) {
+	n.update(node, func(a *alias) {
+		if a.opens += more; a.opens == 0 && n.open[a.inode] == a {
+			delete(n.open, a.inode)
+		} else if more > 0 && n.open[a.inode] == nil && !a.dead {
+			n.open[a.inode] = a
+		}
+	})
+}
+
+// disown ends the tries to bring back an open alias.
+func (n *nodes) disown(dir alias) {
+	n.update(dir.id, func(a *alias) { delete(n.open, a.inode) })
 }
 
 // children returns the directories that the kernel has in one. It looks at every alias.
@@ -238,6 +324,20 @@ func (n *nodes) parked(node uint64, spot place) {
 	})
 }
 
+// setAside reports false if the directory has been found elsewhere meanwhile. A bearer still counts as parked.
+func (n *nodes) setAside(dir alias, spot place) (stayed bool) {
+	n.update(dir.id, func(a *alias) {
+		if stayed = a.place == dir.place && a.arrived.Equal(dir.arrived) && !a.dead; !stayed {
+			return
+		}
+		a.aside, a.isAside, a.landed, n.latest[a.inode] = spot, true, false, a
+		if a.vacated = !a.roams; a.vacated && n.placed[a.place] == a {
+			delete(n.placed, a.place)
+		}
+	})
+	return stayed
+}
+
 // stray returns the roaming alias that the kernel may have at a place, though it has been given another since.
 func (n *nodes) stray(at place) alias {
 	if last, ok := n.offered.Peek(at); ok && time.Since(last.when) < parkingPatience {
@@ -258,9 +358,10 @@ func (n *nodes) miss(at place) time.Time {
 	return last.missed
 }
 
-// places returns each place where the kernel may have a directory: it may also be on its way to the lobby, or be a stray.
+// places returns each place where the kernel may have a directory: it may also be on its way to or from the lobby, or be a stray.
 func (n *nodes) places(dir alias) []place {
-	places := []place{n.get(dir.id).place, spotOf(dir.id)}
+	now := n.get(dir.id)
+	places := []place{now.place, spotOf(dir.id), now.aside}
 	if dir.roams {
 		for _, at := range n.offered.Keys() {
 			if n.stray(at).id == dir.id {
@@ -296,6 +397,9 @@ func (n *nodes) twin(inode paddock.Inode) uint64 {
 func (n *nodes) renamed(from, to place, flags uint32) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if flags&unix.RENAME_EXCHANGE == 0 && from != to {
+		n.bury(to)
+	}
 	putSource, putTarget := n.lift(from), n.lift(to)
 	putSource(to)
 	if flags&unix.RENAME_EXCHANGE != 0 {
@@ -307,6 +411,15 @@ func (n *nodes) renamed(from, to place, flags uint32) {
 func (n *nodes) removed(at place) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.bury(at)
+}
+
+// bury empties a place whose node the kernel has marked as dead, so that it is not given again.
+func (n *nodes) bury(at place) {
+	if a := n.placed[at]; a != nil && !a.vacated {
+		a.dead = true
+		n.unlist(a)
+	}
 	delete(n.placed, at)
 }
 
@@ -316,6 +429,7 @@ func (n *nodes) lift(from place) (put func(to place)) {
 	delete(n.placed, from)
 	return func(to place) {
 		if dir != nil {
+			dir.renames++
 			n.put(dir, to)
 		}
 	}
@@ -335,8 +449,16 @@ func (n *nodes) forget(node, replies uint64) {
 	if n.placed[a.place] == a {
 		delete(n.placed, a.place)
 	}
+	n.unlist(a)
+}
+
+// unlist keeps an alias from being found by its inode.
+func (n *nodes) unlist(a *alias) {
 	if n.latest[a.inode] == a {
 		delete(n.latest, a.inode)
+	}
+	if n.open[a.inode] == a {
+		delete(n.open, a.inode)
 	}
 }
 
@@ -351,7 +473,10 @@ func (n *nodes) put(a *alias, at place) {
 	if n.placed[a.place] == a {
 		delete(n.placed, a.place)
 	}
-	a.place, a.vacated, n.placed[at] = at, false, a
+	if a.isAside || a.vacated {
+		a.arrived = time.Now()
+	}
+	a.place, a.vacated, a.isAside, n.placed[at] = at, false, false, a
 	if parent := n.aliases[at.parent]; parent != nil {
 		parent.branched = true
 	}

@@ -35,7 +35,7 @@ func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {
 	if call.ChangesDirectory() {
 		return refusal // each step needs the same permission as the last
 	}
-	switch err := fs.attempt(func() error { return fs.leadsTo(r.thread(), call, attr.Inode) }); {
+	switch err := fs.attempt(lockedLooks, func() error { return fs.leadsTo(r.thread(), call, attr.Inode) }); {
 	case err == errLocked, err != nil && attr.IsDir(): // the lock is the caller's, within an overlay's look-up
 		return nil
 	case err == errElsewhere && want&access.Write != 0: // an overlay writes to a copy

@@ -42,7 +42,7 @@ const (
 //     met it is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
 //   - Any other failure to find a bearer is given as ENOMEM, on kernels that would drop its name for it.
 //
-// None of this is done for other directories, since each departs from the truth for a moment.
+// None of this is done for other directories, since each departs from the truth for a moment. But see vacancies.
 type submounts struct {
 	mounts proc.Mounts
 	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
@@ -124,6 +124,9 @@ func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddoc
 	if fs.isParking(fs.nodes.at(at)) || fs.nodes.leftSince(at, fs.pickedAfter(r)) {
 		return errTryAgain // it may be the check of a name that has gone to the lobby, and the answer would follow it there
 	}
+	if failure == nil && r.thread() == 0 {
+		return fs.spareStraggler(r, at, found != 0)
+	}
 	return failure
 }
 
@@ -157,8 +160,12 @@ func (fs *filesystem) spareFound(r *request, at place, found paddock.Inode) erro
 	case dir.id == 0:
 	case fs.isParking(dir) || fs.isBearer(dir):
 		fs.park(dir)
+		fs.awaitParking(dir, at.parent)
 	default:
 		fs.nodes.stopRoaming(dir)
+	}
+	if dir := fs.nodes.latestOf(found); dir.roams && dir.place.parent == lobbyNode && !fs.isParking(dir) {
+		fs.setAside(dir, at.parent, asideLooks) // if that fails, the caller's own look-up may yet move it
 	}
 	dir := fs.nodes.latestOf(found)
 	parking := fs.isParking(dir)
@@ -200,7 +207,7 @@ func (fs *filesystem) spareMissing(r *request, at place, had alias, err error) e
 	case fs.isParking(had) || fs.isLivingBearer(r.ctx, had):
 		fs.park(had)
 		return errTryAgain
-	default:
+	case !fs.spareUnseen(r, had):
 		fs.nodes.vacate(at, had.id)
 	}
 	return nil
@@ -235,6 +242,16 @@ func (fs *filesystem) park(dir alias) {
 	select {
 	case <-tried.(chan struct{}):
 	case <-time.After(lobbyPatience):
+	}
+}
+
+// awaitParking waits for the further tries, unless the caller may hold the lock of its parent, and so those that they need.
+func (fs *filesystem) awaitParking(dir alias, parent uint64) {
+	if !fs.isParking(dir) || fs.isLocked(parent) {
+		return
+	}
+	for began := time.Now(); fs.isParking(dir) && time.Since(began) < lobbyPatience; {
+		time.Sleep(lookPause)
 	}
 }
 

@@ -69,7 +69,7 @@ func (fs *filesystem) letsGoInTime(r *request, now sighting) bool {
 	return true
 }
 
-// disguiseUnseenDir has only RENAME_NOREPLACE to mind, since a directory has another node in each place.
+// disguiseUnseenDir has only RENAME_NOREPLACE to mind, since a rename's target is never given the node of its source. See followMove.
 // The kernel cannot be made to let go of one, so it takes more to suspect a rename: a second lock, or no step since the source.
 func (fs *filesystem) disguiseUnseenDir(r *request, now sighting, sources []foundName) disguise {
 	if len(sources) == 0 {
@@ -118,7 +118,7 @@ var knockName = lobbyName + "?"
 // If it does, the knock still arrives before the lock's next holder can make a request.
 func (fs *filesystem) isLocked(dir uint64) bool {
 	knock := func() error { return touch(fs.pathTo(place{dir, knockName})) }
-	return errors.Is(fs.attempt(fs.echoing(knock)), errLocked)
+	return errors.Is(fs.attempt(lockedLooks, fs.echoing(knock)), errLocked)
 }
 
 // unseen has the names under which files were lately found by callers that the mount cannot tell apart.
@@ -182,6 +182,12 @@ func (u *unseen) noRenameIn(dirs ...uint64) {
 	for _, dir := range dirs {
 		u.clear.Add(dir, time.Now())
 	}
+}
+
+// wasClearSince reports whether another call has had the node's lock since then. If so, a request that has waited since then does not hold it.
+func (u *unseen) wasClearSince(dir uint64, then time.Time) bool {
+	when, _ := u.clear.Peek(dir)
+	return when.After(then)
 }
 
 func (u *unseen) without(inode paddock.Inode, drop func(foundName) bool) []foundName {

@@ -1,0 +1,129 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+const (
+	// asidePatience bounds the tries to set a directory aside.
+	asidePatience = time.Second
+	// asideLooks bounds the wait for a lock that may be the caller's own.
+	asideLooks = 30
+)
+
+// moves lets a directory keep its node when another mount moves it. The kernel ties locks, mounts and working directories to the node.
+//
+// The kernel moves a node when a look-up finds it in a new place. From another parent that takes a lock which
+// every rename between directories holds, and if that is taken the call fails with ESTALE. Within one parent it takes none.
+//
+// So a thread of the mount first sets the node aside: it finds it in the new parent, under a name that no file can have.
+// That thread can try again and again, and the caller's own look-up then cannot fail.
+// If the thread cannot get there, the directory is given a new node. An old one that is open is brought back by a later look-up.
+type moves struct {
+	// underWay has a *move for each node that is being set aside.
+	underWay sync.Map
+	// count gives each a name that the kernel has never had, and so looks up under a share in the parent's lock.
+	count atomic.Uint64
+}
+
+type move struct {
+	dir  alias
+	spot place
+	done chan struct{}
+}
+
+// fillMoved is for a look-up that has found a directory. It reports whether it has made the reply. If not, nodes.found can.
+func (fs *filesystem) fillMoved(r *request, had alias, source, now sighting, found *api.Attr, out *fuse.EntryOut) bool {
+	switch {
+	case source.inode == now.inode && !fs.nodes.latestOf(now.inode).roams:
+		out.NodeId = fs.nodes.foundAnew(found, now.at) // a rename whose target got the node of its source would succeed unasked
+		fillAttr(&out.Attr, found)
+		return true
+	case had.inode == now.inode && fs.nodes.wasRenamed(had):
+		had.attr = *found // the name was true when it was checked, but the node must not be brought back to it
+		return fs.echo(had, out) == nil
+	}
+	fs.followMove(r, now)
+	return false
+}
+
+// followMove readies the node, if any, that the kernel has for the directory in another place.
+func (fs *filesystem) followMove(r *request, now sighting) {
+	dir := fs.nodes.toBring(now.inode, now.at)
+	if dir.id == 0 {
+		return
+	}
+	if there := fs.nodes.at(now.at); there.inode == now.inode && fs.isBearer(there) {
+		fs.nodes.disown(dir)
+		return
+	}
+	// If this fails, the directory gets a new node. So does the target of an unseen rename, whose lock is in the way.
+	switch {
+	case r.thread() == 0:
+		fs.bringUnseen(dir, now.at.parent)
+	case dir.opens == 0 && r.thread().IsIn(unix.SYS_RENAMEAT2):
+		fs.setAside(dir, now.at.parent, lockedLooks)
+	default:
+		fs.setAside(dir, now.at.parent, asideLooks)
+	}
+}
+
+// refusesSecondNode is for the open of a directory that is open by another node, whose flock it would not meet.
+// ESTALE has the kernel check the name again, which holds no lock, and so can bring that node back.
+func (fs *filesystem) refusesSecondNode(node uint64, by proc.Thread) bool {
+	if !fs.nodes.isSecond(node) || fs.retries.underWay(by) {
+		return false
+	}
+	if by == 0 && !fs.nodes.refuse(node) { // an unseen caller's second try is known only by its time
+		return false
+	}
+	fs.retries.spend(by)
+	return true
+}
+
+// setAside returns errLocked if the parent is locked for so many looks, as it would be by the caller's own rename.
+func (fs *filesystem) setAside(dir alias, parent uint64, looks int) error {
+	m := &move{dir, place{parent, fmt.Sprintf("%s%d.%d", lobbyName, dir.id, fs.moves.count.Add(1))}, make(chan struct{})}
+	for other, busy := fs.moves.underWay.LoadOrStore(dir.id, m); busy; other, busy = fs.moves.underWay.LoadOrStore(dir.id, m) {
+		<-other.(*move).done
+	}
+	defer close(m.done)
+	defer fs.moves.underWay.Delete(dir.id)
+	if now := fs.nodes.get(dir.id); now.isAsideIn(parent) || now.place != dir.place && now.place.parent == parent && !now.isAside {
+		return nil // another look-up has seen to it
+	}
+	time.Sleep(time.Until(dir.arrived.Add(stragglerPause))) // the kernel may have yet to finish its last move
+	err := fs.attempt(looks, fs.echoing(func() error {
+		for began := time.Now(); ; time.Sleep(lookPause / 4) {
+			if err := touch(fs.pathTo(m.spot)); !errors.Is(err, unix.ESTALE) || time.Since(began) > asidePatience {
+				return err
+			}
+		}
+	}))
+	if err == nil {
+		fs.nodes.update(dir.id, func(a *alias) { a.landed = a.aside == m.spot })
+	}
+	return err
+}
+
+// lookUpHidden answers a thread of the mount that knocks, or sets a node aside. Either has a share in the parent's lock.
+func (fs *filesystem) lookUpHidden(at place, out *fuse.EntryOut) error {
+	fs.unseen.noRenameIn(at.parent)
+	node, _, _ := strings.Cut(at.name[len(lobbyName):], ".")
+	found, _ := fs.moves.underWay.Load(parkedNode(node))
+	if m, _ := found.(*move); m != nil && m.spot == at && fs.nodes.setAside(m.dir, at) {
+		return fs.echo(fs.nodes.get(m.dir.id), out)
+	}
+	return unix.ENAMETOOLONG
+}

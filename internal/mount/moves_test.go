@@ -1,0 +1,39 @@
+package mount_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// They take turns, since a rename between directories holds a lock that a move needs.
+func TestADirectoryKeepsItsNodeWhenAnotherMountMovesIt(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	const prepare = `mkdir -p "$1"/{job/queue,other}; cd "$1"; here=$1 there=$2
+		excludes() { if flock --nonblock "$1" true 9<&-; then echo "$1 was locked twice"; exit 1; fi; }
+		`
+	scripts := map[string]string{
+		"with its parent":     `exec 9<job/queue; flock 9; mv "$there/job" "$there/running"; excludes running/queue`,
+		"to another parent":   `exec 9<job/queue; flock 9; mv "$there/job/queue" "$there/other"; test ! -e job/queue; excludes other/queue`,
+		"and this one too":    `exec 9<job; flock 9; mv "$there/job" "$there/other"; perl -e 'rename "other/job", "done" or die $!'; excludes done`,
+		"while it is entered": `cd job; mv "$there/job" "$there/running"; exec 9<"$here/running"; flock 9; excludes .; test "$(env pwd -P)" = "$here/running"`,
+	}
+	run := func(t *testing.T, place string) {
+		for name, script := range scripts {
+			t.Run(name, func(t *testing.T) {
+				shell(t, prepare+script, filepath.Join(place, t.Name()), c.Mount(2, t.Name()))
+			})
+		}
+	}
+	t.Run("seen", func(t *testing.T) { run(t, c.Mount(1)) })
+	t.Run("unseen", func(t *testing.T) {
+		place := mountThrough(t, c, inOwnPIDNamespace)
+		run(t, place)
+		if release, _ := os.ReadFile("/proc/sys/kernel/osrelease"); shell(t, `printf '7.3\n%s' "$1" | sort -V | head -1`, string(release)) != "7.3" {
+			return
+		}
+		withOwnMounts(t, `mkdir -p "$1/old/scratch"; mount -t tmpfs none "$1/old/scratch"; touch "$1/old/scratch/local"
+			mv "$2/old" "$2/new"; test ! -e "$1/old"; test -e "$1/new/scratch/local"`, place, c.Mount(2))
+	})
+}
