@@ -11,3 +11,5 @@
 **Test.** `store`: `TestANearlyFullServerTakesASnapshotOnlyIfThatShrinksItsState`. Case: `deletes-reach-a-full-server`.
 
 **Cost.** A snapshot that proves too large is sent in part, for a tenth of the time at most. If every partition's is, the server still needs more room: it drops no state before it has the new.
+
+**Since then** it [can drop the old state first](bug-half-the-deletes-never-reached-a-full-server.md).

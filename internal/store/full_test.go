@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,5 +36,60 @@ func TestANearlyFullServerTakesASnapshotOnlyIfThatShrinksItsState(t *testing.T) 
 			return nil
 		})
 		c.eventually("it took the deletes", func() bool { return behind.count("snapshots") == 1 })
+	})
+}
+
+// tableBytes returns the size of the files that hold the server's state.
+func (s *server) tableBytes() (bytes uint64) {
+	names, _ := s.fs.List("data/state")
+	for _, name := range names {
+		if info, err := s.fs.Stat("data/state/" + name); err == nil && strings.HasSuffix(name, ".sst") {
+			bytes += uint64(info.Size())
+		}
+	}
+	return bytes
+}
+
+func TestAServerWithNoRoomForTwoStatesDropsItsOldOneButOnlyBesideAllOtherVoters(t *testing.T) {
+	t.Parallel()
+	const rows, rowBytes, diskBytes = 32, 32 << 10, 1100 << 10
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		for _, s := range c.servers {
+			s.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 20}) // a small disk keeps a short log
+		}
+		c.boot()
+		random, noise := rand.NewChaCha8([32]byte{}), make([]byte, rowBytes)
+		for i := range rows {
+			random.Read(noise)
+			c.put(key(0, i), string(noise))
+		}
+		followers := c.except(c.leader(0))
+		behind, third := followers[0], followers[1]
+		behind.usage.Store(&vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: 1}) // so that it flushes its state
+		time.Sleep(5 * time.Second)
+		c.stop(behind)
+		for i := range rows / 2 {
+			c.update(0, func(tx Tx) error { tx.Delete(key(0, i)); return nil })
+		}
+		fill(c, 0, 512<<10) // so that the logs lose their beginnings
+		time.Sleep(5 * time.Second)
+		c.stop(third)
+
+		hasCaughtUp := func() bool {
+			behind.usage.Store(&vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes - min(behind.tableBytes(), diskBytes-1)})
+			return behind.life.Load() != nil && behind.count("snapshots") > 0
+		}
+		hasCaughtUp()
+		c.start(behind)
+		if time.Sleep(10 * time.Second); hasCaughtUp() || behind.tableBytes() < rows*rowBytes {
+			t.Fatalf("with a voter down, it has %d bytes of state and took %v snapshots", behind.tableBytes(), behind.count("snapshots"))
+		}
+		c.start(third)
+		c.eventually("it caught up", hasCaughtUp)
+		c.awaitHealth()
+		c.stop(third)
+		c.put(key(0, "new"), "v")
+		c.expect(key(0, 0), "")
+		c.expect(key(0, rows-1), string(noise))
 	})
 }

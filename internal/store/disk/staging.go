@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,8 @@ type Staging struct {
 	filled int
 	// endedBytes is the size of the tables before the open one.
 	endedBytes uint64
+	// dry means that nothing is kept, and only Bytes is of use.
+	dry bool
 }
 
 // Stage begins to replace the keys from start up to end. The name must be unique among open stagings.
@@ -37,14 +40,34 @@ func (d *Disk) Stage(name string, start, end []byte) *Staging {
 	return s
 }
 
+// Measure returns a staging that takes no room, and says how much it would. It cannot be committed.
+func (d *Disk) Measure(start, end []byte) *Staging {
+	s := &Staging{disk: d, from: start, end: end, dry: true}
+	s.beginTable()
+	return s
+}
+
+// nowhere is a file that keeps nothing.
+type nowhere struct{}
+
+func (nowhere) Write([]byte) error { return nil }
+func (nowhere) Finish() error      { return nil }
+func (nowhere) Abort()             {}
+
 func (s *Staging) beginTable() {
+	state := s.disk.State
+	s.table, s.filled = sstable.NewWriter(s.nextFile(), state.options.MakeWriterOptions(0, state.TableFormat())), 0
+}
+
+func (s *Staging) nextFile() objstorage.Writable {
+	if s.dry {
+		return nowhere{}
+	}
 	path := s.disk.path(stagingDir, fmt.Sprintf("%s-%d.sst", s.name, len(s.paths)))
 	file, _ := s.disk.fs.Create(path, vfs.WriteCategoryUnspecified) // the breaker keeps any error
-	state := s.disk.State
+	s.paths = append(s.paths, path)
 	// Syncing as the table grows keeps one long sync from holding up the log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: state.options.BytesPerSync})
-	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), state.options.MakeWriterOptions(0, state.TableFormat()))
-	s.paths, s.filled = append(s.paths, path), 0
+	return objstorageprovider.NewFileWritable(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.disk.State.options.BytesPerSync}))
 }
 
 func (s *Staging) endTable(before []byte) error {

@@ -145,17 +145,22 @@ func (n *node) destroy(p paddock.Partition, placeholder uint64) error {
 	if err := n.assign(p, placeholder); err != nil {
 		return err
 	}
-	start, end := stateSpan(p)
-	nothing := n.disk.Stage(stagingName(p, 0), start, end)
-	defer nothing.Close()
-	if err := nothing.Commit(); err != nil {
+	if err := n.dropState(p); err != nil {
 		return err
 	}
 	batch := n.disk.Log.NewBatch()
-	start, end = logsSpan(p)
+	start, end := logsSpan(p)
 	batch.DeleteRange(start, end, nil)
 	batch.Delete(slotKey(p), nil)
 	return n.disk.Log.Commit(batch, pebble.Sync)
+}
+
+// dropState must follow the assigning of the slot to a replica that has never had any.
+func (n *node) dropState(p paddock.Partition) error {
+	start, end := stateSpan(p)
+	nothing := n.disk.Stage(stagingName(p, 0), start, end)
+	defer nothing.Close()
+	return nothing.Commit()
 }
 
 func (n *node) startGroup(p paddock.Partition, log *raftLog) {

@@ -102,6 +102,9 @@ type arrival struct {
 	stream, next uint64
 	staging      *disk.Staging
 	began        time.Time
+	// A snapshot for which there is no room is only measured from then on. See makeway.go.
+	measuring   bool
+	stagedBytes uint64 // until then
 	// stopWatching calls off the dropping of it when its sender's connection ends.
 	stopWatching func() bool
 }
@@ -156,34 +159,43 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 	if wanted, err := ask(ctx, n, func() bool { return n.wants(c) }); !wanted {
 		return errors.Join(errUnwanted, err)
 	}
-	if n.full.Load() && time.Now().Before(slot.restsUntil) || !n.affords(c.Partition, 0) {
+	if n.full.Load() && time.Now().Before(slot.restsUntil) {
 		slot.discardArrival()
 		return errUnwanted
 	}
 	if c.Number == 0 {
-		start, end := stateSpan(c.Partition)
-		slot.discardArrival()
-		slot.arrival = &arrival{stream: c.Stream, began: time.Now(), staging: n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)}
-		slot.arrival.stopWatching = context.AfterFunc(wire.Lasting(ctx), func() { slot.dropArrival(c.Stream) })
+		n.beginArrival(ctx, c, slot)
 	}
 	a := slot.arrival
 	if a == nil || a.stream != c.Stream || a.next != c.Number {
 		return errUnwanted
 	}
 	a.next++
+	n.measureIfShort(c.Partition, a)
 	if err := a.add(c); err != nil {
 		slot.discardArrival()
 		return err
 	}
-	if !n.affords(c.Partition, a.staging.Bytes()) {
-		slot.restsUntil = time.Now().Add(max(flushInterval, refusalRest*time.Since(a.began)))
-		slot.discardArrival()
-		return errUnwanted
+	n.measureIfShort(c.Partition, a)
+	switch {
+	case a.measuring:
+		return n.judgeMeasured(ctx, c, slot)
+	case c.Last:
+		return n.install(ctx, c, slot)
 	}
-	if !c.Last {
-		return nil
+	return nil
+}
+
+func (n *node) beginArrival(ctx context.Context, c *chunk, slot *slot) {
+	slot.discardArrival()
+	a := &arrival{stream: c.Stream, began: time.Now(), measuring: !n.affords(c.Partition, 0)}
+	if start, end := stateSpan(c.Partition); a.measuring {
+		a.staging = n.disk.Measure(start, end)
+	} else {
+		a.staging = n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)
 	}
-	return n.install(ctx, c, slot)
+	a.stopWatching = context.AfterFunc(wire.Lasting(ctx), func() { slot.dropArrival(c.Stream) })
+	slot.arrival = a
 }
 
 // wants reports whether the snapshot is for a replica that is here, and would bring it forward.
