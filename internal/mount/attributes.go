@@ -57,6 +57,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if err == nil {
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
 	}
+	if err == nil {
+		fs.toldGroups.note(in.NodeId, answer.GID, false)
+	}
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
@@ -154,7 +157,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
-	r.passedSetAttr(request, in.Valid&fuse.FATTR_FH != 0)
+	if err := r.passedSetAttr(in.NodeId, request, in.Valid&fuse.FATTR_FH != 0); err != nil {
+		return r.endChange(err)
+	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.forgetTruncator(&r)
 	if request.Set&api.SetSize != 0 {
@@ -174,6 +179,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil {
 		fs.holds.update(&attr)
+		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
 	fs.tell(&attr)
 	fillAttr(&out.Attr, &attr)

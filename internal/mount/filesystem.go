@@ -41,6 +41,8 @@ type filesystem struct {
 	moves     moves
 	vacancies vacancies
 
+	toldGroups toldGroups
+
 	// What it believes of pages and sizes.
 	growth   growth
 	followed *lru.Cache[paddock.Inode, *followedFile]

@@ -4,10 +4,12 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cache"
 )
 
 // A request leaves out its caller's supplementary groups, and /proc does not show a caller outside the mount's PID namespace.
@@ -37,17 +39,24 @@ func (r *request) passedXattr(name string, want uint32) {
 
 // passedSetAttr is for a change of attributes, which the kernel judges by the group that it last heard of.
 // That may be an old one, so it is not believed about a setgid bit that could run a program.
-func (r *request) passedSetAttr(change api.SetAttrRequest, throughOpenFile bool) {
+// ESTALE says that the kernel must judge again.
+func (r *request) passedSetAttr(node uint64, change api.SetAttrRequest, throughOpenFile bool) error {
 	switch {
 	case r.thread() != 0:
 	case r.caller.UID == 0: // the kernel passes root whatever its groups, and the servers may squash it
 	case change.Set&api.SetGID != 0:
-		r.addGroups(func() []uint32 { return []uint32{change.GID} })
+		switch holds, held := r.fs.toldGroups.judge(node, change.GID); {
+		case held && r.caller.GID != change.GID:
+			return syscall.ESTALE
+		case !holds:
+			r.addGroups(func() []uint32 { return []uint32{change.GID} })
+		}
 	case change.Set&api.SetMode != 0 && change.Mode&syscall.S_ISGID != 0:
 		r.inferGroup(r.inode, (*api.Attr).IsDir)
 	case change.Set&api.SetSize != 0 && !throughOpenFile, change.Set&api.SetAtimeNow != 0 && change.Set&api.SetMtimeNow != 0:
 		r.passed(r.inode, access.Write)
 	}
+	return nil
 }
 
 // inferGroup counts the caller into the inode's group, if the attributes prove that.
@@ -68,4 +77,47 @@ func (r *request) inferGroup(inode paddock.Inode, proves func(*api.Attr) bool) {
 func (r *request) addGroups(more func() []uint32) {
 	known := r.caller.Groups
 	r.caller.Groups = sync.OnceValue(func() []uint32 { return append(more(), known()...) })
+}
+
+// toldGroups has the group that the kernel was last told for each node. It lets an owner name that one without being a member.
+type toldGroups struct {
+	mu     sync.Mutex
+	byNode map[uint64]toldGroup
+}
+
+type toldGroup struct {
+	gid, old uint32
+	// replaced is when the old one gave way, if a call that it judged may still be on its way.
+	replaced time.Time
+}
+
+// note is for a reply with attributes. If that holds the node's lock, no call has been judged by the old group.
+func (t *toldGroups) note(node uint64, gid uint32, locked bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byNode == nil {
+		t.byNode = map[uint64]toldGroup{}
+	}
+	if last, known := t.byNode[node]; !known || locked {
+		t.byNode[node] = toldGroup{gid: gid}
+	} else if last.gid != gid {
+		t.byNode[node] = toldGroup{gid, last.gid, time.Now()}
+	}
+}
+
+// judge reports whether the kernel holds the group, or held it until just now. It is for a request that has the node's lock.
+func (t *toldGroups) judge(node uint64, gid uint32) (holds, held bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last, known := t.byNode[node]
+	if known {
+		t.byNode[node] = toldGroup{gid: last.gid}
+	}
+	return known && last.gid == gid, last.old == gid && time.Since(last.replaced) < cache.Slack
+}
+
+func (t *toldGroups) forget(node uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.byNode, node)
 }

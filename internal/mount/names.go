@@ -92,6 +92,7 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
 	fs.holds.found(attr, r.ctx.began)
+	fs.toldGroups.note(out.NodeId, attr.GID, false)
 	fillAttr(&out.Attr, attr)
 }
 
@@ -99,6 +100,7 @@ func (fs *filesystem) Forget(node, replies uint64) {
 	fs.refused.Delete(paddock.Inode(node))
 	fs.holds.forget(node, replies)
 	fs.nodes.forget(node, replies)
+	fs.toldGroups.forget(node)
 }
 
 func (fs *filesystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {

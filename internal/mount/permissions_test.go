@@ -132,3 +132,14 @@ func TestASquashedRootIsInNoGroupOnAMountThatCannotSeeItsCallers(t *testing.T) {
 	shell(t, `install -d -o 65534 -g 77 "$1/nobodys"`, c.Mount(1))
 	shell(t, `cd "$1"; chmod g+s nobodys; test ! -g nobodys; touch nobodys/file; if chgrp 78 nobodys/file; then exit 1; fi`, place)
 }
+
+func TestAnUnseenOwnerCannotGiveAFileBackToItsOldGroup(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	place := mountThrough(t, c, inOwnPIDNamespace)
+	shell(t, `install -o 1002 -g 77 /dev/null "$1/file"`, c.Mount(1))
+	held := open(t, place, "file", unix.O_PATH)
+	must(t, os.Chown(c.Mount(1, "file"), -1, 78))
+	expectErrno(t, "a stranger's change", asStranger(func() error { return unix.Fchownat(int(held.Fd()), "", -1, 77, unix.AT_EMPTY_PATH) }), syscall.EPERM)
+	shell(t, `cd "$1"; setpriv --reuid 1002 --regid 1002 --groups 77,78 sh -ec 'chgrp 77 file; chgrp 78 file; chgrp 77 file'`, place)
+}
