@@ -134,7 +134,7 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 		if !allowed {
 			return
 		}
-		err := c.rejoinAfter(ctx, ended, word{pardon: pardon})
+		err := c.rejoinReporting(ctx, ended, word{pardon: pardon})
 		if errors.Is(err, syscall.EBUSY) || errors.Is(err, witness.ErrWentBack) {
 			log.Warn("this mount stays held", "error", err)
 			return
@@ -144,6 +144,19 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 		}
 		log.Warn("could not join again", "error", err)
 	}
+}
+
+// rejoinReporting is rejoinAfter for a client that has stopped waiting for its release. Old calls may take
+// long to end, and its open files must not be freed meanwhile. A release that it hears of now will be repeated.
+func (c *Client) rejoinReporting(ctx context.Context, ended *life, w word) error {
+	reporting, stop := context.WithCancel(ctx)
+	defer stop()
+	c.spawn(func() {
+		for wait.For(reporting, rejoinPause) {
+			ended.lease.AwaitRelease(reporting)
+		}
+	})
+	return c.rejoinAfter(ctx, ended, w)
 }
 
 // Rejoin lets a fenced client change things again, under a new epoch. It does nothing if the servers

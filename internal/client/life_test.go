@@ -1,13 +1,19 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // runHolding is run for mounts that do not resume by themselves.
@@ -42,6 +48,45 @@ func TestARejoinThatWaitsIsOverruledOnlyByALaterFence(t *testing.T) {
 				}
 				b.Must(b.client.Rejoin(b.Context()))
 				b.Must(b.Mounts[0].WriteFile("f", noise(1)))
+			})
+		})
+	}
+}
+
+func TestAHeldMountKeepsItsUnlinkedFiles(t *testing.T) {
+	for name, meanwhile := range map[string]func(bench){
+		"through an election": func(b bench) {
+			// It is the last to find the new leader.
+			mend := b.Net.Isolate("mount1")
+			b.Metas[0].Kill()()
+			rolled := make(chan struct{})
+			note := sync.OnceFunc(func() { close(rolled) })
+			defer b.Watch(func(a sim.Answer) {
+				if a.Method == api.Renew.Name && a.Err == nil {
+					note()
+				}
+			})()
+			<-rolled
+			time.Sleep(1500 * time.Millisecond)
+			mend()
+		},
+		"through a slow release": func(b bench) {
+			b.client.OnRejoin(func(ctx context.Context) error { wait.For(ctx, 10*time.Second); return nil }, func(context.Context) bool { return false })
+			admin, _ := b.Admin()
+			_, err := route.Call(b.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{b.client.Epoch()}})
+			b.Must(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHolding(t, func(b bench) {
+				b.Must(b.Mounts[1].WriteFile("f", noise(100)))
+				h := b.create("f", os.O_RDONLY)
+				b.Must(b.Fence(b.client.Epoch()))
+				time.Sleep(3 * time.Second)
+				b.Must(b.Mounts[1].Unlink("f"))
+				meanwhile(b)
+				time.Sleep(15 * time.Second)
+				b.expectRead(h, 0, 100, noise(100))
 			})
 		})
 	}

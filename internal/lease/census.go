@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // census lists the partition's open inodes.
@@ -16,9 +17,13 @@ import (
 // after the census began. An epoch that never reports is fenced in the end.
 //
 // Held mounts report too, since they go on reading. Nothing can make them, so they are waited for only briefly.
+// A new leader gives them as long to make themselves known.
 func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.CensusReply, error) {
 	if err := t.catchUp(ctx); err != nil {
 		return nil, err
+	}
+	if !wait.Until(ctx, t.began.Add(heldSilence)) {
+		return nil, ctx.Err()
 	}
 	t.mu.Lock()
 	t.roll++
