@@ -145,7 +145,8 @@ func (c *console) release(ctx context.Context, names []string, atFirst []mountSt
 		}
 		held = slices.DeleteFunc(held, func(old mountStatus) bool {
 			if slices.ContainsFunc(mounts, old.hasRejoinedAs) {
-				return true
+				// Until the mount has heard of its new epoch, the old one is listed as held.
+				return !slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Epoch == old.Epoch && m.Held })
 			}
 			pardon := pardons[old.Epoch]
 			isVoid := pardon != 0 && slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Epoch == old.Epoch && m.pardon > pardon })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/sim"
 	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // runHolding is run for mounts that do not resume by themselves.
@@ -90,4 +92,31 @@ func TestAHeldMountKeepsItsUnlinkedFiles(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMountIsListedAsHeldWhileTheAnswerToItsRejoinIsLost(t *testing.T) {
+	runHolding(t, func(b bench) {
+		isHeld := func() bool {
+			admin, _ := b.Admin()
+			reply, err := route.Call(b.Context(), admin, paddock.Control, api.Epochs, &wire.Empty{})
+			b.Must(err)
+			return slices.ContainsFunc(reply.Epochs, func(e api.EpochStatus) bool { return e.Name == "mount1" && e.Held })
+		}
+		b.Must(b.Fence(b.client.Epoch()))
+		stalled, rejoined := make(chan func(), 1), make(chan error)
+		stall := sync.OnceFunc(func() { stalled <- b.Net.Stall(b.Metas[0].Name, "mount1") })
+		defer b.Watch(func(a sim.Answer) {
+			if a.Caller == "mount1" && a.Method == api.Join.Name {
+				stall()
+			}
+		})()
+		go func() { rejoined <- b.client.Rejoin(b.Context()) }()
+		release := <-stalled
+		time.Sleep(time.Second)
+		wasHeld := isHeld()
+		release()
+		if b.Must(<-rejoined); !wasHeld || isHeld() {
+			b.Fatalf("it was listed as held before it had heard: %v, and after: %v", wasHeld, isHeld())
+		}
+	})
 }

@@ -125,11 +125,35 @@ func (t *term) forgetSilentHeld() {
 	maps.DeleteFunc(t.held, func(_ heldKey, m *heldMount) bool { return m.isSilent() })
 }
 
+// noteRejoin keeps a mount listed as held while the answer to its join may be lost. It renews as soon as it hears.
+func (t *term) noteRejoin(ctx context.Context, e, follows paddock.Epoch) {
+	if tenant, err := t.find(ctx, e); err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		tenant.follows = follows
+	}
+}
+
+// rejoining returns the last epochs of the mounts that have yet to renew their next.
+func (t *term) rejoining() map[heldKey]string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	names := map[heldKey]string{}
+	for _, tenant := range t.tenants {
+		if tenant.follows != 0 && !tenant.ending {
+			names[heldKey{tenant.holder, tenant.follows}] = tenant.name
+		}
+	}
+	return names
+}
+
 // withHeld marks the epochs of held mounts in a sorted list, and adds those that it lacks.
 func (t *term) withHeld(tx store.Tx, epochs []api.EpochStatus) []api.EpochStatus {
-	for key, name := range t.heldNames() {
+	held, rejoining := t.heldNames(), t.rejoining()
+	maps.Copy(held, rejoining)
+	for key, name := range held {
 		latest := paddock.Epoch(store.Counter(tx.Get(schema.LatestEpochKey(key.holder, name))))
-		if record := schema.GetEpoch(tx, latest); record != nil && record.State != schema.Fenced {
+		if record := schema.GetEpoch(tx, latest); record != nil && record.State != schema.Fenced && rejoining[key] == "" {
 			continue // its fence is not yet recorded, or it has rejoined, or another mount has its name
 		}
 		i, listed := slices.BinarySearchFunc(epochs, key.epoch, func(e api.EpochStatus, epoch paddock.Epoch) int { return cmp.Compare(e.Epoch, epoch) })

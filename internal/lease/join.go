@@ -40,6 +40,9 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	if err != nil {
 		return nil, err
 	}
+	if request.Follows != 0 {
+		t.noteRejoin(ctx, epoch, request.Follows)
+	}
 	for _, old := range displaced {
 		fenced, err := t.startFence(ctx, old, reasonReplaced)
 		if err == nil && request.Purpose == schema.ForCheck {

@@ -50,6 +50,7 @@ type tenant struct {
 	partial      partialReport
 	sealThrough  paddock.Token
 	ending       bool
+	follows      paddock.Epoch // the last of a mount that is rejoining, until it has renewed this one
 	fenced       chan struct{} // closed once the fence is recorded
 }
 
@@ -184,7 +185,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tenant.silentTicks = 0
+	tenant.silentTicks, tenant.follows = 0, 0
 	if request.Lease > 0 {
 		tenant.lease = min(tenant.lease, request.Lease)
 	}
