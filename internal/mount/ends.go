@@ -39,7 +39,7 @@ func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into
 func (fs *filesystem) lowerSize(handle *client.Handle) {
 	attr := handle.LastAttr()
 	if attr.Size >= fs.sizes.of(attr.Inode).most {
-		return // it has grown since the read
+		return // the kernel holds no greater size, or the file has grown since
 	}
 	if fs.insist(handle, 0, func(held uint64) bool { return held <= attr.Size }) {
 		since := attr                                       // which visitors may still be reading

@@ -60,7 +60,9 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 		// The lock is taken, so the call may give up only if its caller will never hear of it.
 		lasting := &signalWatch{caller: r.thread(), interrupted: cancel, began: r.ctx.began, untilKilled: true}
 		defer lasting.stop()
-		_ = fs.readySize(lasting, f.LastAttr())
+		if fs.readySize(lasting, f.LastAttr()) == nil {
+			fs.lowerSize(f.Handle) // FIONREAD goes by the kernel's size, and never asks
+		}
 	}
 	return r.endChange(err)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/clustertest"
 )
 
 func TestALockThatGivesEBADFIsNotHeld(t *testing.T) {
@@ -24,4 +26,18 @@ func TestALockThatGivesEBADFIsNotHeld(t *testing.T) {
 		t.Fatalf("the call gave %v", err)
 	}
 	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock))
+}
+
+func TestALockLowersTheSizeThatTheKernelHolds(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	put(t, c.Mount(2), "f", []byte("long"))
+	fd := int(open(t, c.Mount(1), "f", os.O_RDONLY).Fd())
+	must(t, os.Truncate(c.Mount(2, "f"), 1))
+	must(t, unix.Flock(fd, unix.LOCK_SH))
+	// On a slow machine the lock stops waiting for the kernel to take the size.
+	clustertest.Eventually(t, "FIONREAD gives the new size", func() bool {
+		left, err := unix.IoctlGetUint32(fd, unix.TIOCINQ)
+		return err == nil && left == 1
+	})
 }
