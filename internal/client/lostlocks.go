@@ -161,23 +161,26 @@ func (h *Handle) MayRead(ctx context.Context, who Caller) error {
 		return err
 	}
 	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool {
+		// A caller that cannot be seen is only suspected, so it may read what the holder has been entitled to.
 		_, pid := l.holding.takenBy()
-		return l.handle.Load() == h || pid != 0 && l.isOf(who)
+		return l.handle.Load() == h || l.isOf(who) && (pid != 0 || h.hasChangedSince(l))
 	})
+}
+
+// hasChangedSince reports whether the file may have bytes that the next holder of the locker's locks has written.
+func (h *Handle) hasChangedSince(l *locker) bool {
+	return h.LastAttr().Version > l.sureOf.Load() || h.file.dirty()
 }
 
 // MayLoad is MayRead for the kernel's pages, which it gives to any process without asking. So while one still believes
 // in a lost lock, nobody may load them with bytes that the next holder may have written.
 //
 // That ends with a rejoin, after which new tasks must be able to run. A refused page kills one that has it mapped.
+// But it lasts if the holder cannot be seen, since every task that is like it is barred anyway.
 func (h *Handle) MayLoad() error {
-	if !h.file.client.Held() {
-		return nil
-	}
-	version, dirty := h.LastAttr().Version, h.file.dirty()
 	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool {
-		taker, _ := l.holding.takenBy()
-		return (dirty || version > l.sureOf.Load()) && taker != nil && taker.Alive()
+		taker, pid := l.holding.takenBy()
+		return (pid == 0 || h.file.client.Held()) && h.hasChangedSince(l) && taker != nil && taker.Alive()
 	})
 }
 

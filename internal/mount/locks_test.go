@@ -1,6 +1,8 @@
 package mount_test
 
 import (
+	"errors"
+	"io"
 	"os"
 	"sync"
 	"testing"
@@ -8,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/mount"
 )
 
 func TestALockThatGivesEBADFIsNotHeld(t *testing.T) {
@@ -40,4 +43,22 @@ func TestALockLowersTheSizeThatTheKernelHolds(t *testing.T) {
 		left, err := unix.IoctlGetUint32(fd, unix.TIOCINQ)
 		return err == nil && left == 1
 	})
+}
+
+func TestALostLockBarsANewDescriptorOnAMountThatCannotSeeItsHolder(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	place := mountThrough(t, c, inOwnPIDNamespace)
+	put(t, c.Mount(1), "db", []byte("AAAA"))
+	holder := open(t, place, "db", os.O_RDONLY)
+	must(t, unix.Flock(int(holder.Fd()), unix.LOCK_SH))
+	c.Must("fence", "launched")
+	must(t, mount.Rejoin(place))
+	expectContent(t, place, "db", []byte("AAAA"))
+	put(t, c.Mount(1), "db", []byte("BB"))
+	if got, err := io.ReadAll(open(t, place, "db", os.O_RDONLY)); !errors.Is(err, unix.EIO) {
+		t.Errorf("it read %q: %v", got, err)
+	}
+	unix.Flock(int(holder.Fd()), unix.LOCK_UN) // gives EIO
+	expectContent(t, place, "db", []byte("BB"))
 }
