@@ -15,11 +15,13 @@ The lock was taken after the close. The kernel notices that, and undoes the lock
 ## Fix
 
 Once it has the lock, the mount looks in `/proc` whether the call's descriptor is still that file's. If not, it drops the process's locks, as the kernel would (`mount/locks.go`).
+A mount in its own PID namespace cannot look. It does the same if the process has closed any descriptor of that open file during the call.
 
 ## Test
 
-`TestALockThatGivesEBADFIsNotHeld`, and `cases/refused-lock-is-not-left-held`.
+`TestALockThatGivesEBADFIsNotHeld` and `TestALockThatGivesEBADFIsNotHeldOnAMountThatCannotSeeItsCaller`. `cases/refused-lock-is-not-left-held`, and its `-own-pid-ns`.
 
 ## Cost
 
-Two readings of `/proc` for each `fcntl` lock. A mount that cannot see the caller still keeps the lock: the close of a duplicate, after which the lock is good, sends it the very same request.
+Two readings of `/proc` for each `fcntl` lock. In its own PID namespace, the mount also refuses a lock if it was a duplicate that was closed, since that sends it the very same request.
+Such a program could not have relied on its lock, which the same close would have dropped a moment later. And it misses a close that reaches it before the call does.

@@ -27,6 +27,8 @@ type openFile struct {
 	faulter atomic.Uint32
 	known   atomic.Bool
 
+	lockCalls lockCalls
+
 	// These find the ends of its calls; see calls.go.
 	synced      syncedCall
 	parts       partClock
@@ -247,6 +249,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		fs.client.Between(r.inode, in.Pid)
 	}
 	f := fs.files.get(in.Fh)
+	f.lockCalls.closed(in.LockOwner)
 	// An exit, an exec and dup2(2) also close descriptors, and return no error for that.
 	listens := func() bool { return r.thread().IsIn(unix.SYS_CLOSE) }
 	return r.endChange(cmp.Or(f.FlushFor(r.ctx, listens), f.DropLocks(r.ctx, in.LockOwner)))

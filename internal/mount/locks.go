@@ -2,6 +2,8 @@ package mount
 
 import (
 	"cmp"
+	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -43,16 +45,17 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 		fs.client.Between(r.inode, in.Pid)
 	}
 	f := fs.files.get(in.Fh)
-	var err error
-	switch {
-	case in.Lk.Typ == syscall.F_UNLCK:
+	if in.Lk.Typ == syscall.F_UNLCK {
 		return r.endChange(f.Unlock(r.ctx, lockOf(in)))
-	case wait:
+	}
+	var err error
+	endCall := f.lockCalls.begin(in.Owner)
+	if wait {
 		err = f.Lock(r.ctx, lockOf(in), cancel)
-	default:
+	} else {
 		err = f.TryLock(r.ctx, lockOf(in))
 	}
-	if err == nil && fs.lostItsDescriptor(&r, in) {
+	if overtaken := endCall(); err == nil && fs.lostItsDescriptor(&r, in, overtaken) {
 		err = cmp.Or[error](f.DropLocks(r.ctx, in.Owner), syscall.EBADF)
 	}
 	if err == nil {
@@ -69,10 +72,49 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 
 // lostItsDescriptor reports whether a POSIX lock's descriptor was closed during the call. The kernel then says EBADF,
 // and drops the process's locks without telling us. Ask once the lock is taken: a later close will drop it by its FLUSH.
-func (fs *filesystem) lostItsDescriptor(r *request, in *fuse.LkIn) bool {
+//
+// Of a caller that cannot be seen we know only whether a close overtook the call. That may have been of a duplicate,
+// but a refusal is then at least true to what is held.
+func (fs *filesystem) lostItsDescriptor(r *request, in *fuse.LkIn, overtaken bool) bool {
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		return false
 	}
+	if r.thread() == 0 {
+		return overtaken
+	}
 	call, _ := fs.callIn(r)
 	return call.TakesPOSIXLock() && r.thread().HasClosed(uint32(call.Args[0]), uint64(r.inode))
+}
+
+// lockCalls are the calls that are taking a lock through one handle.
+type lockCalls struct {
+	mu    sync.Mutex
+	calls []*lockCall
+}
+
+type lockCall struct {
+	owner     uint64
+	overtaken bool // its owner has closed a descriptor of the handle
+}
+
+func (cs *lockCalls) begin(owner uint64) (end func() (overtaken bool)) {
+	call := &lockCall{owner: owner}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.calls = append(cs.calls, call)
+	return func() bool {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		cs.calls = slices.DeleteFunc(cs.calls, func(c *lockCall) bool { return c == call })
+		return call.overtaken
+	}
+}
+
+// closed must come before the owner's locks are dropped.
+func (cs *lockCalls) closed(owner uint64) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, call := range cs.calls {
+		call.overtaken = call.overtaken || call.owner == owner
+	}
 }
