@@ -22,4 +22,4 @@ After a spoilt walk it asks for all its extents in one reply (`To` in `ExtentsRe
 
 ## Cost
 
-An optional field, which an older server ignores. A read of over 32,768 extents that are rewritten all the while can still starve.
+An optional field, which an older server ignores. A read of over 32,768 extents that are rewritten all the while could still starve, [until later](bug-a-read-of-more-extents-than-a-reply-starved.md).

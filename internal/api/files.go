@@ -155,15 +155,19 @@ type ExtentsRequest struct {
 	TrustClocks bool // as in LookupRequest
 	// To, if not 0, asks for the extents up to there in one reply, though they are more than is usual.
 	To uint64
+	// Digests, beside To, has the digest of each group of extents that the caller has. The reply leaves out those that are still right.
+	Digests []uint64
 }
 
-// An ExtentsReply has every extent between the offset asked for and Through, as of Attr.Version.
+// An ExtentsReply has every extent between the offset asked for and Through, as of Attr.Version, but for the groups in Same.
 type ExtentsReply struct {
 	Attr    Attr
 	Extents []schema.Extent
 	Through uint64
 	// Placements are hints, which spare the mount a Locate.
 	Placements []Placement
+	// Same are the indexes of the request's Digests that were right.
+	Same []uint32
 }
 
 // A ListRequest asks for the entries whose names follow After.

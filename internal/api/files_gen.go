@@ -671,8 +671,8 @@ func (z ClockReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExtentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -694,6 +694,10 @@ func (z *ExtentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Placements", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Same)))
+	for za0003 := range z.Same {
+		o = msgp.AppendUint32(o, z.Same[za0003])
 	}
 	return
 }
@@ -773,6 +777,31 @@ func (z *ExtentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Same")
+			return
+		}
+		if zb0004 > ze7f625aelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Same) >= int(zb0004) {
+			z.Same = (z.Same)[:zb0004]
+		} else {
+			z.Same = make([]uint32, zb0004)
+		}
+		for za0003 := range z.Same {
+			z.Same[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Same", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -795,14 +824,15 @@ func (z *ExtentsReply) Msgsize() (s int) {
 	for za0002 := range z.Placements {
 		s += z.Placements[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Same) * (msgp.Uint32Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ExtentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -811,6 +841,10 @@ func (z *ExtentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendBool(o, z.TrustClocks)
 	o = msgp.AppendUint64(o, z.To)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
+	for za0001 := range z.Digests {
+		o = msgp.AppendUint64(o, z.Digests[za0001])
+	}
 	return
 }
 
@@ -855,6 +889,31 @@ func (z *ExtentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digests")
+			return
+		}
+		if zb0002 > ze7f625aelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Digests) >= int(zb0002) {
+			z.Digests = (z.Digests)[:zb0002]
+		} else {
+			z.Digests = make([]uint64, zb0002)
+		}
+		for za0001 := range z.Digests {
+			z.Digests[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Digests", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -869,7 +928,7 @@ func (z *ExtentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtentsRequest) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Digests) * (msgp.Uint64Size))
 	return
 }
 

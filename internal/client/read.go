@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -89,11 +90,34 @@ func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
 			return p, nil
 		}
 		// Writers could spoil every walk over several windows.
-		if err := f.fetchWindowTo(ctx, s.from, s.end()); err != nil {
+		clean := !f.dirty()
+		reply, err := f.askAllExtents(ctx, s.from, s.end())
+		if err != nil {
 			return plan{}, err
+		}
+		f.addWindow(s.from, reply)
+		// A later version may be known by now. This one is still good if it had all that was written here before the read.
+		if clean && reply.Through >= min(s.end(), reply.Attr.Size) {
+			return planPublished(s.within(0, reply.Attr.Size), reply), nil
 		}
 	}
 	return plan{}, gaveUp(ctx)
+}
+
+// planPublished returns the plan that fills the span from a reply that covers it.
+func planPublished(s span, reply *api.ExtentsReply) plan {
+	p, next := plan{length: len(s.into), version: reply.Attr.Version}, s.from
+	for _, extent := range reply.Extents {
+		if next < extent.Start {
+			p.unclaimed = append(p.unclaimed, s.within(next, extent.Start))
+		}
+		if part := s.within(extent.Start, extent.End()); len(part.into) > 0 {
+			p.fetches = append(p.fetches, fetch{span: part, extent: extent})
+		}
+		next = extent.End()
+	}
+	p.unclaimed = append(p.unclaimed, s.within(next, s.end()))
+	return p
 }
 
 // planWhole covers the span up to the end of the file, a window at a time. The file may change

@@ -2,8 +2,12 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/sim"
 )
 
 // The file has two windows of extents. Another mount overwrites it all while the reader holds only the first.
@@ -29,5 +33,33 @@ func TestOneReadSeesOneState(t *testing.T) {
 		if old := bytes.Count(got, []byte("o")); old != 0 && old != size {
 			t.Fatalf("one read gave %d old bytes and %d new", old, size-old)
 		}
+	})
+}
+
+// The file changes before each reply about its extents, and the reader hears of that before it has a wide one.
+func TestAReadOfMoreExtentsThanFitInAReplyOutrunsAWriter(t *testing.T) {
+	defer func(usual int) { api.ExtentsPerWideReply = usual }(api.ExtentsPerWideReply)
+	api.ExtentsPerWideReply = 300
+	run(t, func(b bench) {
+		ctx, writer, want := b.Context(), b.openThere("f"), make([]byte, 2201)
+		for offset := 0; offset < len(want); offset += 2 {
+			want[offset] = byte(offset) | 1
+			b.Must(writer.WriteAt(ctx, want[offset:offset+1], uint64(offset)))
+		}
+		b.Must(writer.Sync(ctx))
+		h := b.create("f", os.O_RDONLY)
+		b.Must(errors.Join(writer.WriteAt(ctx, want[:1], 0), writer.Sync(ctx))) // spoils the window that came with the open
+		defer b.Watch(func(a sim.Answer) {
+			if request, ok := a.Request.(*api.ExtentsRequest); ok && a.Caller == "mount1" {
+				err := errors.Join(writer.WriteAt(ctx, want[:1], 0), writer.Sync(ctx))
+				if err == nil && request.To != 0 {
+					_, err = b.client.GetAttr(ctx, h.Inode())
+				}
+				if err != nil {
+					b.Error(err)
+				}
+			}
+		})()
+		b.expectRead(h, 0, len(want)+10, want)
 	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 
@@ -13,6 +14,9 @@ import (
 
 // maxWindows lets that many readers go through different parts of one file.
 const maxWindows = 8
+
+// maxRounds are twice as many full replies as the longest read needs, with an extent for each byte.
+const maxRounds = 64
 
 // A window is a stretch of a file's extent map, which may be too long to hold whole.
 type window struct {
@@ -38,20 +42,54 @@ func (f *file) windowAt(offset uint64) (window, bool) {
 }
 
 func (f *file) fetchWindow(ctx context.Context, from uint64) error {
-	return f.fetchWindowTo(ctx, from, 0)
+	reply, err := f.askExtents(ctx, &api.ExtentsRequest{From: from})
+	if err == nil {
+		f.addWindow(from, reply)
+	}
+	return err
 }
 
-// fetchWindowTo asks for a window that reaches to an offset, or for one of the usual length if that is 0.
-func (f *file) fetchWindowTo(ctx context.Context, from, to uint64) error {
-	reply, err := ask(ctx, f.client, f.inode.Partition(), api.Extents, &api.ExtentsRequest{Inode: f.inode, From: from, To: to, TrustClocks: !f.client.config.NoCache})
-	if err != nil {
-		return err
+func (f *file) askExtents(ctx context.Context, request *api.ExtentsRequest) (*api.ExtentsReply, error) {
+	request.Inode, request.TrustClocks = f.inode, !f.client.config.NoCache
+	reply, err := ask(ctx, f.client, f.inode.Partition(), api.Extents, request)
+	if err == nil && reply.Through <= request.From && request.From < reply.Attr.Size {
+		return nil, fmt.Errorf("the extent map of inode %d stops at %d: %w", f.inode, request.From, paddock.ErrCorrupt)
 	}
-	if reply.Through <= from && from < reply.Attr.Size {
-		return fmt.Errorf("the extent map of inode %d stops at %d: %w", f.inode, from, paddock.ErrCorrupt)
+	return reply, err
+}
+
+// askAllExtents returns the extents of a range as of one version, however many they are.
+// Each round asks only for what the last lacked or what has changed since, so it outruns the file's writers.
+// The reply may still stop short, as at a truncation that is under way, or if it is an older server's.
+func (f *file) askAllExtents(ctx context.Context, from, to uint64) (*api.ExtentsReply, error) {
+	request := &api.ExtentsRequest{From: from, To: to}
+	var groups map[uint64][]schema.Extent
+	for round := 1; ; round++ {
+		reply, err := f.askExtents(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		full, known := len(reply.Extents) >= api.ExtentsPerWideReply, groups
+		groups = map[uint64][]schema.Extent{}
+		for _, i := range reply.Same {
+			groups[uint64(i)] = known[uint64(i)]
+		}
+		for _, e := range reply.Extents {
+			i := request.GroupOf(&e)
+			groups[i] = append(groups[i], e)
+		}
+		reply.Extents, request.Digests = nil, nil
+		for _, i := range slices.Sorted(maps.Keys(groups)) {
+			reply.Extents = append(reply.Extents, groups[i]...)
+			if i < api.MaxDigests {
+				request.Digests = append(request.Digests, make([]uint64, int(i)-len(request.Digests))...)
+				request.Digests = append(request.Digests, api.Digest(groups[i]))
+			}
+		}
+		if !full || reply.Through >= min(to, reply.Attr.Size) || round == maxRounds {
+			return reply, nil
+		}
 	}
-	f.addWindow(from, reply)
-	return nil
 }
 
 func (f *file) addWindow(from uint64, reply *api.ExtentsReply) {

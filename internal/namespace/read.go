@@ -14,8 +14,6 @@ import (
 const (
 	entriesPerReply = 512
 	extentsPerReply = 1024
-	// extentsPerWideReply take a quarter of a message at most.
-	extentsPerWideReply = 32 << 10
 )
 
 // Lookup returns the inode that a name refers to. It does not read the inode, so
@@ -82,26 +80,52 @@ func (c *Call) Extents(r *api.ExtentsRequest) (*api.ExtentsReply, error) {
 		return nil, err
 	}
 	if r.To > r.From {
-		return n.extentsWithin(c.Tx, r.From, r.To, extentsPerWideReply), nil
+		return n.wideReply(c.Tx, r), nil
 	}
 	return n.extentsReply(c.Tx, r.From), nil
 }
 
 func (n node) extentsReply(tx store.Tx, offset uint64) *api.ExtentsReply {
-	return n.extentsWithin(tx, offset, maxFileBytes, extentsPerReply)
-}
-
-func (n node) extentsWithin(tx store.Tx, offset, end uint64, limit int) *api.ExtentsReply {
 	from, to := n.visibleSpan(offset)
-	to = min(to, end)
 	reply := &api.ExtentsReply{Attr: *n.stat(tx), Through: max(offset, to)}
-	rows := n.scanExtents(tx, from, to, limit)
+	rows := n.scanExtents(tx, from, to, extentsPerReply)
 	reply.Extents = make([]schema.Extent, len(rows))
 	for i, row := range rows {
 		reply.Extents[i] = n.visiblePart(*row.Record)
 	}
-	if len(rows) == limit {
+	if len(rows) == extentsPerReply {
 		reply.Through = reply.Extents[len(rows)-1].End()
+	}
+	return reply
+}
+
+// wideReply answers a request that has an end.
+func (n node) wideReply(tx store.Tx, r *api.ExtentsRequest) *api.ExtentsReply {
+	from, to := n.visibleSpan(r.From)
+	to = min(to, r.To)
+	reply := &api.ExtentsReply{Attr: *n.stat(tx), Through: max(r.From, to)}
+	var group []schema.Extent
+	endGroup := func() {
+		if i := r.GroupOf(&group[0]); i < min(uint64(len(r.Digests)), api.MaxDigests) && r.Digests[i] == api.Digest(group) {
+			reply.Same = append(reply.Same, uint32(i))
+		} else {
+			reply.Extents = append(reply.Extents, group...)
+		}
+		group = group[:0]
+	}
+	for stored := range n.extents(tx, from, to) {
+		e := n.visiblePart(*stored)
+		if len(group) > 0 && r.GroupOf(&e) != r.GroupOf(&group[0]) {
+			endGroup()
+			if len(reply.Extents) >= api.ExtentsPerWideReply {
+				reply.Through = e.Start
+				return reply
+			}
+		}
+		group = append(group, e)
+	}
+	if len(group) > 0 {
+		endGroup()
 	}
 	return reply
 }
