@@ -1,6 +1,6 @@
 # An election freed a held mount's open files
 
-**Found by** reading the code.
+**Found by** reading the code, and the release by an independent test of the core too.
 
 **How it showed.** A held mount had a file open, and another node removed it. After a change of partition 0's leader, reading it gave `ESTALE`.
 
@@ -9,6 +9,7 @@ And a mount that was released stopped reporting until it had its new epoch, whic
 
 **Fix.** A new leader counts nothing for 3 s, which is as long as a silent held mount is remembered (`lease/census.go`). A mount goes on reporting while it rejoins.
 
-**Test.** `TestAHeldMountKeepsItsUnlinkedFiles`, and `cases/held-mount-keeps-its-open-files-through-elections`.
+**Test.** `TestAHeldMountKeepsItsUnlinkedFiles`, `cases/held-mount-keeps-its-open-files-through-elections` and `cases/released-mount-keeps-its-open-files`.
 
 **Cost.** No deleted file is freed in the first 3 s of a leader of partition 0. A held mount that is out of reach for longer still loses such files, since it has no lease to wait for.
+A mount whose name another has taken still stops reporting, once it has been refused a rejoin that it made by itself or at a release.

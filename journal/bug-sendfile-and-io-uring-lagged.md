@@ -21,6 +21,13 @@ The 32 files that have last had pages loaded, or been found to have changed late
 - Other files wait for the round. Twenty calls a second for every open file would swamp the servers. A recall would cost nothing meanwhile, but then every writer waits for every reader, dead ones too.
 - A size beyond a padded page is still [held back for half a second](bug-sendfile-met-the-old-end-within-a-write.md), or readers would get the padding.
 
+## Tried since
+
+One build followed 1,024 files, and held a size back for 50 ms. Both of the open cases held, in one run each. Neither change was kept.
+
+- More files only move the bound. At twenty calls a second each, one mount with 500 such files would make 10,000.
+- The half second is all that keeps a reader that has lost its CPU [from the padding](open-zeros-for-a-starved-reader.md), and a map from writing that back over an append. A busy machine often stops a thread for 50 ms, and zeros are worse than a late end. We did not measure how often they would come.
+
 ## Test
 
 "Pages are soon dropped" in `TestCachedPages`. The cases `sendfile-is-prompt` and `async-read-follows-the-file`. `sendfile-is-prompt-after-an-append` and `sendfile-is-prompt-for-many-files` are expected to fail.
