@@ -10,4 +10,4 @@
 
 **Test.** `credential`: `TestACredentialIsRevokedThoughTheClockHasGoneBack`.
 
-**Cost.** A renewal that is made while the clock is still behind is refused too. Set the clock first.
+**Cost.** A renewal that was made while the clock was still behind was refused too, [until it came to follow the last](bug-a-renewal-was-dated-before-the-last-credential.md).

@@ -62,7 +62,7 @@ func newIssueCommand() *cobra.Command {
 			if _, err := os.Lstat(config.CredentialPath(holder.Name)); err == nil {
 				return fmt.Errorf("%s exists; choose another name, or use \"paddock credential renew\"", config.CredentialPath(holder.Name))
 			}
-			return issue(config, holder, lifetime)
+			return issue(config, credential.Holder{Peer: holder}, lifetime)
 		},
 	}
 	target.addPlaceFlags(command)
@@ -93,7 +93,7 @@ func newRenewCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%w; \"paddock credential list\" has the names", err)
 			}
-			return issue(config, old.Peer, lifetime)
+			return issue(config, old.Holder, lifetime)
 		},
 	}
 	target.addPlaceFlags(command)
@@ -105,7 +105,8 @@ func addLifetimeFlag(command *cobra.Command, lifetime *time.Duration) {
 	command.Flags().DurationVar(lifetime, "lifetime", credential.DefaultLifetime, "how long it lasts")
 }
 
-func issue(config *cluster.Config, holder wire.Peer, lifetime time.Duration) error {
+// issue writes the credential that follows the holder's. The first has no date to follow.
+func issue(config *cluster.Config, holder credential.Holder, lifetime time.Duration) error {
 	if lifetime <= 0 {
 		return usagef("--lifetime must be positive")
 	}
@@ -113,7 +114,7 @@ func issue(config *cluster.Config, holder wire.Peer, lifetime time.Duration) err
 	if err != nil {
 		return err
 	}
-	text, err := authority.Issue(holder, lifetime)
+	text, err := authority.Renew(holder, lifetime)
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,12 @@ func (a *Authority) Encode() ([]byte, error) { return encode(a.key, a.certificat
 
 // Issue returns the text of a new credential for holder.
 func (a *Authority) Issue(holder wire.Peer, lifetime time.Duration) ([]byte, error) {
+	return a.Renew(Holder{Peer: holder}, lifetime)
+}
+
+// Renew returns the text of a credential that follows the holder's. Revocations go by
+// the order of issue, so it counts as the later one even if the clock has gone back.
+func (a *Authority) Renew(holder Holder, lifetime time.Duration) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
@@ -82,7 +88,7 @@ func (a *Authority) Issue(holder wire.Peer, lifetime time.Duration) ([]byte, err
 	if holder.SquashRoot {
 		units = append(units, squashRootUnit)
 	}
-	serial := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+	serial := binary.BigEndian.AppendUint64(nil, uint64(holder.Cutoff(time.Now()).UnixNano()))
 	serial = append(serial, make([]byte, randomSerialBits/8)...)
 	rand.Read(serial[8:])
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{

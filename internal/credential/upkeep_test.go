@@ -2,6 +2,8 @@ package credential
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -86,4 +88,16 @@ func TestACredentialIsRevokedThoughTheClockHasGoneBack(t *testing.T) {
 	}
 	addr, _ := serve(t, server)
 	wantRefusal(t, greet(t, mount, addr), "revoked")
+}
+
+func TestARenewalCountsAsLaterThoughTheClockHasGoneBack(t *testing.T) {
+	t.Parallel()
+	first := Holder{Peer: aMount, Issued: time.Now().Add(time.Hour)}
+	path := filepath.Join(t.TempDir(), "credential.pem")
+	if err := os.WriteFile(path, must(must(NewAuthority("farm")).Renew(first, time.Hour)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if renewed := must(Load(path)); !renewed.Issued.After(first.Issued) {
+		t.Errorf("a revocation that is dated %v would spare the credential of %v", renewed.Issued, first.Issued)
+	}
 }
