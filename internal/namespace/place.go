@@ -107,7 +107,7 @@ func (c *Call) saveNames(n node) {
 	n.Ctime = c.Now
 	n.save(c.Tx)
 	if n.unlinked() {
-		schema.Put(c.Tx, schema.UnlinkedKey(n.id), &schema.Unlinked{Time: c.Now})
+		schema.Put(c.Tx, schema.UnlinkedKey(n.id), &schema.Unlinked{Time: c.Now + schema.ClosedAhead.Read(c.Tx, n.id.Partition())})
 	}
 }
 

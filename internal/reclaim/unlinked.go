@@ -89,7 +89,7 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 		latest = max(latest, u.time)
 	}
 	err = r.store.Update(ctx, p, func(tx store.Tx) error {
-		tx.Max(schema.ClosedThrough.Key(p), latest)
+		closeThrough(tx, p, latest, time.Now().UnixNano())
 		return nil
 	})
 	if err != nil {
@@ -104,6 +104,16 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 		open[inode] = true
 	}
 	return listed, open, nil
+}
+
+// closeThrough never reopens an inode, since another round may be about to free it. If the
+// clock has gone back, later unlinks are dated ahead instead, or they would have no grace.
+func closeThrough(tx store.Tx, p paddock.Partition, through, now int64) {
+	through = max(through, schema.ClosedThrough.Read(tx, p))
+	tx.Max(schema.ClosedThrough.Key(p), through)
+	if ahead := through - now; ahead > schema.ClosedAhead.Read(tx, p) {
+		schema.ClosedAhead.Set(tx, p, ahead)
+	}
 }
 
 func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys []store.Key) (listed []unlinked, err error) {

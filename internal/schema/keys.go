@@ -211,6 +211,8 @@ const (
 	OwnedBytes Counter = "bytes"
 	// ClosedThrough is a time. An inode that was unlinked by then can no longer be opened.
 	ClosedThrough Counter = "closed"
+	// ClosedAhead is added to the clock to date an unlink. It keeps new ones after ClosedThrough when the clock has gone back.
+	ClosedAhead Counter = "closed ahead"
 	// Salvaged is set from a salvage until fsck has repaired the files. Meanwhile no orphan is freed.
 	Salvaged Counter = "salvaged"
 )
