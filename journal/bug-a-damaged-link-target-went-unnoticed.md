@@ -10,4 +10,4 @@
 
 **Test.** `schema`: `TestAFlippedBitInWhatNoOtherRowRepeatsIsNoticed`, and that case.
 
-**Cost.** Five optional bytes in the inode, which an earlier release ignores and drops. Times and extended attributes have no checksum, nor has a request before it is encoded.
+**Cost.** Five optional bytes in the inode, which an earlier release ignores and drops. Times and extended attributes [got theirs later](bug-damaged-times-and-attributes-went-unnoticed.md). A request has none before it is encoded.

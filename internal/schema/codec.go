@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"hash/crc32"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -20,9 +21,12 @@ type Record interface {
 
 // Encode returns the stored form of r.
 func Encode(r Record) []byte {
-	if inode, ok := r.(*Inode); ok {
-		stored := *inode
-		stored.Sum, r = inode.sum(), &stored
+	switch record := r.(type) {
+	case *Inode:
+		stored := *record
+		stored.Sum, stored.TimesSum, r = record.sum(), record.timesSum(), &stored
+	case *Xattr:
+		r = &Xattr{Value: record.Value, Sum: crc32.ChecksumIEEE(record.Value)}
 	}
 	value, err := r.MarshalMsg(append(make([]byte, 0, 1+r.Msgsize()), format))
 	if err != nil {
@@ -39,25 +43,47 @@ func Decode(value []byte, r Record) error {
 	if rest, err := r.UnmarshalMsg(value[1:]); err != nil || len(rest) > 0 {
 		return fmt.Errorf("%T does not decode: %w", r, paddock.ErrCorrupt)
 	}
-	if inode, ok := r.(*Inode); ok {
-		if inode.Sum != 0 && inode.Sum != inode.sum() {
-			return fmt.Errorf("%T fails its checksum: %w", r, paddock.ErrCorrupt)
-		}
-		inode.Sum = 0
+	sound := true
+	switch record := r.(type) {
+	case *Inode:
+		sound = agrees(record.Sum, record.sum()) && agrees(record.TimesSum, record.timesSum())
+		record.Sum, record.TimesSum = 0, 0
+	case *Xattr:
+		sound = agrees(record.Sum, crc32.ChecksumIEEE(record.Value))
+		record.Sum = 0
+	}
+	if !sound {
+		return fmt.Errorf("%T fails its checksum: %w", r, paddock.ErrCorrupt)
 	}
 	return nil
 }
 
+// agrees allows for an earlier release, which stored no sum.
+func agrees(stored, sum uint32) bool { return stored == 0 || stored == sum }
+
+// The sums of an inode are FNV-1a, a word at a time.
+const (
+	fnvBasis uint32 = 2166136261
+	fnvPrime uint32 = 16777619
+)
+
 // sum covers the permissions, the owners, the device and the target, which no other row repeats. They
 // could be damaged in memory before the disk's checksum is taken. Fsck can mend the type and the size without one.
 func (i *Inode) sum() uint32 {
-	const prime = 16777619 // FNV-1a, a word at a time
-	sum := uint32(2166136261)
+	sum := fnvBasis
 	for _, word := range [...]uint32{i.Mode & 0o7777, i.UID, i.GID, i.Rdev} {
-		sum = (sum ^ word) * prime
+		sum = (sum ^ word) * fnvPrime
 	}
 	for at := range len(i.Target) {
-		sum = (sum ^ uint32(i.Target[at])) * prime
+		sum = (sum ^ uint32(i.Target[at])) * fnvPrime
+	}
+	return sum
+}
+
+func (i *Inode) timesSum() uint32 {
+	sum := fnvBasis
+	for _, time := range [...]int64{i.Atime, i.Mtime, i.Ctime} {
+		sum = ((sum^uint32(time))*fnvPrime ^ uint32(time>>32)) * fnvPrime
 	}
 	return sum
 }

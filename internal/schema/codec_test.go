@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"testing"
 
 	"github.com/paddockfs/paddock"
@@ -29,5 +30,24 @@ func TestAnInodeOfAnEarlierReleaseNeedsNoChecksum(t *testing.T) {
 	value, _ := (&Inode{Target: "version-2"}).MarshalMsg([]byte{format})
 	if err := Decode(value, new(Inode)); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAFlippedBitInATimeOrAnExtendedAttributeIsNoticed(t *testing.T) {
+	t.Parallel()
+	file := &Inode{Atime: 0x4141414141414141, Mtime: 0x4242424242424242, Ctime: 0x4343434343434343}
+	for field, record := range map[string]Record{"AAAAAAAA": file, "BBBBBBBB": file, "CCCCCCCC": file, "approved": &Xattr{Value: []byte("approved")}} {
+		value := Encode(record)
+		into := reflect.New(reflect.TypeOf(record).Elem()).Interface().(Record)
+		if err := Decode(value, into); err != nil || !reflect.DeepEqual(into, record) {
+			t.Fatalf("%+v decodes as %+v: %v", record, into, err)
+		}
+		for bit := range 8 * len(field) {
+			damaged := bytes.Clone(value)
+			damaged[bytes.Index(value, []byte(field))+bit/8] ^= 1 << (bit % 8)
+			if err := Decode(damaged, into); !errors.Is(err, paddock.ErrCorrupt) {
+				t.Fatalf("damage to bit %d of %q gives %v", bit, field, err)
+			}
+		}
 	}
 }

@@ -41,6 +41,8 @@ type Inode struct {
 	HasHadCut bool
 	// Sum is set only in the stored form, and is zero there if an earlier release wrote it. See sum.
 	Sum uint32
+	// TimesSum is the same for the times.
+	TimesSum uint32
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
@@ -86,7 +88,11 @@ type Extent struct {
 func (e *Extent) End() uint64 { return e.Start + uint64(e.Length) }
 
 // An Xattr is the value of an extended attribute.
-type Xattr struct{ Value []byte }
+type Xattr struct {
+	Value []byte
+	// Sum is as in an Inode.
+	Sum uint32
+}
 
 // A Lock is an advisory lock on the bytes of a file from First through Last.
 // It counts until it is unlocked or its epoch's fence is recorded.

@@ -710,8 +710,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -749,6 +749,7 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.EmptiedAt)
 	o = msgp.AppendBool(o, z.HasHadCut)
 	o = msgp.AppendUint32(o, z.Sum)
+	o = msgp.AppendUint32(o, z.TimesSum)
 	return
 }
 
@@ -1001,6 +1002,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TimesSum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TimesSum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1025,7 +1034,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -2093,9 +2102,10 @@ func (z Unlinked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Xattr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.Value)
+	o = msgp.AppendUint32(o, z.Sum)
 	return
 }
 
@@ -2132,6 +2142,14 @@ func (z *Xattr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2146,6 +2164,6 @@ func (z *Xattr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Xattr) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Value)
+	s = 1 + msgp.BytesPrefixSize + len(z.Value) + msgp.Uint32Size
 	return
 }
