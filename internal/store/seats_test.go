@@ -129,3 +129,19 @@ func TestEitherChoiceOfBlockServersAttestsAndAStartAsksBoth(t *testing.T) {
 		c.expect(key(0, "k"), "new")
 	})
 }
+
+func TestARackWithMostOfTheFirstSeatsIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	simulate(t, 12, 4, func(t *testing.T, c *cluster) {
+		racks := map[string]string{}
+		for i, s := range c.servers {
+			racks[s.name] = "aaaabbbbcccc"[i : i+1]
+		}
+		c.config.Replicas, c.config.Grace, c.config.DomainOf = 3, time.Hour, func(name, _ string) string { return racks[name] }
+		c.boot()
+		time.Sleep(10 * time.Second) // for the replicas to be moved apart
+		c.awaitHealth()
+		c.crash(c.servers[:4]...)
+		c.put(key(0, "k"), "v")
+	})
+}

@@ -51,7 +51,8 @@ type Config struct {
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice for that seat.
 	SpreadBlockServers []string
-	// Peers, HasJoined and Joined are as in store.Config.
+	// DomainOf, Peers, HasJoined and Joined are as in store.Config.
+	DomainOf  func(name, addr string) string
 	Peers     []string
 	HasJoined bool
 	Joined    func()

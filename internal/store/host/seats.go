@@ -14,6 +14,7 @@ import (
 
 // Servers that are lost, drained or left over hold nothing, so changes must not wait for them as witnesses. They are
 // *excused*: half of the seats that are left without them may attest, as may half of all the seats.
+// Where there are more servers than seats, so are those that would give one failure domain more than its share.
 //
 // A start must then ask a majority of those fewer seats too. But it may be on an old copy of the disk, whose
 // roster does not say who was excused. So a server changes whom it excuses in three steps:
@@ -73,6 +74,29 @@ func (r *Roster) spares() (ids numbers) {
 	return ids
 }
 
+// excusable returns the IDs of the spares, and of the servers that must go without a seat if the named one's are to be spread over the domains.
+func (r *Roster) excusable(name string, domainOf func(name, addr string) string) numbers {
+	ids := r.spares()
+	if domainOf == nil {
+		return ids
+	}
+	// The first of each domain are seated, then the second, and so on.
+	var rounds []numbers
+	inDomain := map[string]int{}
+	for i, s := range r.Servers {
+		if id := uint64(i + 1); s.Name != name && !s.Removed && !slices.Contains(ids, id) {
+			domain := domainOf(s.Name, s.Addr)
+			if inDomain[domain] == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			rounds[inDomain[domain]] = append(rounds[inDomain[domain]], id)
+			inDomain[domain]++
+		}
+	}
+	inTurn := slices.Concat(rounds...)
+	return append(ids, inTurn[min(len(inTurn), witnessSeats):]...)
+}
+
 // keepSeats makes the excused servers follow the roster.
 func (n *node) keepSeats() error {
 	if _, err := await(n.ctx, n, n.marked); err != nil {
@@ -80,7 +104,7 @@ func (n *node) keepSeats() error {
 	}
 	var present numbers
 	for {
-		if next := n.seated.Load().spares(); !slices.Equal(next, present) {
+		if next := n.seated.Load().excusable(n.Name, n.DomainOf); !slices.Equal(next, present) {
 			if err := n.excuse(present, next); err != nil {
 				return err
 			}
