@@ -1,0 +1,21 @@
+# Edges of restores, salvages and upgrades
+
+**Open, and no fix has been built.** An independent test of the operator's tools found these two.
+
+- `salvage-from-a-backup-before-the-block-servers`. Metadata servers that start on a backup with no block server up pass for current, so no salvage is allowed, and pieces that compaction
+  has moved are not looked for. A disk is judged only at its start. A witness that later shows a skipped mark should set `Salvaged` before any sweep. The runbook now has the block servers start first, which avoids it and does not cure it.
+- `writes-follow-a-salvage-after-a-fast-clock`. Tokens follow the clock, and a salvage's leap covers only 16 s of skew, so running block servers refuse every new one. The counter should leap at such a refusal.
+
+**Open, and left so.**
+
+- `lone-survivor-opens-block-servers`. A block server that starts admits nobody until two metadata servers have said what is revoked. Taking one's word that it has been salvaged
+  would let [a revoked server open it](bug-a-revoked-server-opened-a-block-server.md) again. A second server on an empty directory, as the runbook has it, is the other informant.
+- `truncation-is-whole-on-an-old-server`. The steps are taken by the old server's own code.
+
+**Reproduced, and nothing was lost.**
+
+- `restore-beside-a-later-block-server-is-salvaged`. A block server that is left out of a restore is a witness. If it starts with the others, they take their disks for old, and no mount starts.
+  That is the defence against a restore by mistake. `status` tells of it, and a salvage brings back every file of the backup.
+- `two-replicas-outlast-a-bad-checksum`. With two replicas a damaged store leaves its partitions without a majority. After a salvage every file was there.
+
+**Not reproduced.** Deleted files that stay in use during an upgrade. [Refused copies](bug-compaction-wrote-copies-that-an-old-leader-refused.md) did stay so, which may be the same wait of a sweep for an old leader. We did not try deletes alone.
