@@ -160,6 +160,17 @@ func (h *Handle) LastAttr() api.Attr {
 	return h.file.visible()
 }
 
+// OpenAttr is the LastAttr of any handle that the file has now, if it has one.
+func (c *Client) OpenAttr(inode paddock.Inode) (attr api.Attr, open bool) {
+	f := c.files.find(inode)
+	if f == nil {
+		return attr, false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.visible(), f.attr.Inode == inode // an open that is under way has none yet
+}
+
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.
 func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
 	if err := h.err(); err != nil {

@@ -162,6 +162,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.forgetTruncator(&r)
+	defer fs.changing(r.inode)()
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
 	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode
@@ -181,7 +182,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		fs.holds.update(&attr)
 		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
-	fs.tell(&attr)
+	fs.tellTo(toLockHolder, &attr)
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
@@ -14,6 +13,7 @@ import (
 func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
 	fs.noteStorable(handle.Inode())
 	defer fs.follow(handle.Inode())
+	defer fs.readingPages(handle.Inode())()
 	for tries := 0; ; tries++ { // the file may change again while its size is being lowered
 		n, err := handle.ReadPages(ctx, into, offset)
 		if err == nil && fs.outlastPadding(handle, offset, offset+uint64(len(into))) {
@@ -54,7 +54,7 @@ func (fs *filesystem) lowerSize(handle *client.Handle) {
 // have published. Until then its end is a guess, the kernel's or ours. Reading that far has published it, so now we know.
 func (fs *filesystem) raiseSize(handle *client.Handle, end uint64) {
 	attr := handle.LastAttr()
-	attr.Size = fs.growth.admissible(attr.Inode, attr.Size)
+	attr.Size = fs.mayRaise(attr.Inode, fs.growth.admissible(attr.Inode, attr.Size))
 	told := fs.sizes.of(attr.Inode)
 	if told.least > end || told.least >= attr.Size {
 		return
@@ -72,7 +72,7 @@ func (fs *filesystem) insist(handle *client.Handle, writer proc.Thread, willDo f
 	taken := make(chan bool, maxPeeks)
 	for try := range maxPeeks {
 		go func() {
-			held, err := fs.peek(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil })
+			held, err := fs.peek(handle.Inode(), fs.latest(handle))
 			taken <- err != nil || willDo(held.Size)
 		}()
 		select {

@@ -52,6 +52,9 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	r.passed(r.inode, client.Wants(int(in.Flags)))
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
+		if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+			fs.awaitChange(r.ctx, handle)
+		}
 		err = fs.readySize(r.ctx, handle.LastAttr())
 		if err == nil {
 			err = fs.clearRefusal(r.ctx, handle)
@@ -95,7 +98,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 			return syscall.ESTALE
 		}
 		attr = handle.LastAttr()
-		fs.tell(&attr)
+		fs.tellTo(toLockHolder, &attr) // it holds only the directory's, but there is no later chance
 	}
 	fs.fillEntry(r, &out.EntryOut, &attr, at)
 	fs.opened(r, handle, flags, &out.OpenOut)
@@ -128,6 +131,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		fs.addStrangers(handle.Inode(), 1)
 	}
 	fs.sizes.opened(handle.Inode())
+	fs.confirmChange(handle.Inode())
 	out.Fh = fs.files.add(f)
 }
 

@@ -40,7 +40,7 @@ const unpadded = math.MaxUint64
 
 // A paddedFile is guarded by growth.mu.
 type paddedFile struct {
-	// handle is any of the readers'. It knows the file's latest attributes even once it is released.
+	// handle is any of the readers'. It knows the file's latest attributes while any other is open.
 	handle  *client.Handle
 	readers int
 	// Padding may start at cached in the kernel's pages, and at dropped in those that a read may still have in hand.
@@ -49,6 +49,8 @@ type paddedFile struct {
 	shown api.Attr
 	// admitted is nil unless a size is being admitted, and closes once it has been.
 	admitted chan struct{}
+
+	raises
 
 	// storable says that pages were loaded while a map could be stored to. See fillMaps.
 	storable bool
@@ -109,7 +111,8 @@ func (g *growth) opened(handle *client.Handle) {
 	}
 	inode := handle.Inode()
 	if g.files[inode] == nil {
-		g.files[inode] = &paddedFile{handle: handle, cached: unpadded, dropped: unpadded, shown: handle.LastAttr()}
+		g.files[inode] = &paddedFile{handle: handle, cached: unpadded, dropped: unpadded, shown: handle.LastAttr(),
+			raises: raises{reads: new(sync.WaitGroup)}}
 	}
 	g.files[inode].readers++
 }
@@ -192,7 +195,7 @@ func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
 		left = size
 	}
 	fs.growth.update(inode, func(f *paddedFile) {
-		fs.sizes.allowed(inode, size)
+		fs.sizes.extended(inode, size)
 		if f.cached < size {
 			f.cached = left
 		}
@@ -205,22 +208,35 @@ func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
 // holdBackSize lowers the size to one that the kernel may be told. If it had
 // to, it returns a channel that closes when a greater one has been admitted.
 func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
-	fs.growth.update(attr.Inode, func(f *paddedFile) {
-		if attr.Size <= f.limit() {
-			if !fs.mapsDirectFiles && f.handle.Pages().Loaded > 0 {
-				f.grown(attr.Size, fs.sizes.of(attr.Inode).most)
-			}
-			f.show(attr)
-		} else {
-			if f.admitted == nil {
-				f.admitted, f.dropped, f.cached = make(chan struct{}), f.cached, unpadded
-				go fs.admit(f, f.handle.LastAttr())
-			}
-			attr.Size, admitted = min(attr.Size, f.limit()), f.admitted
-		}
-		fs.sizes.allowed(attr.Inode, attr.Size)
-	})
+	fs.growth.update(attr.Inode, func(f *paddedFile) { admitted = fs.holdBack(f, attr, unpadded) })
 	return admitted
+}
+
+// holdBack is holdBackSize, and also keeps to a ceiling. The caller holds growth.mu.
+func (fs *filesystem) holdBack(f *paddedFile, attr *api.Attr, ceiling uint64) (admitted <-chan struct{}) {
+	if attr.Size <= f.limit() {
+		shown := *attr
+		attr.Size = min(attr.Size, ceiling)
+		if !fs.mapsDirectFiles && f.handle.Pages().Loaded > 0 {
+			f.grown(attr.Size, fs.sizes.of(attr.Inode).most)
+		}
+		f.show(&shown)
+	} else {
+		if f.admitted == nil {
+			f.admitted, f.dropped, f.cached = make(chan struct{}), f.cached, unpadded
+			go fs.admit(f, f.handle.LastAttr())
+		}
+		attr.Size, admitted = min(attr.Size, f.limit(), ceiling), f.admitted
+	}
+	fs.sizes.allowed(attr.Inode, attr.Size)
+	return admitted
+}
+
+// stillHas returns the attributes' size, or less if the file has shrunk since, and so would never catch up with them.
+func (g *growth) stillHas(attr *api.Attr) uint64 {
+	size := attr.Size
+	g.update(attr.Inode, func(f *paddedFile) { size = min(size, f.handle.LastAttr().Size) })
+	return size
 }
 
 // awaitSize returns once the kernel may be told the size, and has no older pages. It fails only if ctx ends.
@@ -236,8 +252,7 @@ func (fs *filesystem) awaitSize(ctx context.Context, attr api.Attr) error {
 		case <-ctx.Done():
 			return paddock.ErrUnavailable
 		}
-		// A file that has shrunk since would never catch up with these attributes.
-		fs.growth.update(attr.Inode, func(f *paddedFile) { attr.Size = min(attr.Size, f.handle.LastAttr().Size) })
+		attr.Size = fs.growth.stillHas(&attr)
 	}
 }
 

@@ -52,6 +52,7 @@ func TestCachedPages(t *testing.T) {
 		"so does growth after a truncation":  growthAfterATruncationWaitsForStalledReaders,
 		"an extending write is sent whole":   extendingWriteIsSentWhole,
 		"pages are soon dropped":             pagesAreSoonDropped,
+		"a closed handle shrinks nothing":    closedHandleShrinksNothing,
 		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
 	})
 }
@@ -80,6 +81,26 @@ func growthAfterATruncationWaitsForStalledReaders(t *testing.T, here, there stri
 	write(t, writer, []byte("new"))
 	if size := stat(t, there, "f").Size(); size != int64(len("new")) || time.Since(began) < cache.Slack {
 		t.Fatalf("the size became %d after only %v", size, time.Since(began))
+	}
+}
+
+// The first growth is still being admitted when its reader closes the file, and the second is told at once.
+func closedHandleShrinksNothing(t *testing.T, here, there string) {
+	put(t, here, "f", []byte("old"))
+	reader, writer := open(t, there, "f", os.O_RDONLY), open(t, here, "f", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	sent(t, reader)
+	write(t, writer, []byte("new"))
+	time.Sleep(cache.Slack / 3)
+	must(t, reader.Close())
+	time.Sleep(cache.Slack / 10) // the kernel releases it in the background
+	write(t, writer, []byte("newer"))
+	next := int(open(t, there, "f", os.O_RDONLY).Fd())
+	for began := time.Now(); time.Since(began) < 2*cache.Slack; time.Sleep(time.Millisecond) {
+		var held unix.Statx_t
+		must(t, unix.Statx(next, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held))
+		if held.Size != uint64(len("oldnewnewer")) {
+			t.Fatalf("the kernel's size went back to %d", held.Size)
+		}
 	}
 }
 

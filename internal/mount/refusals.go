@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 )
 
@@ -23,7 +22,7 @@ func (fs *filesystem) clearRefusal(ctx context.Context, handle *client.Handle) e
 	}
 	visited := make(chan error, 1)
 	go func() {
-		visited <- fs.visit(handle.Inode(), func() (api.Attr, error) { return handle.LastAttr(), nil }, func(open route) error {
+		visited <- fs.visit(handle.Inode(), fs.latest(handle), func(open route) error {
 			fd, err := open(unix.O_RDONLY | flushingVisit)
 			if err != nil {
 				return err

@@ -45,7 +45,11 @@ type sizes struct {
 
 type toldSize struct {
 	least, most uint64
+	offered     uint64    // is most, without the sizes that have only been admitted
+	changes     int       // SETATTRs and LINKs that are under way; see raises.go
+	changedAt   time.Time // when the last was answered, unless the kernel is known to have dealt with that
 	version     uint64    // the newest that was told
+	newest      uint64    // is the greatest size that the kernel has been given at that version
 	resizes     int       // that are under way, and may yet leave any size
 	resizedAt   time.Time // when the last was answered, unless a write has followed it
 	handles     int
@@ -56,6 +60,10 @@ type toldSize struct {
 
 // unsettled reports whether the kernel may be in the middle of a truncation.
 func (t toldSize) unsettled() bool { return t.resizes > 0 || time.Since(t.resizedAt) < resizePatience }
+
+// changing reports whether the kernel may yet take the size from the reply to a change.
+// The lock that would show otherwise may be held by a seek that waits for the size, so this does not last.
+func (t toldSize) changing() bool { return t.changes > 0 || time.Since(t.changedAt) < visitorPatience }
 
 // reaches reports whether the kernel is known to hold at least that size.
 func (t toldSize) reaches(size uint64) bool { return t.resizes == 0 && t.least >= size }
@@ -81,7 +89,7 @@ func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize))
 		told.least = size
 	}
 	change(&told)
-	if told.handles > 0 || told.resizes > 0 {
+	if told.handles > 0 || told.resizes > 0 || told.changes > 0 {
 		s.idle.Remove(inode)
 		s.busy[inode] = told
 	} else {
@@ -94,7 +102,7 @@ func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize))
 func (s *sizes) opened(inode paddock.Inode) {
 	s.update(inode, math.MaxUint64, func(t *toldSize) {
 		if t.handles++; t.least == math.MaxUint64 {
-			t.least, t.most = 0, math.MaxUint64
+			t.least, t.most, t.offered = 0, math.MaxUint64, math.MaxUint64
 		}
 	})
 }
@@ -105,7 +113,13 @@ func (s *sizes) closed(inode paddock.Inode) {
 
 func (s *sizes) told(attr *api.Attr) {
 	s.update(attr.Inode, attr.Size, func(t *toldSize) {
+		if attr.Version > t.version {
+			t.newest = attr.Size
+		} else if attr.Version == t.version {
+			t.newest = max(t.newest, attr.Size)
+		}
 		t.least, t.most, t.version = min(t.least, attr.Size), max(t.most, attr.Size), max(t.version, attr.Version)
+		t.offered = max(t.offered, attr.Size)
 	})
 }
 
@@ -114,10 +128,16 @@ func (s *sizes) allowed(inode paddock.Inode, size uint64) {
 	s.update(inode, 0, func(t *toldSize) { t.most = max(t.most, size) })
 }
 
+// extended notes that the kernel is about to take the size by itself.
+func (s *sizes) extended(inode paddock.Inode, size uint64) {
+	s.update(inode, 0, func(t *toldSize) { t.most, t.offered = max(t.most, size), max(t.offered, size) })
+}
+
 // written notes a write, after which the kernel raises the size by itself.
 func (s *sizes) written(inode paddock.Inode, end uint64, by proc.Thread) {
 	s.update(inode, 0, func(t *toldSize) {
 		t.least, t.most, t.writer, t.resizedAt = max(t.least, end), max(t.most, end), by, time.Time{}
+		t.offered, t.newest = max(t.offered, end), max(t.newest, end)
 	})
 }
 
@@ -142,7 +162,7 @@ func (s *sizes) held(attr *api.Attr) {
 func (s *sizes) lowered(attr *api.Attr) {
 	s.update(attr.Inode, 0, func(t *toldSize) {
 		if t.version <= attr.Version {
-			t.most = attr.Size
+			t.most, t.offered = attr.Size, attr.Size
 		}
 	})
 }
@@ -163,12 +183,26 @@ func (s *sizes) of(inode paddock.Inode) (told toldSize) {
 
 // tell readies attributes for a reply, and reports whether the kernel is left with an older size or older pages.
 func (fs *filesystem) tell(attr *api.Attr) (heldBack bool) {
-	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
-		return false
-	}
-	heldBack = fs.holdBackSize(attr) != nil || fs.hasStalePages(attr.Inode)
-	fs.sizes.told(attr)
+	heldBack, _ = fs.tellTo(toProgram, attr)
 	return heldBack
+}
+
+// tellTo is tell for any recipient. See noteRaise for landed, which may be nil.
+func (fs *filesystem) tellTo(to recipient, attr *api.Attr) (heldBack bool, landed func()) {
+	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
+		return false, nil
+	}
+	size := attr.Size
+	fs.growth.mu.Lock()
+	if f := fs.growth.files[attr.Inode]; f != nil {
+		fs.holdBack(f, attr, fs.ceiling(f, to))
+		if attr.Size > fs.sizes.of(attr.Inode).least {
+			landed = fs.noteRaise(f, attr, to)
+		}
+	}
+	fs.sizes.told(attr)
+	fs.growth.mu.Unlock()
+	return attr.Size < size || fs.hasStalePages(attr.Inode), landed
 }
 
 // catchUp returns once the kernel holds no size that is older than the attributes, if it might prefer one to theirs.
@@ -177,12 +211,16 @@ func (fs *filesystem) catchUp(ctx context.Context, attr *api.Attr) error {
 		if fs.sizes.of(attr.Inode).reaches(attr.Size) {
 			return nil
 		}
-		if done, err := fs.offerNewer(ctx, attr); done || err != nil {
-			return err
+		if size := fs.growth.stillHas(attr); fs.mayRaise(attr.Inode, size) == size {
+			if done, err := fs.offerNewer(ctx, attr); done || err != nil {
+				return err
+			}
+			if !fs.sizes.of(attr.Inode).unsettled() {
+				peeks++
+				continue
+			}
 		}
-		if !fs.sizes.of(attr.Inode).unsettled() {
-			peeks++
-		} else if !wait.For(ctx, resizePause) {
+		if !wait.For(ctx, resizePause) {
 			return paddock.ErrUnavailable
 		}
 	}
