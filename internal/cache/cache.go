@@ -148,3 +148,6 @@ func (tx *Tx) Add(store.Key, int64) { tx.Fail(errMiss) }
 
 // Max implements store.Tx.
 func (tx *Tx) Max(store.Key, int64) { tx.Fail(errMiss) }
+
+// MaxTime implements store.Tx.
+func (tx *Tx) MaxTime(store.Key, int64) { tx.Fail(errMiss) }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -141,6 +142,27 @@ func TestADirectorysTimeMovesWithEachChange(t *testing.T) {
 		tr.must(tr.create(fmt.Sprint(chosen)))
 		if got := tr.stat(paddock.Root).Mtime; got < 500 || got > 1000 {
 			t.Errorf("mtime is %d after a create, which is not the present", got)
+		}
+	}
+}
+
+func TestADirectorysTimeComesBackOnlyFromTheFuture(t *testing.T) {
+	tr := newTree(t)
+	now, hour := time.Now().UnixNano(), int64(time.Hour)
+	for i, step := range []struct {
+		why         string
+		clock, want int64
+	}{
+		{"a change", now, now},
+		{"one that was long on its way", now - hour, now + 1},
+		{"one by a fast clock", now + hour, now + hour},
+		{"one by a clock that is nearly as fast", now + hour - 1000, now + hour + 1},
+		{"one by a corrected clock", now + 1000, now + 1000},
+	} {
+		tr.clock.Store(step.clock)
+		tr.must(tr.create(fmt.Sprint(i)))
+		if got := tr.stat(paddock.Root).Mtime; got < step.want || got > step.want+100 {
+			t.Errorf("after %s, mtime is off by %v", step.why, time.Duration(got-step.want))
 		}
 	}
 }

@@ -112,11 +112,11 @@ func (c *Call) saveNames(n node) {
 }
 
 // stamp moves a directory's times. Changes do not commit in the order in which
-// they read the clock, so Max alone could leave the time where it was, and a
+// they read the clock, so MaxTime alone could leave the time where it was, and a
 // program that watches it would miss the change.
 func (c *Call) stamp(dir node) {
 	key := schema.ChangeTimeKey(dir.id)
-	c.Tx.Max(key, c.Now-1)
+	c.Tx.MaxTime(key, c.Now-1)
 	c.Tx.Add(key, 1)
 }
 

@@ -73,6 +73,8 @@ type Tx interface {
 	// deletes one that reaches zero. Changes to one key take effect in the order made.
 	Add(k Key, delta int64)
 	Max(k Key, value int64)
+	// MaxTime is Max for a Unix time in nanoseconds. It also replaces one that lies in the future, as a clock that was fast leaves it.
+	MaxTime(k Key, now int64)
 
 	// Fail dooms the transaction with err.
 	Fail(err error)

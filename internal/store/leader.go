@@ -274,7 +274,9 @@ func (c *change) newValue() []byte {
 }
 
 func (c *change) applyTo(counter int64) []byte {
-	if c.Op == opMax {
+	if c.overrules(counter) {
+		return CounterValue(c.Number)
+	} else if c.Op == opMax {
 		return CounterValue(max(counter, c.Number))
 	} else if counter+c.Number == 0 {
 		return nil

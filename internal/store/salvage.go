@@ -64,11 +64,12 @@ func (t *batchTx) Scan(r Range, limit int) (pairs []Pair) {
 	return pairs
 }
 
-func (t *batchTx) Put(k Key, value []byte) { t.Fail(t.batch.Set([]byte(k), value, nil)) }
-func (t *batchTx) Delete(k Key)            { t.Fail(t.batch.Delete([]byte(k), nil)) }
-func (t *batchTx) Add(k Key, delta int64)  { t.count(change{Key: k, Op: opAdd, Number: delta}) }
-func (t *batchTx) Max(k Key, value int64)  { t.count(change{Key: k, Op: opMax, Number: value}) }
-func (t *batchTx) Fail(err error)          { t.err = cmp.Or(t.err, err) }
+func (t *batchTx) Put(k Key, value []byte)  { t.Fail(t.batch.Set([]byte(k), value, nil)) }
+func (t *batchTx) Delete(k Key)             { t.Fail(t.batch.Delete([]byte(k), nil)) }
+func (t *batchTx) Add(k Key, delta int64)   { t.count(change{Key: k, Op: opAdd, Number: delta}) }
+func (t *batchTx) Max(k Key, value int64)   { t.count(change{Key: k, Op: opMax, Number: value}) }
+func (t *batchTx) MaxTime(k Key, now int64) { t.count(maxTime(k, now)) }
+func (t *batchTx) Fail(err error)           { t.err = cmp.Or(t.err, err) }
 
 func (t *batchTx) count(c change) {
 	if value := c.applyTo(Counter(t.Get(c.Key))); value != nil {

@@ -98,6 +98,9 @@ func (t *SnapshotTx) Add(Key, int64) { t.Fail(ErrBeyondSnapshot) }
 // Max dooms the transaction.
 func (t *SnapshotTx) Max(Key, int64) { t.Fail(ErrBeyondSnapshot) }
 
+// MaxTime dooms the transaction.
+func (t *SnapshotTx) MaxTime(Key, int64) { t.Fail(ErrBeyondSnapshot) }
+
 // Fail implements Tx.
 func (t *SnapshotTx) Fail(err error) {
 	if t.err == nil {

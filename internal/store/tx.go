@@ -222,6 +222,8 @@ func (t *tx) Delete(k Key)           { t.change(change{Key: k}) }
 func (t *tx) Add(k Key, delta int64) { t.change(change{Key: k, Op: opAdd, Number: delta}) }
 func (t *tx) Max(k Key, value int64) { t.change(change{Key: k, Op: opMax, Number: value}) }
 
+func (t *tx) MaxTime(k Key, now int64) { t.change(maxTime(k, now)) }
+
 func (t *tx) change(c change) {
 	p := t.partOf(c.Key)
 	if p == nil {
