@@ -13,7 +13,7 @@ It is TLS inside TLS, so credentials, revocations, fences and receipts see an or
 Passing on single calls was rejected, since the middle server would have to vouch for the caller in every handler.
 So was moving the lead: two mounts with different bad routes would pull it back and forth, and one mount could unsettle the farm.
 
-**Test.** `wire`: `TestCallsGoRoundABadRouteForAsLongAsItLasts`, `TestCallsGoRoundARouteThatRefuses`. `credential`: `detour_test.go`.
+**Test.** `wire`: `TestCallsGoRoundABadRouteForAsLongAsItLasts`, `TestCallsGoRoundARouteThatRefuses`. `credential`: `detour_test.go`. `client`: `TestAMountGoesRoundABadRouteToTheLeader`.
 Cases: `calls-pass-one-unreachable-server`, `one-unreachable-server-fences-no-locker`, `reachable-block-servers-count-as-up`, `drain-passes-a-bad-route`.
 
 **Cost.** One more name in a handshake, which an older server answers by hanging up. A node that keeps calling a dead server makes up to three handshakes with the others every 3 s.

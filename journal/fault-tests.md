@@ -86,3 +86,11 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestStoresThatOutliveTheirMap…`, and the case `killed-tasks-stores-spare-its-rerun-in-place` | **They are weaker than when they were first written**: two rows tested [a rule that lost healthy stores](bug-a-maps-last-store-gave-way-to-an-earlier-write.md), and was undone. |
 | `TestNoPageIsLoadedWithTheNextHoldersBytes…` | It no longer rejoins first, since [that now ends the refusal](bug-a-lost-lock-killed-new-tasks.md). |
 | The simulation's `Tamper` | It asks again, for up to a minute, if the server says that it is not the leader and did nothing. Any other error still fails the test. |
+| `TestAMountThatJoinedAfterABackupIsFenced…` | Its mount now [notices the restore](bug-a-mount-believed-servers-that-had-gone-back.md) before it renews, so the test sends a renewal itself. That left it looser: it passed if mounts sent no nonce. `TestALeaseEndsOnceItsEpochHasBeenGivenAgain` makes up for it, and fails without the nonce at either end. |
+| `TestAnOldDescriptorReachesNoNewFile…` | Its mounts notice the restore too, so the writer starts afresh, and the old descriptor's write is refused anyway. It compares the two inode numbers instead, and still fails if they do not follow the clock. |
+| `TestAMountIsRefusedRaftFences…` | One more method is allowed to a mount: `witness.Confront`, which stores nothing. |
+| `TestAMapBesideASyncedWriteOfTheSameProcessEnds`, and the case `some-deletes-reach-a-full-server` | Each shares its body with a new one, and checks what it did. |
+| The case `rmdir-spares-a-swapped-directory` | On a busy machine too few of its calls succeeded, so its delay now adapts. It still fails at `f7c9a75`, and with its fix undone. |
+| The case `space-returns-beside-creates-that-wait` | Its mount may make [no detour](bug-nothing-went-round-one-bad-route.md), which would end the wait. It fails with its fix undone, where its old form no longer does. |
+| `model/rejoin.pml` | It has a second fence, a stronger assertion, and two more safeguards. Each of the earlier ones is still needed. |
+| `TestAFenceOverrulesAReleaseThatIsStillRunning` | Stricter. It looked before a mount could have heard of the release, and so passed if the command sent no dates. |

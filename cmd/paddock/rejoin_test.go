@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/clustertest"
 )
@@ -84,6 +85,7 @@ func TestAFenceOverrulesAReleaseThatIsStillRunning(t *testing.T) {
 	if released, err := console.release(t.Context(), nil, atFirst); err == nil && len(released) > 0 {
 		t.Errorf("it released %v", released)
 	}
+	time.Sleep(3 * time.Second) // in which a held mount would have heard of a release, whatever the command said
 	for n := 1; n <= 2; n++ {
 		if err := syscall.Mkdir(c.Mount(n, "late"), 0o755); err != syscall.EROFS {
 			t.Errorf("mount%d gave %v", n, err)

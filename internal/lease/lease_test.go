@@ -440,3 +440,30 @@ func TestARepeatedReleaseKeepsItsDate(t *testing.T) {
 		}
 	})
 }
+
+// After a restore, the number of an epoch may belong to another join.
+func TestALeaseEndsOnceItsEpochHasBeenGivenAgain(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		asking, renewing := f.mount("a"), f.mount("b")
+		f.depose()
+		err := f.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+			for _, l := range []*lease.Lease{asking, renewing} {
+				record := schema.Get[schema.Epoch](tx, schema.EpochKey(l.Epoch()))
+				record.Nonce++
+				schema.Put(tx, schema.EpochKey(l.Epoch()), record)
+			}
+			return nil
+		})
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.elect()
+		if err := asking.Confirm(f.Context()); !errors.Is(err, paddock.ErrFenced) {
+			f.Errorf("a confirmation gave %v", err)
+		}
+		time.Sleep(length / 2)
+		if !errors.Is(context.Cause(renewing.Context()), paddock.ErrFenced) {
+			f.Error("a renewal did not end the lease")
+		}
+	})
+}
