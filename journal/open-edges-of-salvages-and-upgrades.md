@@ -1,9 +1,7 @@
 # Edges of restores, salvages and upgrades
 
-**Open, and no fix has been built.** An independent test of the operator's tools found these two.
+**Open, and no fix has been built.** An independent test of the operator's tools found this.
 
-- `salvage-from-a-backup-before-the-block-servers`. Metadata servers that start on a backup with no block server up pass for current, so no salvage is allowed, and pieces that compaction
-  has moved are not looked for. A disk is judged only at its start. A witness that later shows a skipped mark should set `Salvaged` before any sweep. The runbook now has the block servers start first, which avoids it and does not cure it.
 - `writes-follow-a-salvage-after-a-fast-clock`. Tokens follow the clock, and a salvage's leap covers only 16 s of skew, so running block servers refuse every new one. The counter should leap at such a refusal.
 
 **Open, and left so.**

@@ -117,6 +117,8 @@ type term struct {
 	// reloading admits one reload of the fleet at a time, so that an older never follows a newer.
 	reloading chan struct{}
 	healer    healer
+	// lastRollback is one that is known to be stored.
+	lastRollback atomic.Uint64
 
 	mu      sync.Mutex
 	running sync.WaitGroup

@@ -35,13 +35,18 @@ func Salvaged(tx store.Tx, leap store.Leap) {
 // nextToken keeps up with the clock, on the scale of a salvage's leap. If every server is put back to an old copy
 // nothing leaps, and a mount that was left running must not find one of its forgotten tokens given to another.
 func nextToken(tx store.Tx, now time.Time) paddock.Token {
-	const latestSeconds = 1 << 32 // a clock beyond this is wrong
-	token := schema.LastToken.Read(tx, paddock.Control) + 1
-	if seconds := now.Unix(); seconds > 0 && seconds < latestSeconds {
-		token = max(token, seconds<<20+int64(now.Nanosecond()/1000))
-	}
+	token := max(schema.LastToken.Read(tx, paddock.Control)+1, clockFloor(now))
 	schema.LastToken.Set(tx, paddock.Control, token)
 	return paddock.Token(token)
+}
+
+// clockFloor rises by a million a second, as a salvage's leap does.
+func clockFloor(now time.Time) int64 {
+	const latestSeconds = 1 << 32 // a clock beyond this is wrong
+	if seconds := now.Unix(); seconds > 0 && seconds < latestSeconds {
+		return seconds<<20 + int64(now.Nanosecond()/1000)
+	}
+	return 0
 }
 
 // skipThrough sees that no new arena gets a number up to last.

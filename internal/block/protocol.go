@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:limit arrays:2097152
+//msgp:limit arrays:2097152 maps:65536
 //msgp:vartuple WriteRequest ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
 //msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
 //msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
@@ -119,6 +119,9 @@ type Description struct {
 	Origin uint64
 	// ReserveBytes are free beyond FreeBytes, for compaction and for copies from other servers.
 	ReserveBytes uint64
+	// Rollback and Marks are the Evidence of the server's witness.
+	Rollback uint64
+	Marks    map[string]uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.

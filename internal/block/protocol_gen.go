@@ -10,6 +10,7 @@ import (
 // Size limits for msgp deserialization
 const (
 	za60609bdlimitArrays = 2097152
+	za60609bdlimitMaps   = 65536
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -224,8 +225,8 @@ func (z *CloseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -235,6 +236,12 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Stalled)
 	o = msgp.AppendUint64(o, z.Origin)
 	o = msgp.AppendUint64(o, z.ReserveBytes)
+	o = msgp.AppendUint64(o, z.Rollback)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Marks)))
+	for za0001, za0002 := range z.Marks {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendUint64(o, za0002)
+	}
 	return
 }
 
@@ -319,6 +326,50 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rollback, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rollback")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks")
+			return
+		}
+		if zb0002 > za60609bdlimitMaps {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Marks == nil {
+			z.Marks = make(map[string]uint64, zb0002)
+		} else if len(z.Marks) > 0 {
+			clear(z.Marks)
+		}
+		var field []byte
+		_ = field
+		for zb0002 > 0 {
+			var za0002 uint64
+			zb0002--
+			var za0001 string
+			za0001, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks")
+				return
+			}
+			za0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks", za0001)
+				return
+			}
+			z.Marks[za0001] = za0002
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -333,7 +384,13 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Description) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.MapHeaderSize
+	if z.Marks != nil {
+		for za0001, za0002 := range z.Marks {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
+		}
+	}
 	return
 }
 

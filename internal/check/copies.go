@@ -29,7 +29,7 @@ func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err err
 		s = nil
 		q := e.inquire(tx)
 		if h, ok := q.holdingUnder(k); ok {
-			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), schema.Salvaged.Read(tx, k.Partition()) != 0, q.isHidden(k, &h.owner)}
+			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), arena.WentBack(tx, k.Partition()), q.isHidden(k, &h.owner)}
 		}
 		return nil
 	})

@@ -108,6 +108,9 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	defer cancel()
 	id, reply := request.Arena, &SweepReply{}
 	l, err := r.readLayout(reading, id)
+	if err == nil && l.Arenas[id] != nil {
+		err = r.askOfRollback(reading, l, l.Arenas[id].Copies)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +134,22 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 		reply.Dropped, err = r.drop(ctx, l, id)
 	}
 	return reply, err
+}
+
+// askOfRollback comes before the reverse maps are read, since an answer may make the filesystem count as salvaged.
+// A server that gives none is taken out of the layout, and so stays away for the rest of the sweep.
+func (r *reclaimer) askOfRollback(ctx context.Context, l arena.Layout, servers []string) error {
+	answers := askEach(slices.Values(servers), func(server string) (*block.Description, error) {
+		return ask(ctx, r, l, server, block.Describe, &wire.Empty{})
+	})
+	for _, server := range servers {
+		if said := answers[server]; said == nil {
+			delete(l.Addrs, server)
+		} else if err := arena.NoteRollback(ctx, r.store, said, r.log); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {

@@ -225,6 +225,8 @@ const (
 	// The arena numbers after SkippedAfter, through SkippedThrough, may have been used in a history that was lost.
 	SkippedAfter   Counter = "skipped after"
 	SkippedThrough Counter = "skipped through"
+	// LastRollback is the latest start on a backup that a block server has shown, and that Salvaged was set for.
+	LastRollback Counter = "rollback"
 	// LastKeeper counts the leaders that have kept the leases.
 	LastKeeper Counter = "keeper"
 	// Checker is the epoch that has closed the filesystem to all others, if there is one.

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/reclaim"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -163,5 +165,72 @@ func TestAMountThatRanThroughARestoreOfEveryServerRefusesEveryCall(t *testing.T)
 		if names, err := fresh.List("."); err != nil || !slices.Equal(names, []string{"old"}) {
 			t.Errorf("the top has %v: %v", names, err)
 		}
+	})
+}
+
+// backUpEveryMeta takes a cold copy of the metadata servers. Restore starts them on it.
+func (c *Cluster) backUpEveryMeta() (restore func()) {
+	time.Sleep(3 * time.Second)
+	var restores []func()
+	restart := Together(c.Metas, (*Node).Kill)
+	for _, m := range c.Metas {
+		restores = append(restores, m.BackUp())
+	}
+	restart()
+	c.AwaitHealth()
+	return func() {
+		restart := Together(c.Metas, (*Node).Kill)
+		all(restores...)()
+		restart()
+	}
+}
+
+func TestRepairFindsWhatWasMovedSinceABackupThatStartedBeforeTheBlockServers(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block, shape.LogLevel = 2, slog.LevelError
+	Run(t, shape, func(c *Cluster) {
+		m := c.Mounts[0]
+		dirs := []string{".", "a", "b", "c", "d"} // in several partitions
+		for _, dir := range dirs[1:] {
+			c.Must(m.Mkdir(dir))
+		}
+		for i, dir := range dirs {
+			c.Must(c.Mounts[i%2].WriteFile(dir+"/old", []byte("old")))
+		}
+		restore := c.backUpEveryMeta()
+		c.unmountAll() // which leaves spare arenas, for the repack to write in or drop
+		_, err := reclaim.Repack(c.ctx, c.router)
+		c.Must(err)
+		time.Sleep(5 * time.Second)
+
+		restartBlocks := Together(c.Blocks, (*Node).Kill)
+		restore()
+		time.Sleep(15 * time.Second)
+		stopSlowing := c.Watch(func(a Answer) {
+			if a.Method == "block.Describe" {
+				time.Sleep(2 * time.Second) // so that a sweep reaches the block servers before a probe does
+			}
+		})
+		restartBlocks()
+		time.Sleep(20 * time.Second)
+		stopSlowing()
+		c.remountAll()
+		c.Must(m.WriteFile("new", []byte("new")))
+		c.unmountAll()
+		c.AwaitHealth()
+		c.repairUntilClean()
+		c.restartBlockServersInTurn()
+		Together(c.Metas, (*Node).Kill)()
+		c.AwaitHealth()
+		if c.controlCounter(schema.Salvaged) != 0 {
+			t.Error("the rollback is noted again after its repair")
+		}
+		c.remountAll()
+		for _, dir := range dirs {
+			c.expectText(m, dir+"/old", "old")
+		}
+		c.expectText(m, "new", "new")
+		c.RemoveEverything()
 	})
 }

@@ -98,6 +98,9 @@ func (s *Store) Partitions() int { return s.config.Partitions }
 // Origin returns the founding that this server's disk belongs to, or zero.
 func (s *Store) Origin() witness.Founding { return s.host.Origin() }
 
+// RollbackPast returns the latest start of a server from before one of the marks, or zero. See package witness.
+func (s *Store) RollbackPast(marks witness.Recorded) uint64 { return s.host.RollbackPast(marks) }
+
 // Router returns a router that this server keeps up to date.
 func (s *Store) Router() *route.Router { return s.router }
 

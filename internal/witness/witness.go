@@ -37,6 +37,8 @@ type testimony struct {
 	Recorded        Recorded `msg:",omitempty"`
 	Teller          string   `msg:",omitempty"`
 	TellersRecorded uint64   `msg:",omitempty"`
+	// Rollback is the latest that Recorded has shown, kept once those marks are overwritten. It is never passed on. See rollback.go.
+	Rollback uint64 `msg:",omitempty"`
 }
 
 // Recorded has a recorded mark of some metadata servers, by name. See recorded.go.
@@ -61,7 +63,7 @@ type gap struct {
 }
 
 func (t *testimony) clone() *testimony {
-	return &testimony{Marks: maps.Clone(t.Marks), Gaps: t.Gaps, Recorded: t.Recorded}
+	return &testimony{Marks: maps.Clone(t.Marks), Gaps: t.Gaps, Recorded: t.Recorded, Rollback: t.Rollback}
 }
 
 // exchange tells a witness some marks, and returns all that it has durably recorded.
@@ -137,6 +139,7 @@ func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 	defer func() { w.known <- known }()
 	if next := known.clone(); next.absorb(told) {
 		w.shareNews(next)
+		next.Rollback = max(known.Rollback, next.rollbackPast(known.Recorded))
 		if err := w.warn(ctx, known, next); err != nil {
 			return nil, err
 		}

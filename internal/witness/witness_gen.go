@@ -296,8 +296,8 @@ func (z gap) Msgsize() (s int) {
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Recorded == nil {
 		zb0001Len--
@@ -310,6 +310,10 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.TellersRecorded == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Rollback == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -351,6 +355,11 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "TellersRecorded"
 			o = append(o, 0xaf, 0x54, 0x65, 0x6c, 0x6c, 0x65, 0x72, 0x73, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.TellersRecorded)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Rollback"
+			o = append(o, 0xa8, 0x52, 0x6f, 0x6c, 0x6c, 0x62, 0x61, 0x63, 0x6b)
+			o = msgp.AppendUint64(o, z.Rollback)
 		}
 	}
 	return
@@ -497,6 +506,12 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TellersRecorded")
 				return
 			}
+		case "Rollback":
+			z.Rollback, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rollback")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -529,6 +544,6 @@ func (z *testimony) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0004) + msgp.Uint64Size
 		}
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Teller) + 16 + msgp.Uint64Size
+	s += 7 + msgp.StringPrefixSize + len(z.Teller) + 16 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }

@@ -130,6 +130,9 @@ func (n *node) learnFounding(ctx context.Context) {
 // Origin returns the founding that this server's disk belongs to, or zero.
 func (h *Host) Origin() witness.Founding { return h.panel.Own.Founding() }
 
+// RollbackPast returns the latest start of a server from before one of the marks, or zero. See package witness.
+func (h *Host) RollbackPast(marks witness.Recorded) uint64 { return h.panel.Own.RollbackPast(marks) }
+
 func (h *Host) complainOfFounding(addr string) {
 	if _, said := h.foreigners.LoadOrStore(addr, true); !said {
 		h.Log.Error("ignoring a server whose disk is from another founding of this filesystem; one of the two started on an empty directory, so stop it and mount its disk", "addr", addr)
