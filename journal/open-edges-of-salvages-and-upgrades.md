@@ -1,9 +1,5 @@
 # Edges of restores, salvages and upgrades
 
-**Open, and no fix has been built.** An independent test of the operator's tools found this.
-
-- `writes-follow-a-salvage-after-a-fast-clock`. Tokens follow the clock, and a salvage's leap covers only 16 s of skew, so running block servers refuse every new one. The counter should leap at such a refusal.
-
 **Open, and left so.**
 
 - `lone-survivor-opens-block-servers`. A block server that starts admits nobody until two metadata servers have said what is revoked. Taking one's word that it has been salvaged

@@ -179,6 +179,17 @@ func (s site) names() (names []string) {
 	return names
 }
 
+// floor returns the greatest token that one of the servers refuses. It is beyond the counter
+// if a history that was lost had a fast clock, and they have run on since.
+func (s site) floor() (floor paddock.Token) {
+	for _, m := range s.servers {
+		if m.said.Floor < schema.MaxNumber {
+			floor = max(floor, m.said.Floor)
+		}
+	}
+	return floor
+}
+
 // lend changes nothing if it fails.
 func lend(tx store.Tx, o *order) error {
 	if epoch := schema.GetEpoch(tx, o.epoch); epoch == nil || epoch.State != schema.Live {
@@ -188,7 +199,7 @@ func lend(tx store.Tx, o *order) error {
 		return errStale
 	}
 	id, record := occupy(tx, o.site)
-	o.token = nextToken(tx, time.Now())
+	o.token = nextToken(tx, time.Now(), o.site.floor())
 	o.tenure = schema.Tenure{Arena: id, Start: record.Sealed}
 	record.Owner, record.Token = o.epoch, o.token
 	schema.Put(tx, schema.ArenaKey(id), record)

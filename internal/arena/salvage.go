@@ -34,8 +34,8 @@ func Salvaged(tx store.Tx, leap store.Leap) {
 
 // nextToken keeps up with the clock, on the scale of a salvage's leap. If every server is put back to an old copy
 // nothing leaps, and a mount that was left running must not find one of its forgotten tokens given to another.
-func nextToken(tx store.Tx, now time.Time) paddock.Token {
-	token := max(schema.LastToken.Read(tx, paddock.Control)+1, clockFloor(now))
+func nextToken(tx store.Tx, now time.Time, above paddock.Token) paddock.Token {
+	token := max(schema.LastToken.Read(tx, paddock.Control)+1, int64(above)+1, clockFloor(now))
 	schema.LastToken.Set(tx, paddock.Control, token)
 	return paddock.Token(token)
 }

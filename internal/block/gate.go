@@ -138,3 +138,9 @@ func (g *gate) tenures() int {
 	defer g.mu.Unlock()
 	return g.openCount
 }
+
+func (g *gate) newArenasFloor() paddock.Token {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.floor
+}

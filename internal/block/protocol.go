@@ -122,6 +122,8 @@ type Description struct {
 	// Rollback and Marks are the Evidence of the server's witness.
 	Rollback uint64
 	Marks    map[string]uint64
+	// Floor is the greatest token that the server would refuse for a new arena.
+	Floor paddock.Token
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.

@@ -225,8 +225,8 @@ func (z *CloseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -241,6 +241,11 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001, za0002 := range z.Marks {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendUint64(o, za0002)
+	}
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
 	}
 	return
 }
@@ -370,6 +375,14 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -391,6 +404,7 @@ func (z *Description) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
 		}
 	}
+	s += z.Floor.Msgsize()
 	return
 }
 

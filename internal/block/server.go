@@ -241,6 +241,7 @@ func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
 	d := s.volume.describe()
 	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
 	d.Origin = uint64(s.witness.Founding())
+	d.Floor = s.gate.newArenasFloor()
 	d.Rollback, d.Marks = s.witness.Evidence()
 	return d, nil
 }

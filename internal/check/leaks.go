@@ -71,7 +71,7 @@ func (x *examination) judgeListed(ctx context.Context, server string, copies []b
 	tx := snapshot.Tx(paddock.Control)
 	servers := arena.ReadLayout(tx)
 	for _, listed := range copies {
-		value, sweeping := tx.Get(schema.ArenaKey(listed.Arena)), tx.Get(schema.SweepKey(listed.Arena)) != nil
+		value, sweeping := tx.Get(schema.ArenaKey(listed.Arena)), isToBeSwept(tx, listed.Arena)
 		switch record := schema.Decoded[schema.Arena](value); {
 		case tx.Err() != nil:
 			return tx.Err()
@@ -84,6 +84,11 @@ func (x *examination) judgeListed(ctx context.Context, server string, copies []b
 		}
 	}
 	return nil
+}
+
+// isToBeSwept passes over a request to sweep an arena of a history that was lost, since that sweep will free nothing.
+func isToBeSwept(tx store.Tx, id paddock.ArenaID) bool {
+	return tx.Get(schema.SweepKey(id)) != nil && (arena.WasMade(tx, id) || tx.Get(schema.ArenaKey(id)) != nil)
 }
 
 // judgeStray asks the server again, because an arena may be emptied and dropped between the list and the look at its record.
@@ -107,7 +112,7 @@ func (x *examination) stillUnswept(ctx context.Context, l arena.Layout, server s
 		// A piece that died while one of its copies was away has left a request to sweep, and so has catching up.
 		var sweeping bool
 		err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
-			sweeping = tx.Get(schema.SweepKey(id)) != nil
+			sweeping = isToBeSwept(tx, id)
 			return nil
 		})
 		if err != nil || sweeping {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -559,4 +560,47 @@ func TestNoServerIsDrainedWhileItHoldsAnArenaThatHasLostItsRecord(t *testing.T) 
 
 func (c *Cluster) isDrained(server string) bool {
 	return slices.ContainsFunc(c.blockStatus().Servers, func(s arena.ServerStatus) bool { return s.Name == server && s.Drained })
+}
+
+func TestWritesFollowASalvageThatLosesTheTokensOfAFastClock(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		m := c.Mounts[0]
+		c.unmountAll()
+		salvage := c.backUpMetadata()
+		c.Tamper(paddock.Control, func(tx store.Tx) { schema.LastToken.Set(tx, paddock.Control, time.Now().Add(time.Hour).Unix()<<20) })
+		c.remountAll()
+		for i, mount := range c.Mounts {
+			c.Must(mount.WriteFile(fmt.Sprint("lost", i), []byte("lost")))
+		}
+		c.unmountAll()
+		salvage()
+		c.repairUntilClean() // which drops the forgotten arenas
+		c.remountAll()
+		c.Must(m.WriteFile("new", []byte("new")))
+		c.expectText(c.Mounts[1], "new", "new")
+	})
+}
+
+func TestRepairFreesAForgottenArenaThoughItsSweepIsDue(t *testing.T) {
+	t.Parallel()
+	Run(t, Usual(), func(c *Cluster) {
+		c.unmountAll()
+		salvage := c.backUpMetadata()
+		c.remountAll()
+		c.Must(c.Mounts[0].WriteFile("lost", []byte("lost")))
+		_, piece := c.extentOf(c.Mounts[0], "lost")
+		c.unmountAll()
+		salvage()
+		stopAsking := c.Watch(func(a Answer) {
+			if a.Method == "block.List" {
+				c.Tamper(paddock.Control, func(tx store.Tx) { tx.Add(schema.SweepKey(piece.Arena), 1) })
+			}
+		})
+		_, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: true})
+		stopAsking()
+		if c.Must(err); c.LiveBytes() != 0 {
+			t.Fatalf("the repair has left %d bytes", c.LiveBytes())
+		}
+	})
 }
