@@ -149,11 +149,16 @@ func (r *Router) ToLeader(p paddock.Partition) *wire.Client {
 	return nil
 }
 
-// Knows reports whether addr is a metadata server's.
-func (r *Router) Knows(addr string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Contains(r.servers, addr)
+// IsOurs reports whether the server is a metadata server of the cluster that the seeds belong to, and not of a copy or its original.
+func (r *Router) IsOurs(ctx context.Context, server *wire.Client) (bool, error) {
+	if !r.IsServer(server.Addr()) {
+		return false, nil
+	}
+	if slices.Contains(r.seeds, server.Addr()) {
+		return true, nil
+	}
+	m, err := GetMap.Call(ctx, server, &wire.Empty{})
+	return err == nil && r.believes(server.Addr(), m), err
 }
 
 // Others returns a client of each known server but p's leader.

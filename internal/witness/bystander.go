@@ -71,11 +71,14 @@ func (b *Bystander) Follow(ctx context.Context) {
 	}
 }
 
-// Greet is a wire.Greeting.
+// Greet is a wire.Greeting. A trial of a backup and its original each skip marks that the other reaches, so neither judges the other's mounts.
 func (b *Bystander) Greet(ctx context.Context, server *wire.Client) error {
 	seen := b.sighting()
-	if len(seen.Marks) == 0 || !b.router.Knows(server.Addr()) {
+	if len(seen.Marks) == 0 {
 		return nil
+	}
+	if isOurs, err := b.router.IsOurs(ctx, server); !isOurs {
+		return err
 	}
 	_, err := b.confront(ctx, server, seen)
 	if errors.Is(err, paddock.ErrBusy) {

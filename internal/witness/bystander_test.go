@@ -1,0 +1,42 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+func TestOnlyAServerOfItsOwnSiteJudgesABystander(t *testing.T) {
+	for site, want := range map[string]error{"meta1": ErrWentBack, "a copy": nil} {
+		synctest.Test(t, func(t *testing.T) {
+			network := simnet.New()
+			node := network.Node("added", paddock.RoleServer)
+			server, confronted := wire.NewServer(node), false
+			route.GetMap.Handle(server, func(context.Context, *wire.Empty) (*route.Map, error) {
+				return &route.Map{Site: []string{site}}, nil
+			})
+			Confront.Handle(server, func(context.Context, *Sighting) (*Verdict, error) {
+				confronted = true
+				return &Verdict{WentBack: true}, nil
+			})
+			listener, _ := node.Listen("added")
+			go server.Serve(t.Context(), listener)
+
+			pool := wire.NewPool(network.Node("mount1", paddock.RoleMount))
+			defer pool.Close()
+			router := route.New(pool, []string{"meta1"})
+			router.Learn(&route.Map{Site: []string{"meta1"}, Servers: []string{"meta1", "added"}})
+			b := NewBystander(router, func() {})
+			b.note(Sighting{Marks: Recorded{"meta1": 7}})
+			if err := b.Greet(t.Context(), pool.To("added")); !errors.Is(err, want) || confronted != (want != nil) {
+				t.Errorf("a server whose site is %q gave %v; confronted: %v", site, err, confronted)
+			}
+		})
+	}
+}
