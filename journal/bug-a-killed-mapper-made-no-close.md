@@ -12,11 +12,11 @@ And stores were marked as left over only by the release of the file's last `O_RD
 
 | What it sees | What it does before it answers |
 |---|---|
-| A killed process, and [nobody else who may have stored](bug-a-killed-mapper-took-its-neighbours-stores.md) | The close that the process did not make: it waits 0.25 s for the publication, and then deserts the draft. |
+| A killed process, and [nobody else who may have stored](bug-a-killed-mapper-took-its-neighbours-stores.md) or written | The close that the process did not make: it waits 0.25 s for the publication, and then deserts the draft. |
 | A killed process with no descriptor, and such a neighbour | It waits for the publication. The stores may be the neighbour's, so they cannot be given up. |
 | A process with no descriptor that exits by itself | It waits for the publication, for up to 2 s. |
 
-Stores that were written back before the kill are deserted at the release, if all the mappers were killed. A pidfd keeps the status of one that has been reaped.
+Stores that were written back before the kill [are disowned](bug-a-killed-mapper-took-its-neighbours-writes.md) at the release, if all the mappers were killed. A pidfd keeps the status of one that has been reaped.
 Every release now marks the stores that have come so far, so they give way to a later truncation whoever else has the file open.
 
 We did not compare bytes or extents. Bytes miss a rerun that writes what the file had before. Extents also change under another node's filler, and in compaction.
@@ -33,4 +33,4 @@ To answer every write-back only once it is published would need no `/proc`, but 
 The cases `killed-tasks-stores-spare-its-rerun-in-place`, `-beside-a-writer` and `-after-a-write-back`, and `killed-mapper-spares-its-neighbours-stores`.
 
 **Cost.** A write-back reads `/proc` once for each mapper of its file, and the mount keeps up to 1,024 pidfds. In an outage, a killed process that shares its
-mapped file with a neighbour can outlast `SIGKILL` for the patience. If a deserted draft is overtaken, the file's other writers on that node get `EIO`, as after a killed `close`.
+mapped file with a neighbour can outlast `SIGKILL` for the patience. If a deserted draft is overtaken, writers on that node that have opened the file since get `EIO`, as after a killed `close`.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -12,12 +13,46 @@ import (
 //
 // So such leftovers give way only to a truncation that certainly came after them. Bytes that differ from
 // what the map showed prove nothing, since they may have been written before the stores.
-// Where the mount sees that their process was killed, nothing is owed to it, and the draft is deserted after all.
+// Where the mount sees that their process was killed, nothing is owed to it, and they give way to any change.
 
 // FlushStores is the close that a killed process did not make. If ctx ends first, the draft is deserted.
 func (h *Handle) FlushStores(ctx context.Context) {
 	if h.HasStores() {
 		_ = h.FlushFor(ctx, func() bool { return false }) // the draft remembers a failure, for its handles
+	}
+}
+
+// HasWriteOnlyNeighbour reports whether a handle that cannot be mapped shares the draft, and so would fail if that were deserted.
+func (h *Handle) HasWriteOnlyNeighbour() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.draft != nil && h.draft.handles > h.draft.storers()
+}
+
+// storers counts the draft's handles whose maps can be stored to. It needs file.mu.
+func (d *draft) storers() (n int) {
+	for _, h := range d.file.mappable {
+		if h.draft == d && h.flags&syscall.O_ACCMODE == syscall.O_RDWR {
+			n++
+		}
+	}
+	return n
+}
+
+// DisownStores comes before the release of a handle, if all who may have stored were killed. Their stores are then dropped
+// once another mount changes the file, and the rest of the draft goes on. Nobody is told, so it is left to the last such handle.
+func (h *Handle) DisownStores() {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	d := h.draft
+	if d == nil || d.storers() > 1 {
+		return
+	}
+	d.send(d.closeTail()) // or a new map could lengthen it
+	for _, p := range d.pieces {
+		if p.isMapped() && p.disownedAt == nil {
+			p.disownedAt = new(h.file.attr.Version)
+		}
 	}
 }
 
@@ -81,6 +116,8 @@ func (f *file) room(p *piece) uint64 {
 // roomOf is room, and needs f.mu.
 func (f *file) roomOf(p *piece) uint64 {
 	switch {
+	case p.disownedAt != nil && *p.disownedAt < f.attr.Version:
+		return 0
 	case p.left == nil || p.left.length != p.length:
 		return p.end()
 	case p.left.version < f.attr.EmptiedAt:

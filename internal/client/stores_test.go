@@ -223,3 +223,31 @@ func TestStoresThatHaveGivenWayAreNotShown(t *testing.T) {
 		})
 	}
 }
+
+func TestDisownedStoresGiveWayToAnotherMountAlone(t *testing.T) {
+	for rerun, want := range map[string]string{"": "dead..ww", "r": "r.....ww"} {
+		run(t, func(b bench) {
+			b.Must(b.Mounts[0].WriteFile("f", []byte("earlier!")))
+			m, neighbour, there := b.mapOn(0, "f", 8), b.create("f", os.O_WRONLY), b.openThere("f")
+			writeThere := func(text string) {
+				b.Must(there.WriteAt(b.Context(), []byte(text), 0))
+				b.Must(there.Sync(b.Context()))
+			}
+			writeThere("........") // which makes the filler stale, so the neighbour's write is published first
+			time.Sleep(time.Second)
+			_, err := neighbour.Attr(b.Context())
+			b.Must(err)
+			mend := b.cutOffBlocks()
+			m.store(0, "dead")
+			b.Must(neighbour.WriteAt(b.Context(), []byte("ww"), 6))
+			m.handle.DisownStores()
+			m.handle.Release()
+			if rerun != "" {
+				writeThere(rerun)
+			}
+			mend()
+			b.Must(neighbour.Close(b.Context()))
+			b.expectPublished("f", []byte(want))
+		})
+	}
+}

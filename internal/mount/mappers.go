@@ -56,10 +56,10 @@ func (fs *filesystem) awaitLastStores(f *openFile) {
 	fates := fs.fatesOfMappers(f.Inode())
 	killed, exiting := fates[proc.Fate{Ending: true, Killed: true}], fates[proc.Fate{Ending: true}]
 	switch {
-	case len(killed) > 0 && fs.allWereKilled(f.Inode(), fates):
+	case len(killed) > 0 && fs.allWereKilled(f.Inode(), fates) && !f.HasWriteOnlyNeighbour():
 		within(uninterruptibleFor, f.FlushStores) // as long as its own close would wait
 	case fs.anyLacksDescriptor(killed, f.Inode()):
-		f.AwaitStores(context.Background()) // they cannot be given up, since they may be a healthy neighbour's
+		f.AwaitStores(context.Background()) // the draft cannot be given up, since a healthy neighbour shares it
 	case fs.anyLacksDescriptor(exiting, f.Inode()):
 		within(exitPatience, f.AwaitStores)
 	}
@@ -71,7 +71,7 @@ func (fs *filesystem) releaseStores(f *openFile) {
 		return
 	}
 	if fs.allWereKilled(f.Inode(), fs.fatesOfMappers(f.Inode())) {
-		within(0, f.FlushStores) // nothing holds the rerun back
+		f.DisownStores() // nothing holds the rerun back
 	} else if f.HasStores() {
 		fs.addStrangers(f.Inode(), 1)
 	}

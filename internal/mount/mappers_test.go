@@ -59,3 +59,35 @@ func TestAKilledProcessSparesTheStoresOfANeighbourThatTookNoFault(t *testing.T) 
 	must(t, unix.Msync(pages, unix.MS_SYNC))
 	expectContent(t, c.Mount(2), "table", []byte("deadlive\x00"))
 }
+
+func TestAKilledProcessSparesTheWritesOfANeighbour(t *testing.T) {
+	t.Parallel()
+	for name, writtenBack := range map[string]bool{"with dirty pages": false, "after a write-back": true} {
+		t.Run(name, func(t *testing.T) {
+			c := smallCluster(t)
+			table := open(t, c.Mount(2), "table", os.O_CREATE|os.O_WRONLY)
+			must(t, table.Truncate(8))
+			var neighbour *os.File
+			if !writtenBack {
+				neighbour = open(t, c.Mount(1), "table", os.O_WRONLY)
+			}
+			task := startMapper(t, c.Mount(1, "table"))
+			c.Pause("block1")
+			if writtenBack {
+				neighbour = open(t, c.Mount(1), "table", os.O_WRONLY) // which has the kernel write back and drop the pages
+			}
+			_, err := neighbour.WriteAt([]byte("live"), 1<<20)
+			must(t, err)
+			must(t, task.Process.Kill())
+			time.Sleep(time.Second) // in which the mount must not give the write up
+
+			must(t, table.Truncate(9))
+			c.Resume("block1")
+			_ = task.Wait()
+			must(t, neighbour.Close())
+			if size := stat(t, c.Mount(2), "table").Size(); size != 1<<20+4 {
+				t.Errorf("the file has %d bytes", size)
+			}
+		})
+	}
+}
