@@ -114,6 +114,9 @@ func issue(config *cluster.Config, holder credential.Holder, lifetime time.Durat
 	if err != nil {
 		return err
 	}
+	if revoked := readRevocation(config.RevocationPath(holder.Name)).Before; revoked != 0 && time.Unix(0, revoked).After(holder.Issued) {
+		holder.Issued = time.Unix(0, revoked) // the clock may have been ahead then
+	}
 	text, err := authority.Renew(holder, lifetime)
 	if err != nil {
 		return err
@@ -223,6 +226,9 @@ func (c *console) announce(ctx context.Context, revocation credential.Revocation
 		return fmt.Errorf("no metadata server took the revocation (%w); try again", errs[0])
 	}
 	fmt.Fprintln(os.Stderr, done)
+	if err := noteRevocation(c.config, revocation); err != nil {
+		fmt.Fprintf(os.Stderr, "It could not be noted (%v), so repeat it if the servers are restored from an earlier backup.\n", err)
+	}
 	if len(missed) > 0 {
 		fmt.Fprintf(os.Stderr, "%s did not answer, and will hear of it from the others.\n", strings.Join(missed, ", "))
 	}

@@ -40,6 +40,46 @@ func answers[Reply any](t *testing.T, c *clustertest.Cluster, holder, addr strin
 	return err == nil
 }
 
+// revokeFromAfar leaves no note that a server could read, as when the authority is on another host.
+func revokeFromAfar(t *testing.T, c *clustertest.Cluster, name string) {
+	t.Helper()
+	c.Must("credential", "revoke", name)
+	must(t, os.Remove(c.RevocationPath(name)))
+}
+
+func TestARevocationOutlastsEveryServersCopyOfIt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	c.Must("credential", "issue", "stolen")
+	c.Must("credential", "revoke", "stolen")
+	c.Kill("meta1", "block1")
+	for _, n := range c.Nodes {
+		must(t, os.RemoveAll(filepath.Join(n.Data, "revocations")))
+	}
+	c.Restart("meta1")
+	addr := c.Node("meta1").Addr
+	clustertest.Eventually(t, "others are admitted", func() bool { return answers(t, c, cluster.AdminName, addr, route.GetMap) })
+	if answers(t, c, "stolen", addr, route.GetMap) {
+		t.Error("the revoked credential was admitted")
+	}
+}
+
+func TestARenewalFollowsARevocationByAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	c.Must("credential", "issue", "stolen")
+	authority, err := loadAuthority(c.Config)
+	must(t, err)
+	revocation, err := authority.Revoke("stolen", time.Now().Add(time.Hour))
+	must(t, err)
+	must(t, noteRevocation(c.Config, revocation))
+	c.Must("credential", "renew", "stolen")
+	renewed, err := credential.Load(c.CredentialPath("stolen"))
+	if must(t, err); renewed.Issued.UnixNano() < revocation.Before {
+		t.Error("the renewed credential is revoked already")
+	}
+}
+
 func TestARevocationReachesServersThatWereAdded(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--mounts", "0")
@@ -48,7 +88,7 @@ func TestARevocationReachesServersThatWereAdded(t *testing.T) {
 	c.Must("meta", "add", down.Name, down.Addr)
 	c.Must("credential", "issue", "stolen")
 	must(t, down.Kill())
-	c.Must("credential", "revoke", "stolen")
+	revokeFromAfar(t, c, "stolen")
 	if answers(t, c, "stolen", told.Addr, route.GetMap) {
 		t.Error("an added server was not told")
 	}
@@ -65,7 +105,7 @@ func TestABlockServerThatMissedARevocationAdmitsNobodyUntilItHasHeard(t *testing
 	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--mounts", "0")
 	c.Must("credential", "issue", "--role", "admin", "stolen")
 	c.Kill("block1")
-	c.Must("credential", "revoke", "stolen")
+	revokeFromAfar(t, c, "stolen")
 	c.Kill("meta1")
 	c.Restart("block1")
 	addr := c.Node("block1").Addr

@@ -160,7 +160,7 @@ func TestARevokedMountIsFencedAndStaysOutAfterEveryServerRestarts(t *testing.T) 
 	must(t, remount(t, c, "stolen"))
 	epoch := c.Status().Live("mount2")
 	c.Kill("meta3")
-	c.Must("credential", "revoke", "stolen")
+	revokeFromAfar(t, c, "stolen")
 	clustertest.Eventually(t, "the mount is fenced", func() bool { return c.Status().Fenced(epoch) })
 	writeFile(t, c.Mount(1, "frame"), "others carry on")
 

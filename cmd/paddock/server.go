@@ -81,6 +81,7 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	}
 	tuneServer()
 	err = work(self, &boundNetwork{Network: s.network, Detourer: s.network, Listener: listener, serving: sync.OnceFunc(func() {
+		s.learnNotedRevocations()
 		s.log.Info("serving", "addr", self.Addr, "data", s.data)
 		s.ready()
 		go s.network.Keep(ctx, partners, serverComparePeriod)

@@ -179,6 +179,9 @@ func (c *Config) path(parts ...string) string { return filepath.Join(c.Dir(), fi
 // CredentialPath returns where the named credential is kept.
 func (c *Config) CredentialPath(name string) string { return c.path("credentials", name+".pem") }
 
+// RevocationPath returns where the latest revocation of a name is noted.
+func (c *Config) RevocationPath(name string) string { return c.path("credentials", name+".revoked") }
+
 // DataPath returns where the named server keeps its data, unless it is told otherwise.
 func (c *Config) DataPath(name string) string { return c.path("data", name) }
 
