@@ -26,6 +26,7 @@ To answer every write-back only once it is published would need no `/proc`, but 
 
 - if the mount cannot see the task (`killed-tasks-stores-spare-its-rerun-in-place-own-pid-ns`), or others loaded all the pages that it used;
 - if all had been written back before the kill, and a living process on that node has mapped the file or has it open `O_RDWR`;
+- if a neighbour was [in the middle of a write](bug-a-killed-mapper-and-a-writer-waited-for-each-other.md) as the task ended, and the rerun writes before they are published;
 - if the task unmapped, or exited by itself, and the servers stay away for longer than it waits;
 - now and then before Linux 6.16, where a process does not wait for its write-backs.
 

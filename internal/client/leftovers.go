@@ -57,9 +57,10 @@ func (h *Handle) DisownStores() {
 }
 
 // AwaitStores publishes what has been written back from maps. That goes on if ctx ends.
+// It does nothing while a call is open, since that may be waiting for the write-back that the caller has in hand.
 func (h *Handle) AwaitStores(ctx context.Context) {
 	if h.HasStores() {
-		_ = h.draft.flush(ctx) // likewise
+		_ = h.draft.await(ctx, func() error { return h.draft.cutAndPublish(false) }) // likewise
 	}
 }
 

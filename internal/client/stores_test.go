@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -250,4 +251,24 @@ func TestDisownedStoresGiveWayToAnotherMountAlone(t *testing.T) {
 			b.expectPublished("f", []byte(want))
 		})
 	}
+}
+
+func TestStoresAreNotAwaitedBehindAnOpenCall(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m, writer := b.mapOn(0, "f", 8), b.create("f", os.O_WRONLY)
+		var returned atomic.Bool
+		call := &client.Call{Thread: 7, Returned: func(bool) bool { return returned.Load() }}
+		b.Must(writer.WritePart(b.Context(), client.Part{Data: []byte("ww"), Offset: 6, Call: call}))
+		m.store(0, "dead")
+		began := time.Now()
+		m.handle.AwaitStores(b.Context())
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("it waited %v for a call that may be waiting for the write-back", waited)
+		}
+		b.expectPublished("f", []byte("........"))
+		returned.Store(true)
+		m.handle.AwaitStores(b.Context())
+		b.expectPublished("f", []byte("dead..ww"))
+	})
 }
