@@ -126,8 +126,8 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 	if !c.config.Resume {
 		log.Warn("this mount is held, and refuses every change: end the tasks that it had, and then run paddock rejoin")
 	}
-	for {
-		pardon, allowed := api.Pardon(0), c.config.Resume
+	for resume := c.config.Resume; ; {
+		pardon, allowed := api.Pardon(0), resume
 		if !allowed {
 			pardon, allowed = ended.lease.AwaitRelease(ctx)
 		}
@@ -135,14 +135,18 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 			return
 		}
 		err := c.rejoinReporting(ctx, ended, word{pardon: pardon})
-		if errors.Is(err, syscall.EBUSY) || errors.Is(err, witness.ErrWentBack) {
+		switch {
+		case errors.Is(err, witness.ErrWentBack):
 			log.Warn("this mount stays held", "error", err)
 			return
-		}
-		if err == nil || !wait.For(ctx, rejoinPause) {
+		case errors.Is(err, syscall.EBUSY):
+			log.Warn("this mount stays held", "error", err)
+			resume = false // it still reads, and the wait for a release is what reports its open files
+		case err == nil || !wait.For(ctx, rejoinPause):
 			return
+		default:
+			log.Warn("could not join again", "error", err)
 		}
-		log.Warn("could not join again", "error", err)
 	}
 }
 

@@ -7,11 +7,13 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/sim"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -92,6 +94,23 @@ func TestAHeldMountKeepsItsUnlinkedFiles(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMountWhoseNameWasTakenKeepsItsUnlinkedFiles(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[1].WriteFile("f", noise(100)))
+		h := b.create("f", os.O_RDONLY)
+		successor, err := client.Start(b.Context(), client.Config{Name: "mount1", Meta: sim.Names(b.Metas), Network: b.Net.Node("mount1", paddock.RoleMount)})
+		b.Must(err)
+		defer successor.Abandon()
+		time.Sleep(10 * time.Second)
+		if err := b.client.Rejoin(b.Context()); !errors.Is(err, syscall.EBUSY) {
+			b.Fatalf("the rejoin gave %v", err)
+		}
+		b.Must(b.Mounts[1].Unlink("f"))
+		time.Sleep(15 * time.Second)
+		b.expectRead(h, 0, 100, noise(100))
+	})
 }
 
 func TestAMountIsListedAsHeldWhileTheAnswerToItsRejoinIsLost(t *testing.T) {
