@@ -33,6 +33,8 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
+	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
+	owner atomic.Pointer[uint64]
 	// throughPages is guarded by file.mu. See WritesThroughPages.
 	throughPages bool
 }

@@ -217,7 +217,11 @@ func (ls *lockers) enrol(h *Handle, under *life, lock schema.Lock) *locker {
 	i := slices.IndexFunc(list, func(l *locker) bool { return l.key == key })
 	if i < 0 {
 		ls.last++
-		i, list = len(list), append(list, &locker{key: key, number: ls.last, file: h.file, life: under, since: time.Now(),
+		number := ls.last
+		if h.isOwner(key) {
+			number |= ofOpenFile
+		}
+		i, list = len(list), append(list, &locker{key: key, number: number, file: h.file, life: under, since: time.Now(),
 			heard: h.file.client.losses.count(), turn: make(chan struct{}, 1)})
 	}
 	ls.byInode[h.Inode()] = list

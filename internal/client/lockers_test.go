@@ -92,3 +92,32 @@ func TestALockThatFailedLeavesItsOwnersLocksAsTheyWere(t *testing.T) {
 		})
 	}
 }
+
+// The kernel tells of a last close only after it has returned.
+func TestOnlyAnOpenFilesLockIsAwaitedForAMoment(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, other := b.Context(), b.create("f", os.O_RDWR)
+		held, wanted := schema.Lock{Owner: 1, Exclusive: true}, schema.Lock{Owner: 2, Exclusive: true}
+		for name, isFree := range map[string]func() bool{
+			"F_GETLK": func() bool { obstacle, err := other.TestLock(ctx, wanted); return obstacle == nil && err == nil },
+			"F_SETLK": func() bool { return other.TryLock(ctx, wanted) == nil },
+		} {
+			for _, ofFile := range []bool{false, true} {
+				h := b.create("f", os.O_RDWR)
+				if ofFile {
+					h.ActsAs(held.Owner)
+				}
+				b.Must(h.TryLock(ctx, held))
+				if isFree() {
+					b.Fatalf("%s found no lock", name)
+				}
+				time.AfterFunc(50*time.Millisecond, h.Release)
+				if free := isFree(); free != ofFile {
+					b.Fatalf("%s just before the release, if the lock is the open file's (%v): free is %v", name, ofFile, free)
+				}
+				b.Must(other.Unlock(ctx, wanted))
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}

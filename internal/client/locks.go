@@ -11,10 +11,21 @@ import (
 	"github.com/paddockfs/paddock/internal/schema"
 )
 
-// closeGrace is how long a flock that must not wait does wait. The kernel tells a
+// closeGrace is how long a call that must not wait does wait for a lock of an open file. The kernel tells a
 // mount of a file's last close only after close(2) has returned, so the lock that
 // is in the way may be one that its holder has every right to think gone.
 const closeGrace = 100 * time.Millisecond
+
+// ofOpenFile marks the number of a locker whose fcntl locks last until a file's last close, so that other mounts can tell.
+const ofOpenFile = 1 << 63
+
+// ActsAs says that an owner of fcntl locks is the handle itself, as with F_OFD_SETLK. It must come before that owner's first lock.
+func (h *Handle) ActsAs(owner uint64) { h.owner.Store(&owner) }
+
+func (h *Handle) isOwner(key lockerKey) bool {
+	owner := h.owner.Load()
+	return owner != nil && key == lockerKey{owner: *owner}
+}
 
 // TryLock is F_SETLK, and flock(2) with LOCK_NB. Once it succeeds, the handle sees all that the last holder wrote.
 //
@@ -22,7 +33,13 @@ const closeGrace = 100 * time.Millisecond
 // fcntl locks on this mount apart. A flock is owned by the handle.
 func (h *Handle) TryLock(ctx context.Context, lock schema.Lock) error {
 	if !lock.Flock {
-		return h.takeLock(ctx, lock)
+		err := h.takeLock(ctx, lock)
+		if !errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		if obstacle, unknown := h.testLock(ctx, lock, false); unknown != nil || obstacle != nil && obstacle.Owner&ofOpenFile == 0 {
+			return err
+		}
 	}
 	grace, cancel := context.WithTimeout(ctx, closeGrace)
 	defer cancel()
@@ -89,7 +106,16 @@ func (h *Handle) awaitLock(ctx context.Context, under *life, lock schema.Lock, i
 
 // TestLock is F_GETLK. A lock that another mount holds has no PID.
 func (h *Handle) TestLock(ctx context.Context, lock schema.Lock) (obstacle *schema.Lock, err error) {
-	return h.testLock(ctx, lock, false)
+	obstacle, err = h.testLock(ctx, lock, false)
+	if obstacle == nil || obstacle.Owner&ofOpenFile == 0 {
+		return obstacle, err
+	}
+	grace, cancel := context.WithTimeout(ctx, closeGrace)
+	defer cancel()
+	if later, err := h.testLock(grace, lock, true); err == nil {
+		return later, nil
+	}
+	return obstacle, nil
 }
 
 func (h *Handle) testLock(ctx context.Context, lock schema.Lock, wait bool) (*schema.Lock, error) {

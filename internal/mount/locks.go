@@ -48,6 +48,11 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return r.endChange(f.Unlock(r.ctx, lockOf(in)))
 	}
+	if in.LkFlags&fuse.LK_FLOCK == 0 {
+		if call, _ := fs.callIn(&r); call.TakesOpenFileLock() {
+			f.ActsAs(in.Owner)
+		}
+	}
 	var err error
 	endCall := f.lockCalls.begin(in.Owner)
 	if wait {

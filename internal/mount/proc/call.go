@@ -119,6 +119,12 @@ func (c Call) TakesPOSIXLock() bool {
 	return c.Number == unix.SYS_FCNTL && (command == unix.F_SETLK || command == unix.F_SETLKW)
 }
 
+// TakesOpenFileLock reports whether the call is an fcntl(2) for a lock that belongs to its open file.
+func (c Call) TakesOpenFileLock() bool {
+	command := uint32(c.Args[1])
+	return c.Number == unix.SYS_FCNTL && (command == unix.F_OFD_SETLK || command == unix.F_OFD_SETLKW)
+}
+
 // HasClosed reports whether a descriptor that was the inode's is seen to be closed, or to be another file's.
 func (t Thread) HasClosed(descriptor uint32, inode uint64) bool {
 	if its := field(t.fdinfo(descriptor), "ino"); its != "" {
