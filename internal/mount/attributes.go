@@ -161,7 +161,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		return r.endChange(err)
 	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	defer fs.forgetTruncator(&r)
+	defer fs.passTurn(&r, mayBeNoticed(request.Set))
 	defer fs.changing(r.inode)()
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()

@@ -215,7 +215,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		err = f.SyncWrite(r.ctx)
 	}
 	if !part.Mapped && (!f.direct || err != nil) {
-		fs.forgetTruncator(&r)
+		fs.endWrite(&r, err)
 	}
 	return uint32(len(data)), r.endChange(err)
 }
@@ -276,7 +276,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	fs.forgetTruncator(&r)
+	defer fs.passTurn(&r, true)
 	defer fs.sizes.resizing(r.inode)()
 	err := fs.allocate(&r, fs.files.get(in.Fh), in)
 	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {

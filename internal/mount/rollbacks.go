@@ -2,12 +2,14 @@ package mount
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // When an asynchronous or O_DIRECT write past the end of a file fails, the kernel rolls it back: it truncates the file to the
@@ -16,23 +18,76 @@ import (
 // capabilityAttribute is what the kernel asks for before a program's truncation, unless it remembers the answer. It does not before a rollback.
 const capabilityAttribute = "security.capability"
 
-// noticeLasts is how long after that a truncation is expected. Programs ask for the attribute too, and unseen ones all look alike.
-const noticeLasts = time.Second
+const (
+	// noticeLasts is how long after that a truncation is expected. Programs ask for the attribute too, and unseen ones all look alike.
+	noticeLasts = time.Second
+	maxNotices  = 1 << 10
+)
 
 var errRollback = fmt.Errorf("the truncation may be the kernel's own, after a failed write: %w", syscall.ESTALE)
 
-// noteTruncator is for a request for capabilityAttribute.
-func (fs *filesystem) noteTruncator(r *request) {
+// A notice says that a thread may be about to truncate a file. The kernel asks before it takes the file's lock, so several can wait.
+type notice struct {
+	by    proc.Thread
+	until time.Time
+}
+
+// notices are oldest first. Copies share their array, so it is never changed.
+type notices []notice
+
+func (ns notices) without(gone func(notice) bool) notices {
+	return slices.DeleteFunc(slices.Clone(ns), gone)
+}
+
+func (ns notices) asOf(now time.Time) notices {
+	return ns.without(func(n notice) bool { return now.After(n.until) })
+}
+
+func (ns notices) index(by proc.Thread) int {
+	return slices.IndexFunc(ns, func(n notice) bool { return n.by == by })
+}
+
+func (fs *filesystem) changeNotices(r *request, change func(notices) notices) {
 	if fs.client.Writes(r.inode) {
-		fs.sizes.update(r.inode, 0, func(t *toldSize) { t.truncator, t.askedAt = new(r.thread()), time.Now() })
+		fs.sizes.update(r.inode, 0, func(t *toldSize) { t.notices = change(t.notices) })
 	}
 }
 
-// forgetTruncator is for the other requests before which the kernel may have asked, and for a write that has failed.
-func (fs *filesystem) forgetTruncator(r *request) {
-	if fs.client.Writes(r.inode) {
-		fs.sizes.update(r.inode, 0, func(t *toldSize) { t.truncator = nil })
+// noteTruncator is for the end of a request for capabilityAttribute.
+func (fs *filesystem) noteTruncator(r *request) {
+	fs.changeNotices(r, func(ns notices) notices {
+		ns = ns.without(func(n notice) bool { return n.by != 0 && (n.by == r.thread() || time.Now().After(n.until)) })
+		return append(ns[max(len(ns)-maxNotices+1, 0):], notice{r.thread(), time.Now().Add(noticeLasts)})
+	})
+}
+
+// passTurn is for the end of a request that holds the file's lock. It takes its caller's notice, if the kernel may have given one.
+// The others' callers may have been waiting for the lock, so that time is not counted against them.
+func (fs *filesystem) passTurn(r *request, noticed bool) {
+	fs.changeNotices(r, func(ns notices) notices {
+		ns = ns.asOf(r.ctx.began)
+		if i := ns.index(r.thread()); i >= 0 && noticed {
+			ns = slices.Delete(ns, i, i+1)
+		}
+		for i := range ns {
+			ns[i].until = ns[i].until.Add(min(time.Since(r.ctx.began), noticeLasts-time.Until(ns[i].until)))
+		}
+		return ns
+	})
+}
+
+// endWrite is for a write that went through the kernel's pages, or has failed. After a failure no notice is believed.
+func (fs *filesystem) endWrite(r *request, err error) {
+	if err == nil {
+		fs.passTurn(r, true)
+	} else {
+		fs.changeNotices(r, func(notices) notices { return nil })
 	}
+}
+
+// mayBeNoticed reports whether the kernel may have asked before a SETATTR. It does not for a mode or times alone.
+func mayBeNoticed(set api.Field) bool {
+	return set == 0 || set&(api.SetSize|api.SetUID|api.SetGID) != 0
 }
 
 // truncate sets the size through an open file. A request that may be a rollback changes nothing, and fails unless the file has that size.
@@ -51,8 +106,11 @@ func (fs *filesystem) truncate(r *request, f *openFile, request api.SetAttrReque
 }
 
 func (fs *filesystem) mayBeRollback(r *request, f *openFile, size uint64) bool {
-	told := fs.sizes.of(r.inode)
-	isExpected := told.truncator != nil && *told.truncator == r.thread() && (r.thread() != 0 || time.Since(told.askedAt) < noticeLasts)
+	given := fs.sizes.of(r.inode).notices
+	if r.thread() == 0 {
+		given = given.asOf(r.ctx.began)
+	}
+	isExpected := given.index(r.thread()) >= 0
 	switch call, _ := fs.callIn(r); {
 	case call.IsCounted(), call.Number == unix.SYS_IO_SUBMIT:
 		return true

@@ -1,7 +1,9 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,4 +52,27 @@ func TestAnEarlierLookAtCapabilitiesLetsNoRollbackThrough(t *testing.T) {
 		t.Fatalf("the write gave %d", result)
 	}
 	expectContent(t, c.Mount(2), "log", []byte("another node's"))
+}
+
+func TestTruncationsThatWaitForEachOtherAreNotTakenForRollbacks(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	unseen := mountThrough(t, c, inOwnPIDNamespace)
+	for _, mount := range []string{unseen, unseen, unseen, c.Mount(2)} {
+		f := open(t, mount, "file", os.O_CREATE|os.O_WRONLY)
+		size := int64(0)
+		if mount != unseen {
+			size = 100
+		}
+		callers.Go(func() {
+			for range 50 {
+				if err := errors.Join(f.Truncate(size), f.Chmod(0o644)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
 }

@@ -53,9 +53,8 @@ type toldSize struct {
 	resizes     int       // that are under way, and may yet leave any size
 	resizedAt   time.Time // when the last was answered, unless a write has followed it
 	handles     int
-	writer      proc.Thread  // of the latest write
-	truncator   *proc.Thread // that may be about to truncate; see rollbacks.go
-	askedAt     time.Time
+	writer      proc.Thread // of the latest write
+	notices     notices     // see rollbacks.go
 }
 
 // unsettled reports whether the kernel may be in the middle of a truncation.

@@ -15,7 +15,7 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 		return fs.rejoin(&r, asked, into)
 	}
 	if name == capabilityAttribute {
-		fs.noteTruncator(&r)
+		defer fs.noteTruncator(&r)
 	}
 	r.passedXattr(name, access.Read)
 	value, err := fs.client.GetXattr(r.ctx, r.caller, r.inode, name)
