@@ -32,6 +32,8 @@ type locker struct {
 	desertions atomic.Uint64
 	// sureOf is a version of the file that no next holder of its locks has made.
 	sureOf atomic.Uint64
+	// unlocked, if not nil, is closed once every unlock that was interrupted has ended.
+	unlocked atomic.Pointer[chan struct{}]
 
 	// turn holds a value while a change is under way, and guards retired and failed.
 	turn    chan struct{}
@@ -73,6 +75,13 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock, version uint64) err
 	}
 	ctx, cancel := l.file.client.patiently(ctx)
 	defer cancel()
+	if unlocked := l.unlocked.Load(); unlocked != nil {
+		select {
+		case <-*unlocked: // or it would undo this lock
+		case <-ctx.Done():
+			return gaveUp(ctx)
+		}
+	}
 	return l.inTurn(ctx, func() error {
 		if l.retired {
 			return errRetired
@@ -113,15 +122,41 @@ func (l *locker) take(ctx context.Context, lock schema.Lock, version uint64) err
 	return err
 }
 
+// unlock goes on if ctx ends, since few programs would try again.
 func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
-	unpublished := l.file.flush(ctx)
+	unpublished, err := l.tryUnlock(ctx, lock)
+	if err == nil || ctx.Err() == nil {
+		return cmp.Or(err, unpublished)
+	}
+	unlocked := make(chan struct{})
+	earlier := l.unlocked.Swap(&unlocked)
+	l.file.client.spawn(func() {
+		defer close(unlocked)
+		if earlier != nil {
+			<-*earlier
+		}
+		l.insistOnUnlocking(lock)
+	})
+	return err
+}
+
+func (l *locker) insistOnUnlocking(lock schema.Lock) {
+	for ctx := l.life.lease.Context(); ctx.Err() == nil && l.holding.any(); {
+		if _, err := l.tryUnlock(ctx, lock); !paddock.Transient(err) {
+			return
+		}
+	}
+}
+
+func (l *locker) tryUnlock(ctx context.Context, lock schema.Lock) (unpublished, err error) {
+	unpublished = l.file.flush(ctx)
 	if ctx.Err() != nil {
-		return gaveUp(ctx) // the publication goes on, and must not outlast the lock
+		return nil, gaveUp(ctx) // the publication goes on, and must not outlast the lock
 	}
 	if err := l.awaitGivenUp(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	return cmp.Or(l.sendUnlock(ctx, lock), unpublished)
+	return unpublished, l.sendUnlock(ctx, lock)
 }
 
 // awaitGivenUp keeps what may have been done under the locker's locks from taking effect under the next holder's.
@@ -138,7 +173,7 @@ func (l *locker) awaitGivenUp(ctx context.Context) error {
 	return l.life.lease.AwaitGivenUp(ctx, l.since)
 }
 
-// sendUnlock goes on if ctx ends, since few programs would try again. It keeps the turn, so no later lock overtakes it.
+// sendUnlock goes on if ctx ends. It keeps the turn, so no later lock overtakes it.
 func (l *locker) sendUnlock(ctx context.Context, lock schema.Lock) error {
 	select {
 	case l.turn <- struct{}{}:
@@ -164,9 +199,8 @@ func (l *locker) sendUnlock(ctx context.Context, lock schema.Lock) error {
 
 // retire unlocks all that the locker holds, however long that takes.
 func (l *locker) retire() {
-	ctx := l.life.lease.Context()
-	err := l.inTurn(l.file.client.ctx, func() error { l.retired, l.failed = true, nil; return nil })
-	for err == nil && ctx.Err() == nil && l.holding.any() && paddock.Transient(l.unlock(ctx, wholeFile)) {
+	if l.inTurn(l.file.client.ctx, func() error { l.retired, l.failed = true, nil; return nil }) == nil {
+		l.insistOnUnlocking(wholeFile)
 	}
 	l.hold(nil)
 }

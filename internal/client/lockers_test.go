@@ -53,6 +53,28 @@ func TestALockThatACloseOvertakesIsTaken(t *testing.T) {
 	})
 }
 
+func TestAnInterruptedUnlockGoesOnAndUndoesNoLaterLock(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		run(t, func(b bench) {
+			ctx, h, rival := b.Context(), b.create("f", os.O_RDWR), b.openThere("f")
+			b.Must(h.TryLock(ctx, exclusive))
+			b.Must(h.WriteAt(ctx, []byte("x"), 0))
+			heal := b.cutOffBlocks()
+			b.killed(func(ctx context.Context) error { return h.Unlock(ctx, exclusive) })
+			b.expectErrno("a rival's lock before the write is published", rival.TryLock(ctx, exclusive), syscall.EAGAIN)
+			heal()
+			if again {
+				b.Must(h.TryLock(ctx, exclusive))
+			}
+			time.Sleep(30 * time.Second)
+			if err := rival.TryLock(ctx, exclusive); (err != nil) != again {
+				b.Fatalf("the holder locked again: %v; a rival's lock gave %v", again, err)
+			}
+			b.expectPublished("f", []byte("x"))
+		})
+	}
+}
+
 func TestALockThatFailedLeavesItsOwnersLocksAsTheyWere(t *testing.T) {
 	for _, unanswered := range []string{api.SetLock.Name, api.GetAttr.Name} {
 		t.Run(unanswered, func(t *testing.T) {
