@@ -10,6 +10,9 @@
 The mount could `stat` the directory itself after a change, but a recall comes before the change, so that would only narrow the gap. Without `default_permissions`
 [the kernel checks nothing](bug-the-kernel-checked-no-permission.md), which is worse.
 
+To close the gap, every mount would have to keep a delegation on the top directory and on each open file, and hold the kernel's lock of it from the recall until the change is made.
+A `mkdir` there that already has the lock may be waiting, at the server, behind that very recall. We did not build it: it trades an error that a `stat` cures for a stall of the whole farm.
+
 **Test.** The case, which is expected to fail.
 
 **Cost.** None.

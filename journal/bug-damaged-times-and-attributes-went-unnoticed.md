@@ -8,8 +8,12 @@
 
 **Fix.** Each has one from the moment that it is encoded. A record that fails it gives `EIO`, and fsck reports it.
 
-**Still open.** The time of a directory's last change is a counter, which the store raises without reading it so that creates do not conflict. A checksum there would
-be a new kind of write, which a replica of the last release could not apply (`cases/damaged-directory-time-is-noticed`). An attribute's name is in its key, and has none either.
+**Still open.** The time of a directory's last change is a counter, which the store raises without reading it so that creates do not conflict. An attribute's name is in its key. Neither has a checksum (`cases/damaged-directory-time-is-noticed`).
+The leader could add one to the counter, but we found no place for it that a rolling upgrade allows, and nothing tells a server that the last old one has gone:
+
+- After the eight bytes. An older server or mount reads a counter of any other length as zero, so it shows 1970, and its fsck reports the row.
+- In the time's low bits. A time that an older leader wrote cannot be told from a damaged one.
+- In a row of its own. An older leader moves the time and leaves that row, which again looks like damage. It would also add a write to every create.
 
 **Test.** `schema`: `TestAFlippedBitInATimeOrAnExtendedAttributeIsNoticed`.
 
