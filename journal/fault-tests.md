@@ -35,6 +35,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestReclaimingSurvivesAPowerCutAtAnyStep` in CI at `903f0f1`, and in 5 runs of 60 by hand | Its helper read rows from a server that had just handed its partition over, and took "not the leader" for a failure. | The helper was wrong; see `Tamper` below. |
 | An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, **which is not explained**, and did not repeat. | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
+| `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 at a load of 100 | [An open was taken for a rename.](bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. |
 
 ### One run of `db9921b` on a slow host
 
@@ -94,3 +95,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | The case `space-returns-beside-creates-that-wait` | Its mount may make [no detour](bug-nothing-went-round-one-bad-route.md), which would end the wait. It fails with its fix undone, where its old form no longer does. |
 | `model/rejoin.pml` | It has a second fence, a stronger assertion, and two more safeguards. Each of the earlier ones is still needed. |
 | `TestAFenceOverrulesAReleaseThatIsStillRunning` | Stricter. It looked before a mount could have heard of the release, and so passed if the command sent no dates. |
+| Three tests of revocation, and the case `revoked-server-opens-no-block-server` | They delete the note that `revoke` now leaves beside the authority, so that a server must still hear of it from the others. |

@@ -46,7 +46,7 @@ func (fs *filesystem) disguiseUnseen(r *request, now sighting, found *api.Attr) 
 	sources = slices.DeleteFunc(sources, func(old foundName) bool {
 		return !slices.ContainsFunc(still, func(n foundName) bool { return n.name == old.name })
 	})
-	if len(sources) == 0 || fs.letsGoInTime(r, now) {
+	if len(sources) == 0 || fs.provesNoRename(r, now) {
 		return undisguised
 	}
 	fs.unseen.refused.Add(now.name, time.Now())
@@ -57,11 +57,12 @@ func (fs *filesystem) disguiseUnseen(r *request, now sighting, found *api.Attr) 
 	return twinned
 }
 
-// letsGoInTime gives others time to finish with the file if the look-up may be a call's last try, which a disguise would fail.
-func (fs *filesystem) letsGoInTime(r *request, now sighting) bool {
+// provesNoRename reports whether another call has had the directory's lock during the look-up, or the kernel lets go of the file.
+// It waits a little for either if the look-up may be a call's last try, which a disguise would fail.
+func (fs *filesystem) provesNoRename(r *request, now sighting) bool {
 	last, _ := fs.unseen.refused.Peek(now.name)
 	again := time.Since(last) < promptRename
-	for began := time.Now(); !fs.letsGo(now.inode); {
+	for began := time.Now(); !fs.unseen.wasClearSince(now.at.parent, r.ctx.began) && !fs.letsGo(now.inode); {
 		if !again || time.Since(began) > usePatience || !wait.For(r.ctx, lookPause) {
 			return false
 		}
