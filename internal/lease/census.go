@@ -17,7 +17,7 @@ import (
 // after the census began. An epoch that never reports is fenced in the end.
 //
 // Held mounts report too, since they go on reading. Nothing can make them, so they are waited for only briefly.
-// A new leader gives them as long to make themselves known.
+// A new leader gives them as long to make themselves known. One that rejoins brings its open files along, so its new epoch is waited for.
 func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.CensusReply, error) {
 	if err := t.catchUp(ctx); err != nil {
 		return nil, err
@@ -46,13 +46,13 @@ func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, awa
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, tenant := range t.tenants {
-		if e <= newest && tenant.roll < roll && !tenant.partial.answers(roll, p) {
+		if (e <= newest || tenant.rejoined) && tenant.roll < roll && !tenant.partial.answers(roll, p) {
 			return nil, t.ticked
 		}
 	}
 	t.forgetSilentHeld()
 	for _, m := range t.held {
-		if awaitHeld && (m.roll < roll || m.roll > t.roll) {
+		if awaitHeld && !m.isSilent() && (m.roll < roll || m.roll > t.roll) {
 			return nil, t.ticked
 		}
 		open = appendThoseIn(p, open, m.open)

@@ -59,11 +59,33 @@ func (t *term) fenceAge(e paddock.Epoch, pardon api.Pardon) time.Duration {
 }
 
 func (t *term) fenceOnRequest(ctx context.Context, request *api.FenceRequest) (*api.FenceReply, error) {
-	t.dateFence(request.Epoch)
-	if err := t.voidPardons(ctx, request.Epoch); err != nil {
+	earlier, err := t.heldBehind(ctx, request.Epoch)
+	if err != nil {
 		return nil, err
 	}
+	for _, e := range append(earlier, request.Epoch) {
+		t.dateFence(e)
+		if err := t.voidPardons(ctx, e); err != nil {
+			return nil, err
+		}
+	}
 	return nil, t.fenceNow(ctx, request.Epoch, reasonRequested)
+}
+
+// heldBehind returns the earlier epochs of e's name whose mounts may be rejoining. They can only if e has left the name free.
+func (t *term) heldBehind(ctx context.Context, e paddock.Epoch) (earlier []paddock.Epoch, _ error) {
+	err := t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+		earlier = nil
+		if last := schema.GetEpoch(tx, e); last != nil && last.Reason == reasonLeft {
+			eachEpoch(tx, 0, func(other paddock.Epoch, record *schema.Epoch) {
+				if other < e && record.Name == last.Name && record.Holder == last.Holder && record.Reason != reasonLeft {
+					earlier = append(earlier, other)
+				}
+			})
+		}
+		return nil
+	})
+	return earlier, err
 }
 
 func (t *term) fenceNow(ctx context.Context, e paddock.Epoch, reason string) error {

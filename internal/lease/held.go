@@ -19,8 +19,10 @@ import (
 const (
 	// maxHeld bounds the memory that callers of Held can take, and their rows in the list of epochs.
 	maxHeld = 1 << 12
-	// heldSilence is how long a held mount is remembered after it was last heard from.
+	// heldSilence is how long a mount is listed as held, and waited for, after it was last heard from.
 	heldSilence = 3 * longestHeldPause
+	// Its last report of open files counts for a lease, as a live mount's does, and for at least heldMemory, which outlasts the search for a detour.
+	heldMemory = 10 * time.Second
 )
 
 // A heldMount has been fenced, and waits to be told that it may rejoin.
@@ -122,7 +124,7 @@ func (m *heldMount) isSilent() bool { return time.Since(m.heardAt) > heldSilence
 
 // forgetSilentHeld needs t.mu.
 func (t *term) forgetSilentHeld() {
-	maps.DeleteFunc(t.held, func(_ heldKey, m *heldMount) bool { return m.isSilent() })
+	maps.DeleteFunc(t.held, func(_ heldKey, m *heldMount) bool { return time.Since(m.heardAt) > max(t.Length, heldMemory) })
 }
 
 // noteRejoin keeps a mount listed as held while the answer to its join may be lost. It renews as soon as it hears.
@@ -130,7 +132,7 @@ func (t *term) noteRejoin(ctx context.Context, e, follows paddock.Epoch) {
 	if tenant, err := t.find(ctx, e); err == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		tenant.follows = follows
+		tenant.follows, tenant.rejoined = follows, true
 	}
 }
 
@@ -175,7 +177,9 @@ func (t *term) heldNames() map[heldKey]string {
 	t.forgetSilentHeld()
 	names := make(map[heldKey]string, len(t.held))
 	for key, m := range t.held {
-		names[key] = m.name
+		if !m.isSilent() {
+			names[key] = m.name
+		}
 	}
 	return names
 }

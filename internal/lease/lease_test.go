@@ -467,3 +467,84 @@ func TestALeaseEndsOnceItsEpochHasBeenGivenAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAFenceOverrulesAWordToRejoinThoughAnotherMountHasHadTheName(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		node, admin := f.router("node", paddock.RoleMount), f.router("admin", paddock.RoleAdmin)
+		fence := func(l *lease.Lease) {
+			if _, err := route.Call(f.Context(), admin, paddock.Control, api.Fence, &api.FenceRequest{Epoch: l.Epoch()}); err != nil {
+				f.Fatal(err)
+			}
+		}
+		old := f.take(node, lease.Request{Name: "node"})
+		fence(old)
+		time.Sleep(time.Second)
+		told := time.Now()
+		next := f.take(node, lease.Request{Name: "node"})
+		next.Leave(f.Context())
+		time.Sleep(time.Second)
+		fence(next)
+		if _, err := old.PardonAsOf(f.Context(), func() time.Duration { return time.Since(told) }); !errors.Is(err, paddock.ErrFenced) {
+			f.Errorf("a rejoin from before the fence gave %v", err)
+		}
+	})
+}
+
+// hold returns the ended lease of a mount that is held until stop is called.
+func (f *farm) hold(router *route.Router, request lease.Request) (ended *lease.Lease, stop func()) {
+	ended = f.take(router, request)
+	ended.Leave(f.Context())
+	ctx, cancel := context.WithCancel(f.Context())
+	var held sync.WaitGroup
+	held.Go(func() { ended.AwaitRelease(ctx) })
+	time.Sleep(5 * time.Second)
+	return ended, func() { cancel(); held.Wait() }
+}
+
+func (f *farm) census(p paddock.Partition) []paddock.Inode {
+	reply, err := route.Call(f.Context(), f.router("admin", paddock.RoleAdmin), paddock.Control, api.Census, &api.CensusRequest{Partition: p})
+	if err != nil {
+		f.Error(err)
+		return nil
+	}
+	return reply.Open
+}
+
+func TestACensusWaitsForTheNewEpochOfAMountThatRejoins(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		file, node := paddock.MakeInode(1, 7), f.router("node", paddock.RoleMount)
+		old, stop := f.hold(node, lease.Request{Name: "node"}) // the file is opened after its last report
+		f.mount("slow")
+		mend, counted := f.net.Isolate("slow"), make(chan []paddock.Inode)
+		go func() { counted <- f.census(1) }()
+		time.Sleep(length / 20)
+		stop()
+		reportsAt := time.Now().Add(length)
+		f.take(node, lease.Request{Name: "node", Follows: old, Open: func(time.Time) ([]paddock.Inode, bool) {
+			if time.Now().Before(reportsAt) {
+				return nil, false
+			}
+			return []paddock.Inode{file}, true
+		}})
+		mend()
+		if open := <-counted; !slices.Contains(open, file) {
+			f.Errorf("%v are open", open)
+		}
+	})
+}
+
+func TestTheOpenFilesOfAHeldMountCountForALeaseAfterItFallsSilent(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		files := []paddock.Inode{paddock.MakeInode(1, 7)}
+		_, stop := f.hold(f.router("node", paddock.RoleMount), lease.Request{Name: "node", Open: func(time.Time) ([]paddock.Inode, bool) { return files, true }})
+		stop()
+		time.Sleep(length * 7 / 10)
+		if began, open := time.Now(), f.census(1); !slices.Equal(open, files) || time.Since(began) > time.Second {
+			f.Errorf("%v are open, after %v", open, time.Since(began))
+		}
+		time.Sleep(length / 2)
+		if open := f.census(1); len(open) > 0 {
+			f.Errorf("%v are still open", open)
+		}
+	})
+}
