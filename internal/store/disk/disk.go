@@ -79,6 +79,9 @@ func Open(config Config) (*Disk, error) {
 	if err := config.FS.RemoveAll(d.path(stagingDir)); err != nil {
 		return nil, err
 	}
+	if err := d.checkManifest(); err != nil {
+		return nil, err
+	}
 	cache := pebble.NewCache(config.MemoryBytes * 3 / 4)
 	defer cache.Unref()
 	var err error

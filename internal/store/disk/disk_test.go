@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/paddockfs/paddock"
@@ -209,4 +210,32 @@ func TestASetWaitsItsTurnBehindACommitThatChangesJournals(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestRotInTheRecordOfAStartsFlushIsDamage(t *testing.T) {
+	files := vfs.NewMem()
+	for range 2 {
+		d, err := open(files)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(d.Log.Set([]byte("key"), []byte("value"), pebble.Sync), d.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	name, _ := atomicfs.ReadMarker(files, "/log", "manifest")
+	manifest, err := files.OpenReadWrite("/log/"+name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	info, _ := manifest.Stat()
+	manifest.WriteAt([]byte("rot"), info.Size()-3)
+	manifest.Close()
+	d, err := open(files)
+	if err == nil {
+		d.Close()
+	}
+	if !errors.Is(err, paddock.ErrCorrupt) {
+		t.Fatalf("opening gave %v", err)
+	}
 }
