@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -52,5 +54,35 @@ func TestADirectoryThatWasThereAllAlongIsNotHiddenFromARename(t *testing.T) {
 	source := sighting{name: schema.Link{Dir: 1, Name: "job"}, inode: 8, kind: syscall.S_IFREG}
 	if how := fs.disguise(&request{ctx: &signalWatch{caller: 1}}, source, target, done); how != undisguised {
 		t.Errorf("got %v", how)
+	}
+}
+
+func TestABearerThatMovesWhileTheMountTableIsReadIsStillOne(t *testing.T) {
+	n, dir := newNodes(), &api.Attr{Inode: 7, Mode: syscall.S_IFDIR}
+	old, next := place{fuse.FUSE_ROOT_ID, "old"}, place{fuse.FUSE_ROOT_ID, "new"}
+	had := n.get(n.found(dir, old))
+	move := sync.OnceFunc(func() {
+		n.parked(had.id, spotOf(had.id))
+		n.found(dir, next)
+	})
+	if !n.search([]alias{had}, func(places ...place) bool { move(); return slices.Contains(places, next) }) {
+		t.Error("its mounts were sought only where it had been")
+	}
+}
+
+func TestANodeThatAnRmdirMayHaveKilledIsNotGivenAgain(t *testing.T) {
+	full, empty := &api.Attr{Inode: 7, Mode: syscall.S_IFDIR}, &api.Attr{Inode: 8, Mode: syscall.S_IFDIR}
+	work, done := place{fuse.FUSE_ROOT_ID, "work"}, place{fuse.FUSE_ROOT_ID, "done"}
+	for name, beside := range map[string]func(*nodes, alias){
+		"a look-up of the new name": func(n *nodes, dir alias) { n.setAside(dir, place{done.parent, "hidden"}) },
+		"a look-up of the old name": func(n *nodes, dir alias) { n.vacate(work, dir.id); n.found(empty, work) },
+	} {
+		n := newNodes()
+		dir := n.get(n.found(full, work))
+		beside(n, dir)
+		n.removed(work)
+		if n.toBring(full.Inode, done).id == dir.id || n.found(full, done) == dir.id {
+			t.Errorf("beside %s, the dead node goes to the new one", name)
+		}
 	}
 }

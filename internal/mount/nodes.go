@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -20,8 +21,11 @@ const (
 	twinBit  = 1 << 61
 )
 
-// watchedPlaces is more bearers than are parked during one look-up.
-const watchedPlaces = 1024
+const (
+	// watchedPlaces is more bearers than are parked during one look-up.
+	watchedPlaces = 1024
+	maxSearches   = 4
+)
 
 // nodes numbers what the kernel holds. A file's node id is its inode number.
 //
@@ -34,6 +38,8 @@ type nodes struct {
 	aliases map[uint64]*alias
 	// placed has the latest alias at each place. It is always safe to leave one out.
 	placed map[place]*alias
+	// lastAt has every alias that is not dead, under the place where it was last put.
+	lastAt map[place][]*alias
 	// latest has the alias that each directory was last found as.
 	latest map[paddock.Inode]*alias
 	// open has an alias of each directory that is open.
@@ -84,6 +90,8 @@ type alias struct {
 	dead bool
 	// opens counts its open handles, and renames its moves through this mount.
 	opens, renames int
+	// steps counts the times that it has been put in another place, or set aside.
+	steps int
 	// refused is when an unseen caller was last refused an open by another alias.
 	refused time.Time
 }
@@ -95,8 +103,8 @@ func (a alias) isAsideIn(parent uint64) bool {
 func newNodes() *nodes {
 	left, _ := lru.New[place, time.Time](watchedPlaces) // fails only for a size below 1
 	offered, _ := lru.New[place, offer](watchedPlaces)
-	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, latest: map[paddock.Inode]*alias{},
-		open: map[paddock.Inode]*alias{}, left: left, offered: offered}
+	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, lastAt: map[place][]*alias{},
+		latest: map[paddock.Inode]*alias{}, open: map[paddock.Inode]*alias{}, left: left, offered: offered}
 }
 
 func isAlias(node uint64) bool { return node&aliasBit != 0 }
@@ -331,6 +339,7 @@ func (n *nodes) setAside(dir alias, spot place) (stayed bool) {
 			return
 		}
 		a.aside, a.isAside, a.landed, n.latest[a.inode] = spot, true, false, a
+		a.steps++
 		if a.vacated = !a.roams; a.vacated && n.placed[a.place] == a {
 			delete(n.placed, a.place)
 		}
@@ -370,6 +379,27 @@ func (n *nodes) places(dir alias) []place {
 		}
 	}
 	return places
+}
+
+// search reports whether the test holds for the places where the kernel may have the directories.
+// It takes a while, so it is made again if one has moved meanwhile. One that never rests passes if it roams.
+func (n *nodes) search(dirs []alias, test func(...place) bool) (found bool) {
+	for range maxSearches {
+		var before []alias
+		var places []place
+		for _, dir := range dirs {
+			if dir.id != 0 {
+				before, places = append(before, n.get(dir.id)), append(places, n.places(dir)...)
+			}
+		}
+		if test(places...) {
+			return true
+		}
+		if !slices.ContainsFunc(before, func(dir alias) bool { return n.get(dir.id).steps > dir.steps }) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(dirs, func(dir alias) bool { return n.get(dir.id).roams })
 }
 
 // leftSince reports whether a bearer has been parked from the place since then.
@@ -415,11 +445,15 @@ func (n *nodes) removed(at place) {
 }
 
 // bury empties a place whose node the kernel has marked as dead, so that it is not given again.
+// The request does not say which node that is. Its look-up may have found one that we have since taken to be gone from there.
 func (n *nodes) bury(at place) {
-	if a := n.placed[at]; a != nil && !a.vacated {
-		a.dead = true
-		n.unlist(a)
+	for _, a := range n.lastAt[at] {
+		if !a.isAside || !a.landed {
+			a.dead = true
+			n.unlist(a)
+		}
 	}
+	delete(n.lastAt, at)
 	delete(n.placed, at)
 }
 
@@ -446,10 +480,17 @@ func (n *nodes) forget(node, replies uint64) {
 		return
 	}
 	delete(n.aliases, node)
+	n.unplace(a)
+	n.unlist(a)
+}
+
+func (n *nodes) unplace(a *alias) {
 	if n.placed[a.place] == a {
 		delete(n.placed, a.place)
 	}
-	n.unlist(a)
+	if n.lastAt[a.place] = slices.DeleteFunc(n.lastAt[a.place], func(other *alias) bool { return other == a }); len(n.lastAt[a.place]) == 0 {
+		delete(n.lastAt, a.place)
+	}
 }
 
 // unlist keeps an alias from being found by its inode.
@@ -470,8 +511,10 @@ func (n *nodes) add(inode paddock.Inode, kind uint64) *alias {
 }
 
 func (n *nodes) put(a *alias, at place) {
-	if n.placed[a.place] == a {
-		delete(n.placed, a.place)
+	n.unplace(a)
+	n.lastAt[at] = append(n.lastAt[at], a)
+	if a.place != at {
+		a.steps++
 	}
 	if a.isAside || a.vacated {
 		a.arrived = time.Now()

@@ -71,15 +71,7 @@ func refuseLobby() fuse.Status {
 }
 
 // isBearer reports whether any of the directories is one.
-func (fs *filesystem) isBearer(dirs ...alias) bool {
-	var places []place
-	for _, dir := range dirs {
-		if dir.id != 0 {
-			places = append(places, fs.nodes.places(dir)...)
-		}
-	}
-	return fs.bears(places...)
-}
+func (fs *filesystem) isBearer(dirs ...alias) bool { return fs.nodes.search(dirs, fs.bears) }
 
 // bears reports whether anything is mounted on or beneath any of the places.
 func (fs *filesystem) bears(places ...place) bool {
