@@ -9,7 +9,7 @@ And a process that mapped such a log, stored to its first byte and closed it, pu
 which then hears of no change. If the file was open again by then, the kernel took that old size for a truncation, and cleared the rest of a page that a reader or a map had.
 
 **Fix.** `latest` in `mount/visitors.go`. A visitor gives the attributes of whichever handle the file has now, or else the newest size that the kernel has been told.
-Its first form also took those of an open that was under way, which has none yet, and the kernel then gave `EIO` for the file. [Sizes now also rise one at a time.](bug-a-late-reply-took-back-a-size.md)
+Its first form also took those of an open that was under way, which has none yet, and the kernel then gave `EIO` for the file.
 
 **Test.** `TestCachedPages/a_closed_handle_shrinks_nothing`. The cases `copy-of-a-growing-log-has-no-zeros` and `store-spares-another-nodes-append`.
 

@@ -6,16 +6,15 @@
 stores to a map of the file's end, or got `SIGBUS` within the file.
 
 **Cause.** The kernel ignores attributes that have been overtaken, but not in the reply to a `SETATTR` or a `LINK`. It takes that size whenever the caller next gets a CPU.
-Any reply has a smaller form of the same gap: its thread sets the size, and later clears the pages beyond it, whatever the size has become.
 
-**Fix.** `mount/raises.go`. While a file is open for reading, only a visitor or a holder of the file's lock raises its size, since their ends can be seen, and only one at a time.
-No visitor raises it from the start of a change until another has taken the file's lock behind it.
+**Fix.** `mount/changes.go`. Such a reply has the newest size that has been told. No greater one is told until a later request under the file's lock shows that it has landed.
 
-**What is left.** We reason that these remain, and have not seen them:
+A first form let every size rise only one step at a time. Independent tests showed that it **lost another node's appends in plain use**: a page was read in with bytes beyond
+the size that was held back, and the kernel cleared those as it wrote it back. It also stalled seeks, and guarded neither a closed file nor one that had been longer. It was replaced.
 
-- The caller of the change gets no CPU for 3 s. The wait must end, since a seek that waits for the size may hold the lock.
-- The size is raised beside a thread that has lost its CPU: by a write on that node, by the reply to a `CREATE` of a file that exists, or by a reply from before the file was opened.
+**What is left.** The guard ends after 3 s, since whoever holds the lock may be waiting for the mount. It is off for a caller that the mount cannot see, whose next call could wait for the size under that lock.
 
-**Test.** `TestASizeDoesNotRiseBesideAChangeWhoseReplyWouldTakeItBack` and `TestASizeRisesNoFurtherUntilTheKernelHasDealtWithTheLast`. The case `store-survives-a-slow-chmod`, also with `CALL=utime` and `CALL=link`.
+**Test.** `TestNoSizeIsToldThatTheReplyToAChangeCouldTakeBack` and `TestTheReplyToAChangeTakesBackNoSizeThatOvertookIt`. The case `store-survives-a-slow-chmod`, also with `CALL=utime` and `CALL=link`, `-by-name` and `-after-a-truncation`.
+For the first form: `store-spares-two-quick-appends`, `lasting-map-spares-another-nodes-appends`, `sendfile-meets-no-end-within-a-second-write` and `seek-is-prompt-beside-a-touch`.
 
-**Cost.** Where a growing file has pages in the kernel, its size rises at most twice a second, and a `stat` or an `open` may wait half a second more. A change to a file that is open for reading takes one more visit.
+**Cost.** If another node lengthens a file within 3 s of a change here, the next `stat` or `open` takes one more visit.

@@ -134,19 +134,35 @@ func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err erro
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, fs.client.Patience())
 	defer cancel()
-	return attr, fs.readySize(ctx, attr)
+	if fs.sizes.isBeyondChange(&attr) && r.thread().MayBeIn(unix.SYS_LSEEK) {
+		fs.sizes.landed(r.inode)
+	}
+	if err = fs.readySize(ctx, attr); err == nil && f.direct {
+		fs.lowerSize(f.Handle) // the kernel ignores this reply if another overtakes it, and seeks by the size that it has
+	}
+	return attr, err
 }
 
 // readySize returns once the kernel holds neither a size nor pages that are older than the attributes.
 func (fs *filesystem) readySize(ctx context.Context, attr api.Attr) error {
-	if err := fs.awaitSize(ctx, attr); err != nil {
-		return err
+	for waits := 1; ; waits++ {
+		fs.awaitChange(ctx, &attr)
+		if err := fs.awaitSize(ctx, attr); err != nil {
+			return err
+		}
+		if err := fs.catchUp(ctx, &attr); err != nil || fs.tellReady(&attr, waits == maxChangeWaits && ctx.Err() == nil) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return paddock.ErrUnavailable
+		}
 	}
-	defer fs.sizes.told(&attr)
-	return fs.catchUp(ctx, &attr)
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if !isAlias(in.NodeId) {
+		fs.sizes.landed(paddock.Inode(in.NodeId))
+	}
 	if fs.visitors.of(&in.InHeader) != nil {
 		fs.client.Between(fs.nodes.inode(in.NodeId), 0)
 		return fuse.Status(errLockTaken)
@@ -162,7 +178,6 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.passTurn(&r, mayBeNoticed(request.Set))
-	defer fs.changing(r.inode)()
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
 	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode
@@ -182,7 +197,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		fs.holds.update(&attr)
 		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
-	fs.tellTo(toLockHolder, &attr)
+	fs.tellChanged(&attr, r.thread())
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

@@ -42,7 +42,7 @@
 //	followed.go  the files that are likeliest to be read without a request are looked at most often
 //	targets.go   a read into a memory map is not lost when that map's pages are dropped
 //	growth.go    a greater size is held back until no page is padded short of it
-//	raises.go    and until the kernel has dealt with the last one
+//	changes.go   and until the reply to a chmod or the like has landed, which would take it back
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours
 //	ends.go      a read of pages waits until the kernel knows where the file ends
 //	refusals.go  the error of a refused page is kept from programs that open the file later

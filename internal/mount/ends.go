@@ -13,7 +13,6 @@ import (
 func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
 	fs.noteStorable(handle.Inode())
 	defer fs.follow(handle.Inode())
-	defer fs.readingPages(handle.Inode())()
 	for tries := 0; ; tries++ { // the file may change again while its size is being lowered
 		n, err := handle.ReadPages(ctx, into, offset)
 		if err == nil && fs.outlastPadding(handle, offset, offset+uint64(len(into))) {
@@ -54,9 +53,12 @@ func (fs *filesystem) lowerSize(handle *client.Handle) {
 // have published. Until then its end is a guess, the kernel's or ours. Reading that far has published it, so now we know.
 func (fs *filesystem) raiseSize(handle *client.Handle, end uint64) {
 	attr := handle.LastAttr()
-	attr.Size = fs.mayRaise(attr.Inode, fs.growth.admissible(attr.Inode, attr.Size))
+	attr.Size = fs.growth.admissible(attr.Inode, attr.Size)
 	told := fs.sizes.of(attr.Inode)
 	if told.least > end || told.least >= attr.Size {
+		return
+	}
+	if attr.Size = fs.pageSize(attr); told.least >= attr.Size {
 		return
 	}
 	if fs.insist(handle, told.writer, func(held uint64) bool { return held >= attr.Size }) {

@@ -52,9 +52,6 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	r.passed(r.inode, client.Wants(int(in.Flags)))
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
-		if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-			fs.awaitChange(r.ctx, handle)
-		}
 		err = fs.readySize(r.ctx, handle.LastAttr())
 		if err == nil {
 			err = fs.clearRefusal(r.ctx, handle)
@@ -92,13 +89,14 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, first bool, out *fuse.CreateOut) error {
 	found := handle.LastAttr()
 	attr := found
+	fs.sizes.landed(attr.Inode) // it cannot be waited for here
 	if heldBack := fs.tell(&attr); heldBack && flags&syscall.O_EXCL == 0 {
 		if first || !fs.awaitCreatedSize(r, found) {
 			handle.Release()
 			return syscall.ESTALE
 		}
 		attr = handle.LastAttr()
-		fs.tellTo(toLockHolder, &attr) // it holds only the directory's, but there is no later chance
+		fs.tell(&attr)
 	}
 	fs.fillEntry(r, &out.EntryOut, &attr, at)
 	fs.opened(r, handle, flags, &out.OpenOut)
@@ -131,7 +129,6 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		fs.addStrangers(handle.Inode(), 1)
 	}
 	fs.sizes.opened(handle.Inode())
-	fs.confirmChange(handle.Inode())
 	out.Fh = fs.files.add(f)
 }
 
@@ -230,6 +227,9 @@ func (fs *filesystem) wrote(r *request, f *openFile, part *client.Part) {
 		}
 	}
 	end := part.Offset + uint64(len(part.Data))
+	if !part.Mapped {
+		fs.sizes.landed(r.inode)
+	}
 	fs.extended(r.inode, end, f.direct)
 	fs.sizes.written(r.inode, end, r.thread())
 }
@@ -277,6 +277,7 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.passTurn(&r, true)
+	fs.sizes.landed(r.inode)
 	defer fs.sizes.resizing(r.inode)()
 	err := fs.allocate(&r, fs.files.get(in.Fh), in)
 	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {

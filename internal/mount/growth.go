@@ -50,8 +50,6 @@ type paddedFile struct {
 	// admitted is nil unless a size is being admitted, and closes once it has been.
 	admitted chan struct{}
 
-	raises
-
 	// storable says that pages were loaded while a map could be stored to. See fillMaps.
 	storable bool
 	// dropper is the visitor of the latest of drops.
@@ -111,8 +109,7 @@ func (g *growth) opened(handle *client.Handle) {
 	}
 	inode := handle.Inode()
 	if g.files[inode] == nil {
-		g.files[inode] = &paddedFile{handle: handle, cached: unpadded, dropped: unpadded, shown: handle.LastAttr(),
-			raises: raises{reads: new(sync.WaitGroup)}}
+		g.files[inode] = &paddedFile{handle: handle, cached: unpadded, dropped: unpadded, shown: handle.LastAttr()}
 	}
 	g.files[inode].readers++
 }
@@ -195,7 +192,7 @@ func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
 		left = size
 	}
 	fs.growth.update(inode, func(f *paddedFile) {
-		fs.sizes.extended(inode, size)
+		fs.sizes.allowed(inode, size)
 		if f.cached < size {
 			f.cached = left
 		}
@@ -208,35 +205,31 @@ func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
 // holdBackSize lowers the size to one that the kernel may be told. If it had
 // to, it returns a channel that closes when a greater one has been admitted.
 func (fs *filesystem) holdBackSize(attr *api.Attr) (admitted <-chan struct{}) {
-	fs.growth.update(attr.Inode, func(f *paddedFile) { admitted = fs.holdBack(f, attr, unpadded) })
-	return admitted
+	fs.growth.mu.Lock()
+	defer fs.growth.mu.Unlock()
+	return fs.holdBack(attr)
 }
 
-// holdBack is holdBackSize, and also keeps to a ceiling. The caller holds growth.mu.
-func (fs *filesystem) holdBack(f *paddedFile, attr *api.Attr, ceiling uint64) (admitted <-chan struct{}) {
+// holdBack is holdBackSize for a caller that holds growth.mu.
+func (fs *filesystem) holdBack(attr *api.Attr) (admitted <-chan struct{}) {
+	f := fs.growth.files[attr.Inode]
+	if f == nil {
+		return nil
+	}
 	if attr.Size <= f.limit() {
-		shown := *attr
-		attr.Size = min(attr.Size, ceiling)
 		if !fs.mapsDirectFiles && f.handle.Pages().Loaded > 0 {
 			f.grown(attr.Size, fs.sizes.of(attr.Inode).most)
 		}
-		f.show(&shown)
+		f.show(attr)
 	} else {
 		if f.admitted == nil {
 			f.admitted, f.dropped, f.cached = make(chan struct{}), f.cached, unpadded
 			go fs.admit(f, f.handle.LastAttr())
 		}
-		attr.Size, admitted = min(attr.Size, f.limit(), ceiling), f.admitted
+		attr.Size, admitted = min(attr.Size, f.limit()), f.admitted
 	}
 	fs.sizes.allowed(attr.Inode, attr.Size)
 	return admitted
-}
-
-// stillHas returns the attributes' size, or less if the file has shrunk since, and so would never catch up with them.
-func (g *growth) stillHas(attr *api.Attr) uint64 {
-	size := attr.Size
-	g.update(attr.Inode, func(f *paddedFile) { size = min(size, f.handle.LastAttr().Size) })
-	return size
 }
 
 // awaitSize returns once the kernel may be told the size, and has no older pages. It fails only if ctx ends.
@@ -252,7 +245,8 @@ func (fs *filesystem) awaitSize(ctx context.Context, attr api.Attr) error {
 		case <-ctx.Done():
 			return paddock.ErrUnavailable
 		}
-		attr.Size = fs.growth.stillHas(&attr)
+		// A file that has shrunk since would never catch up with these attributes.
+		fs.growth.update(attr.Inode, func(f *paddedFile) { attr.Size = min(attr.Size, f.handle.LastAttr().Size) })
 	}
 }
 

@@ -134,13 +134,13 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	r := fs.begin(cancel, &in.InHeader)
 	r.passedChange(r.inode)
 	second := !fs.retries.renew(r.thread()) && r.thread() != 0
-	defer fs.changing(fs.nodes.inode(in.Oldnodeid))()
+	fs.sizes.landed(fs.nodes.inode(in.Oldnodeid))
 	attr, err := fs.link(&r, fs.nodes.inode(in.Oldnodeid), name)
 	if second && errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
 	}
 	if err == nil {
-		fs.tellTo(toLockHolder, &attr)
+		fs.tellChanged(&attr, r.thread())
 		fs.fillEntry(&r, out, &attr, place{in.NodeId, name})
 	}
 	return r.endChange(err)

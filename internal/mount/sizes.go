@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
@@ -41,15 +42,15 @@ type sizes struct {
 	idle *simplelru.LRU[paddock.Inode, toldSize]
 	// A lane holds a value for each look that is under way.
 	lanes [peekLanes]chan struct{}
+	// lockers are the visitors of awaitChange.
+	lockers singleflight.Group
 }
 
 type toldSize struct {
 	least, most uint64
-	offered     uint64    // is most, without the sizes that have only been admitted
-	changes     int       // SETATTRs and LINKs that are under way; see raises.go
-	changedAt   time.Time // when the last was answered, unless the kernel is known to have dealt with that
-	version     uint64    // the newest that was told
-	newest      uint64    // is the greatest size that the kernel has been given at that version
+	version     uint64 // the newest that was told
+	newest      uint64 // is the greatest size that the kernel has been given at that version
+	change      change
 	resizes     int       // that are under way, and may yet leave any size
 	resizedAt   time.Time // when the last was answered, unless a write has followed it
 	handles     int
@@ -59,10 +60,6 @@ type toldSize struct {
 
 // unsettled reports whether the kernel may be in the middle of a truncation.
 func (t toldSize) unsettled() bool { return t.resizes > 0 || time.Since(t.resizedAt) < resizePatience }
-
-// changing reports whether the kernel may yet take the size from the reply to a change.
-// The lock that would show otherwise may be held by a seek that waits for the size, so this does not last.
-func (t toldSize) changing() bool { return t.changes > 0 || time.Since(t.changedAt) < visitorPatience }
 
 // reaches reports whether the kernel is known to hold at least that size.
 func (t toldSize) reaches(size uint64) bool { return t.resizes == 0 && t.least >= size }
@@ -88,7 +85,7 @@ func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize))
 		told.least = size
 	}
 	change(&told)
-	if told.handles > 0 || told.resizes > 0 || told.changes > 0 {
+	if told.handles > 0 || told.resizes > 0 {
 		s.idle.Remove(inode)
 		s.busy[inode] = told
 	} else {
@@ -101,7 +98,7 @@ func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize))
 func (s *sizes) opened(inode paddock.Inode) {
 	s.update(inode, math.MaxUint64, func(t *toldSize) {
 		if t.handles++; t.least == math.MaxUint64 {
-			t.least, t.most, t.offered = 0, math.MaxUint64, math.MaxUint64
+			t.least, t.most = 0, math.MaxUint64
 		}
 	})
 }
@@ -118,7 +115,6 @@ func (s *sizes) told(attr *api.Attr) {
 			t.newest = max(t.newest, attr.Size)
 		}
 		t.least, t.most, t.version = min(t.least, attr.Size), max(t.most, attr.Size), max(t.version, attr.Version)
-		t.offered = max(t.offered, attr.Size)
 	})
 }
 
@@ -127,16 +123,11 @@ func (s *sizes) allowed(inode paddock.Inode, size uint64) {
 	s.update(inode, 0, func(t *toldSize) { t.most = max(t.most, size) })
 }
 
-// extended notes that the kernel is about to take the size by itself.
-func (s *sizes) extended(inode paddock.Inode, size uint64) {
-	s.update(inode, 0, func(t *toldSize) { t.most, t.offered = max(t.most, size), max(t.offered, size) })
-}
-
 // written notes a write, after which the kernel raises the size by itself.
 func (s *sizes) written(inode paddock.Inode, end uint64, by proc.Thread) {
 	s.update(inode, 0, func(t *toldSize) {
 		t.least, t.most, t.writer, t.resizedAt = max(t.least, end), max(t.most, end), by, time.Time{}
-		t.offered, t.newest = max(t.offered, end), max(t.newest, end)
+		t.newest = max(t.newest, end)
 	})
 }
 
@@ -161,7 +152,7 @@ func (s *sizes) held(attr *api.Attr) {
 func (s *sizes) lowered(attr *api.Attr) {
 	s.update(attr.Inode, 0, func(t *toldSize) {
 		if t.version <= attr.Version {
-			t.most, t.offered = attr.Size, attr.Size
+			t.most = attr.Size
 		}
 	})
 }
@@ -182,26 +173,16 @@ func (s *sizes) of(inode paddock.Inode) (told toldSize) {
 
 // tell readies attributes for a reply, and reports whether the kernel is left with an older size or older pages.
 func (fs *filesystem) tell(attr *api.Attr) (heldBack bool) {
-	heldBack, _ = fs.tellTo(toProgram, attr)
-	return heldBack
-}
-
-// tellTo is tell for any recipient. See noteRaise for landed, which may be nil.
-func (fs *filesystem) tellTo(to recipient, attr *api.Attr) (heldBack bool, landed func()) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
-		return false, nil
+		return false
 	}
 	size := attr.Size
 	fs.growth.mu.Lock()
-	if f := fs.growth.files[attr.Inode]; f != nil {
-		fs.holdBack(f, attr, fs.ceiling(f, to))
-		if attr.Size > fs.sizes.of(attr.Inode).least {
-			landed = fs.noteRaise(f, attr, to)
-		}
-	}
+	fs.holdBack(attr)
+	attr.Size = min(attr.Size, fs.sizes.of(attr.Inode).change.ceiling())
 	fs.sizes.told(attr)
 	fs.growth.mu.Unlock()
-	return attr.Size < size || fs.hasStalePages(attr.Inode), landed
+	return attr.Size < size || fs.hasStalePages(attr.Inode)
 }
 
 // catchUp returns once the kernel holds no size that is older than the attributes, if it might prefer one to theirs.
@@ -210,16 +191,15 @@ func (fs *filesystem) catchUp(ctx context.Context, attr *api.Attr) error {
 		if fs.sizes.of(attr.Inode).reaches(attr.Size) {
 			return nil
 		}
-		if size := fs.growth.stillHas(attr); fs.mayRaise(attr.Inode, size) == size {
-			if done, err := fs.offerNewer(ctx, attr); done || err != nil {
-				return err
-			}
-			if !fs.sizes.of(attr.Inode).unsettled() {
-				peeks++
-				continue
-			}
+		if fs.sizes.isBeyondChange(attr) {
+			return nil // which readySize sees too
 		}
-		if !wait.For(ctx, resizePause) {
+		if done, err := fs.offerNewer(ctx, attr); done || err != nil {
+			return err
+		}
+		if !fs.sizes.of(attr.Inode).unsettled() {
+			peeks++
+		} else if !wait.For(ctx, resizePause) {
 			return paddock.ErrUnavailable
 		}
 	}

@@ -28,41 +28,26 @@ type visitors struct {
 // A visit gives the attributes that its requests are answered with.
 type visit func() (api.Attr, error)
 
-type visitor struct {
-	visit
-	mu sync.Mutex
-	// raises has what to call once the kernel has dealt with the sizes that it was offered.
-	raises []func()
-}
-
-// of returns the visitor that has made a request, or nil if it comes from any other program.
-func (vs *visitors) of(in *fuse.InHeader) *visitor { return vs.on(in.Pid) }
-
-func (vs *visitors) on(thread uint32) *visitor {
-	found, _ := vs.visits.Load(thread)
-	v, _ := found.(*visitor)
+// of returns the visit that a request is part of, or nil if it comes from any other program.
+func (vs *visitors) of(in *fuse.InHeader) visit {
+	found, _ := vs.visits.Load(in.Pid)
+	v, _ := found.(visit)
 	return v
 }
 
-// landed is called by a visitor between two system calls.
-func (vs *visitors) landed() {
-	v := vs.on(uint32(unix.Gettid()))
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, landed := range v.raises {
-		landed()
-	}
-	v.raises = nil
+// latest is a visit with the handle's attributes. A visitor may outlast the file's last handle, which then hears of no change.
+// The kernel would take its old size for a truncation, and clear the pages of whoever has opened the file since.
+func (fs *filesystem) latest(handle *client.Handle) visit {
+	return func() (api.Attr, error) { return fs.latestOr(handle.LastAttr())() }
 }
 
-// latest is a visit with the handle's attributes. A visitor may outlast the file's last handle, which then
-// hears of no change. The kernel would take its old size for a truncation, and clear the pages of whoever has opened the file since.
-func (fs *filesystem) latest(handle *client.Handle) visit {
+// latestOr is a visit with the known attributes, as far as the mount has no later ones.
+func (fs *filesystem) latestOr(known api.Attr) visit {
 	return func() (api.Attr, error) {
-		if attr, open := fs.client.OpenAttr(handle.Inode()); open {
+		if attr, open := fs.client.OpenAttr(known.Inode); open {
 			return attr, nil
 		}
-		attr := handle.LastAttr()
+		attr := known
 		if told := fs.sizes.of(attr.Inode); told.version >= attr.Version {
 			attr.Size, attr.Version = told.newest, told.version
 		}
@@ -97,14 +82,13 @@ func (fs *filesystem) approach(inode paddock.Inode, v visit, use func(held int) 
 func (fs *filesystem) asVisitor(v visit, work func() error) error {
 	return fs.device.AsOutsider(func() error {
 		self := uint32(unix.Gettid())
-		fs.visitors.visits.Store(self, &visitor{visit: v})
+		fs.visitors.visits.Store(self, v)
 		defer fs.visitors.visits.Delete(self)
-		defer fs.visitors.landed()
 		return work()
 	})
 }
 
-func (fs *filesystem) lookUpVisited(v *visitor, at place, out *fuse.EntryOut) (status fuse.Status) {
+func (fs *filesystem) lookUpVisited(v visit, at place, out *fuse.EntryOut) (status fuse.Status) {
 	if at.parent == lobbyNode {
 		if status = fs.statVisited(v, &out.Attr); status.Ok() {
 			fs.holds.found(&api.Attr{Inode: paddock.Inode(out.Ino), Mode: out.Mode}, time.Time{})
@@ -122,13 +106,9 @@ func (fs *filesystem) lookUpVisited(v *visitor, at place, out *fuse.EntryOut) (s
 }
 
 // statVisited never waits for a size, since the visitor is what brings that to the kernel.
-func (fs *filesystem) statVisited(v *visitor, out *fuse.Attr) fuse.Status {
-	attr, err := v.visit()
-	if _, landed := fs.tellTo(toVisitor, &attr); landed != nil {
-		v.mu.Lock()
-		v.raises = append(v.raises, landed)
-		v.mu.Unlock()
-	}
+func (fs *filesystem) statVisited(v visit, out *fuse.Attr) fuse.Status {
+	attr, err := v()
+	fs.tell(&attr)
 	if err == nil && !attr.IsDir() {
 		fs.toldGroups.note(uint64(attr.Inode), attr.GID, false)
 	}
@@ -151,7 +131,7 @@ func (fs *filesystem) reopenBy(handle *client.Handle, note func(visitor proc.Thr
 			if err != nil {
 				return err
 			}
-			if fs.visitors.landed(); fs.device.AlwaysFlushes() {
+			if fs.device.AlwaysFlushes() {
 				done <- nil // the close takes the file's lock, whose holder may be waiting for us
 			}
 			return unix.Close(fd)
@@ -169,7 +149,11 @@ const errLockTaken = unix.EALREADY
 // takeLock returns once a visitor has made a request under the kernel's lock of the file.
 // By handle it offers no attributes, which could put it to sleep on a page whose read waits for it.
 func (fs *filesystem) takeLock(handle *client.Handle, note func(visitor proc.Thread)) error {
-	return fs.approach(handle.Inode(), fs.latest(handle), func(fd int) (err error) {
+	return fs.takeLockOf(handle.Inode(), fs.latest(handle), note)
+}
+
+func (fs *filesystem) takeLockOf(inode paddock.Inode, v visit, note func(visitor proc.Thread)) error {
+	return fs.approach(inode, v, func(fd int) (err error) {
 		note(proc.Thread(unix.Gettid()))
 		if fd < 0 {
 			if fd, err = fs.byName(unix.O_PATH); err != nil {
@@ -177,7 +161,6 @@ func (fs *filesystem) takeLock(handle *client.Handle, note func(visitor proc.Thr
 			}
 			defer unix.Close(fd)
 		}
-		fs.visitors.landed()
 		if err := unix.Fchownat(fd, "", -1, -1, unix.AT_EMPTY_PATH); err != errLockTaken {
 			return err
 		}

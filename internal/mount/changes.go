@@ -1,0 +1,116 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// The kernel ignores attributes that others have overtaken, but not in the reply to a SETATTR or a LINK. It takes
+// that size whenever the caller next gets a CPU, and discards the pages beyond it, stores and all.
+//
+// So such a reply has the newest size that has been told, and no greater one is told until it has landed. Its caller
+// holds the file's lock, so any later request that is made under that lock shows that it has. If none comes, a visitor makes one.
+//
+// This is not done for a caller that the mount cannot see. Its next call could wait for the size while it holds the lock.
+
+const (
+	// maxChangeWaits bounds a stat's waits, each of which may end with another truncation.
+	maxChangeWaits = 4
+	// pagesPatience is how long a read of pages waits for a change to land. The change may be waiting for those pages.
+	pagesPatience = 100 * time.Millisecond
+)
+
+// A change is the last such reply for a file, while it may not have landed.
+type change struct {
+	at   time.Time
+	size uint64
+}
+
+// ceiling returns the greatest size that may be told. It does not last, since whoever holds the lock may be waiting for us.
+func (c change) ceiling() uint64 {
+	if time.Since(c.at) < visitorPatience {
+		return c.size
+	}
+	return unpadded
+}
+
+// tellChanged is tell for the reply to a change.
+func (fs *filesystem) tellChanged(attr *api.Attr, by proc.Thread) {
+	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
+		return
+	}
+	fs.growth.mu.Lock()
+	defer fs.growth.mu.Unlock()
+	if told := fs.sizes.of(attr.Inode); told.version > attr.Version {
+		attr.Size = max(attr.Size, told.newest)
+	}
+	fs.holdBack(attr)
+	fs.sizes.told(attr)
+	fs.sizes.update(attr.Inode, 0, func(t *toldSize) {
+		if t.change = (change{}); by != 0 {
+			t.change = change{time.Now(), attr.Size}
+		}
+	})
+}
+
+// landed is for a request that is made under the file's lock.
+func (s *sizes) landed(inode paddock.Inode) {
+	s.update(inode, 0, func(t *toldSize) { t.change = change{} })
+}
+
+// isBeyondChange reports whether the reply to a change could take back the attributes' size.
+func (s *sizes) isBeyondChange(attr *api.Attr) bool {
+	return attr.Size > s.of(attr.Inode).change.ceiling()
+}
+
+// awaitChange returns once the last change has landed or has the attributes' size, or ctx ends.
+func (fs *filesystem) awaitChange(ctx context.Context, attr *api.Attr) {
+	if !fs.sizes.isBeyondChange(attr) {
+		return
+	}
+	inode, known := attr.Inode, *attr
+	taken := fs.sizes.lockers.DoChan(fmt.Sprint(inode), func() (any, error) {
+		if fs.takeLockOf(inode, fs.latestOr(known), func(proc.Thread) {}) != nil {
+			fs.sizes.landed(inode) // there is no way to tell
+		}
+		return nil, nil
+	})
+	for len(taken) == 0 && fs.sizes.isBeyondChange(attr) && wait.For(ctx, resizePause) {
+	}
+}
+
+// tellReady notes that a program is given the attributes as they are. It reports false if a change forbids that, unless it is to insist.
+func (fs *filesystem) tellReady(attr *api.Attr, insist bool) bool {
+	fs.growth.mu.Lock()
+	defer fs.growth.mu.Unlock()
+	if fs.sizes.isBeyondChange(attr) {
+		if !insist {
+			return false
+		}
+		fs.sizes.landed(attr.Inode) // or the next reply would take the size back
+	}
+	fs.sizes.told(attr)
+	return true
+}
+
+// pageSize lowers a size to one that a reader of pages may be given. If a change holds it back, that is where
+// padding starts, whatever the page has there: the kernel clears a page beyond its own size as it writes it back.
+func (fs *filesystem) pageSize(attr api.Attr) uint64 {
+	ctx, cancel := context.WithTimeout(context.Background(), pagesPatience)
+	defer cancel()
+	fs.awaitChange(ctx, &attr)
+	fs.growth.update(attr.Inode, func(f *paddedFile) {
+		if ceiling := fs.sizes.of(attr.Inode).change.ceiling(); ceiling < attr.Size && endsWithinPage(ceiling) {
+			f.cached = min(f.cached, ceiling)
+		}
+	})
+	return min(attr.Size, fs.sizes.of(attr.Inode).change.ceiling())
+}

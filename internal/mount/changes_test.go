@@ -1,0 +1,37 @@
+package mount
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+func fileAt(version, size uint64) *api.Attr {
+	return &api.Attr{Inode: 7, Mode: syscall.S_IFREG, Version: version, Size: size}
+}
+
+func TestNoSizeIsToldThatTheReplyToAChangeCouldTakeBack(t *testing.T) {
+	fs := &filesystem{sizes: newSizes()}
+	fs.tell(fileAt(1, 1000)) // a size that it had before a truncation is no excuse
+	fs.tellChanged(fileAt(2, 100), 1)
+	if found := fileAt(3, 200); !fs.tell(found) || found.Size != 100 {
+		t.Errorf("a look-up was told %d", found.Size)
+	}
+	if fs.tellReady(fileAt(3, 200), false) {
+		t.Error("a stat was let through")
+	}
+	fs.sizes.landed(7)
+	if !fs.tellReady(fileAt(3, 200), false) {
+		t.Error("a stat was kept waiting after the reply had landed")
+	}
+}
+
+func TestTheReplyToAChangeTakesBackNoSizeThatOvertookIt(t *testing.T) {
+	fs := &filesystem{sizes: newSizes()}
+	fs.tell(fileAt(3, 200))
+	reply := fileAt(2, 100)
+	if fs.tellChanged(reply, 1); reply.Size != 200 {
+		t.Errorf("the reply has %d", reply.Size)
+	}
+}
