@@ -68,14 +68,16 @@ func (c *console) foundLoss(ctx context.Context) bool {
 func (s *status) describe(w io.Writer, allMounts bool) {
 	// A farm takes nodes back all day, so a held mount must not hold up whoever waits for the servers. Nor must an old loss.
 	held := s.held()
-	if len(s.Problems) == 0 && s.FoundLoss {
+	if len(s.Problems) == 0 && (s.FoundLoss || s.AwaitsRepair) {
 		fmt.Fprintln(w, "All is well with the servers, but not with every file.")
 	} else if len(s.Problems) == 0 && len(held) == 0 {
 		fmt.Fprintln(w, "All is well.")
 	} else if len(s.Problems) == 0 {
 		fmt.Fprintln(w, "All is well with the servers, but not with every mount.")
 	}
-	if s.FoundLoss {
+	if s.AwaitsRepair {
+		fmt.Fprintln(w, `! The metadata has gone back in time, so files may seem lost that have only moved. Delete none: stop every mount, and run "paddock fsck --repair".`)
+	} else if s.FoundLoss {
 		fmt.Fprintln(w, `! A scrub has found files that have lost data. "paddock scrub --once" lists them; replace or delete them, and run it again.`)
 	}
 	for _, problem := range s.Problems {

@@ -57,6 +57,8 @@ type status struct {
 	fleet *arena.Status
 	// FoundLoss says that a scrub has found files that have lost data. Only "paddock status" asks.
 	FoundLoss bool `json:"found_loss,omitempty"`
+	// AwaitsRepair says that the metadata has gone back in time, and fsck has yet to repair the files.
+	AwaitsRepair bool `json:"awaits_repair,omitempty"`
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }
@@ -181,7 +183,7 @@ func (c *console) blockServers(ctx context.Context, s *status) (servers []server
 	if err != nil {
 		return nil, err
 	}
-	s.fleet = fleet
+	s.fleet, s.AwaitsRepair = fleet, fleet.Salvaged
 	s.UsedBytes, s.CapacityBytes, s.AtRiskArenas = fleet.UsedBytes, fleet.CapacityBytes, fleet.AtRiskArenas
 	s.HealedArenas, s.PendingArenas, s.heldUp = fleet.HealedArenas, fleet.PendingArenas, fleet.HeldUp
 	for _, b := range fleet.Servers {

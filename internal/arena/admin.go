@@ -51,6 +51,13 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 		m.doubted = m.doubted || !scanned
 		status.Servers = append(status.Servers, m.status())
 	}
+	err := t.view(ctx, func(tx store.Tx) error {
+		status.Salvaged = WentBack(tx, paddock.Control)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	status.AtRiskArenas, status.HealedArenas, status.PendingArenas = t.healer.atRisk, t.healer.healed, t.healer.pending

@@ -46,6 +46,8 @@ type Status struct {
 	UnsoundArenas int `json:"unsound_arenas,omitempty"`
 	// HostsShared says that there are too few hosts, so that an arena may have all its copies on one.
 	HostsShared bool `json:"hosts_shared,omitempty"`
+	// Salvaged says that the control partition has gone back in time, and fsck has yet to repair the files.
+	Salvaged bool `json:"salvaged,omitempty"`
 }
 
 // A ServerStatus describes one block server.

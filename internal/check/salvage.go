@@ -25,6 +25,9 @@ func (c *checker) salvage(ctx context.Context, request *mendRequest) (settle fun
 		piece.Sums = schema.Sums(bytes)
 		request.Salvage.Piece = piece
 	default:
+		if request.Finding.Kind == BadCopy {
+			bytes = slices.Concat(bytes, piece.Note()) // this is a move, which a later salvage may have to find
+		}
 		written, err := c.writer.Store(ctx, bytes)
 		request.Salvage = Salvage{Piece: written.Piece, Token: written.Token}
 		return func() { c.writer.Settle(written) }, err

@@ -218,7 +218,9 @@ func TestRepairFindsWhatWasMovedSinceABackupThatStartedBeforeTheBlockServers(t *
 		c.remountAll()
 		c.Must(m.WriteFile("new", []byte("new")))
 		c.unmountAll()
-		c.AwaitHealth()
+		if c.AwaitHealth(); !c.blockStatus().Salvaged {
+			t.Error("the status does not call for a repair")
+		}
 		c.repairUntilClean()
 		c.restartBlockServersInTurn()
 		Together(c.Metas, (*Node).Kill)()

@@ -604,3 +604,25 @@ func TestRepairFreesAForgottenArenaThoughItsSweepIsDue(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairFindsWhatAnEarlierRepairMovedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.LogLevel = slog.LevelError
+	Run(t, shape, func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		_, piece := c.extentOf(m, "old")
+		c.unmountAll()
+		salvage := c.backUpMetadata()
+		dead := block.ArenaRanges{Arena: piece.Arena, Ranges: []block.Range{{From: piece.Offset, To: piece.End()}}}
+		_, err := block.Discard.Call(c.ctx, c.pool.To(c.holderOf(piece.Arena).Name), &block.DiscardRequest{Arenas: []block.ArenaRanges{dead}})
+		c.Must(err)
+		c.repairUntilClean() // which cannot mend that copy, and moves the piece
+		time.Sleep(30 * time.Second)
+		salvage()
+		c.repairUntilClean()
+		c.remountAll()
+		c.expectText(m, "old", "old")
+	})
+}
