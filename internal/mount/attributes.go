@@ -197,7 +197,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		fs.holds.update(&attr)
 		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
-	fs.tellChanged(&attr, r.thread())
+	fs.tellChanged(&attr, r.thread(), request.Set&api.SetSize != 0)
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -19,7 +20,7 @@ import (
 // So such a reply has the newest size that has been told, and no greater one is told until it has landed. Its caller
 // holds the file's lock, so any later request that is made under that lock shows that it has. If none comes, a visitor makes one.
 //
-// This is not done for a caller that the mount cannot see. Its next call could wait for the size while it holds the lock.
+// Where the mount cannot see its callers, the next call may wait for the size while it holds the lock. So there the wait is short.
 
 const (
 	// maxChangeWaits bounds a stat's waits, each of which may end with another truncation.
@@ -30,35 +31,39 @@ const (
 
 // A change is the last such reply for a file, while it may not have landed.
 type change struct {
-	at   time.Time
-	size uint64
+	until time.Time
+	size  uint64
 }
 
 // ceiling returns the greatest size that may be told. It does not last, since whoever holds the lock may be waiting for us.
 func (c change) ceiling() uint64 {
-	if time.Since(c.at) < visitorPatience {
+	if time.Now().Before(c.until) {
 		return c.size
 	}
 	return unpadded
 }
 
-// tellChanged is tell for the reply to a change.
-func (fs *filesystem) tellChanged(attr *api.Attr, by proc.Thread) {
+// tellChanged is tell for the reply to a change. Only a truncation's may raise the size: Linux 7.3 takes that for an
+// extension with zeros, and clears those bytes in a page that has been read meanwhile.
+func (fs *filesystem) tellChanged(attr *api.Attr, by proc.Thread, truncates bool) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
 	fs.growth.mu.Lock()
 	defer fs.growth.mu.Unlock()
-	if told := fs.sizes.of(attr.Inode); told.version > attr.Version {
+	told := fs.sizes.of(attr.Inode)
+	if told.version > attr.Version {
 		attr.Size = max(attr.Size, told.newest)
 	}
-	fs.holdBack(attr)
+	if fs.holdBack(attr); !truncates && told.wasTold {
+		attr.Size = min(attr.Size, told.newest)
+	}
 	fs.sizes.told(attr)
-	fs.sizes.update(attr.Inode, 0, func(t *toldSize) {
-		if t.change = (change{}); by != 0 {
-			t.change = change{time.Now(), attr.Size}
-		}
-	})
+	patience := resizePatience
+	if by == 0 {
+		patience = cache.Slack
+	}
+	fs.sizes.update(attr.Inode, 0, func(t *toldSize) { t.change = change{time.Now().Add(patience), attr.Size} })
 }
 
 // landed is for a request that is made under the file's lock.

@@ -227,9 +227,7 @@ func (fs *filesystem) wrote(r *request, f *openFile, part *client.Part) {
 		}
 	}
 	end := part.Offset + uint64(len(part.Data))
-	if !part.Mapped {
-		fs.sizes.landed(r.inode)
-	}
+	fs.sizes.landed(r.inode)
 	fs.extended(r.inode, end, f.direct)
 	fs.sizes.written(r.inode, end, r.thread())
 }

@@ -21,7 +21,7 @@ const (
 	sizesRemembered = 1 << 14
 	// resizePause is the time between two looks at a kernel that is in the middle of a truncation.
 	resizePause = 2 * time.Millisecond
-	// resizePatience is how long the caller of a truncation that we have answered may take to get its CPU and finish.
+	// resizePatience is how long the caller of a change that we have answered may take to get its CPU and finish.
 	resizePatience = 10 * time.Second
 	// maxPeeks bounds the looks at any other time.
 	// Each write makes the kernel set aside what it is offered, and a stat must not wait for a writer to rest.
@@ -50,6 +50,7 @@ type toldSize struct {
 	least, most uint64
 	version     uint64 // the newest that was told
 	newest      uint64 // is the greatest size that the kernel has been given at that version
+	wasTold     bool
 	change      change
 	resizes     int       // that are under way, and may yet leave any size
 	resizedAt   time.Time // when the last was answered, unless a write has followed it
@@ -109,7 +110,7 @@ func (s *sizes) closed(inode paddock.Inode) {
 
 func (s *sizes) told(attr *api.Attr) {
 	s.update(attr.Inode, attr.Size, func(t *toldSize) {
-		if attr.Version > t.version {
+		if t.wasTold = true; attr.Version > t.version {
 			t.newest = attr.Size
 		} else if attr.Version == t.version {
 			t.newest = max(t.newest, attr.Size)

@@ -1,0 +1,14 @@
+# A chmod cleared another node's append
+
+**Found by** an independent test of the mount.
+
+**How it showed.** One node appended to a log. On another, one process stored to a map of its last page, and a second called `chmod` or `utime`. About 75 synced appends of 4,000 turned to zeros.
+
+**Cause.** A trace showed the same order each time. The reply to the `SETATTR` had a greater size than the kernel, while the last page was being read. The kernel then cleared
+that page from the old size to the new, as for an extension with zeros, and the map's write-back published those.
+
+**Fix.** `tellChanged` in `mount/changes.go`. Only a truncation's reply raises the size. Others have the newest that was told, and [the next `stat` raises it](bug-a-late-reply-took-back-a-size.md).
+
+**Test.** `TestTheReplyToAChmodRaisesNoSize`, and the case `store-beside-a-chmod-spares-appends`, also `-own-pid-ns`.
+
+**Cost.** None beyond that of the other fix.
