@@ -11,9 +11,11 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -23,6 +25,8 @@ const (
 	// A held mount calls the servers at least once in heldPeriod, which is how they come to know of it.
 	heldPeriod   = 1500 * time.Millisecond
 	releasePause = 250 * time.Millisecond
+	// parallelDatings bounds the fences whose ages a release asks for at once.
+	parallelDatings = 32
 )
 
 // An onFence is the value of --on-fence.
@@ -92,6 +96,7 @@ fenced again meanwhile, and the command then fails. Names are as for fence.`,
 			if all == (len(names) > 0) {
 				return usagef("give either the names of mounts, or --all")
 			}
+			began := time.Now()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
 			console, err := target.connect(ctx)
@@ -103,7 +108,7 @@ fenced again meanwhile, and the command then fails. Names are as for fence.`,
 			if err != nil {
 				return err
 			}
-			released, err := console.release(ctx, names, atFirst)
+			released, err := console.release(ctx, names, began, atFirst)
 			if err != nil {
 				return err
 			}
@@ -120,16 +125,13 @@ fenced again meanwhile, and the command then fails. Names are as for fence.`,
 }
 
 // release returns the names of the held mounts that it chose, once each has a later epoch. No names choose all.
-// It counts from the listing atFirst, so any fence since then overrules it, however often it is repeated.
-func (c *console) release(ctx context.Context, names []string, atFirst []mountStatus) ([]string, error) {
+// Any fence since it began overrules it, however often it is repeated.
+func (c *console) release(ctx context.Context, names []string, began time.Time, atFirst []mountStatus) ([]string, error) {
 	held, err := c.heldMounts(ctx, names)
-	pardons := map[paddock.Epoch]api.Pardon{}
-	for _, m := range held {
-		pardons[m.Epoch] = api.FirstPardon
+	if err != nil {
+		return nil, err
 	}
-	for _, m := range atFirst {
-		pardons[m.Epoch] = m.pardon
-	}
+	pardons, err := c.pardonsAsOf(ctx, began, held, atFirst)
 	released := namesOf(held)
 	var overruled []string
 	for err == nil && len(held) > 0 {
@@ -163,6 +165,36 @@ func (c *console) release(ctx context.Context, names []string, atFirst []mountSt
 		return nil, fmt.Errorf("a fence that came after this command began keeps %s held; end the tasks there, and release again", someOf(overruled))
 	}
 	return released, err
+}
+
+// pardonsAsOf returns pardons for the held mounts that cover no fence later than began.
+// The listing atFirst shuts out those that came after it. But it may have waited for a leader, so each fence's age is asked for too.
+func (c *console) pardonsAsOf(ctx context.Context, began time.Time, held, atFirst []mountStatus) (map[paddock.Epoch]api.Pardon, error) {
+	var group errgroup.Group
+	group.SetLimit(parallelDatings)
+	fencedSince := make([]bool, len(held))
+	for i, m := range held {
+		group.Go(func() error {
+			_, err := lease.PardonAsOf(ctx, c.router, m.Epoch, func() time.Duration { return time.Since(began) })
+			if fencedSince[i] = errors.Is(err, paddock.ErrFenced); fencedSince[i] {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	pardons := map[paddock.Epoch]api.Pardon{}
+	for _, m := range atFirst {
+		pardons[m.Epoch] = m.pardon
+	}
+	for i, m := range held {
+		if _, listed := pardons[m.Epoch]; !listed || fencedSince[i] {
+			pardons[m.Epoch] = api.FirstPardon
+		}
+	}
+	return pardons, nil
 }
 
 func (m mountStatus) hasRejoinedAs(later mountStatus) bool {

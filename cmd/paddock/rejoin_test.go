@@ -82,7 +82,7 @@ func TestAFenceOverrulesAReleaseThatIsStillRunning(t *testing.T) {
 		os.Mkdir(c.Mount(n+1, name), 0o755) // tells it
 	}
 	clustertest.Eventually(t, "both are held", func() bool { return len(c.Status().Held()) == 2 })
-	if released, err := console.release(t.Context(), nil, atFirst); err == nil && len(released) > 0 {
+	if released, err := console.release(t.Context(), nil, time.Now(), atFirst); err == nil && len(released) > 0 {
 		t.Errorf("it released %v", released)
 	}
 	time.Sleep(3 * time.Second) // in which a held mount would have heard of a release, whatever the command said
@@ -91,4 +91,29 @@ func TestAFenceOverrulesAReleaseThatIsStillRunning(t *testing.T) {
 			t.Errorf("mount%d gave %v", n, err)
 		}
 	}
+}
+
+func TestAFenceOverrulesAReleaseThatHasYetToReachTheLeader(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1", "--partitions", "1", "--lease", "1m")
+	console, err := (&target{config: c.Path}).connect(t.Context())
+	must(t, err)
+	defer console.close()
+	for n, name := range []string{"mount1", "mount2"} {
+		c.Must("fence", name)
+		os.Mkdir(c.Mount(n+1, name), 0o755) // tells it
+	}
+	began := time.Now().Add(time.Second)
+	clustertest.Eventually(t, "both are held", func() bool { return len(c.Status().Held()) == 2 })
+	time.Sleep(time.Until(began) + 2*time.Second) // far longer than a round trip
+	c.Must("fence", "mount1")
+	atFirst, err := console.mounts(t.Context())
+	must(t, err)
+	if _, err := console.release(t.Context(), nil, began, atFirst); err == nil || !strings.Contains(err.Error(), "keeps mount1 held") {
+		t.Errorf("the release gave %v", err)
+	}
+	if err := syscall.Mkdir(c.Mount(1, "late"), 0o755); err != syscall.EROFS {
+		t.Errorf("the mount that was fenced again gave %v", err)
+	}
+	must(t, os.Mkdir(c.Mount(2, "released"), 0o755))
 }

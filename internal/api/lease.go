@@ -26,7 +26,7 @@ var (
 	Renew = wire.Method[RenewRequest, RenewReply]{ID: 301, Name: "Renew", Roles: paddock.AnyRole}
 	// RenewFor is a Renew that another server passes on.
 	RenewFor = wire.Method[RenewForRequest, RenewReply]{ID: 319, Name: "RenewFor", Roles: paddock.RoleServer}
-	// Leave ends the caller's own epoch, and returns once its fence is recorded.
+	// Leave ends the caller's own epoch, and returns once its fence is recorded. Of one that is fenced, it only tells the fence's age.
 	Leave = wire.Method[LeaveRequest, LeaveReply]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
 	// Fence ends a mount's epoch, and returns once the fence is recorded. If the epoch has ended, it voids each Pardon so far.
 	Fence = wire.Method[FenceRequest, FenceReply]{ID: 303, Name: "Fence", Roles: paddock.RoleAdmin}

@@ -242,12 +242,17 @@ func (l *Lease) LeaveToRejoin(ctx context.Context) (api.Pardon, error) {
 }
 
 // PardonAsOf is LeaveToRejoin for a word to rejoin that may have waited, and whose age the function gives.
-// It fails with ErrFenced if a fence has come since. The two machines compare ages, so their dates need not agree.
 func (l *Lease) PardonAsOf(ctx context.Context, age func() time.Duration) (api.Pardon, error) {
 	l.Abandon()
+	return PardonAsOf(ctx, l.router, l.Epoch(), age)
+}
+
+// PardonAsOf returns the pardon for a word of the given age, or ErrFenced if a fence has come since.
+// The epoch must be the caller's, which it ends, or fenced already. The two machines compare ages, so their dates need not agree.
+func PardonAsOf(ctx context.Context, router *route.Router, e paddock.Epoch, age func() time.Duration) (api.Pardon, error) {
 	for try := 1; ; try++ {
 		asked := age()
-		reply, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
+		reply, err := route.Call(ctx, router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: e})
 		if err != nil {
 			return 0, err
 		}
