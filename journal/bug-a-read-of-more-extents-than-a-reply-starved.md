@@ -7,7 +7,7 @@
 **Cause.** Its extents took two replies, and the file had always changed between them. A reply was also thrown away if the mount had meanwhile heard of a later version.
 
 **Fix.** The mount sends a digest of each group of extents that it has. The server goes through the whole range in one view, and sends only the groups that differ (`askAllExtents` in `client/window.go`).
-The read uses that version even if a later one is known by then, unless this mount had unpublished writes to the file. Such a read can still be overtaken, and tries again.
+The read uses that version even if a later one is known by then, unless this mount had unpublished writes to the file. Such a read could still be overtaken, [until later](bug-a-local-writer-starved-a-read-of-many-extents.md).
 
 **Test.** `TestAReadOfMoreExtentsThanFitInAReplyOutrunsAWriter`, and `cases/read-of-many-extents-ends`.
 

@@ -25,6 +25,8 @@ type file struct {
 	uses   int // guarded by openFiles.mu
 	// waitingReads counts the reads that wait for appends to be published, and pageReads those that keep pages locked.
 	waitingReads, pageReads atomic.Int32
+	// drops counts the drafts that have failed with pieces in them.
+	drops atomic.Uint64
 
 	mu        sync.Mutex
 	attr      api.Attr  // its Version never falls

@@ -20,6 +20,8 @@ const (
 	staleMapPause = 5 * time.Millisecond
 	// parallelFetches bounds the extents that one read asks for at once.
 	parallelFetches = 32
+	// A read publishes this mount's writes to its file once more than walksBeforeFlush of its walks have been spoilt.
+	walksBeforeFlush = 2
 )
 
 // read fills into from the draft and the published extents. If any of them turns
@@ -46,14 +48,18 @@ func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *read
 // readAfresh takes new maps while bytes are gone. It fetches again only what has changed, or it might never outrun the file's writers.
 func (f *file) readAfresh(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
 	var last plan
-	for tries, losses := 1, f.client.losses.count(); ; tries++ {
+	var dropsBeforeLast uint64
+	for tries := 1; ; tries++ {
+		drops := f.drops.Load()
 		p, err := f.planOneState(ctx, span{offset, into})
 		if err != nil {
 			return 0, err
 		}
-		// After a loss, the buffer may hold bytes of a draft that has been dropped.
-		if f.client.losses.count() == losses && !p.inherit(last) && p.version != last.version {
+		if !p.inherit(last) && p.version != last.version {
 			tries = 1 // what was gone had been overwritten
+		}
+		if f.drops.Load() != dropsBeforeLast {
+			p.fetchAll() // the buffer may hold bytes of a draft that has been dropped
 		}
 		err = p.carryOut(ctx, f.client, ahead)
 		stale := errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
@@ -61,7 +67,7 @@ func (f *file) readAfresh(ctx context.Context, into []byte, offset uint64, ahead
 		if !stale || lost || !wait.For(ctx, time.Duration(tries-1)*staleMapPause) {
 			return p.length, err
 		}
-		last = p
+		last, dropsBeforeLast = p, drops
 		f.forgetWindows()
 	}
 }
@@ -76,7 +82,7 @@ func (f *file) appendsBefore(end uint64) bool {
 
 // planOneState is planWhole for a single state of the file.
 func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
-	for ctx.Err() == nil {
+	for walks := 1; ctx.Err() == nil; walks++ {
 		p, older, err := f.planWhole(ctx, s)
 		if err != nil {
 			return plan{}, err
@@ -90,7 +96,7 @@ func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
 			return p, nil
 		}
 		// Writers could spoil every walk over several windows.
-		clean := !f.dirty()
+		clean := !f.dirty() || walks > walksBeforeFlush && f.flushBriefly(ctx)
 		reply, err := f.askAllExtents(ctx, s.from, s.end())
 		if err != nil {
 			return plan{}, err
@@ -102,6 +108,13 @@ func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
 		}
 	}
 	return plan{}, gaveUp(ctx)
+}
+
+// flushBriefly reports whether what had been written here is published. It does not wait long, since a write that is under way may be waiting for this read.
+func (f *file) flushBriefly(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, publishAfter)
+	defer cancel()
+	return f.flush(ctx) == nil // an error is for the writers
 }
 
 // planPublished returns the plan that fills the span from a reply that covers it.
@@ -259,6 +272,13 @@ func (p *plan) inherit(earlier plan) (repeats bool) {
 		}
 	}
 	return repeats
+}
+
+// fetchAll undoes inherit.
+func (p *plan) fetchAll() {
+	for i := range p.fetches {
+		p.fetches[i].done = false
+	}
 }
 
 func (p *plan) carryOut(ctx context.Context, c *Client, ahead *readAhead) error {

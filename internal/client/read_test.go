@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/sim"
@@ -62,4 +64,69 @@ func TestAReadOfMoreExtentsThanFitInAReplyOutrunsAWriter(t *testing.T) {
 		})()
 		b.expectRead(h, 0, len(want)+10, want)
 	})
+}
+
+// As above, but the reader's own mount has unpublished writes to the file whenever it asks.
+func TestAReadOfManyExtentsOutrunsAWriterOnItsOwnMount(t *testing.T) {
+	defer func(usual int) { api.ExtentsPerWideReply = usual }(api.ExtentsPerWideReply)
+	api.ExtentsPerWideReply = 300
+	run(t, func(b bench) {
+		ctx, writer, want := b.Context(), b.openThere("f"), make([]byte, 2201)
+		for offset := 0; offset < len(want); offset += 2 {
+			want[offset] = byte(offset) | 1
+			b.Must(writer.WriteAt(ctx, want[offset:offset+1], uint64(offset)))
+		}
+		b.Must(writer.Sync(ctx))
+		h := b.create("f", os.O_RDWR)
+		b.Must(errors.Join(writer.WriteAt(ctx, want[:1], 0), writer.Sync(ctx)))
+		want[1] = 'h'
+		b.Must(h.WriteAt(ctx, want[1:2], 1))
+		defer b.Watch(func(a sim.Answer) {
+			if request, ok := a.Request.(*api.ExtentsRequest); ok && a.Caller == "mount1" {
+				time.Sleep(100 * time.Millisecond)
+				err := errors.Join(writer.WriteAt(ctx, want[:1], 0), writer.Sync(ctx), h.WriteAt(ctx, want[2:3], 2))
+				if err == nil && request.To != 0 {
+					_, err = b.client.GetAttr(ctx, h.Inode())
+				}
+				if err != nil {
+					b.Error(err)
+				}
+			}
+		})()
+		b.expectRead(h, 0, len(want)+10, want)
+	})
+}
+
+// Seven times, the bytes are overwritten and discarded while the reader's map of them is on its way.
+func TestAReadThatIsOftenOvertakenOutlastsDroppedWrites(t *testing.T) {
+	for _, dropped := range []string{"f", "other"} {
+		t.Run(dropped, func(t *testing.T) {
+			run(t, func(b bench) {
+				ctx, writer, want := b.Context(), b.openThere("f"), noise(100_000)
+				overwrite := func() error { return errors.Join(writer.WriteAt(ctx, want, 0), writer.Sync(ctx)) }
+				b.Must(overwrite())
+				h, loser := b.create("f", os.O_RDONLY), b.create(dropped, os.O_WRONLY)
+				b.Must(overwrite()) // spoils the window that came with the open
+				time.Sleep(time.Second)
+				b.Must(loser.WriteAt(ctx, []byte("lost"), 0))
+				var maps atomic.Int32
+				defer b.Watch(func(a sim.Answer) {
+					if a.Method != api.Extents.Name || a.Caller != "mount1" || maps.Add(1) > 7 {
+						return
+					}
+					if maps.Load() == 1 {
+						b.Must(b.Fence(b.client.Epoch()))
+					}
+					if err := overwrite(); err != nil {
+						b.Error(err)
+					}
+					time.Sleep(3 * time.Second)
+				})()
+				b.expectRead(h, 0, len(want), want)
+				if maps.Load() <= 7 {
+					t.Errorf("the read took only %d maps", maps.Load())
+				}
+			})
+		})
+	}
 }
