@@ -22,3 +22,9 @@ Let an `FSYNC` come between the two.
 | Leave the first out | `fsync` confirms a write that can be lost | right |
 
 Nor can the `FSYNC` wait for more, since it holds the lock that the next step needs. Run the mount in the host's PID namespace.
+
+## Long appends with `RWF_SYNC`
+
+`cases/whole-rwf-sync-append-own-pid-ns`, found by an independent test of the core. An append of 1.3 MB comes in two requests, and other nodes' records land between them for good.
+Each must be published before it is answered, since no `FSYNC` follows. A mount that can see its caller takes the rest from that one's memory, and this one cannot.
+It could refuse every full request with that flag, but that would also fail long writes that no other node comes near. That was not built.
