@@ -7,6 +7,7 @@
 **Cause.** The kernel marks as dead whichever node its look-up found. The mount had already taken that node to be on its way elsewhere, so it did not note its death, and then gave it for the new name.
 
 **Fix.** `bury` in `mount/nodes.go` counts as dead every node that was last at the place and is not known to have left.
+Its first form did so for a rename to a free name too, which a second independent test found (`directory-lock-outlasts-a-reused-name`).
 
 **Test.** `TestANodeThatAnRmdirMayHaveKilledIsNotGivenAgain`, and the case `swapped-directory-outlasts-an-rmdir`.
 

@@ -17,6 +17,7 @@ func TestADirectoryKeepsItsNodeWhenAnotherMountMovesIt(t *testing.T) {
 		"with its parent":     `exec 9<job/queue; flock 9; mv "$there/job" "$there/running"; excludes running/queue`,
 		"to another parent":   `exec 9<job/queue; flock 9; mv "$there/job/queue" "$there/other"; test ! -e job/queue; excludes other/queue`,
 		"and this one too":    `exec 9<job; flock 9; mv "$there/job" "$there/other"; perl -e 'rename "other/job", "done" or die $!'; excludes done`,
+		"and its name reused": `exec 9<job; flock 9; mv "$there/job" "$there/old"; mv -T other job; excludes old`,
 		"while it is entered": `cd job; mv "$there/job" "$there/running"; exec 9<"$here/running"; flock 9; excludes .; test "$(env pwd -P)" = "$here/running"`,
 	}
 	run := func(t *testing.T, place string) {

@@ -424,11 +424,12 @@ func (n *nodes) twin(inode paddock.Inode) uint64 {
 }
 
 // renamed follows a rename through this mount, in which the kernel moves its nodes itself.
-func (n *nodes) renamed(from, to place, flags uint32) {
+// wasFree says that the kernel is known to have found nothing at the target.
+func (n *nodes) renamed(from, to place, flags uint32, wasFree bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if flags&unix.RENAME_EXCHANGE == 0 && from != to {
-		n.bury(to)
+		n.bury(to, wasFree)
 	}
 	putSource, putTarget := n.lift(from), n.lift(to)
 	putSource(to)
@@ -441,19 +442,19 @@ func (n *nodes) renamed(from, to place, flags uint32) {
 func (n *nodes) removed(at place) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.bury(at)
+	n.bury(at, false)
 }
 
 // bury empties a place whose node the kernel has marked as dead, so that it is not given again.
 // The request does not say which node that is. Its look-up may have found one that we have since taken to be gone from there.
-func (n *nodes) bury(at place) {
-	for _, a := range n.lastAt[at] {
-		if !a.isAside || !a.landed {
+func (n *nodes) bury(at place, wasFree bool) {
+	for _, a := range slices.Clone(n.lastAt[at]) {
+		if hasLeft := a.isAside && a.landed || wasFree && a.vacated; !hasLeft {
 			a.dead = true
+			n.unplace(a)
 			n.unlist(a)
 		}
 	}
-	delete(n.lastAt, at)
 	delete(n.placed, at)
 }
 

@@ -103,10 +103,12 @@ func (ps *pins) crossed(at place, picked time.Time) *pin {
 
 // rename makes a rename, and pins its names if either is a bearer's.
 func (fs *filesystem) rename(r *request, from, to place, request api.RenameRequest) error {
+	last := fs.trails.of(r.thread()).latest
+	wasFree := request.Flags&unix.RENAME_NOREPLACE != 0 || r.thread() != 0 && last.at == to && last.inode == 0
 	move := func() error {
 		err := fs.client.Rename(r.ctx, r.caller, request)
 		if err == nil {
-			fs.nodes.renamed(from, to, request.Flags)
+			fs.nodes.renamed(from, to, request.Flags, wasFree)
 		}
 		return err
 	}
