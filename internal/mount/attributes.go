@@ -81,6 +81,7 @@ func (fs *filesystem) stat(r *request) (client.Answer, error) {
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return answer, err
 	}
+	fs.spareLockHolder(r, &answer.Attr)
 	ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
 	defer cancel()
 	ready := make(chan error, 1)
@@ -197,7 +198,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		fs.holds.update(&attr)
 		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
-	fs.tellChanged(&attr, r.thread(), request.Set&api.SetSize != 0)
+	fs.tellChanged(&attr, request.Set&api.SetSize != 0)
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

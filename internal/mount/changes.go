@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +21,7 @@ import (
 // So such a reply has the newest size that has been told, and no greater one is told until it has landed. Its caller
 // holds the file's lock, so any later request that is made under that lock shows that it has. If none comes, a visitor makes one.
 //
-// Where the mount cannot see its callers, the next call may wait for the size while it holds the lock. So there the wait is short.
+// A caller that the mount cannot see may be waiting for the size while it holds the lock. So for those the wait is short.
 
 const (
 	// maxChangeWaits bounds a stat's waits, each of which may end with another truncation.
@@ -31,13 +32,14 @@ const (
 
 // A change is the last such reply for a file, while it may not have landed.
 type change struct {
-	until time.Time
-	size  uint64
+	at       time.Time
+	patience time.Duration
+	size     uint64
 }
 
 // ceiling returns the greatest size that may be told. It does not last, since whoever holds the lock may be waiting for us.
 func (c change) ceiling() uint64 {
-	if time.Now().Before(c.until) {
+	if time.Since(c.at) < c.patience {
 		return c.size
 	}
 	return unpadded
@@ -45,7 +47,7 @@ func (c change) ceiling() uint64 {
 
 // tellChanged is tell for the reply to a change. Only a truncation's may raise the size: Linux 7.3 takes that for an
 // extension with zeros, and clears those bytes in a page that has been read meanwhile.
-func (fs *filesystem) tellChanged(attr *api.Attr, by proc.Thread, truncates bool) {
+func (fs *filesystem) tellChanged(attr *api.Attr, truncates bool) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
@@ -59,11 +61,7 @@ func (fs *filesystem) tellChanged(attr *api.Attr, by proc.Thread, truncates bool
 		attr.Size = min(attr.Size, told.newest)
 	}
 	fs.sizes.told(attr)
-	patience := resizePatience
-	if by == 0 {
-		patience = cache.Slack
-	}
-	fs.sizes.update(attr.Inode, 0, func(t *toldSize) { t.change = change{time.Now().Add(patience), attr.Size} })
+	fs.sizes.update(attr.Inode, 0, func(t *toldSize) { t.change = change{time.Now(), resizePatience, attr.Size} })
 }
 
 // landed is for a request that is made under the file's lock.
@@ -89,6 +87,19 @@ func (fs *filesystem) awaitChange(ctx context.Context, attr *api.Attr) {
 		return nil, nil
 	})
 	for len(taken) == 0 && fs.sizes.isBeyondChange(attr) && wait.For(ctx, resizePause) {
+	}
+}
+
+// spareLockHolder comes before a request waits for a size, which its caller may do under the file's lock: it does in the given calls.
+func (fs *filesystem) spareLockHolder(r *request, attr *api.Attr, calls ...int) {
+	if !fs.sizes.isBeyondChange(attr) {
+		return
+	}
+	switch call, seen := r.thread().AwaitBlocked(); {
+	case seen && slices.Contains(calls, call.Number):
+		fs.sizes.landed(attr.Inode)
+	case !seen:
+		fs.sizes.update(attr.Inode, 0, func(t *toldSize) { t.change.patience = min(t.change.patience, cache.Slack) })
 	}
 }
 

@@ -52,7 +52,9 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	r.passed(r.inode, client.Wants(int(in.Flags)))
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
-		err = fs.readySize(r.ctx, handle.LastAttr())
+		attr := handle.LastAttr()
+		fs.spareLockHolder(&r, &attr, unix.SYS_IOCTL) // as by chattr(1)
+		err = fs.readySize(r.ctx, attr)
 		if err == nil {
 			err = fs.clearRefusal(r.ctx, handle)
 		}
