@@ -1,5 +1,6 @@
 // shared-fault HERE [THERE]: two threads store to a clean page of a shared map at almost the same moment. The later one then reads its
 // word with pread; or, given THERE, it calls msync and reads the word through that other mount. With CONTROL each has its own map of the page.
+// With SYNCFS it calls syncfs in place of msync.
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdlib.h>
@@ -7,7 +8,12 @@
 #include <time.h>
 #include "verdict.h"
 
-enum { PAGE = 4096, SECONDS = 30, LONGEST_SPIN = 8000 };
+#ifndef SECONDS
+#define SECONDS 30
+#define LEAST_STORES 500
+#endif
+
+enum { PAGE = 4096, LONGEST_SPIN = 8000 };
 static volatile long *mine, *theirs;
 static _Atomic long asked, done;
 
@@ -35,16 +41,16 @@ int main(int argc, char **argv) {
 		for (volatile int spin = rand() % LONGEST_SPIN; spin > 0; spin--) {}
 		mine[0] = stored;
 		if (argc > 2) {
-			must(!msync((void *)mine, PAGE, MS_SYNC));
+			must(getenv("SYNCFS") ? !syncfs(fd) : !msync((void *)mine, PAGE, MS_SYNC));
 			int there = open(argv[2], O_RDONLY);
 			got = word_of(there), close(there);
 		} else {
 			got = word_of(fd);
 		}
-		if (got != stored) verdict(1, "%s gave %ld after the store of %ld", argc > 2 ? "after msync, another mount" : "pread", got, stored);
+		if (got != stored) verdict(1, "%s gave %ld after the store of %ld", argc > 2 ? "after the sync, another mount" : "pread", got, stored);
 		while (done != asked) {}
 		word_of(fd); // which makes the page clean
 	}
-	if (asked < 500) cannot_run("only %ld stores were made", (long)asked);
+	if (asked < LEAST_STORES) cannot_run("only %ld stores were made", (long)asked);
 	verdict(0, "all %ld stores were seen", (long)asked);
 }

@@ -196,7 +196,10 @@ func (h *Handle) WriteAt(ctx context.Context, data []byte, offset uint64) error 
 
 // WritePart takes some or all of one call's bytes. Other mounts see them once
 // they are published: by Sync or Close, or within a few seconds of the call's end.
-func (h *Handle) WritePart(ctx context.Context, part Part) error {
+func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
+	if part.Mapped {
+		defer func() { h.file.wroteBack(part.stretch(), err != nil) }()
+	}
 	switch {
 	case h.draft == nil:
 		return syscall.EBADF
@@ -207,7 +210,7 @@ func (h *Handle) WritePart(ctx context.Context, part Part) error {
 		return h.draft.abandon(errStaleMapping)
 	}
 	h.wrote.Store(true)
-	err := h.draft.write(ctx, part)
+	err = h.draft.write(ctx, part)
 	if err != nil {
 		h.draft.awaitWithdrawal()
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 )
@@ -55,6 +56,9 @@ type pageLog struct {
 	complete bool
 	// clearing is being made a hole, which the kernel's pages do not show yet.
 	clearing stretch
+	// readWhileStorable says that a map may have been stored to, and writeBacks counts those that have ended. See UnsentStores.
+	readWhileStorable bool
+	writeBacks        uint64
 }
 
 type trackedPage struct {
@@ -63,6 +67,12 @@ type trackedPage struct {
 	first     bool // and the kernel has had no other page in its place since the log was settled
 	overtaken []stretch
 	image     *pageImage // or nil
+
+	// These are for UnsentStores.
+	loadedAt    time.Time
+	writtenBack uint64 // pageLog.writeBacks, as of its last
+	inHand      bool   // a write-back is in its image, and not yet in the draft
+	excused     bool   // it is gone, or differs from its image for some other reason than a store
 }
 
 // A pageImage is what a page would hold if nothing had been stored to it since its last read or write-back.
@@ -145,8 +155,9 @@ func (l *pageLog) load(r stretch, read, track bool) {
 	if l.tracked == nil {
 		l.tracked = map[uint64]*trackedPage{}
 	}
+	now := time.Now()
 	for index, part := range r.pages {
-		page := &trackedPage{load: l.Loaded, read: read, first: l.complete && l.tracked[index] == nil}
+		page := &trackedPage{load: l.Loaded, loadedAt: now, read: read, first: l.complete && l.tracked[index] == nil}
 		if earlier := l.tracked[index]; earlier != nil {
 			page.overtaken, page.image = without(earlier.overtaken, part), earlier.image
 		}
@@ -162,6 +173,7 @@ func (l *pageLog) load(r stretch, read, track bool) {
 
 // awaitImages gives empty images to the pages that a read has just loaded, and returns them by index.
 func (l *pageLog) awaitImages(r stretch) map[uint64]*pageImage {
+	l.readWhileStorable = true
 	images := map[uint64]*pageImage{}
 	for index := range r.pages {
 		images[index] = l.newImage(index)
@@ -278,6 +290,7 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 			}
 		}
 		copy(page.image.at(within), given.at(within))
+		page.inHand = true
 	}
 	for _, r := range ranges {
 		rest := part

@@ -42,6 +42,7 @@ const (
 	opFsyncDir    = 30
 	opDestroy     = 38
 	opIoctl       = 39
+	opNotifyReply = 41
 	opReadDirPlus = 44
 	opSyncFS      = 50
 )
@@ -83,6 +84,9 @@ type Device struct {
 
 	inHand   inHand
 	draining atomic.Pointer[drain] // nil unless Drain is running
+
+	retrievals retrievals
+	stopped    chan struct{} // closed once Serve reads no more
 }
 
 // A request is a frame from the kernel.
@@ -108,6 +112,7 @@ func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOpti
 
 func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
 	d.protocol, d.work = fuse.NewProtocolServer(fs, options), make(chan request)
+	d.stopped = make(chan struct{})
 	fd, err := d.attach(mountpoint, options)
 	if err != nil {
 		return nil, err
@@ -168,6 +173,7 @@ func (d *Device) Serve() error {
 	defer d.file.Close()
 	defer d.workers.Wait()
 	defer close(d.work)
+	defer close(d.stopped)
 	buffer := d.takeLarge()
 	for {
 		n, err := d.reader.Read(buffer[:])
@@ -195,6 +201,10 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 
 // dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
 func (d *Device) dispatch(r request) {
+	if r.header().Opcode == opNotifyReply {
+		d.retrievals.deliver(r)
+		return
+	}
 	r.serial = d.inHand.add(r.header(), d.isPlainRead(r))
 	select {
 	case d.work <- r:

@@ -42,6 +42,9 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		if in.Flags&flushingVisit == 0 {
 			out.OpenFlags = fuse.FOPEN_NOFLUSH
 		}
+		if in.Flags&keepingVisit != 0 {
+			out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+		}
 		return fuse.OK // and no handle
 	}
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
@@ -256,14 +259,18 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	f.lockCalls.closed(in.LockOwner)
 	// An exit, an exec and dup2(2) also close descriptors, and return no error for that.
 	listens := func() bool { return r.thread().IsIn(unix.SYS_CLOSE) }
-	return r.endChange(cmp.Or(f.FlushFor(r.ctx, listens), f.DropLocks(r.ctx, in.LockOwner)))
+	var err error
+	if f.stores {
+		err = fs.takeAllUnsent(r.ctx, f.Handle)
+	}
+	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, listens), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f := fs.files.get(in.Fh)
-	err := f.Sync(r.ctx)
+	err := cmp.Or(fs.takeAllUnsent(r.ctx, f.Handle), f.Sync(r.ctx))
 	if err == nil {
 		err = fs.dropMissedPages(&r)
 	}

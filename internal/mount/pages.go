@@ -78,6 +78,9 @@ func (fs *filesystem) dropPages(ctx context.Context, inode paddock.Inode, pick f
 
 // readDirect leaves no memory map of the file behind what it has read.
 func (fs *filesystem) readDirect(ctx context.Context, handle *client.Handle, into []byte, offset uint64) (int, error) {
+	if err := fs.takeUnsent(ctx, handle, offset, offset+uint64(len(into))); err != nil {
+		return 0, err
+	}
 	n, err := handle.ReadAt(ctx, into, offset)
 	if err != nil {
 		return 0, err

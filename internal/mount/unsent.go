@@ -1,0 +1,118 @@
+package mount
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// Before a sync, a close or a direct read, the kernel writes back the pages that are dirty. But a fault makes a page writable
+// before it marks it dirty, and another thread can store to it in between and make such a call. So the mount looks at the
+// pages itself, and has those that hold stores written back. It must not drop them: a direct read may be filling them.
+
+const (
+	// keepingVisit marks a visitor's open that is to leave the file's pages as they are. It means nothing else to a reader.
+	keepingVisit = unix.O_APPEND
+	// A page that differs is waited for at growing intervals, of some seconds in all, to become dirty.
+	firstDirtyPause = 50 * time.Microsecond
+	lastDirtyPause  = 2 * time.Second
+)
+
+// takeUnsentOfAllFiles is takeUnsent for the whole mount.
+func (fs *filesystem) takeUnsentOfAllFiles(ctx context.Context) error {
+	var handles []*client.Handle
+	fs.growth.mu.Lock()
+	for _, f := range fs.growth.files {
+		if f.storable {
+			handles = append(handles, f.handle)
+		}
+	}
+	fs.growth.mu.Unlock()
+	var all errgroup.Group
+	all.SetLimit(watchers)
+	for _, handle := range handles {
+		all.Go(func() error { return fs.takeAllUnsent(ctx, handle) })
+	}
+	return all.Wait()
+}
+
+// takeAllUnsent is takeUnsent for the whole file.
+func (fs *filesystem) takeAllUnsent(ctx context.Context, handle *client.Handle) error {
+	return fs.takeUnsent(ctx, handle, 0, math.MaxInt64)
+}
+
+// takeUnsent returns once all that has been stored to the range is in the draft. It fails only if ctx ends, or after the patience.
+func (fs *filesystem) takeUnsent(ctx context.Context, handle *client.Handle, offset, end uint64) error {
+	stores := handle.UnsentStores(offset, end)
+	if stores == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fs.client.Patience())
+	defer cancel()
+	readCache := func(offset uint64, into []byte) (int, error) {
+		return fs.device.ReadCache(ctx, uint64(handle.Inode()), offset, into)
+	}
+	for pause := time.Duration(0); ; pause = max(2*pause, firstDirtyPause) {
+		offset, length, err := stores.Narrow(readCache)
+		switch {
+		case err != nil || length > 0 && !wait.For(ctx, pause):
+			return paddock.ErrUnavailable
+		case length == 0:
+			return nil
+		case pause > lastDirtyPause:
+			fs.log.Warn("pages differ from what was read into them, and the kernel does not write them back", "inode", handle.Inode())
+			stores.Excuse()
+			return nil
+		}
+		select {
+		case err := <-fs.writeBack(handle, offset, length):
+			if err != nil {
+				return nil // there is no way to the file
+			}
+		case <-ctx.Done():
+			return paddock.ErrUnavailable
+		}
+	}
+}
+
+// writeBack has a visitor write back the dirty pages of the range. The kernel would drop them
+// if it were offered a new mtime, so it is offered the one that it holds. That needs the route by handle.
+func (fs *filesystem) writeBack(handle *client.Handle, offset, length uint64) <-chan error {
+	var mtime atomic.Int64
+	attrs := func() (api.Attr, error) {
+		attr, err := fs.latest(handle)()
+		attr.Mtime = mtime.Load()
+		return attr, err
+	}
+	done := make(chan error, 2)
+	go func() {
+		done <- fs.approach(handle.Inode(), attrs, func(file int) error {
+			var held unix.Statx_t
+			if err := unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MTIME, &held); err != nil {
+				return err
+			}
+			mtime.Store(joinTime(uint64(held.Mtime.Sec), held.Mtime.Nsec))
+			fd, err := openByHandle(handle.Inode(), unix.O_RDONLY|keepingVisit)
+			if err != nil {
+				return err
+			}
+			defer unix.Close(fd)
+			// Its error may be that of an earlier write-back, so only the pages can say what is left to do.
+			_ = unix.SyncFileRange(fd, int64(offset), int64(length), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+			if fs.device.AlwaysFlushes() {
+				done <- nil // the close takes the file's lock, whose holder may be waiting for us
+			}
+			return nil
+		})
+	}()
+	return done
+}
