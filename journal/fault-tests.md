@@ -33,7 +33,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Either [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md), or it [passed on a leader's doubt after a hiccup](bug-a-hiccup-left-servers-catching-up.md). | Both are fixed. |
 | `TestTransactionsAreStrictlySerializableUnderFaults` in CI at `903f0f1` | It hung: [a write stopped virtual time](bug-a-write-stopped-virtual-time.md). | Fixed. |
 | `TestReclaimingSurvivesAPowerCutAtAnyStep` in CI at `903f0f1`, and in 5 runs of 60 by hand | Its helper read rows from a server that had just handed its partition over, and took "not the leader" for a failure. | The helper was wrong; see `Tamper` below. |
-| An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, **which is not explained**, and did not repeat. | Nothing. |
+| An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](open-a-short-copy-was-seen-in-part.md). | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 | `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 at a load of 100 | [An open was taken for a rename.](bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. |
 

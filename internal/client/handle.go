@@ -266,6 +266,7 @@ func (h *Handle) Publish(ctx context.Context) error {
 	err := h.draft.flush(ctx)
 	if err != nil {
 		h.draft.told()
+		h.outlastStores(ctx)
 	}
 	return err
 }
@@ -289,6 +290,7 @@ func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
 		h.draft.told()
 	}
 	h.draft.desert()
+	h.outlastStores(ctx)
 	return err
 }
 

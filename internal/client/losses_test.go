@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -87,4 +88,35 @@ func TestACloseOfTheClientDropsOnlyTheCallThatWasCutShort(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFailedHandleLeavesNoStoresToBePublishedLater(t *testing.T) {
+	for name, call := range map[string]func(*client.Handle, context.Context) error{"sync": (*client.Handle).Sync, "close": (*client.Handle).Flush} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				b.Must(b.Mounts[0].WriteFile("f", []byte("....")))
+				failed := b.mapOn(0, "f", 4)
+				b.loseWrites(func() { failed.store(0, "a") })
+				b.mapOn(0, "f", 4).store(1, "b") // the kernel writes back all maps through the latest
+				b.expectErrno("the call", call(failed.handle, b.Context()), syscall.EIO)
+				b.Must(b.Mounts[1].WriteFile("f", []byte("next")))
+				time.Sleep(10 * time.Second)
+				b.expectPublished("f", []byte("next"))
+			})
+		})
+	}
+}
+
+func TestARefusedStoreIsNotPublishedWithALaterOne(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("....")))
+		failed := b.mapOn(0, "f", 4)
+		b.loseWrites(func() { failed.store(0, "a") })
+		m := b.mapOn(0, "f", 4)
+		m.pages[1] = 'b'
+		b.expectErrno("the write-back", failed.handle.WritePart(b.Context(), client.Part{Data: m.pages, Mapped: true}), syscall.EIO)
+		m.store(2, "c")
+		m.sync()
+		b.expectPublished("f", []byte("..c."))
+	})
 }

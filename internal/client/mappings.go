@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
@@ -63,4 +64,17 @@ func (f *file) unmap(h *Handle) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.mappable = slices.DeleteFunc(f.mappable, func(other *Handle) bool { return other == h })
+}
+
+// outlastStores must come before a sync or close gives the error of a draft that has failed. The kernel may
+// have written back the handle's stores through a later one, whose draft must not publish them afterwards.
+func (h *Handle) outlastStores(ctx context.Context) {
+	f := h.file
+	f.mu.Lock()
+	later := f.draft
+	mayHave := later != nil && later != h.draft && h.flags&syscall.O_ACCMODE == syscall.O_RDWR && slices.ContainsFunc(later.pieces, (*piece).isMapped)
+	f.mu.Unlock()
+	if mayHave {
+		_ = later.flush(ctx) // a failure is for its own handles
+	}
 }

@@ -116,6 +116,9 @@ func (f *file) wroteBack(r stretch, failed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.pages.writeBacks++
+	if failed && f.draft != nil { // otherwise the open that starts the next draft drops the pages
+		f.pages.Stale = f.pages.Loaded // they show stores that it must not publish as filler
+	}
 	for index := range r.pages {
 		if page := f.pages.tracked[index]; page != nil {
 			page.writtenBack, page.inHand, page.excused = f.pages.writeBacks, false, failed
