@@ -173,6 +173,13 @@ func (c *Client) OpenAttr(inode paddock.Inode) (attr api.Attr, open bool) {
 	return f.visible(), f.attr.Inode == inode // an open that is under way has none yet
 }
 
+// CheckedAt returns when a server last vouched for those attributes.
+func (h *Handle) CheckedAt() time.Time {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.checkedAt
+}
+
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.
 func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
 	if err := h.err(); err != nil {

@@ -36,6 +36,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
 		return fs.statVisited(v, &out.Attr)
 	}
+	if root, held := fs.heldRoots.Load(in.Pid); held && in.NodeId == fuse.FUSE_ROOT_ID {
+		out.Attr = root.(fuse.Attr)
+		return fuse.OK
+	}
 	if isDir(in.NodeId) {
 		fs.awaitPin(&in.InHeader)
 		fs.trails.step(proc.Thread(in.Pid))

@@ -40,6 +40,7 @@
 //
 //	pages.go     only maps and splices use pages, and stale ones are dropped before anything is answered
 //	followed.go  the files that are likeliest to be read without a request are looked at most often
+//	cutoff.go    a splice is not served for long from pages that no server vouches for
 //	unsent.go    a store that the kernel has yet to mark dirty is found before a sync, a close or a read
 //	targets.go   a read into a memory map is not lost when that map's pages are dropped
 //	growth.go    a greater size is held back until no page is padded short of it

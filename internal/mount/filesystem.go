@@ -49,6 +49,8 @@ type filesystem struct {
 	sizes    *sizes
 	visitors visitors
 	refused  sync.Map // by inode; see clearRefusal
+	// heldRoots has, by visitor, the fuse.Attr that it is to be told of the root. See enterRootUnasked.
+	heldRoots sync.Map
 
 	mountpoint string // absolute, and through no symbolic link
 	number     uint64 // of its device

@@ -64,6 +64,7 @@ type paddedFile struct {
 	drops, settles singleflight.Group
 	settler        atomic.Uint32 // the visitor of settles
 	seen           atomic.Bool   // by a round of watch
+	shedding       atomic.Bool   // see doubtPages
 }
 
 // limit is the greatest size that the kernel may hold.

@@ -234,6 +234,7 @@ func (fs *filesystem) refresh(ctx context.Context, handle *client.Handle) error 
 	known := handle.LastAttr().Version
 	attr, err := handle.Attr(ctx)
 	if err != nil {
+		fs.doubtPages(ctx, handle, err)
 		return err
 	}
 	if attr.Version != known {

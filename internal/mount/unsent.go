@@ -84,9 +84,17 @@ func (fs *filesystem) takeUnsent(ctx context.Context, handle *client.Handle, off
 	}
 }
 
-// writeBack has a visitor write back the dirty pages of the range. The kernel would drop them
-// if it were offered a new mtime, so it is offered the one that it holds. That needs the route by handle.
+// writeBack has a visitor write back the dirty pages of the range.
 func (fs *filesystem) writeBack(handle *client.Handle, offset, length uint64) <-chan error {
+	return fs.visitKeeping(handle, fs.enterRoot, func(fd int) {
+		// Its error may be that of an earlier write-back, so only the pages can say what is left to do.
+		_ = unix.SyncFileRange(fd, int64(offset), int64(length), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+}
+
+// visitKeeping has a visitor open the file and leave its pages. The kernel would drop them
+// if it were offered a new mtime, so it is offered the one that it holds. That needs the route by handle.
+func (fs *filesystem) visitKeeping(handle *client.Handle, enterRoot func() (leave func(), err error), use func(fd int)) <-chan error {
 	var mtime atomic.Int64
 	attrs := func() (api.Attr, error) {
 		attr, err := fs.latest(handle)()
@@ -95,7 +103,17 @@ func (fs *filesystem) writeBack(handle *client.Handle, offset, length uint64) <-
 	}
 	done := make(chan error, 2)
 	go func() {
-		done <- fs.approach(handle.Inode(), attrs, func(file int) error {
+		done <- fs.asVisitor(attrs, func() error {
+			leave, err := enterRoot()
+			if err != nil {
+				return err
+			}
+			defer leave()
+			file, err := openByHandle(handle.Inode(), unix.O_PATH)
+			if err != nil {
+				return err
+			}
+			defer unix.Close(file)
 			var held unix.Statx_t
 			if err := unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MTIME, &held); err != nil {
 				return err
@@ -106,8 +124,7 @@ func (fs *filesystem) writeBack(handle *client.Handle, offset, length uint64) <-
 				return err
 			}
 			defer unix.Close(fd)
-			// Its error may be that of an earlier write-back, so only the pages can say what is left to do.
-			_ = unix.SyncFileRange(fd, int64(offset), int64(length), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+			use(fd)
 			if fs.device.AlwaysFlushes() {
 				done <- nil // the close takes the file's lock, whose holder may be waiting for us
 			}

@@ -1,0 +1,62 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/witness"
+)
+
+// A mount that gets no answer about a file cannot tell whether its pages are stale, and a splice would go on sending them.
+// So it sheds those that no map is using, and the splice then waits as a read does. To drop the
+// others too would kill every program that runs from the mount with SIGBUS, if the outage outlasted the patience.
+
+// unconfirmedFor is how long a file's pages are kept without an answer, and the pause before those that were in use are tried again.
+const unconfirmedFor = 4 * time.Second
+
+// doubtPages follows a look at the file that has failed.
+func (fs *filesystem) doubtPages(ctx context.Context, handle *client.Handle, cause error) {
+	if errors.Is(cause, witness.ErrWentBack) { // no answer will ever come
+		_ = fs.dropPages(ctx, handle.Inode(), allPages) // the next round tries again
+		return
+	}
+	if pages := handle.Pages(); time.Since(handle.CheckedAt()) < unconfirmedFor || pages.Loaded == pages.Dropped {
+		return
+	}
+	fs.growth.update(handle.Inode(), func(f *paddedFile) {
+		if f.shedding.Swap(true) {
+			return
+		}
+		go func() {
+			defer f.shedding.Store(false)
+			<-fs.visitKeeping(handle, fs.enterRootUnasked, func(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) })
+			time.Sleep(unconfirmedFor)
+		}()
+	})
+}
+
+// enterRootUnasked is enterRoot without the servers. The kernel's check of the root is answered with what it holds already.
+func (fs *filesystem) enterRootUnasked() (leave func(), err error) {
+	var held unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, fs.mountpoint, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &held); err != nil {
+		return nil, err
+	}
+	if unix.Mkdev(held.Dev_major, held.Dev_minor) != fs.number {
+		return nil, unix.EXDEV
+	}
+	when := func(t unix.StatxTimestamp) int64 { return joinTime(uint64(t.Sec), t.Nsec) }
+	var root fuse.Attr
+	fillAttr(&root, &api.Attr{Inode: paddock.Root, Mode: uint32(held.Mode), Links: held.Nlink, UID: held.Uid, GID: held.Gid,
+		Size: held.Size, Atime: when(held.Atime), Mtime: when(held.Mtime), Ctime: when(held.Ctime)})
+	self := uint32(unix.Gettid())
+	fs.heldRoots.Store(self, root)
+	defer fs.heldRoots.Delete(self)
+	return fs.enterRoot()
+}
