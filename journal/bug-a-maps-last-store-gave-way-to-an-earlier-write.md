@@ -17,4 +17,4 @@ after they had all arrived, it got an answer, and the file has been emptied sinc
 No test forces a new map's stores into a marked piece. Case: `last-store-survives-beside-a-busy-writer`.
 
 **Cost.** Part of the older bug is open again. A killed task's stores can land on any rerun that writes in place (`killed-tasks-stores-spare-its-rerun-in-place`),
-and on one that empties the file if the task's node could not reach the metadata servers at the release. [A later fix](bug-a-killed-mapper-made-no-close.md) closes both where the mount can see the task.
+and on one that empties the file if the task's node could not reach the metadata servers at the release.

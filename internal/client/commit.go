@@ -100,11 +100,6 @@ func (d *draft) committed(attr *api.Attr, writes []api.Write) {
 	if d.pin != nil && *d.pin+1 == attr.Version {
 		d.pin = new(attr.Version)
 	}
-	for _, p := range d.pieces {
-		if p.disownedAt != nil && *p.disownedAt+1 == attr.Version {
-			p.disownedAt = new(attr.Version)
-		}
-	}
 }
 
 // desert says that nobody will wait for the pieces that the draft has now. It

@@ -111,7 +111,7 @@ func (d *draft) storeHead(p *piece, length int) (*piece, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &piece{start: p.start, length: length, appended: p.appended, stores: p.stores, disownedAt: p.disownedAt, stored: p.stored,
+	return &piece{start: p.start, length: length, appended: p.appended, stores: p.stores, stored: p.stored,
 		write: &api.Write{Start: p.start, Append: p.appended, Token: write.Token, Piece: write.Piece}}, nil
 }
 

@@ -1,9 +1,8 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"slices"
-	"syscall"
 	"time"
 )
 
@@ -13,63 +12,6 @@ import (
 //
 // So such leftovers give way only to a truncation that certainly came after them. Bytes that differ from
 // what the map showed prove nothing, since they may have been written before the stores.
-// Where the mount sees that their process was killed, nothing is owed to it, and they give way to any change.
-
-// FlushStores is the close that a killed process did not make. If ctx ends first, the draft is deserted.
-func (h *Handle) FlushStores(ctx context.Context) {
-	if h.HasStores() {
-		_ = h.FlushFor(ctx, func() bool { return false }) // the draft remembers a failure, for its handles
-	}
-}
-
-// HasWriteOnlyNeighbour reports whether a handle that cannot be mapped shares the draft, and so would fail if that were deserted.
-func (h *Handle) HasWriteOnlyNeighbour() bool {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	return h.draft != nil && h.draft.handles > h.draft.storers()
-}
-
-// storers counts the draft's handles whose maps can be stored to. It needs file.mu.
-func (d *draft) storers() (n int) {
-	for _, h := range d.file.mappable {
-		if h.draft == d && h.flags&syscall.O_ACCMODE == syscall.O_RDWR {
-			n++
-		}
-	}
-	return n
-}
-
-// DisownStores comes before the release of a handle, if all who may have stored were killed. Their stores are then dropped
-// once another mount changes the file, and the rest of the draft goes on. Nobody is told, so it is left to the last such handle.
-func (h *Handle) DisownStores() {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	d := h.draft
-	if d == nil || d.storers() > 1 {
-		return
-	}
-	d.send(d.closeTail()) // or a new map could lengthen it
-	for _, p := range d.pieces {
-		if p.isMapped() && p.disownedAt == nil {
-			p.disownedAt = new(h.file.attr.Version)
-		}
-	}
-}
-
-// AwaitStores publishes what has been written back from maps. That goes on if ctx ends.
-// It does nothing while a call is open, since that may be waiting for the write-back that the caller has in hand.
-func (h *Handle) AwaitStores(ctx context.Context) {
-	if h.HasStores() {
-		_ = h.draft.await(ctx, func() error { return h.draft.cutAndPublish(false) }) // likewise
-	}
-}
-
-// HasStores reports whether anything that was written back from maps is unpublished.
-func (h *Handle) HasStores() bool {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	return h.draft != nil && slices.ContainsFunc(h.draft.pieces, (*piece).isMapped)
-}
 
 // releasePatience is how long a release waits to learn the file's version. Without it, the stores are kept.
 const releasePatience = time.Second
@@ -80,12 +22,12 @@ type leftover struct {
 	length        int // of the piece, which a new map may lengthen with later stores
 }
 
-// markLeftovers must follow the release of a handle. Some of the stores may be of a map that lives on, but those too came before now.
+// markLeftovers must follow the release of a handle.
 func (d *draft) markLeftovers() {
 	f, lengths := d.file, map[*piece]int{}
 	f.mu.Lock()
 	for _, p := range d.pieces {
-		if p.isMapped() {
+		if p.isMapped() && !f.isStorable() {
 			lengths[p] = p.length
 		}
 	}
@@ -101,9 +43,7 @@ func (d *draft) markLeftovers() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for p, length := range lengths {
-		if p.left == nil || p.left.length < length {
-			p.left = &leftover{f.attr.Version, f.attr.Size, length}
-		}
+		p.left = cmp.Or(p.left, &leftover{f.attr.Version, f.attr.Size, length})
 	}
 }
 
@@ -117,8 +57,6 @@ func (f *file) room(p *piece) uint64 {
 // roomOf is room, and needs f.mu.
 func (f *file) roomOf(p *piece) uint64 {
 	switch {
-	case p.disownedAt != nil && *p.disownedAt < f.attr.Version:
-		return 0
 	case p.left == nil || p.left.length != p.length:
 		return p.end()
 	case p.left.version < f.attr.EmptiedAt:

@@ -20,8 +20,6 @@ type piece struct {
 	stores   *stores // nil unless it has filler
 	// left is nil unless its stores are leftovers.
 	left *leftover
-	// disownedAt, unless it is nil, is the only version of the file that its stores may be published over. See DisownStores.
-	disownedAt *uint64
 	// stored is nil while the piece is the tail. It closes once write is set, or the draft has failed.
 	stored chan struct{}
 	write  *api.Write

@@ -58,19 +58,15 @@ func (d *draft) publishUnasked() {
 	}
 }
 
-var errCallOpen = errors.New("a write is under way")
-
-func (d *draft) publish() error { return d.cutAndPublish(true) }
-
-func (d *draft) cutAndPublish(outwaitCalls bool) error {
-	if err := d.awaitCut(outwaitCalls); err != nil {
+func (d *draft) publish() error {
+	if err := d.awaitCut(); err != nil {
 		return err
 	}
 	return d.publishCut()
 }
 
-// awaitCut returns once there is a cut after every part that has arrived so far. Without outwaitCalls it fails if a call is in the way.
-func (d *draft) awaitCut(outwaitCalls bool) error {
+// awaitCut returns once there is a cut after every part that has arrived so far.
+func (d *draft) awaitCut() error {
 	d.file.mu.Lock()
 	parts := d.parts
 	d.file.mu.Unlock()
@@ -90,8 +86,6 @@ func (d *draft) awaitCut(outwaitCalls bool) error {
 			} else if err := d.dropCall(open); err != nil {
 				return err
 			}
-		case open != nil && !outwaitCalls:
-			return errCallOpen
 		case !wait.For(ctx, pause) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)
 		}

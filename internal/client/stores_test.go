@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"os"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -125,21 +124,6 @@ func TestStoresThatOutliveTheirMapGiveWayOnlyToALaterTruncation(t *testing.T) {
 	}
 }
 
-func TestStoresThatOutliveTheirMapGiveWayToALaterTruncationBesideAWriter(t *testing.T) {
-	run(t, func(b bench) {
-		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
-		bystander := b.create("f", os.O_RDWR)
-		m, mend := b.mapOn(0, "f", 8), b.cutOffBlocks()
-		m.store(0, "dead")
-		m.handle.Release()
-		time.Sleep(100 * time.Millisecond)
-		b.Must(b.Mounts[1].WriteFile("f", []byte("the rerun")))
-		mend()
-		b.Must(bystander.Sync(b.Context()))
-		b.expectPublished("f", []byte("the rerun"))
-	})
-}
-
 func TestStoresThatOutliveTheirMapSurviveAnEarlierTruncationAndLengthenNothing(t *testing.T) {
 	run(t, func(b bench) {
 		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
@@ -223,52 +207,4 @@ func TestStoresThatHaveGivenWayAreNotShown(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestDisownedStoresGiveWayToAnotherMountAlone(t *testing.T) {
-	for rerun, want := range map[string]string{"": "dead..ww", "r": "r.....ww"} {
-		run(t, func(b bench) {
-			b.Must(b.Mounts[0].WriteFile("f", []byte("earlier!")))
-			m, neighbour, there := b.mapOn(0, "f", 8), b.create("f", os.O_WRONLY), b.openThere("f")
-			writeThere := func(text string) {
-				b.Must(there.WriteAt(b.Context(), []byte(text), 0))
-				b.Must(there.Sync(b.Context()))
-			}
-			writeThere("........") // which makes the filler stale, so the neighbour's write is published first
-			time.Sleep(time.Second)
-			_, err := neighbour.Attr(b.Context())
-			b.Must(err)
-			mend := b.cutOffBlocks()
-			m.store(0, "dead")
-			b.Must(neighbour.WriteAt(b.Context(), []byte("ww"), 6))
-			m.handle.DisownStores()
-			m.handle.Release()
-			if rerun != "" {
-				writeThere(rerun)
-			}
-			mend()
-			b.Must(neighbour.Close(b.Context()))
-			b.expectPublished("f", []byte(want))
-		})
-	}
-}
-
-func TestStoresAreNotAwaitedBehindAnOpenCall(t *testing.T) {
-	run(t, func(b bench) {
-		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
-		m, writer := b.mapOn(0, "f", 8), b.create("f", os.O_WRONLY)
-		var returned atomic.Bool
-		call := &client.Call{Thread: 7, Returned: func(bool) bool { return returned.Load() }}
-		b.Must(writer.WritePart(b.Context(), client.Part{Data: []byte("ww"), Offset: 6, Call: call}))
-		m.store(0, "dead")
-		began := time.Now()
-		m.handle.AwaitStores(b.Context())
-		if waited := time.Since(began); waited > 0 {
-			t.Errorf("it waited %v for a call that may be waiting for the write-back", waited)
-		}
-		b.expectPublished("f", []byte("........"))
-		returned.Store(true)
-		m.handle.AwaitStores(b.Context())
-		b.expectPublished("f", []byte("dead..ww"))
-	})
 }

@@ -17,7 +17,6 @@
 //	synced.go    how one that must be synced is published before any of it is answered
 //	appends.go   whether it is an append
 //	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
-//	mappers.go   whether a map's stores are those of a process that is ending, for which no close will come
 //	signals.go   whether an interrupt is meant to stop the caller
 //	groups.go    what groups its caller is in, if /proc does not show that
 //	squash.go    whether it is for an access(2) that a squashed root must be refused

@@ -21,11 +21,7 @@ type openFile struct {
 	*client.Handle
 	direct bool
 	reads  bool // so it can be mapped, or spliced from; see growth
-	stores bool // so a map of it can be stored to; see mappers.go
-	opener proc.Thread
-	// faulter is the last thread to have read pages through it. It is known once one of those and its opener are among the file's mappers.
-	faulter atomic.Uint32
-	known   atomic.Bool
+	stores bool // so a map of it can be stored to
 
 	lockCalls lockCalls
 
@@ -115,7 +111,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 // And before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) {
 	mode := flags & syscall.O_ACCMODE
-	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR, opener: r.thread()}
+	f := &openFile{Handle: handle, reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR}
 	cached := f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, flags) || mode == syscall.O_RDONLY && fs.readsThroughPages(r, handle)
 	if cached {
 		handle.WritesThroughPages()
@@ -130,9 +126,6 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		fs.growth.opened(handle)
 		fs.follow(handle.Inode())
 	}
-	if f.stores {
-		fs.addStrangers(handle.Inode(), 1)
-	}
 	fs.sizes.opened(handle.Inode())
 	out.Fh = fs.files.add(f)
 }
@@ -146,7 +139,6 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if direct {
 		n, err = fs.readDirect(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	} else {
-		fs.noteMapper(f, r.thread())
 		f.Faults(in.Pid, in.Offset+uint64(in.Size))
 		n, err = fs.readPages(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	}
@@ -200,9 +192,6 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		err, part.Call = fs.takeSynced(&r, f, part), nil
 	} else {
 		err = f.WritePart(r.ctx, part)
-	}
-	if err == nil && part.Mapped {
-		fs.awaitLastStores(f)
 	}
 	if err != nil && part.Mapped {
 		fs.refused.Store(r.inode, true)
@@ -333,7 +322,6 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if f.LeavesStalePages() {
 		fs.reopen(f.Handle)
 	}
-	fs.releaseStores(f)
 	fs.sizes.closed(f.Inode())
 	if f.reads {
 		fs.growth.closed(f.Inode(), func() { fs.followed.Remove(f.Inode()) })

@@ -22,7 +22,6 @@ type filesystem struct {
 	device  *fusedev.Device
 	log     *slog.Logger
 	threads *proc.Threads
-	exits   *proc.Exits
 	probes  chan struct{} // holds a value for each that is under way
 	takers  *takers
 	census  atomic.Pointer[proc.Census] // of the last rejoin
@@ -65,7 +64,6 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		client:        c,
 		log:           log,
 		threads:       proc.NewThreads(),
-		exits:         proc.NewExits(),
 		probes:        make(chan struct{}, maxProbes),
 		nodes:         newNodes(),
 		trails:        newTrails(),

@@ -54,11 +54,6 @@ type paddedFile struct {
 	storable bool
 	// dropper is the visitor of the latest of drops.
 	dropper proc.Thread
-	// mappers are the processes that may have stored to its pages. See mappers.go.
-	mappers []uint32
-	// strangers counts the ways in which others may have: a page that is there takes no fault that we hear of.
-	// They are the O_RDWR handles that are not known, and those that were released with stores unpublished.
-	strangers int
 
 	// These are for pages.go, and need no lock.
 	drops, settles singleflight.Group

@@ -23,22 +23,6 @@ func startMapper(t *testing.T, path string) *exec.Cmd {
 	return task
 }
 
-func TestTheStoresOfAKilledProcessGiveWayToAnyLaterChange(t *testing.T) {
-	t.Parallel()
-	c := smallCluster(t)
-	output := open(t, c.Mount(2), "output", os.O_CREATE|os.O_WRONLY)
-	must(t, output.Truncate(4))
-	c.Pause("block1")
-	task := startMapper(t, c.Mount(1, "output"))
-	must(t, task.Process.Kill())
-	_ = task.Wait() // which says that it was killed
-
-	must(t, output.Truncate(8)) // a change that cuts nothing off, and needs no block server
-	c.Resume("block1")
-	_ = open(t, c.Mount(1), "output", os.O_RDONLY).Sync() // it waits for the stores, and may tell of their end
-	expectContent(t, c.Mount(2), "output", make([]byte, 8))
-}
-
 func TestAKilledProcessSparesTheStoresOfANeighbourThatTookNoFault(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)

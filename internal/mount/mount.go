@@ -48,7 +48,6 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 	fs := newFilesystem(c, log)
 	defer fs.threads.Close()
-	defer fs.exits.Close()
 	defer func() { fs.census.Load().Close() }()
 	device, err := fusedev.Mount(config.Mountpoint, fs, options(config, log))
 	if err != nil {
