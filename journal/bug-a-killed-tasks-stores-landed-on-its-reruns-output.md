@@ -13,7 +13,7 @@ So when the last handle that could be mapped is released, the mount notes the fi
 that it cut off are dropped. At first they gave way to changed bytes too, but that [lost healthy programs' stores](bug-a-maps-last-store-gave-way-to-an-earlier-write.md).
 
 A rerun is not told from a neighbour if it does not empty the file, or if it has done so before the mount has learnt the version, or if the mount cannot learn that within a second.
-Stores are not leftovers while another process on their node has the file open `O_RDWR`.
+Stores were not leftovers while another process on their node had the file open `O_RDWR`. [A later fix](bug-a-bystander-kept-a-killed-tasks-stores.md) ends that.
 
 **Test.** `internal/client`: `TestStoresThatOutliveTheirMap…`. Case: `killed-tasks-stores-spare-its-rerun`.
 

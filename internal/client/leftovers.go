@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
 )
@@ -22,12 +21,12 @@ type leftover struct {
 	length        int // of the piece, which a new map may lengthen with later stores
 }
 
-// markLeftovers must follow the release of a handle.
+// markLeftovers must follow the release of a handle. Some of the stores may be of a map that lives on, but those too came before now.
 func (d *draft) markLeftovers() {
 	f, lengths := d.file, map[*piece]int{}
 	f.mu.Lock()
 	for _, p := range d.pieces {
-		if p.isMapped() && !f.isStorable() {
+		if p.isMapped() {
 			lengths[p] = p.length
 		}
 	}
@@ -43,7 +42,9 @@ func (d *draft) markLeftovers() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for p, length := range lengths {
-		p.left = cmp.Or(p.left, &leftover{f.attr.Version, f.attr.Size, length})
+		if p.left == nil || p.left.length < length {
+			p.left = &leftover{f.attr.Version, f.attr.Size, length}
+		}
 	}
 }
 

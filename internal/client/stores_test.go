@@ -124,6 +124,21 @@ func TestStoresThatOutliveTheirMapGiveWayOnlyToALaterTruncation(t *testing.T) {
 	}
 }
 
+func TestStoresThatOutliveTheirMapGiveWayToALaterTruncationBesideAWriter(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		bystander := b.create("f", os.O_RDWR)
+		m, mend := b.mapOn(0, "f", 8), b.cutOffBlocks()
+		m.store(0, "dead")
+		m.handle.Release()
+		time.Sleep(100 * time.Millisecond)
+		b.Must(b.Mounts[1].WriteFile("f", []byte("the rerun")))
+		mend()
+		b.Must(bystander.Sync(b.Context()))
+		b.expectPublished("f", []byte("the rerun"))
+	})
+}
+
 func TestStoresThatOutliveTheirMapSurviveAnEarlierTruncationAndLengthenNothing(t *testing.T) {
 	run(t, func(b bench) {
 		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
