@@ -6,7 +6,7 @@
 
 **Cause.** A census waited only for the epochs that there were when it began, and a held mount's report was forgotten after 3 s. The new epoch's first report could come later than that, and so could a detour.
 
-**Fix.** A census also waits for an epoch that has rejoined since it began. A silent held mount's last report counts for a lease, or 10 s, though nobody waits for it (`lease/census.go`, `lease/held.go`).
+**Fix.** A census also waits for an epoch that rejoins in [its first 3 s](bug-rejoins-kept-a-census-from-ending.md). A silent held mount's last report counts for a lease, or 10 s, though nobody waits for it (`lease/census.go`, `lease/held.go`).
 
 **Not covered.** A new leader has no such report, and waits only 3 s for one.
 

@@ -17,7 +17,8 @@ import (
 // after the census began. An epoch that never reports is fenced in the end.
 //
 // Held mounts report too, since they go on reading. Nothing can make them, so they are waited for only briefly.
-// A new leader gives them as long to make themselves known. One that rejoins brings its open files along, so its new epoch is waited for.
+// A new leader gives them as long to make themselves known. One that rejoins brings its open files along, so its new epoch is waited for
+// if it comes in that time. Waiting for later ones might never end, and what they reported while held still counts.
 func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.CensusReply, error) {
 	if err := t.catchUp(ctx); err != nil {
 		return nil, err
@@ -29,8 +30,8 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 	t.roll++
 	roll, newest := t.roll, t.newest
 	t.mu.Unlock()
-	for began := time.Now(); ; {
-		open, again := t.count(request.Partition, roll, newest, time.Since(began) < heldSilence)
+	for heldUntil := time.Now().Add(heldSilence); ; {
+		open, again := t.count(request.Partition, roll, newest, heldUntil)
 		if again == nil {
 			return &api.CensusReply{Open: open}, nil
 		}
@@ -42,15 +43,17 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 
 // count returns p's open inodes once every epoch up to newest has answered the
 // roll. Until then it returns a channel that says when to look again.
-func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, awaitHeld bool) (open []paddock.Inode, again <-chan struct{}) {
+func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, heldUntil time.Time) (open []paddock.Inode, again <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, tenant := range t.tenants {
-		if (e <= newest || tenant.rejoined) && tenant.roll < roll && !tenant.partial.answers(roll, p) {
+		rejoined := !tenant.rejoinedAt.IsZero() && tenant.rejoinedAt.Before(heldUntil)
+		if (e <= newest || rejoined) && tenant.roll < roll && !tenant.partial.answers(roll, p) {
 			return nil, t.ticked
 		}
 	}
 	t.forgetSilentHeld()
+	awaitHeld := time.Now().Before(heldUntil)
 	for _, m := range t.held {
 		if awaitHeld && !m.isSilent() && (m.roll < roll || m.roll > t.roll) {
 			return nil, t.ticked

@@ -26,6 +26,9 @@ const (
 // rememberFor is how long a fenced epoch stays in the list.
 const rememberFor = time.Hour
 
+// maxBehind bounds the earlier epochs that one fence ends again. Each costs a commit, and stays in the list for another rememberFor.
+const maxBehind = 8
+
 func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*api.LeaveReply, error) {
 	tenant, err := t.find(ctx, request.Epoch)
 	if err == nil {
@@ -72,20 +75,20 @@ func (t *term) fenceOnRequest(ctx context.Context, request *api.FenceRequest) (*
 	return nil, t.fenceNow(ctx, request.Epoch, reasonRequested)
 }
 
-// heldBehind returns the earlier epochs of e's name whose mounts may be rejoining. They can only if e has left the name free.
+// heldBehind returns the earlier epochs of e's name whose mounts may be rejoining: at once under another credential, or else when the name is next left free.
 func (t *term) heldBehind(ctx context.Context, e paddock.Epoch) (earlier []paddock.Epoch, _ error) {
 	err := t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
 		earlier = nil
-		if last := schema.GetEpoch(tx, e); last != nil && last.Reason == reasonLeft {
+		if last := schema.GetEpoch(tx, e); last != nil {
 			eachEpoch(tx, 0, func(other paddock.Epoch, record *schema.Epoch) {
-				if other < e && record.Name == last.Name && record.Holder == last.Holder && record.Reason != reasonLeft {
+				if other < e && record.Name == last.Name && record.Nonce != last.Nonce && record.State != schema.Live && record.Reason != reasonLeft {
 					earlier = append(earlier, other)
 				}
 			})
 		}
 		return nil
 	})
-	return earlier, err
+	return earlier[max(0, len(earlier)-maxBehind):], err
 }
 
 func (t *term) fenceNow(ctx context.Context, e paddock.Epoch, reason string) error {

@@ -132,7 +132,7 @@ func (t *term) noteRejoin(ctx context.Context, e, follows paddock.Epoch) {
 	if tenant, err := t.find(ctx, e); err == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		tenant.follows, tenant.rejoined = follows, true
+		tenant.follows, tenant.rejoinedAt = follows, cmp.Or(tenant.rejoinedAt, time.Now())
 	}
 }
 

@@ -548,3 +548,62 @@ func TestTheOpenFilesOfAHeldMountCountForALeaseAfterItFallsSilent(t *testing.T) 
 		}
 	})
 }
+
+func TestACensusEndsThoughMountsKeepRejoining(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		node := f.router("node", paddock.RoleMount)
+		time.Sleep(length)
+		leases := []*lease.Lease{f.take(node, lease.Request{Name: "a"}), f.take(node, lease.Request{Name: "b"})}
+		counted := make(chan []paddock.Inode, 1)
+		go func() { counted <- f.census(1) }()
+		for i, began := 0, time.Now(); len(counted) == 0 && time.Since(began) < length; i = 1 - i {
+			time.Sleep(length / 100)
+			leases[i].Leave(f.Context())
+			leases[i] = f.take(node, lease.Request{Name: "ab"[i : i+1], Follows: leases[i]})
+		}
+		if len(counted) == 0 {
+			f.Error("the census has not ended")
+			<-counted
+		}
+	})
+}
+
+func (f *farm) fenceOnRequest(l *lease.Lease) {
+	if _, err := route.Call(f.Context(), f.router("admin", paddock.RoleAdmin), paddock.Control, api.Fence, &api.FenceRequest{Epoch: l.Epoch()}); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func TestAFenceOfALiveMountOverrulesAWordToAnEarlierOneOfItsName(t *testing.T) {
+	for _, holder := range []string{"node", "other"} {
+		onFarm(t, func(f *farm) {
+			old := f.take(f.router("node", paddock.RoleMount), lease.Request{Name: "node"})
+			f.fenceOnRequest(old)
+			time.Sleep(time.Second)
+			told := time.Now()
+			next := f.take(f.router(holder, paddock.RoleMount), lease.Request{Name: "node"})
+			time.Sleep(time.Second)
+			f.fenceOnRequest(next)
+			if _, err := old.PardonAsOf(f.Context(), func() time.Duration { return time.Since(told) }); !errors.Is(err, paddock.ErrFenced) {
+				f.Errorf("behind a mount of %s, a rejoin from before the fence gave %v", holder, err)
+			}
+		})
+	}
+}
+
+func TestOldEpochsAreForgottenThoughTheirNameIsFencedOften(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		node := f.router("node", paddock.RoleMount)
+		first := f.take(node, lease.Request{Name: "node"})
+		f.fenceOnRequest(first)
+		for range 20 {
+			time.Sleep(6 * time.Minute)
+			f.fenceOnRequest(f.take(node, lease.Request{Name: "node"}))
+		}
+		time.Sleep(20 * time.Minute)
+		reply, err := route.Call(f.Context(), f.router("admin", paddock.RoleAdmin), paddock.Control, api.Epochs, &wire.Empty{})
+		if err != nil || reply.Epochs[0].Epoch == first.Epoch() {
+			f.Errorf("the epochs are %v, %v", reply, err)
+		}
+	})
+}

@@ -51,7 +51,7 @@ type tenant struct {
 	sealThrough  paddock.Token
 	ending       bool
 	follows      paddock.Epoch // the last of a mount that is rejoining, until it has renewed this one
-	rejoined     bool          // its mount may have opened files under an earlier epoch
+	rejoinedAt   time.Time     // if not zero, its mount may have opened files under an earlier epoch
 	fenced       chan struct{} // closed once the fence is recorded
 }
 
