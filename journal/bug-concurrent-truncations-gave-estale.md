@@ -12,4 +12,4 @@ The kernel asks before it takes the file's lock, so several callers can have ask
 
 **Test.** `internal/mount`: `TestTruncationsThatWaitForEachOtherAreNotTakenForRollbacks`. Case: `concurrent-truncations-give-no-errors-own-pid-ns`.
 
-**Cost.** An unseen `getcap`'s notice is no longer cleared by the next truncation. It is handed on while truncations of that file follow each other within a second, which widens `failed-write-truncates-nothing-beside-getcap-own-pid-ns` by as much.
+**Cost.** An unseen `getcap`'s notice is no longer cleared by the next truncation. It is handed on while truncations of that file follow each other within a second, which widens `failed-write-truncates-nothing-beside-getcap-own-pid-ns` by as much. [Other calls do not hand it on](bug-a-stray-notice-never-expired.md).

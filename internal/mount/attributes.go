@@ -182,7 +182,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		return r.endChange(err)
 	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	defer fs.passTurn(&r, mayBeNoticed(request.Set))
+	defer fs.passTurn(&r, request.Set)
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
 	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode

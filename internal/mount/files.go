@@ -206,7 +206,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		err = f.SyncWrite(r.ctx)
 	}
 	if !part.Mapped && (!f.direct || err != nil) {
-		fs.endWrite(&r, err)
+		fs.forgetNotices(&r)
 	}
 	return uint32(len(data)), r.endChange(err)
 }
@@ -272,7 +272,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	defer fs.passTurn(&r, true)
+	defer fs.forgetNotices(&r)
 	fs.sizes.landed(r.inode)
 	defer fs.sizes.resizing(r.inode)()
 	err := fs.allocate(&r, fs.files.get(in.Fh), in)

@@ -22,6 +22,8 @@ const (
 	// noticeLasts is how long after that a truncation is expected. Programs ask for the attribute too, and unseen ones all look alike.
 	noticeLasts = time.Second
 	maxNotices  = 1 << 10
+	// maxTurns is how many requests other than truncations can stop a notice's clock, so that a busy file does not keep a stray one.
+	maxTurns = 8
 )
 
 var errRollback = fmt.Errorf("the truncation may be the kernel's own, after a failed write: %w", syscall.ESTALE)
@@ -30,6 +32,7 @@ var errRollback = fmt.Errorf("the truncation may be the kernel's own, after a fa
 type notice struct {
 	by    proc.Thread
 	until time.Time
+	turns int // see maxTurns
 }
 
 // notices are oldest first. Copies share their array, so it is never changed.
@@ -57,37 +60,49 @@ func (fs *filesystem) changeNotices(r *request, change func(notices) notices) {
 func (fs *filesystem) noteTruncator(r *request) {
 	fs.changeNotices(r, func(ns notices) notices {
 		ns = ns.without(func(n notice) bool { return n.by != 0 && (n.by == r.thread() || time.Now().After(n.until)) })
-		return append(ns[max(len(ns)-maxNotices+1, 0):], notice{r.thread(), time.Now().Add(noticeLasts)})
+		return append(ns[max(len(ns)-maxNotices+1, 0):], notice{by: r.thread(), until: time.Now().Add(noticeLasts)})
 	})
 }
 
-// passTurn is for the end of a request that holds the file's lock. It takes its caller's notice, if the kernel may have given one.
+// passTurn is for the end of a SETATTR, which holds the file's lock. It takes its caller's notice, if the kernel may have given one.
 // The others' callers may have been waiting for the lock, so that time is not counted against them.
-func (fs *filesystem) passTurn(r *request, noticed bool) {
+func (fs *filesystem) passTurn(r *request, set api.Field) {
 	fs.changeNotices(r, func(ns notices) notices {
 		ns = ns.asOf(r.ctx.began)
-		if i := ns.index(r.thread()); i >= 0 && noticed {
+		if i := ns.indexFor(r.thread(), set); i >= 0 {
 			ns = slices.Delete(ns, i, i+1)
 		}
 		for i := range ns {
-			ns[i].until = ns[i].until.Add(min(time.Since(r.ctx.began), noticeLasts-time.Until(ns[i].until)))
+			if set&api.SetSize == 0 {
+				ns[i].turns++
+			}
+			if ns[i].turns <= maxTurns {
+				ns[i].until = ns[i].until.Add(min(time.Since(r.ctx.began), noticeLasts-time.Until(ns[i].until)))
+			}
 		}
 		return ns
 	})
 }
 
-// endWrite is for a write that went through the kernel's pages, or has failed. After a failure no notice is believed.
-func (fs *filesystem) endWrite(r *request, err error) {
-	if err == nil {
-		fs.passTurn(r, true)
-	} else {
-		fs.changeNotices(r, func(notices) notices { return nil })
+// indexFor finds the notice of a SETATTR. A truncation has waited its turn, so takes the oldest. For a chown the kernel asks
+// with the lock held, so that takes the newest, or it would swap a stray notice for a fresh one. For a mode or times it does not ask.
+func (ns notices) indexFor(by proc.Thread, set api.Field) int {
+	switch {
+	case set&api.SetSize != 0:
+		return ns.index(by)
+	case set == 0, set&(api.SetUID|api.SetGID) != 0:
+		for i, n := range slices.Backward(ns) {
+			if n.by == by {
+				return i
+			}
+		}
 	}
+	return -1
 }
 
-// mayBeNoticed reports whether the kernel may have asked before a SETATTR. It does not for a mode or times alone.
-func mayBeNoticed(set api.Field) bool {
-	return set == 0 || set&(api.SetSize|api.SetUID|api.SetGID) != 0
+// forgetNotices is for an allocation, and for a write that went through the kernel's pages or has failed.
+func (fs *filesystem) forgetNotices(r *request) {
+	fs.changeNotices(r, func(notices) notices { return nil })
 }
 
 // truncate sets the size through an open file. A request that may be a rollback changes nothing, and fails unless the file has that size.

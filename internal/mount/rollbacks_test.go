@@ -76,3 +76,35 @@ func TestTruncationsThatWaitForEachOtherAreNotTakenForRollbacks(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterCallsDoNotRenewALookAtCapabilities(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	unreadable, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	defer unix.Munmap(unreadable)
+	here := mountThrough(t, c, inOwnPIDNamespace)
+	for name, call := range map[string]func(*os.File) error{
+		"write": func(f *os.File) error {
+			synced, err := os.OpenFile(f.Name(), os.O_WRONLY|os.O_SYNC, 0)
+			must(t, err)
+			_, err = synced.WriteString("a")
+			return errors.Join(err, synced.Close())
+		},
+		"chown": func(f *os.File) error { return f.Chown(os.Getuid(), os.Getgid()) },
+		"chmod": func(f *os.File) error { return f.Chmod(0o644) },
+	} {
+		f := open(t, here, name, os.O_CREATE|os.O_WRONLY)
+		unix.Fgetxattr(int(f.Fd()), "security.capability", nil)
+		for calls, end := 0, time.Now(); calls < 10 || time.Now().Before(end); calls++ {
+			if must(t, call(f)); calls < 10 {
+				end = time.Now().Add(2 * time.Second) // longer than the mount expects a truncation
+			}
+		}
+		put(t, c.Mount(2), name, []byte("another node's"))
+		if result := submit(t, f, unreadable, 0); result != -int64(unix.EFAULT) {
+			t.Fatalf("%s: the write gave %d", name, result)
+		}
+		expectContent(t, c.Mount(2), name, []byte("another node's"))
+	}
+}
