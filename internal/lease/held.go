@@ -154,13 +154,14 @@ func (t *term) withHeld(tx store.Tx, epochs []api.EpochStatus) []api.EpochStatus
 	held, rejoining := t.heldNames(), t.rejoining()
 	maps.Copy(held, rejoining)
 	for key, name := range held {
-		latest := paddock.Epoch(store.Counter(tx.Get(schema.LatestEpochKey(key.holder, name))))
-		if record := schema.GetEpoch(tx, latest); record != nil && record.State != schema.Fenced && rejoining[key] == "" {
+		latest := schema.GetEpoch(tx, paddock.Epoch(store.Counter(tx.Get(schema.LatestEpochKey(key.holder, name)))))
+		if latest != nil && latest.State != schema.Fenced && rejoining[key] == "" {
 			continue // its fence is not yet recorded, or it has rejoined, or another mount has its name
 		}
 		i, listed := slices.BinarySearchFunc(epochs, key.epoch, func(e api.EpochStatus, epoch paddock.Epoch) int { return cmp.Compare(e.Epoch, epoch) })
 		switch record := schema.GetEpoch(tx, key.epoch); {
 		case record != nil && (record.Holder != key.holder || record.Name != name):
+		case record != nil && record.Nonce != 0 && latest != nil && keepsName(latest, record.Nonce): // no release can bring it back
 		case listed:
 			epochs[i].Held = true
 		default:

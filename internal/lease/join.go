@@ -83,6 +83,11 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows pa
 	return epoch, displaced, err
 }
 
+// keepsName reports whether the latest epoch of a name bars the mount with that nonce from rejoining under it.
+func keepsName(latest *schema.Epoch, nonce uint64) bool {
+	return latest.Nonce != nonce && latest.Reason != reasonLeft
+}
+
 // admit stores a new epoch, and returns it with those that must end to make way for it.
 // A mount gets none while the last epoch of its name is not fenced: only that one is returned.
 func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.Pardon) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
@@ -93,7 +98,7 @@ func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.
 	case old.Nonce == record.Nonce && latest > follows && (old.State == schema.Live || follows != 0):
 		// A repeated request. A mount that rejoins gets the same epoch even if that has ended, or it would step over a fence.
 		epoch = latest
-	case old.Nonce != record.Nonce && follows != 0 && old.Reason != reasonLeft:
+	case follows != 0 && keepsName(old, record.Nonce):
 		return 0, nil, fmt.Errorf("another mount has taken the name %s: %w", record.Name, syscall.EBUSY)
 	case old.State != schema.Fenced && record.Purpose == schema.ForMount:
 		return 0, []paddock.Epoch{latest}, nil

@@ -607,3 +607,28 @@ func TestOldEpochsAreForgottenThoughTheirNameIsFencedOften(t *testing.T) {
 		}
 	})
 }
+
+func TestAMountThatCannotHaveItsNameBackIsNotListedAsHeld(t *testing.T) {
+	for name, successorLeaves := range map[string]bool{"fenced": false, "left": true} {
+		t.Run(name, func(t *testing.T) {
+			onFarm(t, func(f *farm) {
+				node, admin := f.router("node", paddock.RoleMount), f.router("admin", paddock.RoleAdmin)
+				old, stop := f.hold(node, lease.Request{Name: "node"})
+				defer stop()
+				if successor := f.take(node, lease.Request{Name: "node"}); successorLeaves {
+					successor.Leave(f.Context())
+				} else if _, err := route.Call(f.Context(), admin, paddock.Control, api.Fence, &api.FenceRequest{Epoch: successor.Epoch()}); err != nil {
+					f.Fatal(err)
+				}
+				time.Sleep(time.Second)
+				list, err := route.Call(f.Context(), admin, paddock.Control, api.Epochs, &wire.Empty{})
+				if err != nil {
+					f.Fatal(err)
+				}
+				if held := slices.ContainsFunc(list.Epochs, func(e api.EpochStatus) bool { return e.Epoch == old.Epoch() && e.Held }); held != successorLeaves {
+					f.Errorf("held is %v", held)
+				}
+			})
+		})
+	}
+}
