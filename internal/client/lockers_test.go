@@ -143,3 +143,26 @@ func TestOnlyAnOpenFilesLockIsAwaitedForAMoment(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusalDoesNotWaitForTheNextProcessToHoldALock(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, end := b.Context(), time.Now().Add(3*time.Second)
+		var rivals sync.WaitGroup
+		defer rivals.Wait()
+		for owner := range uint64(4) {
+			h, lock := b.create("f", os.O_RDWR), schema.Lock{Owner: owner + 1, Exclusive: true}
+			rivals.Go(func() {
+				for time.Now().Before(end) {
+					began := time.Now()
+					if h.TryLock(ctx, lock) == nil {
+						time.Sleep(20 * time.Millisecond)
+						h.Unlock(ctx, lock)
+					} else if took := time.Since(began); took >= 100*time.Millisecond {
+						b.Errorf("a refusal took %v", took)
+						return
+					}
+				}
+			})
+		}
+	})
+}

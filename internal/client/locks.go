@@ -37,8 +37,11 @@ func (h *Handle) TryLock(ctx context.Context, lock schema.Lock) error {
 		if !errors.Is(err, syscall.EAGAIN) {
 			return err
 		}
-		if obstacle, unknown := h.testLock(ctx, lock, false); unknown != nil || obstacle != nil && obstacle.Owner&ofOpenFile == 0 {
+		switch obstacle, unknown := h.testLock(ctx, lock, false); {
+		case unknown != nil, obstacle != nil && obstacle.Owner&ofOpenFile == 0:
 			return err
+		case obstacle == nil: // it has gone, and whoever came next is not waited for
+			return h.takeLock(ctx, lock)
 		}
 	}
 	grace, cancel := context.WithTimeout(ctx, closeGrace)
