@@ -167,6 +167,20 @@ func TestADirectorysTimeComesBackOnlyFromTheFuture(t *testing.T) {
 	}
 }
 
+func TestADirectorysCtimeComesBackOnlyFromTheFuture(t *testing.T) {
+	tr := newTree(t)
+	now, hour := time.Now().UnixNano(), int64(time.Hour)
+	for i, step := range []struct{ chmod, create int64 }{{now, now - hour}, {now + hour, now}} {
+		tr.clock.Store(step.chmod)
+		do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: paddock.Root, Set: api.SetMode, Mode: 0o755})
+		tr.clock.Store(step.create)
+		tr.must(tr.create(fmt.Sprint(i)))
+		if got := tr.stat(paddock.Root).Ctime; got < now || got > now+100 {
+			t.Errorf("after step %d, ctime is off by %v", i, time.Duration(got-now))
+		}
+	}
+}
+
 func TestAReplacedFileOpensUntilItIsClosedToOpens(t *testing.T) {
 	tr := newTree(t, "f", "new")
 	old := api.OpenRequest{Inode: tr.resolve("f"), Want: access.Read}

@@ -118,6 +118,10 @@ func (c *Call) stamp(dir node) {
 	key := schema.ChangeTimeKey(dir.id)
 	c.Tx.MaxTime(key, c.Now-1)
 	c.Tx.Add(key, 1)
+	if store.IsFuture(dir.Ctime, c.Now) { // or stat would go on showing that
+		dir.Ctime = c.Now
+		dir.save(c.Tx)
+	}
 }
 
 // parent returns the directory's "..". The root and a removed directory are their own.

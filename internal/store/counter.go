@@ -26,9 +26,13 @@ func maxTime(k Key, now int64) change {
 	return change{Key: k, Op: opMax, Value: []byte(timeRuleV1), Number: now}
 }
 
-// overrules reports whether the change is a MaxTime, and the stored time is in the future by both its clock and the leader's.
-// Its own is not enough, since it may have been long on its way.
+// IsFuture reports whether a stored time is in the future by both a change's clock and this server's.
+// The change's is not enough, since it may have been long on its way.
+func IsFuture(stored, now int64) bool {
+	return stored > now+int64(clockSlack) && stored > time.Now().Add(clockSlack).UnixNano()
+}
+
+// overrules reports whether the change is a MaxTime that replaces the stored time.
 func (c *change) overrules(stored int64) bool {
-	isAfter := func(now int64) bool { return stored > now+int64(clockSlack) }
-	return c.Op == opMax && string(c.Value) == timeRuleV1 && isAfter(c.Number) && isAfter(time.Now().UnixNano())
+	return c.Op == opMax && string(c.Value) == timeRuleV1 && IsFuture(stored, c.Number)
 }
