@@ -7,7 +7,7 @@ stores to a map of the file's end, or got `SIGBUS` within the file.
 
 **Cause.** The kernel ignores attributes that have been overtaken, but not in the reply to a `SETATTR` or a `LINK`. It takes that size whenever the caller next gets a CPU.
 
-**Fix.** `mount/changes.go`. Such a reply has the newest size that has been told. No greater one is told until a later request under the file's lock shows that it has landed.
+**Fix.** `mount/changes.go`. Such a reply has the newest size that has been told, unless it is a truncation's. No greater one is told until a later request under the file's lock shows that it has landed.
 
 A first form let every size rise only one step at a time. Independent tests showed that it **lost another node's appends in plain use**: a page was read in with bytes beyond
 the size that was held back, and the kernel cleared those as it wrote it back. It also stalled seeks, and guarded neither a closed file nor one that had been longer. It was replaced.

@@ -197,6 +197,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil && request.Set&api.SetSize != 0 {
 		fs.extended(r.inode, in.Size, false)
+		attr.Size = min(attr.Size, in.Size) // it may have grown again, but the kernel must discard the pages that were cut off
 	}
 	if err == nil {
 		fs.holds.update(&attr)

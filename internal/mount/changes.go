@@ -18,7 +18,8 @@ import (
 // The kernel ignores attributes that others have overtaken, but not in the reply to a SETATTR or a LINK. It takes
 // that size whenever the caller next gets a CPU, and discards the pages beyond it, stores and all.
 //
-// So such a reply has the newest size that has been told, and no greater one is told until it has landed. Its caller
+// So such a reply has the newest size that has been told, unless it is a truncation's, and
+// no greater one is told until it has landed. Its caller
 // holds the file's lock, so any later request that is made under that lock shows that it has. If none comes, a visitor makes one.
 //
 // A caller that the mount cannot see may be waiting for the size while it holds the lock. So for those the wait is short.
@@ -54,7 +55,7 @@ func (fs *filesystem) tellChanged(attr *api.Attr, truncates bool) {
 	fs.growth.mu.Lock()
 	defer fs.growth.mu.Unlock()
 	told := fs.sizes.of(attr.Inode)
-	if told.version > attr.Version {
+	if told.version > attr.Version && !truncates {
 		attr.Size = max(attr.Size, told.newest)
 	}
 	if fs.holdBack(attr); !truncates && told.wasTold {

@@ -44,3 +44,12 @@ func TestTheReplyToAChmodRaisesNoSize(t *testing.T) {
 		t.Errorf("the reply has %d", reply.Size)
 	}
 }
+
+func TestTheReplyToATruncationHasTheKernelDiscardItsPages(t *testing.T) {
+	fs := &filesystem{sizes: newSizes()}
+	fs.tell(fileAt(3, 200))
+	reply := fileAt(2, 0)
+	if fs.tellChanged(reply, true); reply.Size != 0 {
+		t.Errorf("the reply has %d", reply.Size)
+	}
+}
