@@ -7,8 +7,9 @@
 **Cause.** A trace showed the same order each time. The reply to the `SETATTR` had a greater size than the kernel, while the last page was being read. The kernel then cleared
 that page from the old size to the new, as for an extension with zeros, and the map's write-back published those.
 
-**Fix.** `tellChanged` in `mount/changes.go`. Only a truncation's reply raises the size. Others have the newest that was told, and [the next `stat` raises it](bug-a-late-reply-took-back-a-size.md).
+**Fix.** `tellChanged` in `mount/changes.go`. A visitor raises the size first, and only a truncation's reply may exceed what the kernel could hold already.
+A first form answered with the last size that had been told. An independent test showed that this took back an allocation, and gave `SIGBUS` (`store-follows-an-allocation-and-a-chmod`).
 
-**Test.** `TestTheReplyToAChmodRaisesNoSize`, and the case `store-beside-a-chmod-spares-appends`, also `-own-pid-ns`.
+**Test.** `TestTheReplyToAChmodRaisesNoSize`, `TestTheReplyToAChmodTakesBackNoAllocation`, and the case `store-beside-a-chmod-spares-appends`, also `-own-pid-ns`.
 
-**Cost.** None beyond that of the other fix.
+**Cost.** A change to a file that is open for reading, and has grown, takes a visit.

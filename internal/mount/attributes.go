@@ -198,12 +198,14 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if err == nil && request.Set&api.SetSize != 0 {
 		fs.extended(r.inode, in.Size, false)
 		attr.Size = min(attr.Size, in.Size) // it may have grown again, but the kernel must discard the pages that were cut off
+	} else if err == nil {
+		fs.raiseBeforeChange(r.inode)
 	}
 	if err == nil {
 		fs.holds.update(&attr)
 		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
-	fs.tellChanged(&attr, request.Set&api.SetSize != 0)
+	fs.tellChanged(&attr, r.thread(), request.Set&api.SetSize != 0)
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cache"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -18,9 +19,8 @@ import (
 // The kernel ignores attributes that others have overtaken, but not in the reply to a SETATTR or a LINK. It takes
 // that size whenever the caller next gets a CPU, and discards the pages beyond it, stores and all.
 //
-// So such a reply has the newest size that has been told, unless it is a truncation's, and
-// no greater one is told until it has landed. Its caller
-// holds the file's lock, so any later request that is made under that lock shows that it has. If none comes, a visitor makes one.
+// So such a reply has the newest size that has been told, unless it is a truncation's, and no greater one is told until it has landed.
+// Its caller holds the file's lock, so any later request that is made under that lock shows that it has. If none comes, a visitor makes one.
 //
 // A caller that the mount cannot see may be waiting for the size while it holds the lock. So for those the wait is short.
 
@@ -36,6 +36,7 @@ type change struct {
 	at       time.Time
 	patience time.Duration
 	size     uint64
+	by       proc.Thread
 }
 
 // ceiling returns the greatest size that may be told. It does not last, since whoever holds the lock may be waiting for us.
@@ -48,7 +49,7 @@ func (c change) ceiling() uint64 {
 
 // tellChanged is tell for the reply to a change. Only a truncation's may raise the size: Linux 7.3 takes that for an
 // extension with zeros, and clears those bytes in a page that has been read meanwhile.
-func (fs *filesystem) tellChanged(attr *api.Attr, truncates bool) {
+func (fs *filesystem) tellChanged(attr *api.Attr, by proc.Thread, truncates bool) {
 	if attr.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
@@ -59,10 +60,19 @@ func (fs *filesystem) tellChanged(attr *api.Attr, truncates bool) {
 		attr.Size = max(attr.Size, told.newest)
 	}
 	if fs.holdBack(attr); !truncates && told.wasTold {
-		attr.Size = min(attr.Size, told.newest)
+		attr.Size = min(attr.Size, told.most) // not newest, which the kernel may have passed by itself
 	}
 	fs.sizes.told(attr)
-	fs.sizes.update(attr.Inode, 0, func(t *toldSize) { t.change = change{time.Now(), resizePatience, attr.Size} })
+	fs.sizes.update(attr.Inode, 0, func(t *toldSize) { t.change = change{time.Now(), resizePatience, attr.Size, by} })
+}
+
+// raiseBeforeChange has a visitor do what the reply to a change must not.
+func (fs *filesystem) raiseBeforeChange(inode paddock.Inode) {
+	var reader *client.Handle
+	fs.growth.update(inode, func(f *paddedFile) { reader = f.handle })
+	if reader != nil {
+		fs.raiseSize(reader, unpadded)
+	}
 }
 
 // landed is for a request that is made under the file's lock.
@@ -88,6 +98,13 @@ func (fs *filesystem) awaitChange(ctx context.Context, attr *api.Attr) {
 		return nil, nil
 	})
 	for len(taken) == 0 && fs.sizes.isBeyondChange(attr) && wait.For(ctx, resizePause) {
+		if last := fs.sizes.of(inode).change; last.by.HasLeftChange() { // somebody else may keep the lock for long
+			fs.sizes.update(inode, 0, func(t *toldSize) {
+				if t.change == last {
+					t.change = change{}
+				}
+			})
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ func fileAt(version, size uint64) *api.Attr {
 func TestNoSizeIsToldThatTheReplyToAChangeCouldTakeBack(t *testing.T) {
 	fs := &filesystem{sizes: newSizes()}
 	fs.tell(fileAt(1, 1000)) // a size that it had before a truncation is no excuse
-	fs.tellChanged(fileAt(2, 100), true)
+	fs.tellChanged(fileAt(2, 100), 1, true)
 	if found := fileAt(3, 200); !fs.tell(found) || found.Size != 100 {
 		t.Errorf("a look-up was told %d", found.Size)
 	}
@@ -31,7 +31,7 @@ func TestTheReplyToAChangeTakesBackNoSizeThatOvertookIt(t *testing.T) {
 	fs := &filesystem{sizes: newSizes()}
 	fs.tell(fileAt(3, 200))
 	reply := fileAt(2, 100)
-	if fs.tellChanged(reply, false); reply.Size != 200 {
+	if fs.tellChanged(reply, 1, false); reply.Size != 200 {
 		t.Errorf("the reply has %d", reply.Size)
 	}
 }
@@ -40,7 +40,7 @@ func TestTheReplyToAChmodRaisesNoSize(t *testing.T) {
 	fs := &filesystem{sizes: newSizes()}
 	fs.tell(fileAt(1, 100))
 	reply := fileAt(3, 200)
-	if fs.tellChanged(reply, false); reply.Size != 100 {
+	if fs.tellChanged(reply, 1, false); reply.Size != 100 {
 		t.Errorf("the reply has %d", reply.Size)
 	}
 }
@@ -49,7 +49,17 @@ func TestTheReplyToATruncationHasTheKernelDiscardItsPages(t *testing.T) {
 	fs := &filesystem{sizes: newSizes()}
 	fs.tell(fileAt(3, 200))
 	reply := fileAt(2, 0)
-	if fs.tellChanged(reply, true); reply.Size != 0 {
+	if fs.tellChanged(reply, 1, true); reply.Size != 0 {
+		t.Errorf("the reply has %d", reply.Size)
+	}
+}
+
+func TestTheReplyToAChmodTakesBackNoAllocation(t *testing.T) {
+	fs := &filesystem{sizes: newSizes()}
+	fs.tell(fileAt(1, 0))
+	fs.extended(7, 200, false)
+	reply := fileAt(2, 200)
+	if fs.tellChanged(reply, 1, false); reply.Size != 200 {
 		t.Errorf("the reply has %d", reply.Size)
 	}
 }

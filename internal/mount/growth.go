@@ -183,12 +183,12 @@ func (g *growth) admissible(inode paddock.Inode, size uint64) uint64 {
 // extended notes a call through this mount, after which the kernel takes in that size by itself.
 // A direct write drops the padded page. Any other call may leave it, with less padding.
 func (fs *filesystem) extended(inode paddock.Inode, size uint64, direct bool) {
+	fs.sizes.allowed(inode, size)
 	left := uint64(unpadded)
 	if !direct && endsWithinPage(size) {
 		left = size
 	}
 	fs.growth.update(inode, func(f *paddedFile) {
-		fs.sizes.allowed(inode, size)
 		if f.cached < size {
 			f.cached = left
 		}

@@ -140,7 +140,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
 	}
 	if err == nil {
-		fs.tellChanged(&attr, false)
+		fs.tellChanged(&attr, r.thread(), false)
 		fs.fillEntry(&r, out, &attr, place{in.NodeId, name})
 	}
 	return r.endChange(err)

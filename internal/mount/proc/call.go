@@ -50,6 +50,19 @@ func (t Thread) AwaitBlocked() (Call, bool) {
 	}
 }
 
+// HasLeftChange reports whether the thread has ended, or is seen asleep in a call that sets no attribute and makes no link.
+func (t Thread) HasLeftChange() bool {
+	if t == 0 {
+		return false
+	}
+	call, _, ok := t.BlockedIn()
+	if !ok {
+		return unix.Kill(int(t), 0) == unix.ESRCH
+	}
+	return slices.Contains([]int{unix.SYS_MSYNC, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_CLOSE, unix.SYS_READ, unix.SYS_FUTEX,
+		unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_PPOLL, unix.SYS_EPOLL_PWAIT, unix.SYS_WAIT4}, call.Number)
+}
+
 // MayBeIn reports whether the caller of a request waits in one of the system calls.
 // It is also true of a thread that this user may not trace.
 func (t Thread) MayBeIn(numbers ...int) bool {
