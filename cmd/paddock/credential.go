@@ -114,8 +114,8 @@ func issue(config *cluster.Config, holder credential.Holder, lifetime time.Durat
 	if err != nil {
 		return err
 	}
-	if revoked := readRevocation(config.RevocationPath(holder.Name)).Before; revoked != 0 && time.Unix(0, revoked).After(holder.Issued) {
-		holder.Issued = time.Unix(0, revoked) // the clock may have been ahead then
+	if noted, err := readRevocation(config.RevocationPath(holder.Name)); err == nil && time.Unix(0, noted.Before).After(holder.Issued) {
+		holder.Issued = time.Unix(0, noted.Before) // the clock may have been ahead then
 	}
 	text, err := authority.Renew(holder, lifetime)
 	if err != nil {

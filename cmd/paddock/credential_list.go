@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -53,13 +55,25 @@ func newListCredentialsCommand() *cobra.Command {
 
 func listCredentials(config *cluster.Config) []credentialStatus {
 	list := []credentialStatus{}
-	paths, _ := filepath.Glob(config.CredentialPath("*"))
+	paths, _ := pathsOf(config.CredentialPath)
 	for _, path := range paths {
 		if c, err := credential.Load(path); err == nil { // the authority is not one
 			list = append(list, credentialStatus{c.Name, credential.RoleName(c.Role), c.ReadOnly, c.SquashRoot, c.Expires})
 		}
 	}
 	return list
+}
+
+// pathsOf lists the files that path gives for some name. A glob would hide errors, and take the directory for a pattern too.
+func pathsOf(path func(name string) string) (paths []string, _ error) {
+	dir, suffix := filepath.Split(path(""))
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), suffix) {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths, err
 }
 
 // newTable starts a table of columns that are separated by tabs. The caller flushes it.

@@ -1,8 +1,9 @@
 package main
 
 import (
+	"errors"
+	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/credential"
@@ -13,7 +14,7 @@ import (
 
 func noteRevocation(config *cluster.Config, revocation credential.Revocation) error {
 	path := config.RevocationPath(revocation.Name)
-	if readRevocation(path).Before >= revocation.Before {
+	if noted, _ := readRevocation(path); noted.Before >= revocation.Before {
 		return nil
 	}
 	text, err := revocation.MarshalMsg(nil)
@@ -23,21 +24,30 @@ func noteRevocation(config *cluster.Config, revocation credential.Revocation) er
 	return cluster.WriteFile(path, text, 0o644)
 }
 
-// readRevocation returns one that ends nothing if there is no note that can be read.
-func readRevocation(path string) (noted credential.Revocation) {
-	if text, err := os.ReadFile(path); err == nil {
-		if _, err := noted.UnmarshalMsg(text); err == nil {
-			return noted
-		}
+// readRevocation returns one that ends nothing if it fails.
+func readRevocation(path string) (noted credential.Revocation, _ error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		_, err = noted.UnmarshalMsg(text)
 	}
-	return credential.Revocation{}
+	if err != nil {
+		return credential.Revocation{}, err
+	}
+	return noted, nil
 }
 
 // learnNotedRevocations takes them one at a time, so that a bad note hides no other.
 func (s *server) learnNotedRevocations() {
-	paths, _ := filepath.Glob(s.config.RevocationPath("*"))
+	paths, err := pathsOf(s.config.RevocationPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.log.Warn("could not look for notes of revocations", "err", err)
+	}
 	for _, path := range paths {
-		if err := s.network.Learn([]credential.Revocation{readRevocation(path)}); err != nil {
+		noted, err := readRevocation(path)
+		if err == nil {
+			err = s.network.Learn([]credential.Revocation{noted})
+		}
+		if err != nil {
 			s.log.Warn("could not take up a revocation for good", "file", path, "err", err)
 		}
 	}
