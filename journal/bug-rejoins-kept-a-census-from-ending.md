@@ -9,6 +9,5 @@
 **Fix.** It waits only for those that rejoin in the 3 s in which it waits for held mounts (`lease/census.go`). One that rejoins later has had time to report while held, and that report counts for a lease.
 
 **Test.** `lease`: `TestACensusEndsThoughMountsKeepRejoining`. Cases: `space-returns-beside-stalling-mounts`, `space-returns-beside-rejoins`.
-The first depends on how the stalls line up, and has also held without the fix.
 
 **Cost.** None. A mount that stalls just after it rejoins can still delay a census, to a lease and 3 s.
