@@ -33,6 +33,11 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Either [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md), or it [passed on a leader's doubt after a hiccup](bug-a-hiccup-left-servers-catching-up.md). | Both are fixed. |
 | `TestTransactionsAreStrictlySerializableUnderFaults` in CI at `903f0f1` | It hung: [a write stopped virtual time](bug-a-write-stopped-virtual-time.md). | Fixed. |
 | `TestReclaimingSurvivesAPowerCutAtAnyStep` in CI at `903f0f1`, and in 5 runs of 60 by hand | Its helper read rows from a server that had just handed its partition over, and took "not the leader" for a failure. | The helper was wrong; see `Tamper` below. |
+| An independent record of calls, in 2 seeds of 12 at `903f0f1` | In one, a killed `writev` left a torn record, **which is not explained**, and a rename on a mount in its own PID namespace gave `ESTALE`. The other was a fault of the recorder. | Nothing. |
+| The same, in 4 seeds of 16 at `b3b1eff` to `b04d9da` | One had [a false `EIO`](bug-a-loss-in-another-file-failed-a-slow-read.md). One had a torn log, probably `whole-rwf-sync-append-own-pid-ns`, and its load now avoids that call. In the other two, the checker lacked a documented rule, and the layout could not survive its faults. | The first was fixed, and the second is a known issue. |
+| `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 | [An open was taken for a rename.](bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. It then held 150 times of 150. |
+| The case `busy-bearer-keeps-its-mounts`, 1 run of 12 | [The directory moved while its mounts were sought.](bug-a-moving-bearer-was-taken-for-none.md) | Fixed. |
+| The case `store-beside-a-chmod-spares-appends`, 3 runs of 17 at `0af93b4` | Not traced. The first form of [its fix](bug-a-chmod-cleared-another-nodes-append.md) still let a reply raise a size that the kernel had been told and had not taken. | A visitor now raises the size first. |
 | An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](open-a-short-copy-was-seen-in-part.md). | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 | `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 at a load of 100 | [An open was taken for a rename.](bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. |
@@ -96,3 +101,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | `model/rejoin.pml` | It has a second fence, a stronger assertion, and two more safeguards. Each of the earlier ones is still needed. |
 | `TestAFenceOverrulesAReleaseThatIsStillRunning` | Stricter. It looked before a mount could have heard of the release, and so passed if the command sent no dates. |
 | Three tests of revocation, and the case `revoked-server-opens-no-block-server` | They delete the note that `revoke` now leaves beside the authority, so that a server must still hear of it from the others. |
+| Four tests of killed mappers, and two of sizes | Removed with what they tested: [a fix that was undone](open-a-killed-mapper-makes-no-close.md), and [one that was replaced](bug-a-late-reply-took-back-a-size.md). |

@@ -50,17 +50,17 @@ func (t Thread) AwaitBlocked() (Call, bool) {
 	}
 }
 
-// HasLeftChange reports whether the thread has ended, or is seen asleep in a call that sets no attribute and makes no link.
+// HasLeftChange reports whether the thread is seen to be done with a SETATTR or a LINK. Once those are answered, it sleeps in them only uninterruptibly.
 func (t Thread) HasLeftChange() bool {
 	if t == 0 {
 		return false
 	}
+	awaitsAnswer := t.AwaitsAnswer()
 	call, _, ok := t.BlockedIn()
 	if !ok {
 		return unix.Kill(int(t), 0) == unix.ESRCH
 	}
-	return slices.Contains([]int{unix.SYS_MSYNC, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_CLOSE, unix.SYS_READ, unix.SYS_FUTEX,
-		unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_PPOLL, unix.SYS_EPOLL_PWAIT, unix.SYS_WAIT4}, call.Number)
+	return !awaitsAnswer && !t.Uninterruptible() || slices.Contains([]int{unix.SYS_MSYNC, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_CLOSE}, call.Number)
 }
 
 // MayBeIn reports whether the caller of a request waits in one of the system calls.
