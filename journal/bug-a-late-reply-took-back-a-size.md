@@ -12,7 +12,7 @@ stores to a map of the file's end, or got `SIGBUS` within the file.
 A first form let every size rise only one step at a time. Independent tests showed that it **lost another node's appends in plain use**: a page was read in with bytes beyond
 the size that was held back, and the kernel cleared those as it wrote it back. It also stalled seeks, and guarded neither a closed file nor one that had been longer. It was replaced.
 
-**What is left.** If the caller computes without a pause while another holds the lock, a reader of pages can meet the old end within a write for as long as the guard lasts.
+**What is left.** If the caller computes without a pause while another holds the lock, a reader of pages can meet the old end within a write for as long as the guard lasts (`sendfile-meets-no-end-beside-a-chmod-and-an-msync-while-computing`).
 The guard ends after 10 s, since whoever holds the lock may be waiting for the mount. It ends after half a second if a caller that the mount cannot see is waiting for the size, perhaps under that lock (`store-survives-a-slow-chmod-own-pid-ns`).
 
 **Test.** `TestNoSizeIsToldThatTheReplyToAChangeCouldTakeBack` and `TestTheReplyToAChangeTakesBackNoSizeThatOvertookIt`. The case `store-survives-a-slow-chmod`, also with `CALL=utime` and `CALL=link`, `-by-name` and `-after-a-truncation`.
