@@ -357,6 +357,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [The torture of a copy emptied the disks of the original](bug-torture-wiped-the-original.md)
 - [Two execs waited for each other](bug-two-execs-waited-for-each-other.md)
 - [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md)
+- [Two moves refused each other in step](bug-two-moves-refused-each-other-in-step.md)
 - [Two renames of one file both won](bug-two-renames-both-won.md)
 - [Two salvages at once crashed the servers for good](bug-two-salvages-mixed-their-logs.md)
 - [`umount` returned before the last stores were published](bug-umount-returned-before-stores-were-published.md)
@@ -379,5 +380,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Edges of moved directories, and of callers that cannot be seen](open-moved-directories-get-new-nodes.md)
 - [Overwritten bytes keep their room](open-overwritten-bytes-keep-their-room.md)
 - [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
+- [A release of all mounts passes over some, or counts one twice](open-release-miscounts-held-mounts.md)
+- [A sendfile gives zeros beside a synced append and a chmod](open-sendfile-gives-zeros-beside-a-chmod.md)
 - [False errors from a mount that cannot see its callers](open-truncations-and-locks-of-unseen-callers.md)
 - [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)

@@ -15,4 +15,4 @@ We chose not to, since a program's text seldom changes. The visitor needs `CAP_D
 
 **Test.** `TestAMountThatGetsNoAnswerKeepsOnlyThePagesThatAreMapped`, and `cases/cut-off-mount-sends-no-old-pages`. Only `cases/restored-mount-sends-no-old-pages` shows the restore.
 
-**Cost.** In an outage of over 4 s, `sendfile` waits where it went on from its pages, and so does a map's first touch of a page that had been read ahead. A program that runs from a mount that has noticed a restore gets `SIGBUS`.
+**Cost.** In an outage of over 4 s, `sendfile` waits where it went on from its pages, and so does a map's first touch of a page that had been read ahead. A program that runs from a mount that has noticed a restore gets `SIGBUS`. Shedding also writes back dirty pages, so an outage that outlasts the patience now drops a map's unsynced stores, with `EIO` (`unsynced-store-outlasts-a-long-outage`).

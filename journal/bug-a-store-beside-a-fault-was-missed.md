@@ -28,4 +28,4 @@ Also as before are `sync`, and a fault that is kept off its CPU for over six sec
 
 **Cost.** Only for a file that is open `O_RDWR` and has had pages loaded on that node. A direct read copies the loaded pages of its range once more, and a sync or close all of them, up to 256 MiB.
 On a very busy machine an `msync` of one page went from 4 to 5 ms with 1 MiB loaded, and from 3 to 250 ms with 200 MiB.
-A page that differs and never becomes dirty holds up one call for six seconds, and the mount logs that. No load has shown one.
+A page that differs and never becomes dirty holds up one call for six seconds, and the mount logs that. No load has shown one. An independent test found that each child's `exec` pays that too: 550 ms with 200 MiB, against 2. A handled `SIGTERM` in that time gives `EIO` (`sync-of-a-large-map-outlasts-a-signal`). We kept the fix, since the old bug lost a synced store and said nothing.

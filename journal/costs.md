@@ -32,7 +32,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A copy was published in steps](bug-a-copy-was-published-in-steps.md) | A program that ignores a short count from these calls now meets one more often, and always with `O_SYNC`. A mount that cannot see the caller still publishes a copy in steps. |
 | [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md) | A server that is cured after such a loop is taken back 30 s later. Meanwhile it is no source for others. A new leader starts the count again. No format or protocol changed. |
 | [A shorter lease fenced mounts that had joined before an upgrade](bug-a-cut-fenced-leases-from-the-last-release.md) | One write for up to a thousand such epochs. Do not shorten the lease in the same restart as the upgrade: nothing then knows the old length. |
-| [A cut-off mount sent old pages](bug-a-cut-off-mount-sent-old-pages.md) | In an outage of over 4 s, `sendfile` waits where it went on from its pages, and so does a map's first touch of a page that had been read ahead. A program that runs from a mount that has noticed a restore gets `SIGBUS`. |
+| [A cut-off mount sent old pages](bug-a-cut-off-mount-sent-old-pages.md) | In an outage of over 4 s, `sendfile` waits where it went on from its pages, and so does a map's first touch of a page that had been read ahead. A program that runs from a mount that has noticed a restore gets `SIGBUS`. Shedding also writes back dirty pages, so an outage that outlasts the patience now drops a map's unsynced stores, with `EIO` (`unsynced-store-outlasts-a-long-outage`). |
 | [A link's target that was damaged in memory went unnoticed](bug-a-damaged-link-target-went-unnoticed.md) | Five optional bytes in the inode, which an earlier release ignores and drops. Times and extended attributes [got theirs later](bug-damaged-times-and-attributes-went-unnoticed.md). A request has none before it is encoded. |
 | [A dead node followed its directory](bug-a-dead-node-followed-its-directory.md) | A directory that another node has moved gets a second node if its old name is reused and removed here first, so its `flock` [may then not exclude](open-moved-directories-get-new-nodes.md). |
 | [A directory's ctime stayed in the future](bug-a-directorys-ctime-stayed-in-the-future.md) | That one change writes the directory's record, so others that are under way there run again. |
@@ -142,7 +142,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A stat missed its own mount's write](bug-a-stat-missed-its-own-mounts-write.md) | A few MiB of memory at most. |
 | [A stopped mount left attributes in the kernel](bug-a-stopped-mount-left-attributes-in-the-kernel.md) | A mount that is in use takes 2.5 s to stop, where it took 1 s. |
 | [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md) | Images of up to 1,024 pages (4 MiB) for each file that is open for writing and read through the kernel's pages. |
-| [A read or an msync missed a store that was made beside another thread's fault](bug-a-store-beside-a-fault-was-missed.md) | Only for a file that is open `O_RDWR` and has had pages loaded on that node. A direct read copies the loaded pages of its range once more, and a sync or close all of them, up to 256 MiB. On a very busy machine an `msync` of one page went from 4 to 5 ms with 1 MiB loaded, and from 3 to 250 ms with 200 MiB. A page that differs and never becomes dirty holds up one call for six seconds, and the mount logs that. No load has shown one. |
+| [A read or an msync missed a store that was made beside another thread's fault](bug-a-store-beside-a-fault-was-missed.md) | Only for a file that is open `O_RDWR` and has had pages loaded on that node. A direct read copies the loaded pages of its range once more, and a sync or close all of them, up to 256 MiB. On a very busy machine an `msync` of one page went from 4 to 5 ms with 1 MiB loaded, and from 3 to 250 ms with 200 MiB. A page that differs and never becomes dirty holds up one call for six seconds, and the mount logs that. No load has shown one. An independent test found that each child's `exec` pays that too: 550 ms with 200 MiB, against 2. A handled `SIGTERM` in that time gives `EIO` (`sync-of-a-large-map-outlasts-a-signal`). We kept the fix, since the old bug lost a synced store and said nothing. |
 | [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md) | Up to 4 MiB more for each file that is mapped and written, and one more copy of each write-back. |
 | [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md) | One visit for each read of pages of a file that is open `O_RDWR` and also written through its pages: under `O_SYNC`, or before Linux 6.6. |
 | [A stray notice of a truncation never expired](bug-a-stray-notice-never-expired.md) | An unseen `ftruncate` that waits behind such a write or allocation can give `ESTALE`, as [one that follows it](open-truncations-and-locks-of-unseen-callers.md) can. So can one that waits for over a second behind more than eight other calls. |
@@ -270,6 +270,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [The torture starved its own disks, and left servers that could not be killed](bug-the-torture-starved-its-own-disks.md) | A connection keeps a few KiB more, and a drive up to 16 MiB. A deleted block file is noticed at the next sync, which is still before any write is confirmed. |
 | [Two execs waited for each other](bug-two-execs-waited-for-each-other.md) | A goroutine for each look at a call that a publication is waiting for. |
 | [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md) | A mount that follows a crashed one cannot start while any partition has no leader. `Join` has version 1. Mounts and servers of version 0 work with it, and keep the old behaviour. |
+| [Two moves refused each other in step](bug-two-moves-refused-each-other-in-step.md) | More transactions claim their keys, and others wait behind them. If such a one's server dies, that wait is a second. |
 | [Two renames of one file both won](bug-two-renames-both-won.md) | A rename that finds a target reads its caller's flags in `/proc`, and looks its source up again if the kernel might answer it. |
 | [Two salvages at once crashed the servers for good](bug-two-salvages-mixed-their-logs.md) | The reply to `host.AskEndings` has two more fields, which an older release ignores and leaves out. |
 | [`umount` returned before the last stores were published](bug-umount-returned-before-stores-were-published.md) | With unpublished stores and no servers, `umount` takes up to the mount's patience. |

@@ -38,9 +38,10 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 | [An open was taken for a rename.](bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. It then held 150 times of 150. |
 | The case `busy-bearer-keeps-its-mounts`, 1 run of 12 | [The directory moved while its mounts were sought.](bug-a-moving-bearer-was-taken-for-none.md) | Fixed. |
 | The case `store-beside-a-chmod-spares-appends`, 3 runs of 17 at `0af93b4` | Not traced. The first form of [its fix](bug-a-chmod-cleared-another-nodes-append.md) still let a reply raise a size that the kernel had been told and had not taken. | A visitor now raises the size first. |
+| Seed 38 of the simulation's `rollbacks`, in CI at `551c6c7` | [Two moves refused each other in step.](bug-two-moves-refused-each-other-in-step.md) | Fixed. |
+| An independent record of calls, in 3 seeds of 9 at `551c6c7`, at a load of 400 and with the disk saturated | None lost data or answered wrongly. In one the checker did not excuse a slow rejoin. In two, calls took up to 34 s or outlasted a patience of 3 s, while servers logged stalled disks. We take that for the machine, and have not proved it. | Nothing. Three more seeds with the same options held on tmpfs. |
 | An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](open-a-short-copy-was-seen-in-part.md). | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
-| `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 at a load of 100 | [An open was taken for a rename.](bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. |
 
 ### One run of `db9921b` on a slow host
 
@@ -102,3 +103,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestAFenceOverrulesAReleaseThatIsStillRunning` | Stricter. It looked before a mount could have heard of the release, and so passed if the command sent no dates. |
 | Three tests of revocation, and the case `revoked-server-opens-no-block-server` | They delete the note that `revoke` now leaves beside the authority, so that a server must still hear of it from the others. |
 | Four tests of killed mappers, and two of sizes | Removed with what they tested: [a fix that was undone](open-a-killed-mapper-makes-no-close.md), and [one that was replaced](bug-a-late-reply-took-back-a-size.md). |
+| The cases `space-returns-beside-rejoins` and `-beside-stalling-mounts` | Their first forms often held without the fix. They have new loads and waits, and fail without it. |

@@ -392,3 +392,29 @@ func TestADutysTransactionsEndWithItsTerm(t *testing.T) {
 		c.expect(key(0, "k"), "new")
 	})
 }
+
+func TestTwoTransactionsThatRefuseEachOtherSoonTakeTurns(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.slowSyncs(10 * time.Millisecond)
+		var running sync.WaitGroup
+		for home := range paddock.Partition(2) {
+			s, ctx := c.leader(home).store(), within(t, 10*time.Second)
+			running.Go(func() {
+				attempts := 0
+				err := s.Update(ctx, home, func(tx Tx) error {
+					attempts++
+					for p := range paddock.Partition(2) {
+						tx.Put(key(p, "n"), CounterValue(Counter(tx.Get(key(p, "n")))+1))
+					}
+					return nil
+				})
+				if err != nil || attempts > 3 {
+					t.Errorf("it took %d attempts, and gave %v", attempts, err)
+				}
+			})
+		}
+		running.Wait()
+	})
+}

@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 )
 
-// patientAttempts is how often a transaction loses before it takes a ticket.
+// patientAttempts is how often a transaction that prepares nothing loses before it takes a ticket.
 const patientAttempts = 3
 
 var (
@@ -45,7 +45,8 @@ func (s *Store) run(ctx context.Context, home paddock.Partition, fn func(Tx) err
 			return err
 		}
 		s.conflicts.Inc()
-		if attempt == patientAttempts {
+		// Two that have prepared parts can refuse each other in step, and each round takes several commits.
+		if crosses := len(t.parts) > 1 && t.changeBytes > 0; t.ticket == (ticket{}) && (crosses || attempt == patientAttempts) {
 			t.ticket = s.newTicket()
 		}
 	}
