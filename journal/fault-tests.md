@@ -40,6 +40,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | The case `store-beside-a-chmod-spares-appends`, 3 runs of 17 at `0af93b4` | Not traced. The first form of [its fix](bug-a-chmod-cleared-another-nodes-append.md) still let a reply raise a size that the kernel had been told and had not taken. | A visitor now raises the size first. |
 | Seed 38 of the simulation's `rollbacks`, in CI at `551c6c7` | [Two moves refused each other in step.](bug-two-moves-refused-each-other-in-step.md) | Fixed. |
 | An independent record of calls, in 3 seeds of 9 at `551c6c7`, at a load of 400 and with the disk saturated | None lost data or answered wrongly. In one the checker did not excuse a slow rejoin. In two, calls took up to 34 s or outlasted a patience of 3 s, while servers logged stalled disks. We take that for the machine, and have not proved it. | Nothing. Three more seeds with the same options held on tmpfs. |
+| The case `tiny-pieces-stop-no-healing`, once, at a load of over 400 | A block server was still catching up after 45 s. Fifteen more cases ran out of time, or could not be set up, in that run. We take it for the machine, and have not proved that. | Nothing. It held on a quieter one. |
 | An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](open-a-short-copy-was-seen-in-part.md). | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 
@@ -104,3 +105,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | Three tests of revocation, and the case `revoked-server-opens-no-block-server` | They delete the note that `revoke` now leaves beside the authority, so that a server must still hear of it from the others. |
 | Four tests of killed mappers, and two of sizes | Removed with what they tested: [a fix that was undone](open-a-killed-mapper-makes-no-close.md), and [one that was replaced](bug-a-late-reply-took-back-a-size.md). |
 | The cases `space-returns-beside-rejoins` and `-beside-stalling-mounts` | Their first forms often held without the fix. They have new loads and waits, and fail without it. |
+| `TestALostLockBarsItsHolderOnAMountThatCannotSeeIt` | It waits until nothing uses a killed mount, and once waited in vain beside tests whose mount namespaces had a copy of it. Such a copy fails it at will. It now runs in a process and a namespace of its own, with the same checks and limits. |

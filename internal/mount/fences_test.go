@@ -333,6 +333,9 @@ func TestALostLockBarsItsHolderOnAMountThatCannotSeeIt(t *testing.T) {
 	if exec.Command(ownPIDs[0], append(ownPIDs[1:], "true")...).Run() != nil {
 		t.Skip("it needs a PID namespace")
 	}
+	if ranApart(t) {
+		return
+	}
 	c, place := smallCluster(t), t.TempDir()
 	process := mountAt(t, c, place, "blind", ownPIDs...)
 	for round, lose := range []func(){

@@ -79,18 +79,27 @@ func TestAMountThatIsKilledAsTheLastProcessOfItsMountNamespaceExits(t *testing.T
 	clustertest.Eventually(t, "it has exited", ended.Load)
 }
 
+// ranApart runs the test in a process and a mount namespace of its own, unless this is that process. It is for a test
+// that needs a mount to end, which another test's mount namespace would put off for as long as it had a copy.
+func ranApart(t *testing.T) bool {
+	if childsFile() != "" {
+		return false
+	}
+	child := inChild(t, "none")
+	child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return true
+}
+
 // The last reference is the map's, so no close waits for the stores.
 func TestUnmountingWaitsUntilMappedStoresArePublished(t *testing.T) {
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("it needs root")
 	}
-	if childsFile() == "" { // or another test's mount namespace could get a copy of the mount, and keep it from ending
-		child := inChild(t, "none")
-		child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, output)
-		}
+	if ranApart(t) {
 		return
 	}
 	c, place := smallCluster(t, "--mounts", "1"), t.TempDir()
