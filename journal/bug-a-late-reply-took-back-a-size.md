@@ -18,5 +18,6 @@ The guard ends after 10 s, since whoever holds the lock may be waiting for the m
 **Test.** `TestNoSizeIsToldThatTheReplyToAChangeCouldTakeBack` and `TestTheReplyToAChangeTakesBackNoSizeThatOvertookIt`. The case `store-survives-a-slow-chmod`, also with `CALL=utime` and `CALL=link`, `-by-name` and `-after-a-truncation`.
 For the first form: `store-spares-two-quick-appends`, `lasting-map-spares-another-nodes-appends`, `sendfile-meets-no-end-within-a-second-write` and `seek-is-prompt-beside-a-touch`.
 The second form stalled such callers, and `chattr`: `call-under-the-lock-is-prompt-after-a-chmod`. It also cut a `sendfile` short while an `msync` held the lock, so the caller is now looked at too: `sendfile-meets-no-end-beside-a-chmod-and-an-msync`, also `-elsewhere`.
+And it gave the first open of every file a visit, which left `many-open-files-fence-nobody` too slow for a verdict: `TestAFileThatHasJustBeenFoundNeedsNoVisit`.
 
 **Cost.** If another node lengthens a file within 10 s of a change here, the next `stat` or `open` takes one more visit. On a mount in its own PID namespace, the next `utime` or `link` may wait half a second.

@@ -77,12 +77,25 @@ func (fs *filesystem) raiseBeforeChange(inode paddock.Inode) {
 
 // landed is for a request that is made under the file's lock.
 func (s *sizes) landed(inode paddock.Inode) {
-	s.update(inode, 0, func(t *toldSize) { t.change = change{} })
+	if s.changeOf(inode) != (change{}) {
+		s.update(inode, 0, func(t *toldSize) { t.change = change{} })
+	}
+}
+
+// changeOf, unlike of, does not start to remember a file as one that the kernel may hold as empty.
+func (s *sizes) changeOf(inode paddock.Inode) change {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	told, known := s.busy[inode]
+	if !known {
+		told, _ = s.idle.Peek(inode)
+	}
+	return told.change
 }
 
 // isBeyondChange reports whether the reply to a change could take back the attributes' size.
 func (s *sizes) isBeyondChange(attr *api.Attr) bool {
-	return attr.Size > s.of(attr.Inode).change.ceiling()
+	return attr.Size > s.changeOf(attr.Inode).ceiling()
 }
 
 // awaitChange returns once the last change has landed or has the attributes' size, or ctx ends.
@@ -98,7 +111,7 @@ func (fs *filesystem) awaitChange(ctx context.Context, attr *api.Attr) {
 		return nil, nil
 	})
 	for len(taken) == 0 && fs.sizes.isBeyondChange(attr) && wait.For(ctx, resizePause) {
-		if last := fs.sizes.of(inode).change; last.by.HasLeftChange() { // somebody else may keep the lock for long
+		if last := fs.sizes.changeOf(inode); last.by.HasLeftChange() { // somebody else may keep the lock for long
 			fs.sizes.update(inode, 0, func(t *toldSize) {
 				if t.change == last {
 					t.change = change{}
@@ -142,9 +155,9 @@ func (fs *filesystem) pageSize(attr api.Attr) uint64 {
 	defer cancel()
 	fs.awaitChange(ctx, &attr)
 	fs.growth.update(attr.Inode, func(f *paddedFile) {
-		if ceiling := fs.sizes.of(attr.Inode).change.ceiling(); ceiling < attr.Size && endsWithinPage(ceiling) {
+		if ceiling := fs.sizes.changeOf(attr.Inode).ceiling(); ceiling < attr.Size && endsWithinPage(ceiling) {
 			f.cached = min(f.cached, ceiling)
 		}
 	})
-	return min(attr.Size, fs.sizes.of(attr.Inode).change.ceiling())
+	return min(attr.Size, fs.sizes.changeOf(attr.Inode).ceiling())
 }

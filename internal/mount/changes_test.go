@@ -63,3 +63,11 @@ func TestTheReplyToAChmodTakesBackNoAllocation(t *testing.T) {
 		t.Errorf("the reply has %d", reply.Size)
 	}
 }
+
+func TestAFileThatHasJustBeenFoundNeedsNoVisit(t *testing.T) {
+	fs := &filesystem{sizes: newSizes()}
+	fs.sizes.landed(7)
+	if fs.tell(fileAt(1, 100)); !fs.sizes.of(7).reaches(100) {
+		t.Error("the kernel is taken to hold a smaller size")
+	}
+}

@@ -180,7 +180,7 @@ func (fs *filesystem) tell(attr *api.Attr) (heldBack bool) {
 	size := attr.Size
 	fs.growth.mu.Lock()
 	fs.holdBack(attr)
-	attr.Size = min(attr.Size, fs.sizes.of(attr.Inode).change.ceiling())
+	attr.Size = min(attr.Size, fs.sizes.changeOf(attr.Inode).ceiling())
 	fs.sizes.told(attr)
 	fs.growth.mu.Unlock()
 	return attr.Size < size || fs.hasStalePages(attr.Inode)
