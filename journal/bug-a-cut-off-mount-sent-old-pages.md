@@ -8,7 +8,7 @@ A mount that had noticed a restore, and refused every call, likewise sent the ab
 **Cause.** Pages were dropped only when a look at the file succeeded, and showed a change.
 
 **Fix.** `mount/cutoff.go`. When no look has succeeded for 4 s, a visitor sheds the file's pages with `POSIX_FADV_DONTNEED`, and does so again for as long as that lasts. On its way it must pass the kernel's check of the root,
-which would wait for the servers too, so it is told what the kernel holds. After a restore all pages are dropped.
+which would wait for the servers too, so it is told what the kernel holds. After a restore all pages are dropped. [Dirty pages are now passed over](bug-an-outage-dropped-a-maps-stores.md).
 
 **What is left.** That advice spares the pages that a map is using (`cases/cut-off-mount-shows-no-old-map`). To drop those would stop every program that runs from the mount in any outage of 4 s, and kill it with `SIGBUS` after the patience.
 We chose not to, since a program's text seldom changes. The visitor needs `CAP_DAC_READ_SEARCH`, so a mount that is not root's is as before.

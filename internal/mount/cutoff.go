@@ -3,6 +3,8 @@ package mount
 import (
 	"context"
 	"errors"
+	"math"
+	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -36,10 +38,36 @@ func (fs *filesystem) doubtPages(ctx context.Context, handle *client.Handle, cau
 		}
 		go func() {
 			defer f.shedding.Store(false)
-			<-fs.visitKeeping(handle, fs.enterRootUnasked, func(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) })
+			<-fs.visitKeeping(handle, fs.enterRootUnasked, shedCleanPages)
 			time.Sleep(unconfirmedFor)
 		}()
 	})
+}
+
+// shedCleanPages passes over the dirty ones, which the advice would write back. Their stores are safe
+// in the kernel, but would be dropped from the draft if the outage outlasted the patience.
+func shedCleanPages(fd int) {
+	count := func(offset, length uint64) (pages unix.Cachestat_t) {
+		if unix.Cachestat(uint(fd), &unix.CachestatRange{Off: offset, Len: length}, &pages, 0) != nil {
+			return unix.Cachestat_t{Cache: 1} // before Linux 6.5: better a false error than old bytes
+		}
+		return pages
+	}
+	cleanRanges(0, 1<<63, count, func(offset, length uint64) {
+		_ = unix.Fadvise(fd, int64(offset), int64(min(length, math.MaxInt64)), unix.FADV_DONTNEED)
+	})
+}
+
+// cleanRanges halves a range, whose length is a power of two, and uses each part that has pages and no dirty one.
+func cleanRanges(offset, length uint64, count func(offset, length uint64) unix.Cachestat_t, use func(offset, length uint64)) {
+	switch pages := count(offset, length); {
+	case pages.Dirty >= pages.Cache:
+	case pages.Dirty == 0:
+		use(offset, length)
+	case length > uint64(os.Getpagesize()):
+		cleanRanges(offset, length/2, count, use)
+		cleanRanges(offset+length/2, length/2, count, use)
+	}
 }
 
 // enterRootUnasked is enterRoot without the servers. The kernel's check of the root is answered with what it holds already.
