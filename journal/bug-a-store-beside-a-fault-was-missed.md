@@ -22,7 +22,7 @@ The fetched bytes only say what to wait for. They are never published, so a page
 
 **What is left.** The visitor needs `CAP_DAC_READ_SEARCH`, so a mount that is not root's is as before (`cases/msync-takes-a-store-beside-a-fault-without-handles`).
 Its way to the file is a look-up, which must offer an mtime before it can learn the one that the kernel holds, and so would drop pinned pages as the first fix did.
-Also as before are `sync`, and a fault that is kept off its CPU for over six seconds between its two steps.
+Also as before are `sync`, [a close by `dup2` or `close_range`](bug-a-signal-failed-the-sync-of-a-large-map.md), and a fault that is kept off its CPU for over six seconds between its two steps.
 
 **Test.** `TestAStoreIsUnsentUntilItsPageIsWrittenBack`, `TestAStoreBesideAnotherThreadsFaultIsReadAndSynced`, and the two cases. `SYNCFS=1` has the second call `syncfs`.
 

@@ -21,6 +21,13 @@ type UnsentStores struct {
 	suspects []uint64 // the pages' indices, in order
 }
 
+// MayHaveStores reports whether a map of the file could have been stored to.
+func (h *Handle) MayHaveStores() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.pages.readWhileStorable && h.file.isStorable()
+}
+
 // UnsentStores suspects every page in the range that could have been stored to. It returns nil if there is none.
 func (h *Handle) UnsentStores(offset, end uint64) *UnsentStores {
 	f := h.file

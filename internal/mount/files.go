@@ -249,7 +249,8 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	// An exit, an exec and dup2(2) also close descriptors, and return no error for that.
 	listens := func() bool { return r.thread().IsIn(unix.SYS_CLOSE) }
 	var err error
-	if f.stores {
+	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
+	if f.stores && f.MayHaveStores() && r.thread().MayBeIn(unix.SYS_CLOSE) {
 		err = fs.takeAllUnsent(r.ctx, f.Handle)
 	}
 	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, listens), f.DropLocks(r.ctx, in.LockOwner)))

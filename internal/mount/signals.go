@@ -72,6 +72,13 @@ func (w *signalWatch) current() context.Context {
 	return context.Background()
 }
 
+// uncounted does work whose time is no part of the request's wait. It must come before the first Done.
+func (w *signalWatch) uncounted(work func()) {
+	began := time.Now()
+	work()
+	w.began = w.began.Add(time.Since(began))
+}
+
 func (w *signalWatch) arm() {
 	ctx, cancel := context.WithCancel(context.Background())
 	w.armed.Store(&armedWatch{ctx, cancel, time.AfterFunc(uninterruptibleFor-time.Since(w.began), func() {

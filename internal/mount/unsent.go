@@ -28,7 +28,7 @@ const (
 )
 
 // takeUnsentOfAllFiles is takeUnsent for the whole mount.
-func (fs *filesystem) takeUnsentOfAllFiles(ctx context.Context) error {
+func (fs *filesystem) takeUnsentOfAllFiles(watch *signalWatch) error {
 	var handles []*client.Handle
 	fs.growth.mu.Lock()
 	for _, f := range fs.growth.files {
@@ -37,30 +37,63 @@ func (fs *filesystem) takeUnsentOfAllFiles(ctx context.Context) error {
 		}
 	}
 	fs.growth.mu.Unlock()
+	stores := make([]*client.UnsentStores, len(handles))
 	var all errgroup.Group
 	all.SetLimit(watchers)
-	for _, handle := range handles {
-		all.Go(func() error { return fs.takeAllUnsent(ctx, handle) })
+	watch.uncounted(func() {
+		for i, handle := range handles {
+			all.Go(func() error {
+				stores[i] = fs.findUnsent(handle)
+				return nil
+			})
+		}
+		_ = all.Wait()
+	})
+	for i, handle := range handles {
+		all.Go(func() error { return fs.awaitUnsent(watch, handle, stores[i]) })
 	}
 	return all.Wait()
 }
 
 // takeAllUnsent is takeUnsent for the whole file.
-func (fs *filesystem) takeAllUnsent(ctx context.Context, handle *client.Handle) error {
-	return fs.takeUnsent(ctx, handle, 0, math.MaxInt64)
+func (fs *filesystem) takeAllUnsent(watch *signalWatch, handle *client.Handle) error {
+	var stores *client.UnsentStores
+	watch.uncounted(func() { stores = fs.findUnsent(handle) })
+	return fs.awaitUnsent(watch, handle, stores)
+}
+
+// findUnsent compares all the file's pages once, and returns nil if none differs. That can be slow, but waits for no server.
+func (fs *filesystem) findUnsent(handle *client.Handle) *client.UnsentStores {
+	stores := handle.UnsentStores(0, math.MaxInt64)
+	if stores == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
+	defer cancel()
+	if _, length, err := stores.Narrow(fs.cacheReader(ctx, handle)); err == nil && length == 0 {
+		return nil
+	}
+	return stores // after an error, all are still under suspicion
+}
+
+func (fs *filesystem) cacheReader(ctx context.Context, handle *client.Handle) func(offset uint64, into []byte) (int, error) {
+	return func(offset uint64, into []byte) (int, error) {
+		return fs.device.ReadCache(ctx, uint64(handle.Inode()), offset, into)
+	}
 }
 
 // takeUnsent returns once all that has been stored to the range is in the draft. It fails only if ctx ends, or after the patience.
 func (fs *filesystem) takeUnsent(ctx context.Context, handle *client.Handle, offset, end uint64) error {
-	stores := handle.UnsentStores(offset, end)
+	return fs.awaitUnsent(ctx, handle, handle.UnsentStores(offset, end))
+}
+
+func (fs *filesystem) awaitUnsent(ctx context.Context, handle *client.Handle, stores *client.UnsentStores) error {
 	if stores == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fs.client.Patience())
 	defer cancel()
-	readCache := func(offset uint64, into []byte) (int, error) {
-		return fs.device.ReadCache(ctx, uint64(handle.Inode()), offset, into)
-	}
+	readCache := fs.cacheReader(ctx, handle)
 	for pause := time.Duration(0); ; pause = max(2*pause, firstDirtyPause) {
 		offset, length, err := stores.Narrow(readCache)
 		switch {
