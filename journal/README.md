@@ -374,7 +374,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
-- [An allocation clears another node's append in a mapped page](open-an-allocation-clears-a-mapped-page.md)
 - [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)
 - [Edges of restores, salvages and upgrades](open-edges-of-salvages-and-upgrades.md)
 - [Edges of moved directories, and of callers that cannot be seen](open-moved-directories-get-new-nodes.md)

@@ -83,6 +83,8 @@ type pageImage struct {
 	superseded bool
 	// written has what the file holds in the page's overtaken ranges.
 	written []byte
+	// clearable, unless it is nil, marks the bytes that the kernel may turn to zeros by itself. See MayBeCleared.
+	clearable []bool
 }
 
 // at returns the image's bytes for a range within its page, or nil if they are not known.
@@ -316,7 +318,39 @@ func (l *pageLog) markStores(part *Part) {
 		part.load = min(part.load, page.image.load)
 		stored, before := part.stored[r.start-part.Offset:], page.image.at(r)
 		for i, b := range part.at(r) {
-			stored[i] = b != before[i]
+			stored[i] = b != before[i] && !page.image.isCleared(r.start+uint64(i), b)
+		}
+	}
+}
+
+// isCleared reports whether a byte that has changed is one of the kernel's zeros. Once it has changed, the next change is a store.
+func (i *pageImage) isCleared(offset uint64, b byte) bool {
+	if i.clearable == nil || !i.clearable[offset%pageBytes] {
+		return false
+	}
+	i.clearable[offset%pageBytes] = false
+	return b == 0
+}
+
+// MayBeCleared says that the kernel may put zeros over the range in the pages that have been read, though the file
+// keeps its bytes. Those zeros are then no stores, and the pages are stale, so that they are not published as filler either.
+func (h *Handle) MayBeCleared(offset, end uint64) {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	l := &h.file.pages
+	for index, page := range l.tracked {
+		r := stretch{max(offset, index*pageBytes), min(end, (index+1)*pageBytes)}
+		if r.isEmpty() {
+			continue
+		}
+		for i, b := range page.image.at(r) {
+			if b == 0 {
+				continue
+			}
+			if page.image.clearable == nil {
+				page.image.clearable = make([]bool, pageBytes)
+			}
+			page.image.clearable[r.start%pageBytes+uint64(i)], l.Stale = true, l.Loaded
 		}
 	}
 }

@@ -223,3 +223,19 @@ func TestStoresThatHaveGivenWayAreNotShown(t *testing.T) {
 		})
 	}
 }
+
+func TestZerosThatTheKernelPutsInAPageAreNotPublished(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("old.new.\x00")))
+		m := b.mapOn(0, "f", 9)
+		m.handle.MayBeCleared(4, 9)
+		clear(m.pages[4:])
+		m.store(2, "\x00")
+		m.store(7, "xx")
+		m.sync()
+		b.expectPublished("f", []byte("ol\x00.newxx"))
+		m.store(7, "\x00\x00") // over its own stores
+		m.sync()
+		b.expectPublished("f", []byte("ol\x00.new\x00\x00"))
+	})
+}

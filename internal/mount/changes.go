@@ -77,20 +77,22 @@ func (fs *filesystem) raiseBeforeChange(inode paddock.Inode) {
 
 // landed is for a request that is made under the file's lock.
 func (s *sizes) landed(inode paddock.Inode) {
-	if s.changeOf(inode) != (change{}) {
-		s.update(inode, 0, func(t *toldSize) { t.change = change{} })
+	if told := s.known(inode); told.change != (change{}) || told.allocation != (allocation{}) {
+		s.update(inode, 0, func(t *toldSize) { t.change, t.allocation = change{}, allocation{} })
 	}
 }
 
-// changeOf, unlike of, does not start to remember a file as one that the kernel may hold as empty.
-func (s *sizes) changeOf(inode paddock.Inode) change {
+func (s *sizes) changeOf(inode paddock.Inode) change { return s.known(inode).change }
+
+// known, unlike of, does not start to remember a file as one that the kernel may hold as empty.
+func (s *sizes) known(inode paddock.Inode) toldSize {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	told, known := s.busy[inode]
 	if !known {
 		told, _ = s.idle.Peek(inode)
 	}
-	return told.change
+	return told
 }
 
 // isBeyondChange reports whether the reply to a change could take back the attributes' size.

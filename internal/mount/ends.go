@@ -24,6 +24,7 @@ func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into
 		end := min(offset+uint64(n), handle.LastAttr().Size)
 		if n == len(into) || fs.mayPad(handle.Inode(), end) || tries == maxPeeks {
 			fs.raiseSize(handle, end)
+			fs.doubtNewSpace(handle, offset, into[:n])
 			fs.settlePages(handle)
 			return n, nil
 		}

@@ -193,6 +193,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	} else {
 		err = f.WritePart(r.ctx, part)
 	}
+	if part.Mapped {
+		fs.sizes.wroteBack(r.inode, in.Offset+uint64(len(data)))
+	}
 	if err != nil && part.Mapped {
 		fs.refused.Store(r.inode, true)
 	}
@@ -276,9 +279,15 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	defer fs.forgetNotices(&r)
 	fs.sizes.landed(r.inode)
 	defer fs.sizes.resizing(r.inode)()
-	err := fs.allocate(&r, fs.files.get(in.Fh), in)
-	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-		fs.extended(r.inode, in.Offset+in.Length, false)
+	f, end := fs.files.get(in.Fh), in.Offset+in.Length
+	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
+		return r.endChange(fs.allocate(&r, f, in))
+	}
+	newSpace := fs.newSpace(f, end)
+	err := fs.allocate(&r, f, in)
+	if err == nil {
+		fs.extended(r.inode, end, false)
+		fs.allocated(f.Handle, newSpace, end, r.thread())
 	}
 	return r.endChange(err)
 }

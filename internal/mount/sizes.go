@@ -52,6 +52,7 @@ type toldSize struct {
 	newest      uint64 // is the greatest size that the kernel has been given at that version
 	wasTold     bool
 	change      change
+	allocation  allocation
 	resizes     int       // that are under way, and may yet leave any size
 	resizedAt   time.Time // when the last was answered, unless a write has followed it
 	handles     int
