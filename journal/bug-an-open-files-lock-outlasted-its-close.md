@@ -9,7 +9,7 @@
 **Fix.** The holder's mount reads the kind of lock in `/proc`, and sets the top bit of the owner's number. A call that meets such a lock waits 100 ms for it to go, as a `flock` does.
 No call waits for a process's lock, which SQLite meets all the time. [An unseen holder's is not marked](open-truncations-and-locks-of-unseen-callers.md).
 
-**Not covered.** If a process's lock is in the range too, the wait of `F_GETLK` runs out, and `TestLock` gives its first answer, which is the closed lock (`getlk-names-no-closed-lock`). It should ask again. That has not been tried.
+At first `F_GETLK` [still gave the closed lock](bug-getlk-named-a-closed-lock.md) if a process's lock was in the range too.
 
 **Test.** `internal/client`: `TestOnlyAnOpenFilesLockIsAwaitedForAMoment`. Case: `close-frees-an-open-files-lock`.
 

@@ -144,6 +144,20 @@ func TestOnlyAnOpenFilesLockIsAwaitedForAMoment(t *testing.T) {
 	})
 }
 
+func TestAClosedFilesLockIsNotReportedBesideOneThatStays(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, closed, other := b.Context(), b.create("f", os.O_RDWR), b.create("f", os.O_RDWR)
+		closed.ActsAs(1)
+		b.Must(closed.TryLock(ctx, schema.Lock{Owner: 1, Exclusive: true}))
+		b.Must(other.TryLock(ctx, schema.Lock{Owner: 2, Exclusive: true, First: 10, Last: 10}))
+		time.AfterFunc(50*time.Millisecond, closed.Release)
+		obstacle, err := other.TestLock(ctx, schema.Lock{Owner: 3, Exclusive: true, Last: 20})
+		if err != nil || obstacle == nil || obstacle.First != 10 {
+			b.Fatalf("F_GETLK gave %+v, %v", obstacle, err)
+		}
+	})
+}
+
 func TestARefusalDoesNotWaitForTheNextProcessToHoldALock(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, end := b.Context(), time.Now().Add(3*time.Second)

@@ -118,7 +118,7 @@ func (h *Handle) TestLock(ctx context.Context, lock schema.Lock) (obstacle *sche
 	if later, err := h.testLock(grace, lock, true); err == nil {
 		return later, nil
 	}
-	return obstacle, nil
+	return h.testLock(ctx, lock, false) // that one may have gone, while another kept the range from coming free
 }
 
 func (h *Handle) testLock(ctx context.Context, lock schema.Lock, wait bool) (*schema.Lock, error) {
