@@ -10,5 +10,4 @@
 | `directory-rename-error-is-true-own-pid-ns`, `mkdir-error-is-true-own-pid-ns` | To the mount, the last look-up of an unseen rename and that of a `mkdir` are the same request under the same lock. The first needs a refusal, which the second passes on to its caller. To refuse more often mends one case and widens the other. |
 | `moved-directories-give-no-errors-own-pid-ns` | Such a refusal can meet both tries of a rename, and the kernel starts a walk again only once for `ECHILD`. Unseen callers cannot be told apart, so a second try is known only by its time. |
 | `hard-link-is-removed-beside-chmods-own-pid-ns` | Found by an independent test of the mount: about 1 unlink in 100 fails. By the code, `isLinkedAs` takes a new ctime with the same mtime for a rename, and refuses both tries. Its rule for writes, to look the first name up again, may serve here too. It was not tried, since a mistake there lets both of two racing renames succeed. |
-| `overtaken-stat-gives-no-group-own-pid-ns` | Found by the same. By the code, the kernel ignores attributes that a write has overtaken, and keeps the old group, while `toldGroups` takes the new one for held. It could remember the old one until a reply under the node's lock has replaced it, at the price of more `ESTALE` for members. That was not tried. |
 | `capability-gives-no-group-own-pid-ns` | A request carries neither groups nor capabilities, and the kernel's check passes for either. To refuse both would end `chgrp` for members. A local filesystem allows this call too. |

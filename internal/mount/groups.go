@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
@@ -45,7 +47,7 @@ func (r *request) passedSetAttr(node uint64, change api.SetAttrRequest, throughO
 	case r.thread() != 0:
 	case r.caller.UID == 0: // the kernel passes root whatever its groups, and the servers may squash it
 	case change.Set&api.SetGID != 0:
-		switch holds, held := r.fs.toldGroups.judge(node, change.GID); {
+		switch holds, held := r.fs.toldGroups.judge(node, change.GID, r.fs.keepsGroup); {
 		case held && r.caller.GID != change.GID:
 			return syscall.ESTALE
 		case !holds:
@@ -89,6 +91,8 @@ type toldGroup struct {
 	gid, old uint32
 	// replaced is when the old one gave way, if a call that it judged may still be on its way.
 	replaced time.Time
+	// doubted says that the kernel may have an earlier group still: it ignores a reply that a write has overtaken.
+	doubted bool
 }
 
 // note is for a reply with attributes. If that holds the node's lock, no call has been judged by the old group.
@@ -101,19 +105,40 @@ func (t *toldGroups) note(node uint64, gid uint32, locked bool) {
 	if last, known := t.byNode[node]; !known || locked {
 		t.byNode[node] = toldGroup{gid: gid}
 	} else if last.gid != gid {
-		t.byNode[node] = toldGroup{gid, last.gid, time.Now()}
+		t.byNode[node] = toldGroup{gid, last.gid, time.Now(), true}
 	}
 }
 
-// judge reports whether the kernel holds the group, or held it until just now. It is for a request that has the node's lock.
-func (t *toldGroups) judge(node uint64, gid uint32) (holds, held bool) {
+// judge reports whether the kernel holds the group as it was last told, or else held it until just now or keeps it still.
+// It is for a request that has the node's lock.
+func (t *toldGroups) judge(node uint64, gid uint32, keeps func(node uint64, gid uint32) bool) (holds, held bool) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	last, known := t.byNode[node]
 	if known {
-		t.byNode[node] = toldGroup{gid: last.gid}
+		t.byNode[node] = toldGroup{gid: last.gid, doubted: last.doubted}
 	}
-	return known && last.gid == gid, last.old == gid && time.Since(last.replaced) < cache.Slack
+	t.mu.Unlock()
+	holds, held = known && last.gid == gid, last.old == gid && time.Since(last.replaced) < cache.Slack
+	return holds, held || last.doubted && !holds && keeps(node, gid)
+}
+
+// keepsGroup reports whether the kernel is seen to hold that group for the node. It offers no attributes, which would spoil the look.
+func (fs *filesystem) keepsGroup(node uint64, gid uint32) bool {
+	keeps := make(chan bool, 1)
+	go func() {
+		var held unix.Statx_t
+		noFile := func() (api.Attr, error) { return api.Attr{}, unix.ENOENT }
+		err := fs.approach(paddock.Inode(node), noFile, func(fd int) error {
+			return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_GID, &held)
+		})
+		keeps <- err == nil && held.Gid == gid
+	}()
+	select {
+	case does := <-keeps:
+		return does
+	case <-time.After(visitorPatience):
+		return false
+	}
 }
 
 func (t *toldGroups) forget(node uint64) {
