@@ -76,7 +76,7 @@ func (x *examination) judgeCopies(ctx context.Context, k store.Key) error {
 		x.report(s.finding(KnownLoss, "are on no block server"))
 	case lost:
 		f := s.finding(LostData, "are sound on no block server")
-		f.Loss = true
+		f.Loss, f.Origins = true, s.owner.Origins
 		x.report(f)
 	case (len(v.sound) > 0 || inParts) && len(v.unsound) > 0 && s.Arenas[id] != nil:
 		slices.Sort(v.unsound)

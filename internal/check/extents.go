@@ -138,7 +138,7 @@ func (q *inquiry) holding(h holding) {
 	k := ownerKey(h.owner.Inode, h.piece)
 	found := schema.Decoded[schema.Owner](q.tx.Get(k))
 	if found != nil {
-		if h.owner.Lost = found.Lost; *found == h.owner {
+		if h.owner.Lost, h.owner.Origins = found.Lost, found.Origins; *found == h.owner {
 			return
 		}
 		another := found.Inode != h.owner.Inode || found.Start != h.owner.Start || found.Length != h.owner.Length
@@ -181,7 +181,8 @@ func (q *inquiry) repoint(h holding) {
 		e.Piece = piece
 		q.putExtent(id, &e)
 	}
-	if note := int64(piece.Length) - int64(h.piece.Length); note > 0 {
+	h.owner.Origins = h.owner.Origins.Before(&piece)
+	if note := int64(piece.Length) - int64(h.piece.Length); note != 0 {
 		h.owner.Length = piece.Length
 		q.tx.Add(schema.OwnedBytes.Key(id.Partition()), note)
 	}

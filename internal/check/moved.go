@@ -15,7 +15,7 @@ import (
 )
 
 // After a salvage, a piece that seems lost may only have been moved in the history that is gone.
-// Its copy is then an orphan.
+// Its copy is then an orphan. If it is the block servers that went back, the orphan is its original.
 
 // searchForMoves looks for the copies of the findings' pieces, if a partition has been salvaged since the last repair.
 func (c *checker) searchForMoves(ctx context.Context, findings []Finding) error {
@@ -47,7 +47,10 @@ func (c *checker) searchForMoves(ctx context.Context, findings []Finding) error 
 func (c *checker) restoreMoved(ctx context.Context, f Finding) (*mendReply, error) {
 	moved, shared := c.moves.CopyOf(&f.Piece)
 	if moved == nil {
-		return nil, nil
+		var err error
+		if moved, err = c.findOriginal(ctx, &f); moved == nil {
+			return nil, err
+		}
 	}
 	f.Kind = BadCopy
 	request := &mendRequest{Finding: f, Salvage: Salvage{Piece: *moved}, Checker: c.lease.Epoch()}
@@ -64,6 +67,22 @@ func (c *checker) restoreMoved(ctx context.Context, f Finding) (*mendReply, erro
 		request.Salvage = Salvage{Piece: written.Piece, Token: written.Token}
 	}
 	return c.mend(ctx, request)
+}
+
+// findOriginal returns a piece that the lost one is a copy of, if a block server still has one.
+func (c *checker) findOriginal(ctx context.Context, f *Finding) (found *schema.Piece, err error) {
+	for _, origin := range slices.Backward(f.Origins.Pieces()) {
+		err = c.readCopies(ctx, &origin, func(bytes []byte) bool {
+			if origin.Sums = schema.Sums(bytes); f.Origins.Lead(origin, &f.Piece) {
+				found = &origin
+			}
+			return found != nil
+		})
+		if found != nil || err != nil {
+			break
+		}
+	}
+	return found, err
 }
 
 // releaseOrphans lets sweeps run again, now that no file can want what a salvage left without one.

@@ -101,6 +101,8 @@ type Finding struct {
 	Piece   schema.Piece `json:"-"`
 	// Sound and Unsound name block servers.
 	Sound, Unsound []string `json:"-"`
+	// Origins are those of a Piece that is lost.
+	Origins schema.Origins `json:"-"`
 }
 
 // A Salvage is a readable piece with the bytes of a finding's Piece. It is zero if they could not be read.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, z.Detail)
 	o, err = z.Inode.MarshalMsg(o)
@@ -43,6 +43,11 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsound)))
 	for za0002 := range z.Unsound {
 		o = msgp.AppendString(o, z.Unsound[za0002])
+	}
+	o, err = z.Origins.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origins")
+		return
 	}
 	return
 }
@@ -204,6 +209,14 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Origins.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -226,6 +239,7 @@ func (z *Finding) Msgsize() (s int) {
 	for za0002 := range z.Unsound {
 		s += msgp.StringPrefixSize + len(z.Unsound[za0002])
 	}
+	s += z.Origins.Msgsize()
 	return
 }
 

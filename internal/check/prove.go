@@ -172,5 +172,8 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	if excused {
 		return nil
 	}
+	if s.owner.Origins != "" {
+		return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or run "paddock fsck --repair", which looks where it was before compaction`, s.path, arena.ErrUnmendable)
+	}
 	return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or see "paddock scrub --once" and delete what is lost`, s.path, arena.ErrUnmendable)
 }

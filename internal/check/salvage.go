@@ -35,31 +35,41 @@ func (c *checker) salvage(ctx context.Context, request *mendRequest) (settle fun
 	return func() {}, err
 }
 
-// read returns nil if the piece is certainly gone. It asks every block server, since
-// the arena's record may be wrong too. If the checksums are lost, all copies must agree, unless any will do.
+// read returns nil if the piece is certainly gone. If the checksums are lost, all copies must agree, unless any will do.
 func (c *checker) read(ctx context.Context, piece *schema.Piece, anyCopy bool) (found []byte, err error) {
+	err = c.readCopies(ctx, piece, func(bytes []byte) bool {
+		switch {
+		case len(piece.Sums) > 0:
+			if slices.Equal(piece.Sums, schema.Sums(bytes)) {
+				found = bytes
+			}
+			return found != nil
+		case found != nil && !anyCopy && !slices.Equal(found, bytes):
+			found = nil
+			return true
+		}
+		found = bytes
+		return false
+	})
+	return found, err
+}
+
+// readCopies asks every block server, since the arena's record may be wrong too. It fails if one is silent, unless another's copy was enough.
+func (c *checker) readCopies(ctx context.Context, piece *schema.Piece, isEnough func(bytes []byte) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
 	status, err := route.Call(ctx, c.router, paddock.Control, arena.GetStatus, &wire.Empty{})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	request := &block.ReadRequest{Arena: piece.Arena, Offset: piece.Offset, Length: piece.Length}
 	for _, server := range status.Servers {
 		reply, failure := block.Read.Call(ctx, c.pool.To(server.Addr), request)
-		switch {
-		case paddock.Transient(failure):
+		if paddock.Transient(failure) {
 			err = errors.Join(err, fmt.Errorf("block server %s: %w", server.Name, failure))
-		case failure != nil:
-		case len(piece.Sums) > 0:
-			if slices.Equal(piece.Sums, schema.Sums(reply.Data)) {
-				return reply.Data, nil
-			}
-		case found != nil && !anyCopy && !slices.Equal(found, reply.Data):
-			return nil, nil
-		default:
-			found = reply.Data
+		} else if failure == nil && isEnough(reply.Data) {
+			return nil
 		}
 	}
-	return found, err
+	return err
 }

@@ -67,6 +67,7 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 		return syscall.EINVAL // not a true copy, or the reverse map is wrong
 	}
 	file.bury(tx, original, true)
+	owner.Origins = owner.Origins.With(original)
 	if note := moved.Piece.Length - original.Length; note > 0 {
 		owner.Length = moved.Piece.Length
 		tx.Add(schema.OwnedBytes.Key(p), int64(note))

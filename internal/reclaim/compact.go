@@ -134,6 +134,8 @@ type compactor struct {
 	epoch      paddock.Epoch
 	writer     *data.Writer
 	movedBytes uint64
+	// recorded is the key of the last compaction that it has stored.
+	recorded store.Key
 }
 
 // compact empties the arenas, under a new epoch that ends any other of the same name.
@@ -306,6 +308,9 @@ func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.Ar
 		return err
 	}
 	defer c.writer.Settle(written)
+	if err := c.recordCompaction(ctx, load.Arena, written.Piece.Arena); err != nil {
+		return err
+	}
 	for i := range moves {
 		to := &moves[i].To
 		to.Token, to.Piece.Arena, to.Piece.Offset = written.Token, written.Piece.Arena, written.Piece.Offset+to.Piece.Offset

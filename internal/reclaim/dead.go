@@ -133,7 +133,11 @@ func (r *reclaimer) discardDead(ctx context.Context, request *block.DiscardReque
 	if err != nil {
 		return nil, err
 	}
-	outcomes := r.discard(ctx, before, request.Arenas, r.metrics.deadBytes)
+	unwanted, err := r.withoutOriginals(ctx, ids, request.Arenas)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := r.discard(ctx, before, unwanted, r.metrics.deadBytes)
 	after, err := r.readLayout(ctx, ids...)
 	if err != nil {
 		return nil, err

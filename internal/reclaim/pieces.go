@@ -48,7 +48,7 @@ func gatherPieces(ctx context.Context, router *route.Router, partitions int, tab
 	for p := range paddock.Partition(partitions) {
 		group.Go(func() error {
 			rows := table.Between(p, uint64(first), uint64(end))
-			for request := (piecesRequest{string(rows.From), string(rows.To), model.SignedOnly, model.ToFree}); request.From != ""; {
+			for request := (piecesRequest{string(rows.From), string(rows.To), model.SignedOnly, model.ToFree, model.MovedOnly}); request.From != ""; {
 				page, err := route.Call(ctx, router, p, listPieces, &request)
 				if err != nil {
 					return err
@@ -90,7 +90,7 @@ func (r *reclaimer) listPieces(ctx context.Context, request *piecesRequest) (*pi
 			page.Next = string(rows.Key())
 			break
 		}
-		if !request.SignedOnly || isSigned(rows.Key(), rows.Value()) {
+		if (!request.SignedOnly || isSigned(rows.Key(), rows.Value())) && (!request.MovedOnly || isMoved(rows.Value())) {
 			page.add(rows.Key(), rows.Value())
 		}
 	}
@@ -100,6 +100,11 @@ func (r *reclaimer) listPieces(ctx context.Context, request *piecesRequest) (*pi
 func isSigned(k store.Key, value []byte) bool {
 	dead := schema.Decoded[schema.Dead](value)
 	return dead != nil && dead.IsSigned(k)
+}
+
+func isMoved(value []byte) bool {
+	owner := schema.Decoded[schema.Owner](value)
+	return owner != nil && owner.Origins != "" && !owner.Lost
 }
 
 func (page *piecesReply) add(k store.Key, value []byte) {

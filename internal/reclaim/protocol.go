@@ -82,6 +82,8 @@ type piecesRequest struct {
 	SignedOnly bool
 	// ToFree says that whatever is not listed may be freed. A partition refuses that from a salvage until its repair.
 	ToFree bool
+	// MovedOnly leaves out every row but an Owner that has origins, and is not given up for lost.
+	MovedOnly bool
 }
 
 type piecesReply struct {

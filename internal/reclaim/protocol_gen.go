@@ -385,12 +385,13 @@ func (z *piecesReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *piecesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.From)
 	o = msgp.AppendString(o, z.To)
 	o = msgp.AppendBool(o, z.SignedOnly)
 	o = msgp.AppendBool(o, z.ToFree)
+	o = msgp.AppendBool(o, z.MovedOnly)
 	return
 }
 
@@ -435,6 +436,14 @@ func (z *piecesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MovedOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MovedOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -449,7 +458,7 @@ func (z *piecesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *piecesRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.To) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.To) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

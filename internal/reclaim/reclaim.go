@@ -5,6 +5,7 @@
 //   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
 //   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go).
 //   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go). After a salvage, fsck searches for the copies (search.go).
+//     After a restore of the block servers it needs the originals, so those are kept while a copy is missing (originals.go).
 //
 // All the work is stored, and a row is removed only after its work is done, so a
 // new leader carries on from whatever it finds (backlog.go). When in doubt a duty leaves the
@@ -17,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -44,6 +46,8 @@ type reclaimer struct {
 	metrics    metrics
 	absent     absentees
 	candidates *candidates
+	// whole has, for an arena that was seen to hold all that was moved into it, the runs of its servers at the time.
+	whole *lru.Cache[paddock.ArenaID, map[string]uint64]
 }
 
 type metrics struct {
@@ -57,6 +61,7 @@ func Start(config Config) {
 	}
 	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, log: config.Log, candidates: newCandidates()}
 	r.absent.until = map[string]time.Time{}
+	r.whole, _ = lru.New[paddock.ArenaID, map[string]uint64](1 << 12) // fails only for a size below 1
 	r.metrics = metrics{
 		freedInodes:    counter("inodes", "Unlinked inodes that were freed."),
 		deadBytes:      counter("dead_bytes", "Bytes of dead pieces that were discarded, over all copies."),
@@ -78,6 +83,7 @@ func Start(config Config) {
 		if p == paddock.Control {
 			duties.Go(func() { r.sweepOnRequest(term) })
 			duties.Go(func() { r.compactOnRequest(term) })
+			duties.Go(func() { r.forgetOldCompactions(term) })
 		}
 		duties.Wait()
 	})

@@ -111,6 +111,9 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	if err == nil && l.Arenas[id] != nil {
 		err = r.askOfRollback(reading, l, l.Arenas[id].Copies)
 	}
+	if err == nil {
+		err = r.confirmMoves(reading, id) // before the reverse maps are read, since fsck may give files their originals
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -247,6 +247,27 @@ func DoubtKey(p paddock.Partition, i paddock.Inode) store.Key {
 // DoubtsIn returns all of those in p.
 func DoubtsIn(p paddock.Partition) store.Range { return store.Prefix(doubts.Key(p)) }
 
+// compactions are the counters of the control partition that say when compaction last moved pieces from one arena to another.
+const compactions Counter = "compacted "
+
+// CompactionKey names one of them.
+func CompactionKey(from, to paddock.ArenaID) store.Key {
+	return CompactionsFrom(from).From + store.Key(binary.BigEndian.AppendUint64(nil, uint64(to)))
+}
+
+// CompactedTo returns the second arena of a CompactionKey.
+func CompactedTo(k store.Key) paddock.ArenaID {
+	return paddock.ArenaID(binary.BigEndian.Uint64([]byte(k[len(k)-8:])))
+}
+
+// CompactionsFrom returns those of the moves out of an arena.
+func CompactionsFrom(a paddock.ArenaID) store.Range {
+	return store.Prefix(Compactions().From + store.Key(binary.BigEndian.AppendUint64(nil, uint64(a))))
+}
+
+// Compactions returns them all.
+func Compactions() store.Range { return store.Prefix(compactions.Key(paddock.Control)) }
+
 // EpochKey names an Epoch.
 func EpochKey(e paddock.Epoch) store.Key { return Epochs.key(paddock.Control, "", uint64(e)) }
 

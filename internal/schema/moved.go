@@ -27,8 +27,7 @@ func (p *Piece) Note() []byte {
 	if int(p.Length)+NoteBytes > MaxPieceBytes {
 		return nil
 	}
-	note := binary.BigEndian.AppendUint64([]byte(noteMark), uint64(p.Arena))
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(note, uint32(p.Offset)), p.Length)
+	return p.appendPlace([]byte(noteMark))
 }
 
 // MovedTo returns the piece that a true copy of p and its note make at another place.
@@ -51,14 +50,65 @@ func Notes(data []byte) iter.Seq2[int, Piece] {
 			if at += skipped; skipped < 0 || at+NoteBytes > len(data) {
 				return
 			}
-			fields := data[at+len(noteMark):]
-			original := Piece{
-				Arena:  paddock.ArenaID(binary.BigEndian.Uint64(fields)),
-				Offset: uint64(binary.BigEndian.Uint32(fields[8:])), Length: binary.BigEndian.Uint32(fields[12:]),
-			}
+			original := readPlace(data[at+len(noteMark):])
 			if int(original.Length) <= at && !yield(at-int(original.Length), original) {
 				return
 			}
 		}
+	}
+}
+
+// A backup of the block servers that is older than the metadata has the opposite fault: it has
+// the original, and neither the copy nor its note. So the piece's Owner also lists where it was.
+//
+// An origin is an arena, an offset and a length, as in a note. Only the latest maxOrigins are kept.
+const (
+	originBytes = NoteBytes - len(noteMark)
+	maxOrigins  = 8
+)
+
+// With returns the origins of a copy of the piece that has these.
+func (o Origins) With(original *Piece) Origins {
+	return o[max(0, len(o)-(maxOrigins-1)*originBytes):] + Origins(original.appendPlace(nil))
+}
+
+// Before returns the origins that a piece had when it was the given one, or none if it never was.
+func (o Origins) Before(earlier *Piece) Origins {
+	return o[:max(0, o.index(earlier))*originBytes]
+}
+
+func (o Origins) index(p *Piece) int {
+	return slices.IndexFunc(o.Pieces(), func(origin Piece) bool { return origin.Arena == p.Arena && origin.Offset == p.Offset })
+}
+
+// Pieces returns the origins, without checksums.
+func (o Origins) Pieces() (pieces []Piece) {
+	for ; len(o) >= originBytes; o = o[originBytes:] {
+		pieces = append(pieces, readPlace([]byte(o[:originBytes])))
+	}
+	return pieces
+}
+
+// Lead reports whether the moves since one of the origins, which has its checksums, made exactly the piece from it.
+func (o Origins) Lead(origin Piece, piece *Piece) bool {
+	for _, next := range append(o.Pieces()[o.index(&origin)+1:], *piece) {
+		if next.Length == origin.Length { // it was copied without a note
+			origin.Arena, origin.Offset = next.Arena, next.Offset
+		} else {
+			origin = origin.MovedTo(next.Arena, next.Offset)
+		}
+	}
+	return origin.Equal(piece)
+}
+
+func (p *Piece) appendPlace(to []byte) []byte {
+	to = binary.BigEndian.AppendUint64(to, uint64(p.Arena))
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(to, uint32(p.Offset)), p.Length)
+}
+
+func readPlace(fields []byte) Piece {
+	return Piece{
+		Arena:  paddock.ArenaID(binary.BigEndian.Uint64(fields)),
+		Offset: uint64(binary.BigEndian.Uint32(fields[8:])), Length: binary.BigEndian.Uint32(fields[12:]),
 	}
 }

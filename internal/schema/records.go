@@ -124,7 +124,12 @@ type Owner struct {
 	Live uint32
 	// Lost says that no copy had the piece, and that the checker has reported it. Reads of it fail.
 	Lost bool
+	// Origins is the sixth field, which a release that knows five ignores and drops.
+	Origins Origins
 }
+
+// Origins are the places that compaction has moved a piece from, oldest first. See moved.go.
+type Origins string
 
 // A Dead replaces the Owner of a piece when its last extent goes.
 type Dead struct {

@@ -1269,10 +1269,38 @@ func (z *Locks) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Origins) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Origins) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Origins(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Origins) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Owner) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -1282,6 +1310,7 @@ func (z *Owner) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Length)
 	o = msgp.AppendUint32(o, z.Live)
 	o = msgp.AppendBool(o, z.Lost)
+	o = msgp.AppendString(o, string(z.Origins))
 	return
 }
 
@@ -1334,6 +1363,18 @@ func (z *Owner) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origins")
+				return
+			}
+			z.Origins = Origins(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1348,7 +1389,7 @@ func (z *Owner) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Owner) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.Origins))
 	return
 }
 
