@@ -32,7 +32,8 @@ type Router struct {
 	polling chan struct{}
 
 	mu          sync.Mutex
-	site        []string // of the last map that was believed
+	site        []string        // of the last map that was believed, without the retired seeds
+	retired     map[string]bool // has each seed that such a map has listed, and whether it has since ceased to be a server
 	servers     []string
 	leads       []Lead
 	changed     chan struct{} // closed, and replaced, when leads change
@@ -45,7 +46,7 @@ type Router struct {
 // New returns a router that starts from the addresses of some metadata servers.
 func New(pool *wire.Pool, seeds []string) *Router {
 	return &Router{pool: pool, seeds: slices.Clone(seeds), servers: slices.Clone(seeds),
-		polling: make(chan struct{}, 1), changed: make(chan struct{}), asking: map[string]bool{}}
+		polling: make(chan struct{}, 1), changed: make(chan struct{}), asking: map[string]bool{}, retired: map[string]bool{}}
 }
 
 // Call calls the method on p's leader. It tries again after transient failures
@@ -149,16 +150,28 @@ func (r *Router) ToLeader(p paddock.Partition) *wire.Client {
 	return nil
 }
 
-// IsOurs reports whether the server is a metadata server of the cluster that the seeds belong to, and not of a copy or its original.
+// IsOurs reports whether the server is a metadata server of the cluster that the seeds belong to.
+// It fails for one of a copy, or of its original, which must be given no call: it would answer for the same epochs.
 func (r *Router) IsOurs(ctx context.Context, server *wire.Client) (bool, error) {
 	if !r.IsServer(server.Addr()) {
 		return false, nil
 	}
-	if slices.Contains(r.seeds, server.Addr()) {
+	if r.isTrusted(server.Addr()) {
 		return true, nil
 	}
 	m, err := GetMap.Call(ctx, server, &wire.Empty{})
-	return err == nil && r.believes(server.Addr(), m), err
+	if err == nil && !r.believes(server.Addr(), m) {
+		err = fmt.Errorf("the server at %s belongs to a copy of this filesystem: %w", server.Addr(), paddock.ErrUnavailable)
+	}
+	return err == nil, err
+}
+
+// isTrusted reports whether addr is believed whatever its site. A seed is, since it may be a name that
+// follows a cluster to other addresses. But once the cluster has given it up, anything may run there.
+func (r *Router) isTrusted(addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.seeds, addr) && !r.retired[addr]
 }
 
 // Others returns a client of each known server but p's leader.
@@ -233,11 +246,14 @@ func (r *Router) ask(addr string) {
 // believes reports whether the map is of the cluster that the seeds belong to. A trial of a
 // backup names the servers that were added to its original, at the addresses where they still run.
 func (r *Router) believes(addr string, m *Map) bool {
+	if r.isTrusted(addr) {
+		return true
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	isShared := func(listed string) bool { return slices.Contains(r.site, listed) }
 	// An older server does not say.
-	return len(m.Site) == 0 || len(r.site) == 0 || slices.Contains(r.seeds, addr) || slices.ContainsFunc(m.Site, isShared)
+	return len(m.Site) == 0 || len(r.site) == 0 || slices.ContainsFunc(m.Site, isShared)
 }
 
 // Learn takes from m whatever is newer than what the router knows.
@@ -245,7 +261,7 @@ func (r *Router) Learn(m *Map) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(m.Site) > 0 {
-		r.site = m.Site
+		r.learnSite(m)
 	}
 	for _, addr := range m.Servers {
 		if !slices.Contains(r.servers, addr) {
@@ -265,4 +281,14 @@ func (r *Router) Learn(m *Map) {
 		close(r.changed)
 		r.changed = make(chan struct{})
 	}
+}
+
+// learnSite is called with mu held.
+func (r *Router) learnSite(m *Map) {
+	for _, seed := range r.seeds {
+		if _, wasListed := r.retired[seed]; wasListed || slices.Contains(m.Site, seed) {
+			r.retired[seed] = !slices.Contains(m.Servers, seed)
+		}
+	}
+	r.site = slices.DeleteFunc(slices.Clone(m.Site), func(addr string) bool { return r.retired[addr] })
 }

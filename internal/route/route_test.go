@@ -33,6 +33,8 @@ type group struct {
 	calls   int
 	// foreign is a server that belongs to another cluster, and leads there.
 	foreign string
+	// foreignSite has more addresses of that cluster.
+	foreignSite []string
 }
 
 func inGroup(t *testing.T, seeds []string, test func(*testing.T, *group)) {
@@ -56,7 +58,7 @@ func (g *group) serve(t *testing.T, addr string) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if addr == g.foreign {
-			return &route.Map{Servers: servers, Leads: []route.Lead{{Addr: addr, Term: 100}}, Site: []string{"elsewhere"}}, nil
+			return &route.Map{Servers: servers, Leads: []route.Lead{{Addr: addr, Term: 100}}, Site: append([]string{"elsewhere"}, g.foreignSite...)}, nil
 		}
 		return &route.Map{Servers: servers, Leads: []route.Lead{g.lead}, Site: []string{"here"}}, nil
 	})
@@ -162,6 +164,31 @@ func TestAServerOfAnotherSiteLeadsNoCallAstray(t *testing.T) {
 		time.AfterFunc(10*time.Second, func() { g.elect("b", nil) })
 		g.mustReach(t, "b")
 	})
+}
+
+func TestASeedIsBelievedWhateverItsSiteUntilItIsRetired(t *testing.T) {
+	founded := route.Map{Servers: servers, Site: []string{"a", "b", "c", "here"}}
+	for name, test := range map[string]struct {
+		maps    []route.Map
+		trusted bool
+	}{
+		"an alias":             {[]route.Map{{Servers: []string{"x"}, Site: []string{"x"}}}, true},
+		"removed":              {[]route.Map{founded, {Servers: servers[:2], Site: founded.Site}}, false},
+		"replaced":             {[]route.Map{founded, {Servers: servers[:2], Site: []string{"a", "b", "here"}}}, false},
+		"removed and re-added": {[]route.Map{founded, {Servers: servers[:2], Site: founded.Site}, founded}, true},
+	} {
+		inGroup(t, []string{"c"}, func(t *testing.T, g *group) {
+			for _, m := range test.maps {
+				g.router.Learn(&m)
+			}
+			pool := wire.NewPool(g.nodes["a"])
+			defer pool.Close()
+			g.foreign, g.foreignSite = "c", []string{"c"}
+			if isOurs, err := g.router.IsOurs(t.Context(), pool.To("c")); isOurs != test.trusted || isOurs != (err == nil) {
+				t.Errorf("%s: the server at the seed's address is ours: %v, %v", name, isOurs, err)
+			}
+		})
+	}
 }
 
 // Each wake-up makes a timer, so allocations count them.

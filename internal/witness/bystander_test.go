@@ -13,7 +13,7 @@ import (
 )
 
 func TestOnlyAServerOfItsOwnSiteJudgesABystander(t *testing.T) {
-	for site, want := range map[string]error{"meta1": ErrWentBack, "a copy": nil} {
+	for site, want := range map[string]error{"meta1": ErrWentBack, "a copy": paddock.ErrUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			network := simnet.New()
 			node := network.Node("added", paddock.RoleServer)
@@ -34,7 +34,7 @@ func TestOnlyAServerOfItsOwnSiteJudgesABystander(t *testing.T) {
 			router.Learn(&route.Map{Site: []string{"meta1"}, Servers: []string{"meta1", "added"}})
 			b := NewBystander(router, func() {})
 			b.note(Sighting{Marks: Recorded{"meta1": 7}})
-			if err := b.Greet(t.Context(), pool.To("added")); !errors.Is(err, want) || confronted != (want != nil) {
+			if err := b.Greet(t.Context(), pool.To("added")); !errors.Is(err, want) || confronted != (want == ErrWentBack) {
 				t.Errorf("a server whose site is %q gave %v; confronted: %v", site, err, confronted)
 			}
 		})
