@@ -14,6 +14,7 @@ The leader could add one to the counter, but we found no place for it that a rol
 - After the eight bytes. An older server or mount reads a counter of any other length as zero, so it shows 1970, and its fsck reports the row.
 - In the time's low bits. A time that an older leader wrote cannot be told from a damaged one.
 - In a row of its own. An older leader moves the time and leaves that row, which again looks like damage. It would also add a write to every create.
+  Mounts work out a directory's attributes from cached rows, so they would need that row too, and an older leader grants no row of a table that it does not know.
 
 **Test.** `schema`: `TestAFlippedBitInATimeOrAnExtendedAttributeIsNoticed`.
 

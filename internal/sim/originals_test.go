@@ -15,20 +15,21 @@ import (
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-// backUpBlockServers copies their disks. Restore stops every server, and starts them again in turn, with those copies.
-func (c *Cluster) backUpBlockServers() (restore func()) {
+// backUpBlockServers copies their disks. Restore stops every server, and starts them again in turn, with those copies or any later ones.
+func (c *Cluster) backUpBlockServers() (restore func(later ...func())) {
 	time.Sleep(3 * time.Second)
 	var restores []func()
 	for _, b := range c.Blocks {
 		restores = append(restores, b.BackUp())
 	}
-	return func() {
+	return func(later ...func()) {
 		var restarts []func()
 		for _, b := range c.Blocks {
 			restarts = append(restarts, b.Kill())
 		}
 		restartMetas := Together(c.Metas, (*Node).Kill)
 		all(restores...)()
+		all(later...)()
 		restartMetas()
 		for _, restart := range restarts {
 			restart()
@@ -133,5 +134,37 @@ func TestAMovedPieceThatIsGivenUpForLostKeepsNoSpace(t *testing.T) {
 			t.Fatalf("%q are listed", report.DamagedPaths)
 		}
 		c.Await("the deleted file's bytes are freed", time.Minute, func() bool { return c.LiveBytes() == 0 })
+	})
+}
+
+func TestRepairFindsAnOriginalThatOnlyTheOldestDiskOfABackupHas(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block, shape.LogLevel = 3, slog.LevelError
+	Run(t, shape, func(c *Cluster) {
+		m := c.Mounts[0]
+		c.Must(m.WriteFile("old", []byte("old")))
+		late := c.copiesOf(m, "old")[0]
+		c.unmountAll()
+		restore := c.backUpBlockServers()
+		c.retireSpares()
+		restart := late.Kill() // so that the copy is made on the other two
+		time.Sleep(5 * time.Second)
+		c.repack()
+		restart()
+		c.AwaitHealth()
+		time.Sleep(30 * time.Second)
+		c.remountAll()
+		if slices.Contains(c.copiesOf(m, "old"), late) {
+			t.Fatal("the copy is on the disk that is backed up last")
+		}
+		c.unmountAll()
+		restoreLate := late.BackUp()
+		restore(restoreLate)
+		c.repairUntilClean()
+		c.AwaitHealth()
+		c.remountAll()
+		c.expectSoundCopies(m, "old", []byte("old"))
+		c.RemoveEverything()
 	})
 }
