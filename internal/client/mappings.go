@@ -32,6 +32,13 @@ func (h *Handle) WritesThroughPages() {
 	}
 }
 
+// IsStoredToAndWrittenThrough reports whether both a map and a write(2) may be changing the file's pages.
+func (h *Handle) IsStoredToAndWrittenThrough() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.isStorable() && h.file.isWrittenThrough()
+}
+
 // isWrittenThrough needs f.mu.
 func (f *file) isWrittenThrough() bool {
 	return slices.ContainsFunc(f.mappable, func(h *Handle) bool { return h.throughPages })

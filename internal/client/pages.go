@@ -229,12 +229,18 @@ func (l *pageLog) wroteThrough(part *Part, storable bool) {
 		}
 	}
 	l.load(part.stretch(), false, true)
+	if part.Append && storable {
+		l.Stale = l.Loaded // the copy is at the kernel's end of the file, where another mount's append may have landed
+	}
 	if part.Synced && part.Call != nil && part.Call.Stepwise {
 		l.Missed = l.Loaded // its sync ends the call, and the next step must find no pages; see takeBack
 	}
 	for index, r := range part.stretch().pages {
 		if missed[index] {
 			l.tracked[index].overtake(part, r)
+			if image := l.tracked[index].image; image != nil && part.Append {
+				image.superseded = true // nothing says what the file holds there
+			}
 			l.Doubted, l.Missed = l.Loaded, l.Loaded
 		} else if storable && r.end-r.start == pageBytes {
 			l.newImage(index).data = slices.Clone(part.at(r))

@@ -239,3 +239,23 @@ func TestZerosThatTheKernelPutsInAPageAreNotPublished(t *testing.T) {
 		b.expectPublished("f", []byte("ol\x00.new\x00\x00"))
 	})
 }
+
+// The kernel copies the append to its own end of the file, in a page that has another mount's record there.
+func TestTheKernelsCopyOfAnAppendIsNotPublishedInItsPage(t *testing.T) {
+	for name, settled := range map[string]bool{"read before the write": true, "read during the write": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				b.Must(b.Mounts[0].WriteFile("f", []byte("head.old")))
+				m := b.mapOn(0, "f", 8)
+				if settled {
+					m.handle.PagesSettled()
+				}
+				b.Must(m.handle.WritePart(b.Context(), client.Part{Data: []byte(".new"), Offset: 4, Append: true, Cached: true, Synced: true}))
+				copy(m.pages[4:], ".new")
+				m.store(0, "H")
+				m.sync()
+				b.expectPublished("f", []byte("Head.old.new"))
+			})
+		})
+	}
+}

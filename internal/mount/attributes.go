@@ -183,8 +183,10 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.passTurn(&r, request.Set)
+	var newSpace uint64
 	if request.Set&api.SetSize != 0 {
 		defer fs.sizes.resizing(r.inode)()
+		newSpace = fs.newSpace(r.ctx, r.inode, in.Size)
 	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode
 		return r.end(err)
 	}
@@ -196,6 +198,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
 	}
 	if err == nil && request.Set&api.SetSize != 0 {
+		fs.allocated(r.inode, newSpace, in.Size, r.thread())
 		fs.extended(r.inode, in.Size, false)
 		attr.Size = min(attr.Size, in.Size) // it may have grown again, but the kernel must discard the pages that were cut off
 	} else if err == nil {

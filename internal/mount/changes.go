@@ -77,8 +77,8 @@ func (fs *filesystem) raiseBeforeChange(inode paddock.Inode) {
 
 // landed is for a request that is made under the file's lock.
 func (s *sizes) landed(inode paddock.Inode) {
-	if told := s.known(inode); told.change != (change{}) || told.allocation != (allocation{}) {
-		s.update(inode, 0, func(t *toldSize) { t.change, t.allocation = change{}, allocation{} })
+	if told := s.known(inode); told.change != (change{}) || told.allocation != (allocation{}) || told.floor < told.least {
+		s.update(inode, 0, func(t *toldSize) { t.change, t.allocation, t.floor = change{}, allocation{}, t.least })
 	}
 }
 

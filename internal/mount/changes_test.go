@@ -71,3 +71,24 @@ func TestAFileThatHasJustBeenFoundNeedsNoVisit(t *testing.T) {
 		t.Error("the kernel is taken to hold a smaller size")
 	}
 }
+
+func TestAWriterMayHaveFoundAnySizeSinceTheLockWasLastTaken(t *testing.T) {
+	fs := &filesystem{sizes: newSizes()}
+	expectFloor := func(want uint64, after string) {
+		t.Helper()
+		if floor := fs.sizes.of(7).floor; floor != want {
+			t.Errorf("after %s the floor is %d, want %d", after, floor, want)
+		}
+	}
+	fs.tell(fileAt(1, 200))
+	fs.sizes.opened(7)
+	fs.sizes.raised(fileAt(2, 400))
+	fs.sizes.opened(7)
+	expectFloor(200, "a read has raised the size")
+	fs.sizes.landed(7)
+	expectFloor(400, "a request under the lock")
+	fs.sizes.written(7, 500, 1)
+	expectFloor(500, "a write")
+	fs.tell(fileAt(3, 100))
+	expectFloor(100, "a truncation")
+}

@@ -44,7 +44,7 @@
 //	targets.go   a read into a memory map is not lost when that map's pages are dropped
 //	growth.go    a greater size is held back until no page is padded short of it
 //	changes.go   and until the reply to a chmod or the like has landed, which would take it back
-//	newspace.go  the zeros that the kernel puts in its pages after an allocation are not published
+//	newspace.go  the zeros that the kernel puts in its pages as it lengthens a file are not published
 //	sizes.go     a stat waits while the kernel might prefer an older size to ours
 //	ends.go      a read of pages waits until the kernel knows where the file ends
 //	refusals.go  the error of a refused page is kept from programs that open the file later

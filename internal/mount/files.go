@@ -283,11 +283,11 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return r.endChange(fs.allocate(&r, f, in))
 	}
-	newSpace := fs.newSpace(f, end)
+	newSpace := fs.newSpace(r.ctx, r.inode, end)
 	err := fs.allocate(&r, f, in)
 	if err == nil {
 		fs.extended(r.inode, end, false)
-		fs.allocated(f.Handle, newSpace, end, r.thread())
+		fs.allocated(r.inode, newSpace, end, r.thread())
 	}
 	return r.endChange(err)
 }

@@ -132,6 +132,12 @@ func (g *growth) update(inode paddock.Inode, change func(*paddedFile)) {
 	}
 }
 
+// reader returns nil unless the file is open for reading.
+func (g *growth) reader(inode paddock.Inode) (handle *client.Handle) {
+	g.update(inode, func(f *paddedFile) { handle = f.handle })
+	return handle
+}
+
 // mayPad reports whether the kernel may have a page that is padded from end on, and if so notes that it does.
 // It may not if it could hold a greater size already.
 func (fs *filesystem) mayPad(inode paddock.Inode, end uint64) bool {

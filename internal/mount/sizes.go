@@ -48,6 +48,7 @@ type sizes struct {
 
 type toldSize struct {
 	least, most uint64
+	floor       uint64 // the least size that whoever holds the file's lock can have found
 	version     uint64 // the newest that was told
 	newest      uint64 // is the greatest size that the kernel has been given at that version
 	wasTold     bool
@@ -87,6 +88,7 @@ func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize))
 		told.least = size
 	}
 	change(&told)
+	told.floor = min(told.floor, told.least)
 	if told.handles > 0 || told.resizes > 0 {
 		s.idle.Remove(inode)
 		s.busy[inode] = told
@@ -101,6 +103,9 @@ func (s *sizes) opened(inode paddock.Inode) {
 	s.update(inode, math.MaxUint64, func(t *toldSize) {
 		if t.handles++; t.least == math.MaxUint64 {
 			t.least, t.most = 0, math.MaxUint64
+		}
+		if t.handles == 1 {
+			t.floor = t.least
 		}
 	})
 }
@@ -129,7 +134,7 @@ func (s *sizes) allowed(inode paddock.Inode, size uint64) {
 func (s *sizes) written(inode paddock.Inode, end uint64, by proc.Thread) {
 	s.update(inode, 0, func(t *toldSize) {
 		t.least, t.most, t.writer, t.resizedAt = max(t.least, end), max(t.most, end), by, time.Time{}
-		t.newest = max(t.newest, end)
+		t.newest, t.floor = max(t.newest, end), max(t.floor, end)
 	})
 }
 
