@@ -6,7 +6,7 @@
 
 **Cause.** Only the name's last epoch was fenced again, and the rejoin followed an earlier one.
 
-**Fix.** A fence of an epoch that has left also overrules the words to rejoin of the earlier ones of its name (`heldBehind` in `lease/fence.go`). That [left two gaps](bug-a-live-namesake-hid-a-rejoin-from-a-fence.md).
+**Fix.** A fence of an epoch that has left also overrules the words to rejoin of the earlier ones of its name. That [left two gaps](bug-a-live-namesake-hid-a-rejoin-from-a-fence.md).
 
 **Test.** `lease`: `TestAFenceOverrulesAWordToRejoinThoughAnotherMountHasHadTheName`. Case: `fence-outlasts-a-rejoin-behind-a-later-mount`.
 

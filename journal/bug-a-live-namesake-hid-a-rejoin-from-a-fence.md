@@ -7,10 +7,10 @@ So it was if a later mount was live at the fence, and a third then came and left
 
 **Cause.** The earlier epochs were fenced again only if the name's last had left, and only those of its credential.
 
-**Fix.** Both conditions are gone (`heldBehind` in `lease/fence.go`). An epoch that is fenced again stays listed for another hour, so a name that is fenced often would keep all of its epochs for good.
-A fence therefore reaches only the last eight that other processes had and did not give back.
+**Fix.** Both conditions are gone. An epoch that is fenced again stays listed for another hour, so a name that is fenced often would keep all of its epochs for good.
+A fence therefore reached only the last eight that other processes had and did not give back.
 
-**Not covered.** A rejoin that waits behind eight such epochs, if the name was not fenced between the word to rejoin and the last of them (`fence-outlasts-a-rejoin-behind-many-mounts`).
+A [later fix](bug-many-later-mounts-hid-a-rejoin-from-a-fence.md) took away that bound, and the eight commits.
 
 **Test.** `lease`: `TestAFenceOfALiveMountOverrulesAWordToAnEarlierOneOfItsName`, `TestOldEpochsAreForgottenThoughTheirNameIsFencedOften`.
 Cases: `fence-outlasts-a-rejoin-behind-another-credential`, `fence-outlasts-a-rejoin-behind-a-live-mount`.

@@ -12,5 +12,5 @@ The route mended, the mount rejoined, and it replaced the rerun's frame (`cases/
 
 **Test.** `cmd/paddock`: `TestAFenceOverrulesAReleaseThatHasYetToReachTheLeader`.
 
-**Cost.** One more call for each mount that is released, and no change of protocol. A fence [within a round trip](open-a-fence-within-a-round-trip-of-a-rejoin.md) of the command's start may still count as the earlier.
+**Cost.** One more call for each mount that is released, and no change of protocol.
 With a leader that gives no ages, the bug remains.

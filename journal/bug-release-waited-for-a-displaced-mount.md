@@ -7,7 +7,8 @@
 **Cause.** The first mount went on reporting, so it was listed as held, though each of its rejoins gets `EBUSY`.
 
 **Fix.** `withHeld` (`lease/held.go`) leaves out a mount that `admit` would refuse. Its open files still count.
+The mount's record goes an hour after its fence, so it also sends the nonce of its joins.
 
-**Test.** `internal/lease`: `TestAMountThatCannotHaveItsNameBackIsNotListedAsHeld`. Case: `release-passes-over-a-displaced-mount`.
+**Test.** `internal/lease`: `TestAMountThatCannotHaveItsNameBackIsNotListedAsHeld`, `TestAMountThatLostItsNameLongAgoIsNotListedAsHeld`. Case: `release-passes-over-a-displaced-mount`.
 
-**Cost.** None. The servers can tell only while they have the first mount's own record, which goes an hour after its fence. After that it is listed again, and a release of it fails, until its successor's record has gone too.
+**Cost.** One new field in `Held`. An older mount does not send it, and is listed again once its own record has gone.

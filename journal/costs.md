@@ -108,7 +108,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A reader wasted a slow link](bug-a-reader-wasted-a-slow-link.md) | A read from a server that dies or stalls while it is sending goes to another copy after 0.6 s, not 0.3 s. No format or protocol changed. |
 | [A mount lost its open files just after it rejoined, or behind one bad route](bug-a-rejoined-mount-lost-its-open-files.md) | A rejoin delays a census by a tenth of a lease. The unlinked files of a held mount that dies are freed after a lease, and not 3 s. |
 | [A relayed lease kept a dead process's lock](bug-a-relayed-lease-kept-a-dead-holders-lock.md) | A bad route to the leader of partition 0 still fences the mounts that hold locks. |
-| [A release that waited for the leader undid a fence](bug-a-release-that-waited-for-the-leader-undid-a-fence.md) | One more call for each mount that is released, and no change of protocol. A fence [within a round trip](open-a-fence-within-a-round-trip-of-a-rejoin.md) of the command's start may still count as the earlier. With a leader that gives no ages, the bug remains. |
+| [A release that waited for the leader undid a fence](bug-a-release-that-waited-for-the-leader-undid-a-fence.md) | One more call for each mount that is released, and no change of protocol. With a leader that gives no ages, the bug remains. |
 | [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md) | Stop a server before its replacement starts elsewhere. While the recorded one is down, a namesake still counts as its replacement. |
 | [A removal detached too many mounts, or too few](bug-a-removed-directory-and-its-mounts.md) | One stat a second for each parked directory. The first look-up of a directory that another node has removed reads the mount tables, if it had directories in it. |
 | [A removed metadata server spoke for its successor](bug-a-removed-server-spoke-for-its-successor.md) | Two fields at the end of each envelope. An old machine that runs an older release is still believed. |

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 	"github.com/paddockfs/paddock/internal/wire"
 )
 
@@ -63,6 +64,14 @@ func (c *console) fence(ctx context.Context, name string) (latest mountStatus, e
 	if err != nil {
 		return latest, err
 	}
+	var roundTrip time.Duration
+	fenceEpoch := func(e paddock.Epoch) error {
+		reply, err := route.Call(ctx, c.router, paddock.Control, api.Fence, &api.FenceRequest{Epoch: e})
+		if err == nil {
+			roundTrip = max(roundTrip, reply.RoundTrip)
+		}
+		return err
+	}
 	// A mount that is fenced already may be rejoining. Either another fence stops that, or it is then listed with its new epoch.
 	last := map[string]mountStatus{}
 	for _, m := range mounts {
@@ -70,7 +79,7 @@ func (c *console) fence(ctx context.Context, name string) (latest mountStatus, e
 	}
 	maps.DeleteFunc(last, func(_ string, m mountStatus) bool { return m.State == stateLive })
 	for _, name := range slices.Sorted(maps.Keys(last)) {
-		if err := c.fenceEpoch(ctx, last[name].Epoch); err != nil {
+		if err := fenceEpoch(last[name].Epoch); err != nil {
 			return latest, err
 		}
 	}
@@ -81,18 +90,14 @@ func (c *console) fence(ctx context.Context, name string) (latest mountStatus, e
 	}
 	for _, latest = range mounts {
 		if latest.State != stateFenced {
-			if err := c.fenceEpoch(ctx, latest.Epoch); err != nil {
+			if err := fenceEpoch(latest.Epoch); err != nil {
 				return latest, err
 			}
 			latest.State = stateFenced
 		}
 	}
+	wait.For(ctx, roundTrip) // so that the mount can tell that a rejoin which follows this command is the later
 	return latest, nil
-}
-
-func (c *console) fenceEpoch(ctx context.Context, e paddock.Epoch) error {
-	_, err := route.Call(ctx, c.router, paddock.Control, api.Fence, &api.FenceRequest{Epoch: e})
-	return err
 }
 
 // epochsOf fails if there are none.
@@ -107,15 +112,21 @@ func (c *console) epochsOf(ctx context.Context, name string) ([]mountStatus, err
 
 // mounts lists the epochs of mounts, in rising order.
 func (c *console) mounts(ctx context.Context) ([]mountStatus, error) {
+	mounts, _, err := c.listMounts(ctx)
+	return mounts, err
+}
+
+// listMounts also returns the reply's HeldKnownIn.
+func (c *console) listMounts(ctx context.Context) ([]mountStatus, time.Duration, error) {
 	mounts := []mountStatus{}
 	reply, err := route.Call(ctx, c.router, paddock.Control, api.Epochs, &wire.Empty{})
 	if err != nil {
-		return mounts, err
+		return mounts, 0, err
 	}
 	for _, e := range reply.Epochs {
 		if e.Purpose == schema.ForMount {
 			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Reason, e.Held, e.Pardon})
 		}
 	}
-	return mounts, nil
+	return mounts, reply.HeldKnownIn, nil
 }

@@ -25,6 +25,9 @@ const (
 	// A held mount calls the servers at least once in heldPeriod, which is how they come to know of it.
 	heldPeriod   = 1500 * time.Millisecond
 	releasePause = 250 * time.Millisecond
+	// A listing that takes longer than promptListing is made again, but on a slow link none is prompt.
+	promptListing = 250 * time.Millisecond
+	listingTries  = 3
 	// parallelDatings bounds the fences whose ages a release asks for at once.
 	parallelDatings = 32
 )
@@ -142,12 +145,11 @@ func (c *console) release(ctx context.Context, names []string, began time.Time, 
 		var mounts []mountStatus
 		// It is repeated because a new leader knows nothing of it.
 		if _, err = route.Call(ctx, c.router, paddock.Control, api.Release, request); err == nil {
-			wait.For(ctx, releasePause)
-			mounts, err = c.mounts(ctx)
+			mounts, _, err = c.mountsAfter(ctx, releasePause)
 		}
 		held = slices.DeleteFunc(held, func(old mountStatus) bool {
 			if slices.ContainsFunc(mounts, old.hasRejoinedAs) {
-				// Until the mount has heard of its new epoch, the old one is listed as held.
+				// Until the mount takes changes, the old epoch is listed as held.
 				return !slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Epoch == old.Epoch && m.Held })
 			}
 			pardon := pardons[old.Epoch]
@@ -175,7 +177,7 @@ func (c *console) pardonsAsOf(ctx context.Context, began time.Time, held, atFirs
 	fencedSince := make([]bool, len(held))
 	for i, m := range held {
 		group.Go(func() error {
-			_, err := lease.PardonAsOf(ctx, c.router, m.Epoch, func() time.Duration { return time.Since(began) })
+			_, err := lease.PardonAsOf(ctx, c.router, m.Epoch, m.Name, func() time.Duration { return time.Since(began) }, nil)
 			if fencedSince[i] = errors.Is(err, paddock.ErrFenced); fencedSince[i] {
 				return nil
 			}
@@ -203,9 +205,12 @@ func (m mountStatus) hasRejoinedAs(later mountStatus) bool {
 
 // heldMounts fails if a name is that of no mount that is live or held.
 func (c *console) heldMounts(ctx context.Context, names []string) ([]mountStatus, error) {
-	// The fence, or the leader, may be so new that a mount has yet to say that it is held.
-	wait.For(ctx, heldPeriod)
-	mounts, err := c.mounts(ctx)
+	// The fence may be so new that a mount has yet to say that it is held.
+	mounts, took, err := c.mountsAfter(ctx, heldPeriod)
+	// A leader that kept us waiting may have been paused or cut off, and not have heard the mounts meanwhile.
+	for try := 1; err == nil && took > promptListing && try < listingTries; try++ {
+		mounts, took, err = c.mountsAfter(ctx, heldPeriod)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -217,6 +222,17 @@ func (c *console) heldMounts(ctx context.Context, names []string) ([]mountStatus
 	return slices.DeleteFunc(mounts, func(m mountStatus) bool {
 		return !m.Held || len(names) > 0 && !slices.ContainsFunc(names, m.isCalled)
 	}), nil
+}
+
+// mountsAfter pauses, and then lists the mounts once the leader has led for long enough to know the held ones. It also returns how long that call took.
+func (c *console) mountsAfter(ctx context.Context, pause time.Duration) (mounts []mountStatus, took time.Duration, err error) {
+	for err == nil && pause > 0 {
+		wait.For(ctx, pause)
+		asked := time.Now()
+		mounts, pause, err = c.listMounts(ctx)
+		took = time.Since(asked)
+	}
+	return mounts, took, err
 }
 
 // isCalled takes HOST for every mount that is called HOST:MOUNTPOINT.

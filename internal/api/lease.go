@@ -28,7 +28,7 @@ var (
 	RenewFor = wire.Method[RenewForRequest, RenewReply]{ID: 319, Name: "RenewFor", Roles: paddock.RoleServer}
 	// Leave ends the caller's own epoch, and returns once its fence is recorded. Of one that is fenced, it only tells the fence's age.
 	Leave = wire.Method[LeaveRequest, LeaveReply]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
-	// Fence ends a mount's epoch, and returns once the fence is recorded. If the epoch has ended, it voids each Pardon so far.
+	// Fence ends a mount's epoch, and returns once the fence is recorded. It voids each Pardon so far of the epoch's name.
 	Fence = wire.Method[FenceRequest, FenceReply]{ID: 303, Name: "Fence", Roles: paddock.RoleAdmin}
 	// Epochs lists every live or fencing epoch, and as many as fit of those that were fenced lately.
 	Epochs = wire.Method[wire.Empty, EpochsReply]{ID: 304, Name: "Epochs", Roles: paddock.RoleAdmin | paddock.RoleServer}
@@ -55,6 +55,8 @@ type JoinRequest struct {
 	// Follows is the last epoch of a mount that is rejoining. It gets EBUSY if another mount has taken its name.
 	Follows paddock.Epoch
 	Pardon  Pardon
+	// RoundTrip is how long it took to find the leader. It stands for that of a RenewRequest until there is one.
+	RoundTrip time.Duration
 }
 
 // A Pardon dates the word that a mount may rejoin, so that a later fence overrules it. It is a time
@@ -92,6 +94,10 @@ type RenewRequest struct {
 	Lease time.Duration
 	// Relay asks a server that does not lead to pass the request on.
 	Relay bool
+	// Held says that a mount which is rejoining still refuses changes.
+	Held bool
+	// RoundTrip is how long the holder's calls take, or zero if it has not said. See FenceReply.
+	RoundTrip time.Duration
 }
 
 // A RenewForRequest has the name in the credential that Request came with.
@@ -119,6 +125,9 @@ type HeldRequest struct {
 	// Roll and Open are as in a RenewRequest, since a held mount goes on reading.
 	Roll uint64
 	Open []paddock.Inode
+	// RoundTrip and Nonce are as in a RenewRequest.
+	RoundTrip time.Duration
+	Nonce     uint64
 }
 
 // A HeldReply says whether an administrator has released the mount.
@@ -136,7 +145,11 @@ type ReleaseRequest struct {
 }
 
 // A LeaveRequest gives an epoch back.
-type LeaveRequest struct{ Epoch paddock.Epoch }
+type LeaveRequest struct {
+	Epoch paddock.Epoch
+	// Name stands in for the epoch's record, once that has been dropped. It may be empty.
+	Name string
+}
 
 // A LeaveReply is for a mount that has been told on its own machine to rejoin. An older release sends no bytes at all.
 type LeaveReply struct {
@@ -164,10 +177,18 @@ func (r *LeaveReply) UnmarshalMsg(b []byte) (rest []byte, err error) {
 type FenceRequest struct{ Epoch paddock.Epoch }
 
 // A FenceReply confirms a fence.
-type FenceReply struct{}
+type FenceReply struct {
+	// RoundTrip is that of the slowest mount of the name. A rejoin that begins sooner
+	// than this after the fence may be refused, since the mount cannot tell which came first.
+	RoundTrip time.Duration
+}
 
 // An EpochsReply lists epochs in rising order.
-type EpochsReply struct{ Epochs []EpochStatus }
+type EpochsReply struct {
+	Epochs []EpochStatus
+	// HeldKnownIn is how much longer a new leader needs to have heard from every held mount. It is zero from an older release.
+	HeldKnownIn time.Duration
+}
 
 // An EpochStatus describes one epoch.
 type EpochStatus struct {

@@ -244,8 +244,8 @@ func (z *EpochStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EpochsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
 	for za0001 := range z.Epochs {
 		o, err = z.Epochs[za0001].MarshalMsg(o)
@@ -254,6 +254,7 @@ func (z *EpochsReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.HeldKnownIn)
 	return
 }
 
@@ -291,6 +292,14 @@ func (z *EpochsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HeldKnownIn, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldKnownIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -309,14 +318,16 @@ func (z *EpochsReply) Msgsize() (s int) {
 	for za0001 := range z.Epochs {
 		s += z.Epochs[za0001].Msgsize()
 	}
+	s += msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z FenceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendDuration(o, z.RoundTrip)
 	return
 }
 
@@ -329,6 +340,14 @@ func (z *FenceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundTrip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -343,7 +362,7 @@ func (z *FenceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FenceReply) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.DurationSize
 	return
 }
 
@@ -464,8 +483,8 @@ func (z HeldReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -481,6 +500,8 @@ func (z *HeldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.RoundTrip)
+	o = msgp.AppendUint64(o, z.Nonce)
 	return
 }
 
@@ -542,6 +563,22 @@ func (z *HeldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundTrip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -560,6 +597,7 @@ func (z *HeldRequest) Msgsize() (s int) {
 	for za0001 := range z.Open {
 		s += z.Open[za0001].Msgsize()
 	}
+	s += msgp.DurationSize + msgp.Uint64Size
 	return
 }
 
@@ -663,8 +701,8 @@ func (z *JoinReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o, err = z.Purpose.MarshalMsg(o)
@@ -684,6 +722,7 @@ func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, int64(z.Pardon))
+	o = msgp.AppendDuration(o, z.RoundTrip)
 	return
 }
 
@@ -756,6 +795,14 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundTrip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -770,20 +817,21 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + msgp.Uint8Size + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + msgp.Uint8Size + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Int64Size + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	o = msgp.AppendString(o, z.Name)
 	return
 }
 
@@ -804,6 +852,14 @@ func (z *LeaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -818,7 +874,7 @@ func (z *LeaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaveRequest) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize()
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name)
 	return
 }
 
@@ -1099,8 +1155,8 @@ func (z *RenewReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1127,6 +1183,8 @@ func (z *RenewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Lease)
 	o = msgp.AppendBool(o, z.Relay)
+	o = msgp.AppendBool(o, z.Held)
+	o = msgp.AppendDuration(o, z.RoundTrip)
 	return
 }
 
@@ -1237,6 +1295,22 @@ func (z *RenewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Held, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundTrip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1259,6 +1333,6 @@ func (z *RenewRequest) Msgsize() (s int) {
 	for za0002 := range z.Unsure {
 		s += z.Unsure[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }

@@ -268,8 +268,10 @@ func (c *Client) follow(ctx context.Context, ended *life, w word) (*life, error)
 			"leaving", left.Sub(began), "draining", drained.Sub(left), "joining", time.Since(drained))
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.life = next
+	c.mu.Unlock()
+	next.lease.Announce()
+	next.lease.AwaitAnnouncement(ctx)
 	close(ended.followed)
 	return next, err
 }
@@ -292,6 +294,14 @@ func (c *Client) live(ctx context.Context) (*life, error) {
 			current = c.latest()
 		case <-ctx.Done():
 			return nil, gaveUp(ctx)
+		}
+	}
+	if !current.lease.IsAnnounced() {
+		// To refuse now, or to go ahead, would make the list of held mounts wrong: either the announcement or its answer may be the one that is lost.
+		waiting, cancel := c.patiently(ctx)
+		defer cancel()
+		if !current.lease.AwaitAnnouncement(waiting) {
+			return nil, gaveUp(waiting)
 		}
 	}
 	switch {

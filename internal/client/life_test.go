@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -137,5 +138,57 @@ func TestAMountIsListedAsHeldWhileTheAnswerToItsRejoinIsLost(t *testing.T) {
 		if b.Must(<-rejoined); !wasHeld || isHeld() {
 			b.Fatalf("it was listed as held before it had heard: %v, and after: %v", wasHeld, isHeld())
 		}
+	})
+}
+
+// Whichever renewal's answer is lost, the mount refuses a change only while it is listed as held, and makes one only once it is not.
+func TestTheListOfHeldMountsIsTrueWhileARenewalIsUnanswered(t *testing.T) {
+	for _, lost := range []int32{1, 2} {
+		runHolding(t, func(b bench) {
+			b.Must(b.Fence(b.client.Epoch()))
+			b.Await("the mount is held", time.Minute, b.client.Held)
+			var renewals atomic.Int32
+			stalled, rejoined, written := make(chan func(), 1), make(chan error, 1), make(chan error, 1)
+			defer b.Watch(func(a sim.Answer) {
+				if a.Caller == "mount1" && a.Method == api.Renew.Name && a.Err == nil && renewals.Add(1) == lost {
+					stalled <- b.Net.Stall(b.Metas[0].Name, "mount1")
+				}
+			})()
+			go func() { rejoined <- b.client.Rejoin(b.Context()) }()
+			release := <-stalled
+			go func() { written <- b.Mounts[0].WriteFile("f", noise(1)) }()
+			time.Sleep(1500 * time.Millisecond)
+			admin, _ := b.Admin()
+			reply, err := route.Call(b.Context(), admin, paddock.Control, api.Epochs, &wire.Empty{})
+			listed := err == nil && slices.ContainsFunc(reply.Epochs, func(e api.EpochStatus) bool { return e.Name == "mount1" && e.Held })
+			held := b.client.Held()
+			release()
+			b.Must(errors.Join(err, <-rejoined))
+			if err := <-written; listed != held || !listed && err != nil {
+				b.Errorf("with answer %d lost, it is held: %v, and listed so: %v, and a change gave %v", lost, held, listed, err)
+			}
+		})
+	}
+}
+
+func TestARejoinEndsOnlyOnceTheMountIsNoLongerListedAsHeld(t *testing.T) {
+	runHolding(t, func(b bench) {
+		b.Must(b.Fence(b.client.Epoch()))
+		b.Await("the mount is held", time.Minute, b.client.Held)
+		cut, rejoined := make(chan func(), 1), make(chan error, 1)
+		stall := sync.OnceFunc(func() { cut <- b.Net.Stall("mount1", b.Metas[0].Name) })
+		defer b.Watch(func(a sim.Answer) {
+			if a.Caller == "mount1" && a.Method == api.Renew.Name && a.Err == nil {
+				stall()
+			}
+		})()
+		go func() { rejoined <- b.client.Rejoin(b.Context()) }()
+		release := <-cut
+		time.Sleep(100 * time.Millisecond)
+		if len(rejoined) > 0 {
+			b.Error("the rejoin ended before the servers knew of that")
+		}
+		release()
+		b.Must(<-rejoined)
 	})
 }

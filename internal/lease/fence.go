@@ -26,8 +26,8 @@ const (
 // rememberFor is how long a fenced epoch stays in the list.
 const rememberFor = time.Hour
 
-// maxBehind bounds the earlier epochs that one fence ends again. Each costs a commit, and stays in the list for another rememberFor.
-const maxBehind = 8
+// longestRoundTrip bounds how long a mount can make "paddock fence" wait.
+const longestRoundTrip = 3 * time.Second
 
 func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*api.LeaveReply, error) {
 	tenant, err := t.find(ctx, request.Epoch)
@@ -39,56 +39,72 @@ func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*api.Leave
 	if err != nil && !errors.Is(err, paddock.ErrFenced) {
 		return nil, err
 	}
-	pardons, err := t.pardons(ctx, request.Epoch)
-	pardon := pardons[request.Epoch]
-	return &api.LeaveReply{Pardon: pardon, FenceAge: t.fenceAge(request.Epoch, pardon)}, err
+	var name string
+	var pardon api.Pardon
+	err = t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+		record := schema.GetEpoch(tx, request.Epoch)
+		if name = request.Name; record != nil {
+			name = record.Name
+		}
+		pardon = leastPardon(tx, record, name)
+		return nil
+	})
+	return &api.LeaveReply{Pardon: pardon, FenceAge: t.fenceAge(request.Epoch, name, pardon)}, err
 }
 
-// dateFence must come before the epoch's record changes, so that no pardon is given with the age of an earlier fence.
-func (t *term) dateFence(e paddock.Epoch) {
+// A fenceTarget is what a fence is dated under: either one epoch, or every epoch of a name.
+type fenceTarget struct {
+	epoch paddock.Epoch
+	name  string
+}
+
+// dateFence must come before the stored date changes, so that no pardon is given with the age of an earlier fence.
+func (t *term) dateFence(target fenceTarget) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.fencedAt[e] = time.Now()
+	t.fencedAt[target] = time.Now()
 }
 
 // fenceAge is never zero. It goes by the date only for an earlier leader's fence, since a clock may be set.
-func (t *term) fenceAge(e paddock.Epoch, pardon api.Pardon) time.Duration {
+// Nor is it more than rememberFor, since a fence before that may have been forgotten.
+func (t *term) fenceAge(e paddock.Epoch, name string, pardon api.Pardon) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if at, ours := t.fencedAt[e]; ours {
-		return max(time.Since(at), 1)
+	at := t.fencedAt[fenceTarget{epoch: e}]
+	if ofName := t.fencedAt[fenceTarget{name: name}]; ofName.After(at) {
+		at = ofName
 	}
-	return max(time.Since(time.Unix(0, int64(pardon))), time.Since(t.began), 1)
+	age := time.Since(at)
+	if at.IsZero() {
+		age = max(time.Since(time.Unix(0, int64(pardon))), time.Since(t.began))
+	}
+	return min(max(age, 1), rememberFor)
 }
 
 func (t *term) fenceOnRequest(ctx context.Context, request *api.FenceRequest) (*api.FenceReply, error) {
-	earlier, err := t.heldBehind(ctx, request.Epoch)
+	name, err := t.voidPardons(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range append(earlier, request.Epoch) {
-		t.dateFence(e)
-		if err := t.voidPardons(ctx, e); err != nil {
-			return nil, err
-		}
-	}
-	return nil, t.fenceNow(ctx, request.Epoch, reasonRequested)
+	reply := &api.FenceReply{RoundTrip: t.roundTripOf(name)}
+	return reply, t.fenceNow(ctx, request.Epoch, reasonRequested)
 }
 
-// heldBehind returns the earlier epochs of e's name whose mounts may be rejoining: at once under another credential, or else when the name is next left free.
-func (t *term) heldBehind(ctx context.Context, e paddock.Epoch) (earlier []paddock.Epoch, _ error) {
-	err := t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
-		earlier = nil
-		if last := schema.GetEpoch(tx, e); last != nil {
-			eachEpoch(tx, 0, func(other paddock.Epoch, record *schema.Epoch) {
-				if other < e && record.Name == last.Name && record.Nonce != last.Nonce && record.State != schema.Live && record.Reason != reasonLeft {
-					earlier = append(earlier, other)
-				}
-			})
+// roundTripOf returns the longest that a mount of the name has reported.
+func (t *term) roundTripOf(name string) (longest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, tenant := range t.tenants {
+		if tenant.name == name {
+			longest = max(longest, tenant.roundTrip)
 		}
-		return nil
-	})
-	return earlier[max(0, len(earlier)-maxBehind):], err
+	}
+	for _, m := range t.held {
+		if m.name == name {
+			longest = max(longest, m.roundTrip)
+		}
+	}
+	return min(longest, longestRoundTrip)
 }
 
 func (t *term) fenceNow(ctx context.Context, e paddock.Epoch, reason string) error {
@@ -164,7 +180,7 @@ func (t *term) revoke(e paddock.Epoch, reason string) error {
 	return t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
 		if record := schema.GetEpoch(tx, e); record != nil && record.State == schema.Live {
 			if reason != reasonLeft {
-				t.dateFence(e)
+				t.dateFence(fenceTarget{epoch: e})
 			}
 			record.State, record.Reason, record.Ended = schema.Fencing, reason, time.Now().UnixNano()
 			schema.Put(tx, schema.EpochKey(e), record)
@@ -209,12 +225,12 @@ func (t *term) record(e paddock.Epoch) error {
 }
 
 // forgetOldEpochs drops the records of epochs that are long fenced and hold no
-// arena. Their Standings stay for good. A failure only leaves them for next time.
+// arena, and the dates of old fences of names. Standings stay for good. A failure only leaves them for next time.
 // It reports whether there may be more.
 func (t *term) forgetOldEpochs() (more bool) {
 	const atMost = 1000
 	t.mu.Lock()
-	maps.DeleteFunc(t.fencedAt, func(_ paddock.Epoch, at time.Time) bool { return time.Since(at) > rememberFor })
+	maps.DeleteFunc(t.fencedAt, func(_ fenceTarget, at time.Time) bool { return time.Since(at) > rememberFor })
 	t.mu.Unlock()
 	cutoff, forgotten := time.Now().Add(-rememberFor).UnixNano(), 0
 	err := t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
@@ -226,6 +242,12 @@ func (t *term) forgetOldEpochs() (more bool) {
 			forgotten++
 			tx.Delete(schema.EpochKey(e))
 			if key := schema.LatestEpochKey(record.Holder, record.Name); paddock.Epoch(store.Counter(tx.Get(key))) == e {
+				tx.Delete(key)
+			}
+		})
+		store.ScanAll(tx, schema.FencedNames(), func(key store.Key, date []byte) {
+			if forgotten < atMost && store.Counter(date) <= cutoff {
+				forgotten++
 				tx.Delete(key)
 			}
 		})

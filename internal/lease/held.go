@@ -31,8 +31,12 @@ const (
 // with it, so that a mount which was away for long does not return on an old decision.
 type heldMount struct {
 	name     string
+	nonce    uint64     // of its joins, or zero from an older release
 	released api.Pardon // zero until it is
 	heardAt  time.Time
+	// rejoined says that the mount uses a later epoch, so that its last calls under this one list nothing.
+	rejoined  bool
+	roundTrip time.Duration
 	// roll and open are its latest report of open files, as a tenant's are.
 	roll uint64
 	open []paddock.Inode
@@ -53,7 +57,7 @@ func (t *term) noteHeld(ctx context.Context, request *api.HeldRequest) (*api.Hel
 	defer t.mu.Unlock()
 	m := t.held[key]
 	if m == nil {
-		m = &heldMount{name: request.Name}
+		m = &heldMount{name: request.Name, nonce: request.Nonce}
 		if key.epoch <= t.newest && len(t.held) < maxHeld {
 			t.held[key] = m
 		}
@@ -61,12 +65,12 @@ func (t *term) noteHeld(ctx context.Context, request *api.HeldRequest) (*api.Hel
 	pardon := m.released
 	released := pardon != 0 && !m.isSilent()
 	m.released, m.heardAt = 0, time.Now()
-	m.roll, m.open = request.Roll, request.Open
+	m.roll, m.open, m.roundTrip = request.Roll, request.Open, request.RoundTrip
 	return &api.HeldReply{Released: released, Roll: t.roll, Pardon: pardon}, nil
 }
 
 func (t *term) release(ctx context.Context, request *api.ReleaseRequest) (*wire.Empty, error) {
-	pardons, err := t.pardons(ctx, request.Epochs...)
+	pardons, err := t.pardons(ctx, request.Epochs)
 	if err != nil {
 		return nil, err
 	}
@@ -83,41 +87,73 @@ func (t *term) release(ctx context.Context, request *api.ReleaseRequest) (*wire.
 	return nil, nil
 }
 
-func (t *term) pardons(ctx context.Context, epochs ...paddock.Epoch) (map[paddock.Epoch]api.Pardon, error) {
-	pardons := map[paddock.Epoch]api.Pardon{}
+func (t *term) pardons(ctx context.Context, epochs []paddock.Epoch) (map[paddock.Epoch]api.Pardon, error) {
+	pardons, names := map[paddock.Epoch]api.Pardon{}, map[paddock.Epoch]string{}
+	for key, name := range t.heldNames() {
+		names[key.epoch] = name
+	}
 	return pardons, t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
 		for _, e := range epochs {
-			pardons[e] = leastPardon(tx, e)
+			record, name := schema.GetEpoch(tx, e), names[e]
+			if record != nil {
+				name = record.Name
+			}
+			pardons[e] = leastPardon(tx, record, name)
 		}
 		return nil
 	})
 }
 
-// leastPardon returns the earliest that lets the mount of an ended epoch rejoin.
-func leastPardon(tx store.Tx, e paddock.Epoch) api.Pardon { return pardonAfter(schema.GetEpoch(tx, e)) }
-
-func pardonAfter(record *schema.Epoch) api.Pardon {
-	if record == nil {
-		return api.FirstPardon
-	}
-	return api.FirstPardon + api.Pardon(record.Ended)
+// leastPardon returns the earliest that lets the mount of an ended epoch rejoin. The epoch's record is nil if it has been dropped.
+func leastPardon(tx store.Tx, record *schema.Epoch, name string) api.Pardon {
+	return pardonAfter(record, store.Counter(tx.Get(schema.FencedNameKey(name))))
 }
 
-// voidPardons fences an epoch again, if it has ended. Its mount may be on its way back.
-func (t *term) voidPardons(ctx context.Context, e paddock.Epoch) error {
+func pardonAfter(record *schema.Epoch, nameFenced int64) api.Pardon {
+	if record == nil {
+		return api.FirstPardon + api.Pardon(nameFenced)
+	}
+	return api.FirstPardon + api.Pardon(max(record.Ended, nameFenced))
+}
+
+// voidPardons overrules every word so far to rejoin under the epoch's name, which it returns. Any earlier
+// mount of the name may be on its way back: at once under another credential, or else when the name is next left free.
+func (t *term) voidPardons(ctx context.Context, e paddock.Epoch) (name string, err error) {
 	var forgotten *schema.Epoch
 	for key, name := range t.heldNames() {
 		if key.epoch == e {
 			forgotten = &schema.Epoch{Name: name, Holder: key.holder, Purpose: schema.ForMount, State: schema.Fenced, Reason: reasonRequested}
 		}
 	}
-	return t.DB.Update(ctx, paddock.Control, func(tx store.Tx) error {
+	name, lastEnd, err := t.lastEndOfName(ctx, e, forgotten)
+	if err != nil || name == "" {
+		return "", err
+	}
+	t.dateFence(fenceTarget{name: name})
+	return name, t.DB.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		key := schema.FencedNameKey(name)
+		tx.Put(key, store.CounterValue(max(lastEnd+1, store.Counter(tx.Get(key))+1, time.Now().UnixNano())))
+		// The epoch's own date keeps it in the list, and is all that a leader of an older release looks at.
 		if record := cmp.Or(schema.GetEpoch(tx, e), forgotten); record != nil && record.State != schema.Live {
 			record.Ended = max(record.Ended+1, time.Now().UnixNano())
 			schema.Put(tx, schema.EpochKey(e), record)
 		}
 		return nil
 	})
+}
+
+// lastEndOfName returns the epoch's name, and the latest date on which any of that name ended. A new date must pass it, though the clock has been set back.
+func (t *term) lastEndOfName(ctx context.Context, e paddock.Epoch, forgotten *schema.Epoch) (name string, last int64, err error) {
+	err = t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+		name, last = cmp.Or(schema.GetEpoch(tx, e), forgotten, &schema.Epoch{}).Name, 0
+		eachEpoch(tx, 0, func(_ paddock.Epoch, record *schema.Epoch) {
+			if record.Name == name {
+				last = max(last, record.Ended)
+			}
+		})
+		return nil
+	})
+	return name, last, err
 }
 
 func (m *heldMount) isSilent() bool { return time.Since(m.heardAt) > heldSilence }
@@ -127,7 +163,7 @@ func (t *term) forgetSilentHeld() {
 	maps.DeleteFunc(t.held, func(_ heldKey, m *heldMount) bool { return time.Since(m.heardAt) > max(t.Length, heldMemory) })
 }
 
-// noteRejoin keeps a mount listed as held while the answer to its join may be lost. It renews as soon as it hears.
+// noteRejoin keeps a mount listed as held while the answer to its join may be lost, and until it says in a renewal that it takes changes.
 func (t *term) noteRejoin(ctx context.Context, e, follows paddock.Epoch) {
 	if tenant, err := t.find(ctx, e); err == nil {
 		t.mu.Lock()
@@ -136,13 +172,29 @@ func (t *term) noteRejoin(ctx context.Context, e, follows paddock.Epoch) {
 	}
 }
 
-// rejoining returns the last epochs of the mounts that have yet to renew their next.
+// noteUse follows a renewal by a mount that takes changes. It needs t.mu.
+func (t *term) noteUse(tenant *tenant) {
+	if m := t.held[heldKey{tenant.holder, tenant.follows}]; m != nil && tenant.follows != 0 {
+		m.rejoined = true
+	}
+	tenant.inUse = true
+}
+
+// isInUse reports whether this leader has heard that the mount of a live epoch takes changes.
+func (t *term) isInUse(e paddock.Epoch) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tenant := t.tenants[e]
+	return tenant != nil && tenant.inUse
+}
+
+// rejoining returns the last epochs of the mounts that have yet to use their next.
 func (t *term) rejoining() map[heldKey]string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	names := map[heldKey]string{}
 	for _, tenant := range t.tenants {
-		if tenant.follows != 0 && !tenant.ending {
+		if tenant.follows != 0 && !tenant.inUse && !tenant.ending {
 			names[heldKey{tenant.holder, tenant.follows}] = tenant.name
 		}
 	}
@@ -151,25 +203,41 @@ func (t *term) rejoining() map[heldKey]string {
 
 // withHeld marks the epochs of held mounts in a sorted list, and adds those that it lacks.
 func (t *term) withHeld(tx store.Tx, epochs []api.EpochStatus) []api.EpochStatus {
-	held, rejoining := t.heldNames(), t.rejoining()
-	maps.Copy(held, rejoining)
+	held := t.heldNames()
+	maps.Copy(held, t.rejoining())
 	for key, name := range held {
-		latest := schema.GetEpoch(tx, paddock.Epoch(store.Counter(tx.Get(schema.LatestEpochKey(key.holder, name)))))
-		if latest != nil && latest.State != schema.Fenced && rejoining[key] == "" {
+		last := paddock.Epoch(store.Counter(tx.Get(schema.LatestEpochKey(key.holder, name))))
+		latest := schema.GetEpoch(tx, last)
+		switch {
+		case latest == nil:
+		case latest.State == schema.Fencing, latest.State == schema.Live && (last == key.epoch || t.isInUse(last)):
 			continue // its fence is not yet recorded, or it has rejoined, or another mount has its name
+		case last != key.epoch && held[heldKey{key.holder, last}] != "":
+			continue // it is held under the later epoch, or another mount is
 		}
 		i, listed := slices.BinarySearchFunc(epochs, key.epoch, func(e api.EpochStatus, epoch paddock.Epoch) int { return cmp.Compare(e.Epoch, epoch) })
-		switch record := schema.GetEpoch(tx, key.epoch); {
+		record := schema.GetEpoch(tx, key.epoch)
+		switch nonce := t.nonceOf(key, record); {
 		case record != nil && (record.Holder != key.holder || record.Name != name):
-		case record != nil && record.Nonce != 0 && latest != nil && keepsName(latest, record.Nonce): // no release can bring it back
+		case nonce != 0 && latest != nil && keepsName(latest, nonce): // no release can bring it back
 		case listed:
 			epochs[i].Held = true
 		default:
 			epochs = slices.Insert(epochs, i, api.EpochStatus{Epoch: key.epoch, Name: name, Purpose: schema.ForMount, State: schema.Fenced.String(), Held: true,
-				Pardon: pardonAfter(record)})
+				Pardon: leastPardon(tx, record, name)})
 		}
 	}
 	return epochs
+}
+
+// nonceOf returns that of a held mount's joins, or zero. It takes the mount's word once the record has been dropped.
+func (t *term) nonceOf(key heldKey, record *schema.Epoch) uint64 {
+	if record != nil && record.Nonce != 0 {
+		return record.Nonce
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return cmp.Or(t.held[key], &heldMount{}).nonce
 }
 
 func (t *term) heldNames() map[heldKey]string {
@@ -178,7 +246,7 @@ func (t *term) heldNames() map[heldKey]string {
 	t.forgetSilentHeld()
 	names := make(map[heldKey]string, len(t.held))
 	for key, m := range t.held {
-		if !m.isSilent() {
+		if !m.isSilent() && !m.rejoined {
 			names[key] = m.name
 		}
 	}

@@ -43,6 +43,9 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	if request.Follows != 0 {
 		t.noteRejoin(ctx, epoch, request.Follows)
 	}
+	if request.RoundTrip >= closeCall {
+		t.noteSlowLink(ctx, epoch, request.RoundTrip)
+	}
 	for _, old := range displaced {
 		fenced, err := t.startFence(ctx, old, reasonReplaced)
 		if err == nil && request.Purpose == schema.ForCheck {
@@ -54,6 +57,15 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	}
 	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot,
 		Time: time.Now().UnixNano()}, nil
+}
+
+// noteSlowLink is for a fence that comes before the epoch's first renewal.
+func (t *term) noteSlowLink(ctx context.Context, e paddock.Epoch, roundTrip time.Duration) {
+	if tenant, err := t.find(ctx, e); err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		tenant.roundTrip = roundTrip
+	}
 }
 
 // crowdsList reports whether the credential's epochs of other names have used up its share of the list.
@@ -105,7 +117,7 @@ func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.
 	case old.State == schema.Live:
 		displaced = append(displaced, latest)
 	}
-	if epoch == 0 && pardon != 0 && pardon < leastPardon(tx, follows) {
+	if epoch == 0 && pardon != 0 && pardon < leastPardon(tx, schema.GetEpoch(tx, follows), record.Name) {
 		return 0, nil, fmt.Errorf("%s was fenced again after it was told to rejoin: %w", record.Name, paddock.ErrFenced)
 	}
 	checker := paddock.Epoch(schema.Checker.Read(tx, paddock.Control))

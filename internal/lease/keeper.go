@@ -131,12 +131,15 @@ const (
 func listedBytes(name string) int { return len(name) + 64 }
 
 func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error) {
-	var reply api.EpochsReply
+	reply := api.EpochsReply{HeldKnownIn: max(heldSilence-time.Since(t.began), 0)}
 	return &reply, t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
 		reply.Epochs = nil
+		fencedNames := map[store.Key]int64{}
+		store.ScanAll(tx, schema.FencedNames(), func(key store.Key, date []byte) { fencedNames[key] = store.Counter(date) })
 		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
 			reply.Epochs = append(reply.Epochs, api.EpochStatus{
-				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason, Pardon: pardonAfter(record),
+				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
+				Pardon: pardonAfter(record, fencedNames[schema.FencedNameKey(record.Name)]),
 			})
 		})
 		reply.Epochs = t.withHeld(tx, withoutOldest(reply.Epochs))

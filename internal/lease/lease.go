@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -15,6 +16,7 @@ import (
 	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (
@@ -25,13 +27,17 @@ const (
 	offlinePause = 500 * time.Millisecond
 	// longestHeldPause bounds how long a held mount takes to hear of its release.
 	longestHeldPause = time.Second
-	// A fence counts as before a word to rejoin that it may have preceded, as far as one round trip can tell.
-	// If that took closeCall or more, a quicker one is sought, up to datingTries in all.
+	// A fence that may have followed a word to rejoin by closeCall or more overrules it. One round trip cannot
+	// tell that of a fence that came just before, so a quicker one is sought, datingTries times and for datingTime.
 	closeCall   = 50 * time.Millisecond
 	datingTries = 3
+	datingTime  = 8 * time.Second
 )
 
-var errOverruled = fmt.Errorf("the fence is newer than the word to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
+var (
+	errOverruled = fmt.Errorf("the fence is newer than the word to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
+	errTooClose  = fmt.Errorf("the servers answer too slowly to tell whether the fence is newer than the word to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
+)
 
 // A Request says who wants an epoch, and what for.
 type Request struct {
@@ -66,6 +72,12 @@ type Lease struct {
 	seals   chan paddock.Token
 	slots   slots
 
+	// held is set from a rejoin until Announce. The first renewal to end after that closes announced.
+	held      atomic.Bool
+	announced chan struct{}
+	renewNow  wait.Bell
+	roundTrip roundTrip
+
 	changes  changes
 	transits transits
 }
@@ -81,12 +93,19 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 		join.Nonce, join.Follows, join.Pardon = last.nonce, last.Epoch(), request.Pardon
 		request.Follows = nil // or each lease would keep all earlier ones in memory
 	}
+	asked := time.Now()
 	reply, err := askToJoin(ctx, router, join)
 	if err != nil {
 		return nil, err
 	}
 	l := &Lease{request: request, router: router, nonce: join.Nonce, granted: *reply,
-		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1)}
+		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1), announced: make(chan struct{}), renewNow: wait.NewBell()}
+	if join.Follows != 0 {
+		l.held.Store(true)
+	} else {
+		close(l.announced)
+	}
+	l.roundTrip.note(asked)
 	l.clock.Store(&reading{reply.Time, time.Now()})
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
@@ -94,8 +113,13 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 }
 
 func askToJoin(ctx context.Context, router *route.Router, join *api.JoinRequest) (*api.JoinReply, error) {
-	for {
-		reply, err := route.Call(ctx, router, paddock.Control, api.Join, join)
+	for began := time.Now(); ; {
+		var reply *api.JoinReply
+		err := router.Do(ctx, paddock.Control, func(ctx context.Context, leader *wire.Client) (err error) {
+			join.RoundTrip = cmp.Or(join.RoundTrip, time.Since(began))
+			reply, err = api.Join.Call(ctx, leader, join)
+			return err
+		})
 		switch {
 		case err == nil && reply.InTheWay != 0:
 			join.Displaces = reply.InTheWay
@@ -109,17 +133,44 @@ func askToJoin(ctx context.Context, router *route.Router, join *api.JoinRequest)
 // Confirm asks the servers whether the epoch stands. If its fence has begun, the lease ends.
 func (l *Lease) Confirm(ctx context.Context) error {
 	// With no Roll, this does not count as a report of open files.
-	reply, err := route.Call(ctx, l.router, paddock.Control, api.Renew, &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce})
+	request := &api.RenewRequest{Epoch: l.Epoch(), Nonce: l.nonce, Held: l.held.Load(), RoundTrip: l.roundTrip.get()}
+	reply, err := route.Call(ctx, l.router, paddock.Control, api.Renew, request)
 	if err == nil && reply.Ending {
 		err = fmt.Errorf("epoch %d: %w", l.Epoch(), paddock.ErrFenced)
 	}
 	return l.Notice(err)
 }
 
+// Announce tells the servers that a mount which has rejoined no longer refuses changes. Until then they list it as held.
+func (l *Lease) Announce() {
+	l.held.Store(false)
+	l.renewNow.Ring()
+}
+
+// AwaitAnnouncement returns once the servers have answered that, or the lease has ended. It reports false if ctx ends first.
+func (l *Lease) AwaitAnnouncement(ctx context.Context) bool {
+	select {
+	case <-l.announced:
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	return l.IsAnnounced() || l.ctx.Err() != nil
+}
+
+// IsAnnounced is true of a first lease from the start.
+func (l *Lease) IsAnnounced() bool {
+	select {
+	case <-l.announced:
+		return true
+	default:
+		return false
+	}
+}
+
 // AwaitRelease tells the servers that the mount of this ended lease is held, until an
 // administrator releases it. It reports false if ctx ends first.
 func (l *Lease) AwaitRelease(ctx context.Context) (pardon api.Pardon, released bool) {
-	request := &api.HeldRequest{Epoch: l.Epoch(), Name: l.request.Name}
+	request := &api.HeldRequest{Epoch: l.Epoch(), Name: l.request.Name, Nonce: l.nonce}
 	var roll uint64
 	var rolledAt time.Time
 	for {
@@ -130,11 +181,14 @@ func (l *Lease) AwaitRelease(ctx context.Context) (pardon api.Pardon, released b
 		if complete {
 			request.Roll = roll
 		}
+		request.RoundTrip = l.roundTrip.get()
+		asked := time.Now()
 		reply, err := route.Call(ctx, l.router, paddock.Control, api.Held, request)
 		if err == nil && reply.Released {
 			return reply.Pardon, true
 		}
 		if err == nil {
+			l.roundTrip.note(asked)
 			roll, rolledAt = reply.Roll, time.Now()
 		}
 		if !wait.For(ctx, min(l.granted.Lease/renewalsPerLease, longestHeldPause)) {
@@ -186,12 +240,13 @@ func (l *Lease) keepAlive() {
 		case <-ticker.C:
 			regular = true
 		case <-soon:
+		case <-l.renewNow:
 		case <-l.ctx.Done():
 			return
 		}
 		l.report(request, roll, rolledAt)
-		reply, err := l.renew(*request)
-		if l.Notice(err) != nil {
+		reply, err := l.renewAndTell(*request)
+		if err != nil {
 			continue
 		}
 		l.clock.Store(&reading{reply.Time, time.Now()})
@@ -207,6 +262,29 @@ func (l *Lease) keepAlive() {
 		}
 	}
 }
+
+// renewAndTell adds the mount's state to a renewal. A refusal ends the wait for an announcement too, since changes would meet the same.
+func (l *Lease) renewAndTell(request api.RenewRequest) (*api.RenewReply, error) {
+	request.Held, request.RoundTrip = l.held.Load(), l.roundTrip.get()
+	asked := time.Now()
+	reply, err := l.renew(request)
+	l.roundTrip.note(asked)
+	err = l.Notice(err)
+	if !request.Held && !l.IsAnnounced() {
+		close(l.announced)
+	}
+	return reply, err
+}
+
+// A roundTrip is the shorter of the last two calls' times, so that one wait for a leader does not count as a slow link.
+type roundTrip struct{ last, shorter atomic.Int64 }
+
+func (r *roundTrip) note(asked time.Time) {
+	took := int64(time.Since(asked))
+	r.shorter.Store(min(took, cmp.Or(r.last.Swap(took), took)))
+}
+
+func (r *roundTrip) get() time.Duration { return time.Duration(r.shorter.Load()) }
 
 // Notice ends the lease if err says that its epoch is fenced. It returns err.
 func (l *Lease) Notice(err error) error {
@@ -234,7 +312,7 @@ func (l *Lease) Leave(ctx context.Context) error {
 // LeaveToRejoin is Leave, and returns a pardon for the fences so far.
 func (l *Lease) LeaveToRejoin(ctx context.Context) (api.Pardon, error) {
 	l.Abandon()
-	reply, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch()})
+	reply, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch(), Name: l.request.Name})
 	if err != nil {
 		return 0, err
 	}
@@ -244,27 +322,41 @@ func (l *Lease) LeaveToRejoin(ctx context.Context) (api.Pardon, error) {
 // PardonAsOf is LeaveToRejoin for a word to rejoin that may have waited, and whose age the function gives.
 func (l *Lease) PardonAsOf(ctx context.Context, age func() time.Duration) (api.Pardon, error) {
 	l.Abandon()
-	return PardonAsOf(ctx, l.router, l.Epoch(), age)
+	return PardonAsOf(ctx, l.router, l.Epoch(), l.request.Name, age, l.Now)
 }
 
-// PardonAsOf returns the pardon for a word of the given age, or ErrFenced if a fence has come since.
+// PardonAsOf returns the pardon for a word of the given age, or ErrFenced if a fence may have come since.
 // The epoch must be the caller's, which it ends, or fenced already. The two machines compare ages, so their dates need not agree.
-func PardonAsOf(ctx context.Context, router *route.Router, e paddock.Epoch, age func() time.Duration) (api.Pardon, error) {
-	for try := 1; ; try++ {
+// Only where the ages leave it open does serverTime count, which is as Lease.Now, or nil.
+func PardonAsOf(ctx context.Context, router *route.Router, e paddock.Epoch, name string, age func() time.Duration, serverTime func() time.Time) (api.Pardon, error) {
+	for try, first := 1, age(); ; try++ {
 		asked := age()
-		reply, err := route.Call(ctx, router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: e})
+		reply, err := route.Call(ctx, router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: e, Name: name})
 		if err != nil {
 			return 0, err
 		}
+		late := lateness(reply, serverTime)
 		switch answered := age(); {
-		case reply.FenceAge == 0 || reply.FenceAge >= answered:
+		case reply.FenceAge == 0:
 			return reply.Pardon, nil
 		case reply.FenceAge < asked:
 			return 0, errOverruled
-		case answered-asked < closeCall || try == datingTries:
+		case answered-reply.FenceAge < closeCall:
 			return reply.Pardon, nil
+		case answered-late-reply.FenceAge < closeCall && late <= answered-asked: // or else the leader's clock has gone back
+			return reply.Pardon, nil
+		case try >= datingTries && answered-first >= datingTime:
+			return 0, errTooClose
 		}
 	}
+}
+
+// lateness returns the least time that a reply has spent on its way, which is known if earlier ones were quicker.
+func lateness(reply *api.LeaveReply, serverTime func() time.Time) time.Duration {
+	if serverTime == nil {
+		return 0
+	}
+	return serverTime().Sub(time.Unix(0, int64(reply.Pardon)).Add(reply.FenceAge))
 }
 
 // report puts the open files in a renewal, as the answer to a roll that was heard at rolledAt.

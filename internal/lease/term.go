@@ -30,10 +30,10 @@ type term struct {
 	mu       sync.Mutex
 	tenants  map[paddock.Epoch]*tenant
 	held     map[heldKey]*heldMount
-	fencedAt map[paddock.Epoch]time.Time // the last fence of each that this term has lately fenced, unless it left
-	newest   paddock.Epoch               // every unfenced epoch up to this one is in tenants
-	roll     uint64                      // see census
-	ticked   chan struct{}               // closed, and replaced, at each tick
+	fencedAt map[fenceTarget]time.Time // the last fence of each that this term has lately fenced, unless it left
+	newest   paddock.Epoch             // every unfenced epoch up to this one is in tenants
+	roll     uint64                    // see census
+	ticked   chan struct{}             // closed, and replaced, at each tick
 	closed   bool
 	fences   sync.WaitGroup
 }
@@ -50,13 +50,15 @@ type tenant struct {
 	partial      partialReport
 	sealThrough  paddock.Token
 	ending       bool
-	follows      paddock.Epoch // the last of a mount that is rejoining, until it has renewed this one
+	follows      paddock.Epoch // the last of a mount that has rejoined under this leader
+	inUse        bool          // its mount has told this leader that it takes changes
+	roundTrip    time.Duration
 	rejoinedAt   time.Time     // if not zero, its mount may have opened files under an earlier epoch
 	fenced       chan struct{} // closed once the fence is recorded
 }
 
 func newTerm(ctx context.Context, cfg Config) *term {
-	return &term{Config: cfg, ctx: ctx, began: time.Now(), joining: make(chan struct{}, 1), fencedAt: map[paddock.Epoch]time.Time{},
+	return &term{Config: cfg, ctx: ctx, began: time.Now(), joining: make(chan struct{}, 1), fencedAt: map[fenceTarget]time.Time{},
 		tenants: map[paddock.Epoch]*tenant{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
 }
 
@@ -186,7 +188,10 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tenant.silentTicks, tenant.follows = 0, 0
+	tenant.silentTicks, tenant.roundTrip = 0, request.RoundTrip
+	if !request.Held {
+		t.noteUse(tenant)
+	}
 	if request.Lease > 0 {
 		tenant.lease = min(tenant.lease, request.Lease)
 	}

@@ -276,6 +276,14 @@ func LatestEpochKey(holder, name string) store.Key {
 	return LatestEpochs.key(paddock.Control, holder+"\x00"+name)
 }
 
+const fencedNames Counter = "fenced/"
+
+// FencedNameKey names the time at which an administrator last fenced a mount of that name, under any credential.
+func FencedNameKey(name string) store.Key { return (fencedNames + Counter(name)).Key(paddock.Control) }
+
+// FencedNames returns all of those.
+func FencedNames() store.Range { return store.Prefix(fencedNames.Key(paddock.Control)) }
+
 // ArenaKey names an Arena.
 func ArenaKey(a paddock.ArenaID) store.Key { return Arenas.key(paddock.Control, "", uint64(a)) }
 

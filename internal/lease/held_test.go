@@ -1,0 +1,246 @@
+package lease_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wire"
+)
+
+func askAsAdmin[Request, Reply any](f *farm, m wire.Method[Request, Reply], request *Request) *Reply {
+	f.Helper()
+	reply, err := route.Call(f.Context(), f.router("admin", paddock.RoleAdmin), paddock.Control, m, request)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return reply
+}
+
+func (f *farm) expectHeld(want ...paddock.Epoch) {
+	f.Helper()
+	var held []paddock.Epoch
+	for _, e := range askAsAdmin(f, api.Epochs, &wire.Empty{}).Epochs {
+		if e.Held {
+			held = append(held, e.Epoch)
+		}
+	}
+	if !slices.Equal(held, want) {
+		f.Errorf("epochs %v are listed as held, not %v", held, want)
+	}
+}
+
+// lengthenLeases makes an hour pass in few ticks.
+func (f *farm) lengthenLeases() {
+	f.depose()
+	f.keeper.Length = 60 * length
+	f.elect()
+}
+
+func since(told time.Time) func() time.Duration {
+	return func() time.Duration { return time.Since(told) }
+}
+
+func TestAFenceOverrulesAWordToRejoinBehindAnyNumberOfMounts(t *testing.T) {
+	for name, heldFor := range map[string]time.Duration{"recent": time.Second, "forgotten": 2 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			onFarm(t, func(f *farm) {
+				f.lengthenLeases()
+				node := f.router("node", paddock.RoleMount)
+				old := f.take(node, lease.Request{Name: "node"})
+				f.fenceOnRequest(old)
+				time.Sleep(heldFor)
+				told := time.Now()
+				pardon, err := old.PardonAsOf(f.Context(), since(told))
+				if err != nil {
+					f.Fatal(err)
+				}
+				var last *lease.Lease
+				for range 20 {
+					last = f.take(node, lease.Request{Name: "node"})
+				}
+				last.Leave(f.Context())
+				time.Sleep(time.Second)
+				f.fenceOnRequest(last)
+				for range 2 {
+					if _, err := old.PardonAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
+						f.Errorf("a word from before the fence gave %v", err)
+					}
+					if _, err := lease.Take(f.Context(), node, lease.Request{Name: "node", Follows: old, Pardon: pardon}); !errors.Is(err, paddock.ErrFenced) {
+						f.Fatalf("a pardon from before the fence gave %v", err)
+					}
+					f.elect()
+				}
+				if pardon, err = old.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+					f.Fatalf("a word from after the fence gave %v", err)
+				}
+				f.take(node, lease.Request{Name: "node", Follows: old, Pardon: pardon})
+			})
+		})
+	}
+}
+
+func TestAWordToRejoinDoesNotOutlastTheRecordOfAFence(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		f.lengthenLeases()
+		old, told := f.mount("node"), time.Now()
+		time.Sleep(time.Second)
+		f.fenceOnRequest(old)
+		time.Sleep(2 * time.Hour)
+		if _, err := old.PardonAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
+			f.Errorf("a word from before the fence gave %v", err)
+		}
+		f.View(f.Context(), paddock.Control, func(tx store.Tx) error {
+			if len(tx.Scan(schema.FencedNames(), 1)) > 0 {
+				f.Error("the date of the fence is still stored")
+			}
+			return nil
+		})
+	})
+}
+
+// slowMount returns the lease of a mount whose calls take up to 1 s to reach the servers, and their answers too if back is set.
+func (f *farm) slowMount(back bool) *lease.Lease {
+	f.Cleanup(f.net.Delay("node", "meta1", time.Second))
+	if back {
+		f.Cleanup(f.net.Delay("meta1", "node", time.Second))
+	}
+	return f.mount("node")
+}
+
+func TestAFenceOverrulesAWordToRejoinThatIsOnASlowLink(t *testing.T) {
+	for _, back := range []bool{false, true} {
+		onFarm(t, func(f *farm) {
+			old := f.slowMount(back)
+			f.fenceOnRequest(old)
+			time.Sleep(length)
+			answer := make(chan error)
+			go func() {
+				_, err := old.PardonAsOf(f.Context(), since(time.Now()))
+				answer <- err
+			}()
+			time.Sleep(200 * time.Millisecond)
+			f.fenceOnRequest(old)
+			if err := <-answer; !errors.Is(err, paddock.ErrFenced) {
+				f.Errorf("a word from before the fence gave %v", err)
+			}
+		})
+	}
+}
+
+func TestAWordOnASlowLinkCountsOnceTheFenceHasWaitedARoundTrip(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		fenceAndAsk := func(l *lease.Lease, state string) {
+			time.Sleep(askAsAdmin(f, api.Fence, &api.FenceRequest{Epoch: l.Epoch()}).RoundTrip)
+			if _, err := l.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+				f.Errorf("after the fence of a %s mount, a word gave %v", state, err)
+			}
+		}
+		fenceAndAsk(f.slowMount(true), "new")
+		l := f.mount("node")
+		time.Sleep(length)
+		fenceAndAsk(l, "live")
+		ctx, cancel := context.WithCancel(f.Context())
+		defer cancel()
+		go l.AwaitRelease(ctx)
+		time.Sleep(length)
+		fenceAndAsk(l, "held")
+	})
+}
+
+func TestALinkThatSlowsOnlyAfterAFenceHidesNoOrder(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		l := f.mount("node")
+		f.fenceOnRequest(l)
+		defer f.net.Delay("node", "meta1", time.Second)()
+		defer f.net.Delay("meta1", "node", time.Second)()
+		if _, err := l.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+			f.Errorf("a word from after the fence gave %v", err)
+		}
+		told := time.Now()
+		time.Sleep(200 * time.Millisecond)
+		f.fenceOnRequest(l)
+		if _, err := l.PardonAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
+			f.Errorf("a word from before the fence gave %v", err)
+		}
+	})
+}
+
+func TestAMountThatIsFencedSoonAfterItsRejoinIsListedOnce(t *testing.T) {
+	for name, announces := range map[string]bool{"in use": true, "never used": false} {
+		t.Run(name, func(t *testing.T) {
+			onFarm(t, func(f *farm) {
+				node := f.router("node", paddock.RoleMount)
+				old, stop := f.hold(node, lease.Request{Name: "node"})
+				stop()
+				next := f.take(node, lease.Request{Name: "node", Follows: old})
+				if announces {
+					next.Announce()
+					next.AwaitAnnouncement(f.Context())
+				}
+				f.fenceOnRequest(next)
+				if announces {
+					f.expectHeld() // a release of the old epoch would never be heard
+				}
+				ctx, cancel := context.WithTimeout(f.Context(), length/100)
+				defer cancel()
+				next.AwaitRelease(ctx)
+				f.expectHeld(next.Epoch())
+			})
+		})
+	}
+}
+
+func TestAMountIsListedAsHeldUntilItAnnouncesThoughTheLeaderChanges(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		node := f.router("node", paddock.RoleMount)
+		old, stop := f.hold(node, lease.Request{Name: "node"})
+		defer stop()
+		next := f.take(node, lease.Request{Name: "node", Follows: old})
+		for range 2 {
+			time.Sleep(length / 2)
+			f.expectHeld(old.Epoch())
+			f.elect()
+		}
+		next.Announce()
+		next.AwaitAnnouncement(f.Context())
+		f.expectHeld()
+	})
+}
+
+func TestANewLeaderSaysWhenItWillKnowTheHeldMounts(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		old, stop := f.hold(f.router("node", paddock.RoleMount), lease.Request{Name: "node"})
+		defer stop()
+		mend := f.net.Isolate("node")
+		f.elect()
+		knownIn := askAsAdmin(f, api.Epochs, &wire.Empty{}).HeldKnownIn
+		mend()
+		time.Sleep(knownIn)
+		f.expectHeld(old.Epoch())
+		if knownIn = askAsAdmin(f, api.Epochs, &wire.Empty{}).HeldKnownIn; knownIn != 0 {
+			f.Errorf("it needs another %v", knownIn)
+		}
+	})
+}
+
+func TestAMountThatLostItsNameLongAgoIsNotListedAsHeld(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		f.lengthenLeases()
+		old, successor := f.mount("node"), f.mount("node")
+		time.Sleep(2 * time.Hour)
+		f.fenceOnRequest(successor)
+		ctx, cancel := context.WithTimeout(f.Context(), length)
+		defer cancel()
+		old.AwaitRelease(ctx)
+		f.expectHeld()
+	})
+}
