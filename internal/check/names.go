@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/namespace"
 	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/store"
@@ -47,6 +48,8 @@ func (q *inquiry) entry(k store.Key, value []byte, inDirectory bool) {
 		}, "inode %d does not link back to it", entry.Inode)
 		// A record none of whose names is right may be another file's.
 		f.Inode, f.risky = entry.Inode, entry.Type != syscall.S_IFDIR && len(target.Links) > 0 && !q.isNamed(entry.Inode, target)
+		// One that a salvage has taken back to before its rename may lack the writes that led up to that.
+		f.risky = f.risky || entry.Type == syscall.S_IFREG && arena.WentBack(q.tx, entry.Inode.Partition())
 	default:
 		return
 	}

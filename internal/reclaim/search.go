@@ -152,7 +152,8 @@ func (s *Search) examine(start place, run []byte) {
 	for at, original := range schema.Notes(run) {
 		piece := s.noted[placeOf(&original)]
 		if piece != nil && piece.Length == original.Length && slices.Equal(piece.Sums, schema.Sums(run[at:][:piece.Length])) {
-			if moved := piece.MovedTo(start.arena, start.offset+uint64(at)); !s.give(placeOf(piece), moved) {
+			moved := withLaterNotes(piece.MovedTo(start.arena, start.offset+uint64(at)), run[at:])
+			if !s.give(placeOf(piece), moved) {
 				s.shared[placeOf(piece)] = moved
 			}
 		}
@@ -160,6 +161,19 @@ func (s *Search) examine(start place, run []byte) {
 	if len(s.long) > 0 {
 		s.examinePages(start, run)
 	}
+}
+
+// withLaterNotes lengthens a copy, which begins the run, by the notes of its later moves. A newer backup would need those.
+func withLaterNotes(moved schema.Piece, run []byte) schema.Piece {
+	for int(moved.Length)+schema.NoteBytes <= min(len(run), schema.MaxPieceBytes) {
+		place, isNote := schema.NoteAt(run[moved.Length:])
+		if !isNote || place.Length != moved.Length {
+			break
+		}
+		place.Sums = moved.Sums
+		moved = place.MovedTo(moved.Arena, moved.Offset)
+	}
+	return moved
 }
 
 func (s *Search) examinePages(start place, run []byte) {

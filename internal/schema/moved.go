@@ -42,6 +42,14 @@ func (p *Piece) MovedTo(arena paddock.ArenaID, offset uint64) Piece {
 	return moved
 }
 
+// NoteAt returns the original, without checksums, of the note that data begins with.
+func NoteAt(data []byte) (original Piece, ok bool) {
+	if len(data) < NoteBytes || !bytes.HasPrefix(data, []byte(noteMark)) {
+		return original, false
+	}
+	return readPlace(data[len(noteMark):]), true
+}
+
 // Notes yields, for all that looks like a note in data, the position of the copy that it ends, and the original without checksums.
 func Notes(data []byte) iter.Seq2[int, Piece] {
 	return func(yield func(int, Piece) bool) {
