@@ -109,10 +109,10 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := firstOf(c.checkBelief(p, r.Believed), c.mayVacate(p, n, r.IsDir)); err != nil {
+	if err := c.mayVacate(p, n, r.IsDir); err != nil {
 		return nil, err
 	}
-	if err := c.checkEmpty(n); err != nil {
+	if err := firstOf(c.checkEmpty(n), c.checkBelief(p, r.Believed)); err != nil {
 		return nil, err
 	}
 	c.detach(p, n)
@@ -122,6 +122,7 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 }
 
 // checkBelief refuses to empty a place if the caller would then take a directory that lives on elsewhere for removed.
+// It is the last check, since a call that fails anyway misleads nobody, and ESTALE spends the kernel's only retry.
 func (c *Call) checkBelief(p place, believed paddock.Inode) error {
 	if believed == 0 || p.entry != nil && p.entry.Inode == believed {
 		return nil

@@ -300,3 +300,18 @@ func TestACallerIsNotLeftToTakeAMovedDirectoryForRemoved(t *testing.T) {
 	tr.must(errors.Join(tr.remove("next/frame"), try(tr, (*Call).Remove, api.RemoveRequest{Dir: paddock.Root, Name: "next", IsDir: true})))
 	tr.expect("rmdir, once that has been removed", try(tr, (*Call).Remove, remove), nil)
 }
+
+func TestAFullDirectoryIsNotEmptyWhicheverItsCallerTakesItFor(t *testing.T) {
+	tr := newTree(t, "shot/", "next/", "next/frame", "other/")
+	shot := tr.resolve("shot")
+	do(tr, (*Call).Rename, tr.renaming("shot", "next", unix.RENAME_EXCHANGE))
+	rename := func(from, to string) error {
+		request := tr.renaming(from, to, 0)
+		request.Believed = shot
+		return try(tr, (*Call).Rename, request)
+	}
+	tr.expect("rmdir", try(tr, (*Call).Remove, api.RemoveRequest{Dir: paddock.Root, Name: "shot", IsDir: true, Believed: shot}), syscall.ENOTEMPTY)
+	tr.expect("rename", rename("other", "shot"), syscall.ENOTEMPTY)
+	tr.expect("rename onto itself, which would succeed", rename("shot", "shot"), syscall.ESTALE)
+	tr.expect("rename to a free name", rename("other", "free"), syscall.ESTALE)
+}

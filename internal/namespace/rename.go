@@ -24,11 +24,8 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkBelief(to, r.Believed); err != nil {
-		return nil, err
-	}
 	if to.entry == nil && r.Flags != unix.RENAME_EXCHANGE {
-		return c.move(from, to, source)
+		return c.move(from, to, source, r.Believed)
 	}
 	target, err := c.occupant(to)
 	switch {
@@ -37,11 +34,14 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 	case r.Flags == unix.RENAME_NOREPLACE:
 		return nil, syscall.EEXIST
 	case target.id == source.id:
+		if err := c.checkBelief(to, r.Believed); err != nil {
+			return nil, err
+		}
 		return affected(), nil
 	case r.Flags == unix.RENAME_EXCHANGE:
 		return c.exchange(from, to, source, target)
 	}
-	return c.replace(from, to, source, target)
+	return c.replace(from, to, source, target, r.Believed)
 }
 
 func (c *Call) findBoth(r *api.RenameRequest) (from, to place, err error) {
@@ -56,12 +56,13 @@ func (c *Call) findBoth(r *api.RenameRequest) (from, to place, err error) {
 	return from, to, err
 }
 
-func (c *Call) move(from, to place, source node) (*api.Affected, error) {
+func (c *Call) move(from, to place, source node, believed paddock.Inode) (*api.Affected, error) {
 	if err := firstOf(
 		c.checkNoLoop(from, to, source),
 		c.mayVacate(from, source, source.IsDir()),
 		c.mayFill(to),
 		c.mayReparent(from, to, source),
+		c.checkBelief(to, believed),
 	); err != nil {
 		return nil, err
 	}
@@ -70,13 +71,14 @@ func (c *Call) move(from, to place, source node) (*api.Affected, error) {
 	return c.finishRename(from, to, source), nil
 }
 
-func (c *Call) replace(from, to place, source, target node) (*api.Affected, error) {
+func (c *Call) replace(from, to place, source, target node, believed paddock.Inode) (*api.Affected, error) {
 	if err := firstOf(
 		c.checkNoLoop(from, to, source),
 		c.mayVacate(from, source, source.IsDir()),
 		c.mayVacate(to, target, source.IsDir()),
 		c.mayReparent(from, to, source),
 		c.checkEmpty(target),
+		c.checkBelief(to, believed),
 	); err != nil {
 		return nil, err
 	}
