@@ -10,4 +10,4 @@
 
 **Test.** `TestAReadOfManyExtentsOutrunsAWriterOnItsOwnMount`, and `cases/read-of-many-extents-ends-beside-a-local-writer`.
 
-**Cost.** Those writes are published up to 2 s sooner than otherwise, as whole calls. The case's reads take 5 to 10 s on a busy machine. If every publication takes over 2 s, such a read can still starve.
+**Cost.** Those writes are published up to 2 s sooner than otherwise, as whole calls. The case's reads take 5 to 10 s on a busy machine. If every publication takes over 2 s, such a read could still starve, [until later](bug-slow-publications-starved-a-read-of-many-extents.md).

@@ -82,6 +82,7 @@ func (f *file) appendsBefore(end uint64) bool {
 
 // planOneState is planWhole for a single state of the file.
 func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
+	flushBriefly := f.briefFlusher(ctx)
 	for walks := 1; ctx.Err() == nil; walks++ {
 		p, older, err := f.planWhole(ctx, s)
 		if err != nil {
@@ -96,7 +97,7 @@ func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
 			return p, nil
 		}
 		// Writers could spoil every walk over several windows.
-		clean := !f.dirty() || walks > walksBeforeFlush && f.flushBriefly(ctx)
+		clean := !f.dirty() || walks > walksBeforeFlush && flushBriefly()
 		reply, err := f.askAllExtents(ctx, s.from, s.end())
 		if err != nil {
 			return plan{}, err
@@ -110,11 +111,24 @@ func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
 	return plan{}, gaveUp(ctx)
 }
 
-// flushBriefly reports whether what had been written here is published. It does not wait long, since a write that is under way may be waiting for this read.
-func (f *file) flushBriefly(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, publishAfter)
-	defer cancel()
-	return f.flush(ctx) == nil // an error is for the writers
+// briefFlusher returns a function that reports whether what had been written here at its first call is published.
+// That does not wait long, since a write that is under way may be waiting for this read. So each call waits on for the same flush, which may be slow.
+func (f *file) briefFlusher(ctx context.Context) func() bool {
+	var flushed chan error
+	return func() bool {
+		if flushed == nil {
+			outcome := make(chan error, 1)
+			f.client.spawn(func() { outcome <- f.flush(ctx) })
+			flushed = outcome
+		}
+		select {
+		case err := <-flushed:
+			flushed = nil
+			return err == nil // an error is for the writers
+		case <-time.After(publishAfter):
+			return false
+		}
+	}
 }
 
 // planPublished returns the plan that fills the span from a reply that covers it.

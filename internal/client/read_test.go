@@ -97,6 +97,41 @@ func TestAReadOfManyExtentsOutrunsAWriterOnItsOwnMount(t *testing.T) {
 	})
 }
 
+// As above, but each of that mount's publications takes longer than a read will wait at one time.
+func TestAReadOfManyExtentsOutrunsASlowWriterOnItsOwnMount(t *testing.T) {
+	defer func(usual int) { api.ExtentsPerWideReply = usual }(api.ExtentsPerWideReply)
+	api.ExtentsPerWideReply = 300
+	run(t, func(b bench) {
+		ctx, writer, want := b.Context(), b.openThere("f"), make([]byte, 2201)
+		for offset := 0; offset < len(want); offset += 2 {
+			want[offset] = byte(offset) | 1
+			b.Must(writer.WriteAt(ctx, want[offset:offset+1], uint64(offset)))
+		}
+		b.Must(writer.Sync(ctx))
+		h := b.create("f", os.O_RDWR)
+		b.Must(errors.Join(writer.WriteAt(ctx, want[:1], 0), writer.Sync(ctx)))
+		want[1] = 'h'
+		b.Must(h.WriteAt(ctx, want[1:2], 1))
+		defer b.Watch(func(a sim.Answer) {
+			switch {
+			case a.Caller != "mount1":
+			case a.Method == api.Publish.Name:
+				time.Sleep(2500 * time.Millisecond)
+			case a.Method == api.Extents.Name:
+				time.Sleep(100 * time.Millisecond)
+				err := errors.Join(writer.WriteAt(ctx, want[:1], 0), writer.Sync(ctx), h.WriteAt(ctx, want[2:3], 2))
+				if err == nil && a.Request.(*api.ExtentsRequest).To != 0 {
+					_, err = b.client.GetAttr(ctx, h.Inode())
+				}
+				if err != nil {
+					b.Error(err)
+				}
+			}
+		})()
+		b.expectRead(h, 0, len(want)+10, want)
+	})
+}
+
 // Seven times, the bytes are overwritten and discarded while the reader's map of them is on its way.
 func TestAReadThatIsOftenOvertakenOutlastsDroppedWrites(t *testing.T) {
 	for _, dropped := range []string{"f", "other"} {
