@@ -8,7 +8,7 @@
 
 **Fix.** A server lists the directory, and warns of each note that it cannot read (`cmd/paddock/credential_notes.go`). `credential list` had the same glob.
 
-**Not covered.** A damaged note cannot be checked against the authority, so it still revokes nothing. Revoke that name again.
+**Not covered.** A damaged note cannot be checked against the authority, so it still revokes nothing (`damaged-revocation-note-still-revokes`). Revoke that name again.
 
 **Test.** `cmd/paddock`: `TestANoteOfARevocationThatCannotBeReadIsReported`. Cases: `damaged-revocation-note-is-reported`, `revocation-outlasts-a-restore-in-brackets`.
 

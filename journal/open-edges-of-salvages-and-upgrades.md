@@ -15,4 +15,4 @@ and [a lone survivor](bug-a-lone-survivor-left-block-servers-shut.md).
   That is the defence against a restore by mistake. `status` tells of it, and a salvage brings back every file of the backup.
 - `two-replicas-outlast-a-bad-checksum`. With two replicas a damaged store leaves its partitions without a majority. After a salvage every file was there.
 
-**Not reproduced.** Deleted files that stay in use during an upgrade. [Refused copies](bug-compaction-wrote-copies-that-an-old-leader-refused.md) did stay so, which may be the same wait of a sweep for an old leader. We did not try deletes alone.
+**Not reproduced.** Deleted files that stay in use during an upgrade. [Refused copies](bug-compaction-wrote-copies-that-an-old-leader-refused.md) did stay so, which may be the same wait of a sweep for an old leader. With deletes alone (`space-returns-after-an-upgrade`) the space came back in all five runs. That took 5 to 8 s, or 50 s where the block servers were upgraded first.
