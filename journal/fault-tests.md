@@ -43,6 +43,8 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | The case `tiny-pieces-stop-no-healing`, once, at a load of over 400 | A block server was still catching up after 45 s. Fifteen more cases ran out of time, or could not be set up, in that run. We take it for the machine, and have not proved that. | Nothing. It held on a quieter one. |
 | An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](open-a-short-copy-was-seen-in-part.md). | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
+| `TestARunawayNodeCostsOthersNoLeaseAndNoError` in CI at `8049d3f` | [The runaway filled the queue for a mutex](bug-a-runaway-filled-the-queue-for-a-mutex.md), and shared a process with its victims. | The first was fixed, and the test was replaced; see below. |
+| `TestALeaderIsCaughtInTheMiddleOfACommit` in CI at `8049d3f` | [The torture ended without a fault.](bug-the-torture-passed-without-a-fault.md) | Fixed; and see below. |
 
 ### One run of `db9921b` on a slow host
 
@@ -106,3 +108,5 @@ Someone who had not written them read all of these. Where that reader found one 
 | Four tests of killed mappers, and two of sizes | Removed with what they tested: [a fix that was undone](open-a-killed-mapper-makes-no-close.md), and [one that was replaced](bug-a-late-reply-took-back-a-size.md). |
 | The cases `space-returns-beside-rejoins` and `-beside-stalling-mounts` | Their first forms often held without the fix. They have new loads and waits, and fail without it. |
 | `TestALostLockBarsItsHolderOnAMountThatCannotSeeIt` | It waits until nothing uses a killed mount, and once waited in vain beside tests whose mount namespaces had a copy of it. Such a copy fails it at will. It now runs in a process and a namespace of its own, with the same checks and limits. |
+| `TestARunawayNodeCostsOthersNoLeaseAndNoError` | The runaway has a process and a session of its own, as a node does. It shared both with the writers that it was measured against, so the test could starve itself. Its 3000 callers, its 8 s and the checks are the same, and it now gets many more calls to the server. |
+| The five tests that run a torture | [The torture has a session of its own](bug-the-torture-passed-without-a-fault.md), so it gets more of a busy machine, and the nodes no more than they did. The flags, limits and checks are the same. |

@@ -2,17 +2,16 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -273,33 +272,67 @@ func TestFloodsOfConnectionsAndGarbageDisturbNoMount(t *testing.T) {
 	}
 }
 
-func TestARunawayNodeCostsOthersNoLeaseAndNoError(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t)
-	before := c.Status()
-	load := startFarm(t, c, nil)
-	// For longer than a lease, it keeps more calls under way than a connection is allowed.
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	router := connectAs(t, c, cluster.MountName)
-	var (
-		runaway  sync.WaitGroup
-		answered atomic.Int64
-	)
+// runawayOf names, in the environment of a child, the description of the cluster that it is to flood.
+const runawayOf = "PADDOCK_TEST_RUNAWAY_OF"
+
+// runAway keeps more calls under way than a connection is allowed, from the first byte of its input to the end.
+// It prints how many have been answered when it is ready, when it has begun, and after longer than a lease.
+func runAway(t *testing.T, description string) {
+	config, err := cluster.Load(description)
+	must(t, err)
+	router := connectAs(t, &clustertest.Cluster{Config: config}, cluster.MountName)
+	var answered atomic.Int64
+	fmt.Println(answered.Load())
+	os.Stdin.Read(make([]byte, 1))
+	over := time.After(8 * time.Second)
 	for range 3000 {
-		runaway.Go(func() {
-			for ctx.Err() == nil {
-				if _, err := route.Call(ctx, router, paddock.Control, api.List, &api.ListRequest{Dir: paddock.Root}); err == nil {
+		go func() {
+			for t.Context().Err() == nil {
+				if _, err := route.Call(t.Context(), router, paddock.Control, api.List, &api.ListRequest{Dir: paddock.Root}); err == nil {
 					answered.Add(1)
 				}
 			}
-		})
+		}()
 	}
-	published := load.count()
-	runaway.Wait()
-	if answered.Load() == 0 || load.count() == published {
-		t.Errorf("the runaway had %d answers, and the others published %d files", answered.Load(), load.count()-published)
+	fmt.Println(answered.Load())
+	<-over
+	fmt.Println(answered.Load())
+	io.Copy(io.Discard, os.Stdin)
+}
+
+func TestARunawayNodeCostsOthersNoLeaseAndNoError(t *testing.T) {
+	if description := os.Getenv(runawayOf); description != "" {
+		runAway(t, description)
+		return
 	}
+	t.Parallel()
+	c := clustertest.Start(t)
+	before := c.Status()
+	// Like any node, it has a process and a session of its own. In this one, the farm would queue behind its goroutines.
+	runaway := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	runaway.Env, runaway.Stderr = append(os.Environ(), runawayOf+"="+c.Path), os.Stderr
+	runaway.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	input, err := runaway.StdinPipe()
+	must(t, err)
+	output, err := runaway.StdoutPipe()
+	must(t, err)
+	must(t, runaway.Start())
+	next := func() (answered int) {
+		_, err := fmt.Fscanln(output, &answered)
+		must(t, err)
+		return answered
+	}
+	next()
+	load := startFarm(t, c, nil)
+	fmt.Fprintln(input)
+	next()
+	earlier := load.count()
+	answered, published := next(), load.count()-earlier
+	t.Logf("the runaway had %d answers, and the others published %d files", answered, published)
+	if answered == 0 || published == 0 {
+		t.Error("one of them made no progress")
+	}
+	must(t, errors.Join(input.Close(), runaway.Wait()))
 	load.verify(t, c.Mount(1))
 	if after := c.Status(); !slices.Equal(after.Mounts, before.Mounts) {
 		t.Errorf("the mounts were %v, and are now %v", before.Mounts, after.Mounts)

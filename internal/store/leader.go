@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // A leader decides one partition's transactions for one term.
@@ -22,6 +23,7 @@ type leader struct {
 	// stays has the *pass, by passID, of each part that is in the gate between two attempts.
 	stays sync.Map
 
+	turns  wire.Turns // at mu
 	mu     sync.Mutex
 	over   bool // the term has ended, and tasks takes no more
 	window window
@@ -165,7 +167,7 @@ func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writ
 	if l.term.Throttle(ctx); ctx.Err() != nil {
 		return nil, obstacle{}, paddock.Interrupted(ctx)
 	}
-	if err := l.lockWithCounters(p.Changes); err != nil {
+	if err := l.lockWithCounters(ctx, p.Changes); err != nil {
 		return nil, obstacle{}, err
 	}
 	defer l.mu.Unlock()
@@ -184,8 +186,8 @@ func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writ
 }
 
 // lockWithCounters takes the mutex at a moment when the window has every counter that the changes need.
-func (l *leader) lockWithCounters(changes []change) error {
-	for l.mu.Lock(); ; {
+func (l *leader) lockWithCounters(ctx context.Context, changes []change) error {
+	for l.turns.Lock(ctx, &l.mu); ; {
 		var cold []pair
 		for i := range changes {
 			if c := &changes[i]; c.Op != opPut {

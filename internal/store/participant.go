@@ -134,7 +134,7 @@ func (l *leader) finish(h *holder, o *outcome) (_ *host.Entry, err error) {
 	if o.Committed {
 		changes = h.part.Changes
 	}
-	if err := l.lockWithCounters(changes); err != nil {
+	if err := l.lockWithCounters(l.ctx, changes); err != nil {
 		return nil, err
 	}
 	defer l.mu.Unlock()

@@ -25,7 +25,7 @@ const (
 // sure to spoil a read of the span. It does not wait for what comes meanwhile:
 // validation catches that, and a ticket's claim keeps it away.
 func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error {
-	l.mu.Lock()
+	l.turns.Lock(ctx, &l.mu)
 	overdue := l.overdueWriter(span)
 	if l.locks.isEmpty() && place == (ticket{}) && overdue == 0 {
 		return nil
@@ -101,7 +101,7 @@ func (l *leader) get(ctx context.Context, k Key, place ticket) (value []byte, at
 		return v.value, at, nil
 	}
 	if value, err = l.load(k); err == nil && !known {
-		l.mu.Lock()
+		l.turns.Lock(ctx, &l.mu)
 		l.window.fill(k, value, at)
 		l.ageWindow()
 		l.mu.Unlock()
@@ -188,7 +188,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 // seen yet do not trouble it, because it can be ordered before them.
 // Its reads have waited for those that were past their deadline.
 func (l *leader) validate(ctx context.Context, p *part) error {
-	l.mu.Lock()
+	l.turns.Lock(ctx, &l.mu)
 	reads := part{Term: p.Term, Reads: p.Reads}
 	o, blocked := l.obstacleTo(&reads, l.term.Committed(), ticket{}, false)
 	l.mu.Unlock()

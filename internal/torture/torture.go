@@ -181,6 +181,9 @@ func (t *torture) play(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil
 	}
+	if len(t.report.Faults) == 0 {
+		t.omit("every fault, since none found its moment")
+	}
 	return t.examine(ctx)
 }
 
@@ -210,11 +213,23 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 // weather sends storms for about so long, with the scrubber and compaction running, and waits until the cluster is whole.
 func (t *torture) weather(ctx context.Context, load *loadProcess, random *rand.Rand, length time.Duration) {
 	defer t.beginUpkeep(ctx)()
-	for end := time.Now().Add(length); time.Now().Before(end) && ctx.Err() == nil; {
+	t.storms(ctx, load, random, length)
+	t.awaitWhole(ctx)
+}
+
+func (t *torture) storms(ctx context.Context, load *loadProcess, random *rand.Rand, length time.Duration) {
+	for began := time.Now(); t.goesOn(time.Since(began), length) && ctx.Err() == nil; {
 		t.checkStores(ctx)
 		t.storm(ctx, load, rand.New(rand.NewPCG(random.Uint64(), 0)))
 	}
-	t.awaitWhole(ctx)
+}
+
+// goesOn reports whether a round wants another storm. Some faults lie in wait, and may miss. A run that has hurt
+// nothing has shown nothing, so it outlasts its time by up to a round.
+func (t *torture) goesOn(spent, length time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return spent < length || len(t.report.Faults) == 0 && spent < length+roundLength
 }
 
 func (t *torture) judge(ctx context.Context, load *loadProcess) {

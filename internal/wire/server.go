@@ -48,6 +48,7 @@ type Server struct {
 	methods     atomic.Pointer[map[uint16]method]
 	work        chan func()
 	idleWorkers atomic.Int32
+	connections atomic.Uint32
 	running     sync.WaitGroup
 }
 
@@ -106,7 +107,8 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 	if network, ok := s.network.(Detourer); ok && network.PassOn(serving, conn) {
 		return
 	}
-	l := newLink(context.WithValue(serving, peerKey{}, peer), conn)
+	numbered := context.WithValue(serving, serialKey{}, s.connections.Add(1))
+	l := newLink(context.WithValue(numbered, peerKey{}, peer), conn)
 	connection := context.WithValue(l.ctx, connectionKey{}, l.ctx)
 	calls := newUnderWay()
 	for {

@@ -58,7 +58,7 @@ type round struct {
 // Confirm returns nil if, at some moment during the call, no later term had a leader,
 // and nothing but this term's writes had touched the state before the call.
 func (t *Term) Confirm(ctx context.Context) error {
-	r, fresh, err := t.joinRound()
+	r, fresh, err := t.joinRound(ctx)
 	if r == nil {
 		return err
 	}
@@ -80,7 +80,7 @@ const Interregnum = 100 * time.Millisecond
 // successor had been elected when that began, so none has yet sat out its Interregnum.
 // This assumes that clocks run at nearly the same rate.
 func (t *Term) ConfirmByClock(ctx context.Context) error {
-	t.mu.Lock()
+	t.turns.Lock(ctx, &t.mu)
 	now, q := time.Now(), &t.quorum
 	// The wall clock is asked too, because the steady one stands still while a machine is suspended.
 	age := max(now.Sub(q.confirmed), now.Round(0).Sub(q.confirmed))
@@ -90,15 +90,15 @@ func (t *Term) ConfirmByClock(ctx context.Context) error {
 		return t.Confirm(ctx)
 	}
 	if age > Interregnum/3 && !asking {
-		if _, fresh, _ := t.joinRound(); fresh {
+		if _, fresh, _ := t.joinRound(ctx); fresh {
 			t.probeVoters(false)
 		}
 	}
 	return nil
 }
 
-func (t *Term) joinRound() (_ *round, fresh bool, _ error) {
-	t.mu.Lock()
+func (t *Term) joinRound(ctx context.Context) (_ *round, fresh bool, _ error) {
+	t.turns.Lock(ctx, &t.mu)
 	defer t.mu.Unlock()
 	q := &t.quorum
 	if t.ended {

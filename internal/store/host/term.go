@@ -9,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (
@@ -48,7 +49,8 @@ type Term struct {
 
 	comparison comparison
 
-	mu sync.Mutex
+	turns wire.Turns // at mu
+	mu    sync.Mutex
 	// backlog is the entries after committed, of which Raft has the first proposed.
 	backlog      []*Entry
 	backlogBytes int

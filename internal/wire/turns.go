@@ -1,0 +1,29 @@
+package wire
+
+import (
+	"context"
+	"sync"
+)
+
+// Turns lets connections take turns at a mutex. A server that is short of processors is slow to hand a mutex
+// on, and one peer may have thousands of calls queueing for it. With Turns, the others wait behind one of them.
+// Connections that share a lane also share its turn.
+type Turns struct{ lanes [64]sync.Mutex }
+
+type serialKey struct{}
+
+// Lock locks mu, for the handler whose context that is.
+func (t *Turns) Lock(ctx context.Context, mu interface {
+	Lock()
+	TryLock() bool
+}) {
+	if mu.TryLock() {
+		return
+	}
+	if serial, ok := ctx.Value(serialKey{}).(uint32); ok {
+		lane := &t.lanes[serial%uint32(len(t.lanes))]
+		lane.Lock()
+		defer lane.Unlock()
+	}
+	mu.Lock()
+}
