@@ -29,7 +29,7 @@ type leader struct {
 	window window
 	locks  lockTable
 	claims map[ticket]*holder
-	// prepared holds the parts of other homes' transactions, and prepares counts all that there have been.
+	// prepared holds the parts of other homes' transactions, and prepares counts all that there have been with changes.
 	prepared map[txID]*holder
 	prepares uint64
 	// attempts are this partition's own transactions that others may have prepared, until their outcome can be read.
@@ -85,9 +85,9 @@ func (l *leader) obstacleTo(p *part, through host.Seq, place ticket, preparing b
 		return obstacle{}, true
 	}
 	if h := l.locks.blockerOf(p, place, preparing); h != nil {
-		// Its reads are claimed already. A blind write needs its turn too.
+		// Its reads are claimed already. Its changes need their turn too, and so must keep away parts that would lock their keys to read.
 		for i := 0; place != (ticket{}) && i < len(p.Changes); i++ {
-			l.claim(place, read{From: p.Changes[i].Key})
+			l.claim(place, read{From: p.Changes[i].Key}, claimedToChange)
 		}
 		return obstacle{holder: h}, true
 	}

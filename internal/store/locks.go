@@ -17,8 +17,9 @@ const (
 	shared mode = iota
 	commuting
 	exclusive
-	// claimed asks those who are behind in line not to change the key, nor to lock it.
+	// claimed asks those who are behind in line not to change the key, and claimedToChange not to lock it either.
 	claimed
+	claimedToChange
 )
 
 func (c *change) mode() mode {
@@ -129,8 +130,8 @@ func (t *lockTable) over(span read) iter.Seq[lock] {
 
 // blocks reports whether l stands in the way of a use of its key.
 func (l lock) blocks(use mode, place ticket, preparing bool) bool {
-	if l.mode == claimed {
-		return (use != shared || preparing) && l.holder.ticket.isAheadOf(place)
+	if l.mode >= claimed {
+		return (use != shared || preparing && l.mode == claimedToChange) && l.holder.ticket.isAheadOf(place)
 	}
 	return l.mode != use || use == exclusive
 }
@@ -142,7 +143,7 @@ func (t *lockTable) blocker(span read, use mode, place ticket, preparing bool) (
 		if !l.blocks(use, place, preparing) {
 			continue
 		}
-		if l.mode != claimed {
+		if l.mode < claimed {
 			return l.holder
 		}
 		if blocker == nil || blocker.ticket.isAheadOf(l.holder.ticket) {

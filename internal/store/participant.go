@@ -69,7 +69,9 @@ func (l *leader) hold(id txID, p *part) {
 		l.locks.add(h, read{From: p.Changes[i].Key}, p.Changes[i].mode())
 	}
 	l.prepared[id] = h
-	l.prepares++
+	if len(p.Changes) > 0 {
+		l.prepares++
+	}
 	l.term.Undecided.Store(int64(len(l.prepared)))
 }
 

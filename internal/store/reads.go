@@ -40,7 +40,7 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 		}
 	}
 	if place != (ticket{}) {
-		l.claim(place, span)
+		l.claim(place, span, claimed)
 		span.At = l.term.Committed()
 		waits = append(waits, obstacle{entry: l.window.overwriter(span, l.window.latest)})
 	}
@@ -58,7 +58,7 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 }
 
 // claim needs the mutex.
-func (l *leader) claim(place ticket, span read) {
+func (l *leader) claim(place ticket, span read, m mode) {
 	h := l.claims[place]
 	if h == nil {
 		h = &holder{released: make(chan struct{}), ticket: place, since: l.term.Committed()}
@@ -67,7 +67,7 @@ func (l *leader) claim(place ticket, span read) {
 	} else {
 		h.timer.Reset(claimLifetime)
 	}
-	l.locks.add(h, span, claimed)
+	l.locks.add(h, span, m)
 }
 
 func (l *leader) releaseClaims(place ticket) {

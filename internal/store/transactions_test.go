@@ -292,6 +292,54 @@ func TestASlowTransactionIsNotStarvedByQuickOnes(t *testing.T) {
 	})
 }
 
+func TestAClaimOnWhatIsOnlyReadHoldsUpNoOtherReader(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		holder := c.leader(1).store()
+		_, _, err := holder.leader(1).get(within(t, time.Second), key(1, "directory"), holder.newTicket())
+		c.must(err)
+		attempts := 0
+		c.must(c.leader(0).store().Update(within(t, 10*time.Second), 0, func(tx Tx) error {
+			attempts++
+			tx.Get(key(1, "directory"))
+			tx.Put(key(1, "entry"), []byte("v"))
+			tx.Put(key(0, "inode"), []byte("v"))
+			return nil
+		}))
+		if attempts != 1 {
+			t.Errorf("it took %d attempts", attempts)
+		}
+	})
+}
+
+func TestPreparedReadsStarveNeitherAWriterNorASnapshot(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.slowSyncs(10 * time.Millisecond)
+		home, other := c.leader(0).store(), c.leader(1).store()
+		defer hammer(16, func(ctx context.Context, name string) {
+			time.Sleep(time.Duration(name[len(name)-1]-'0') * time.Millisecond)
+			home.Update(ctx, 0, func(tx Tx) error {
+				tx.Get(key(1, "directory"))
+				tx.Add(key(0, "count"), 1)
+				return nil
+			})
+		})()
+		for range 5 {
+			c.must(other.Update(within(t, 2*time.Second), 1, func(tx Tx) error {
+				tx.Put(key(1, "directory"), CounterValue(Counter(tx.Get(key(1, "directory")))+1))
+				return nil
+			}))
+			time.Sleep(200 * time.Millisecond)
+			snapshot, err := other.Snapshot(within(t, 2*time.Second), 1)
+			c.must(err)
+			snapshot.Close()
+		}
+	})
+}
+
 func TestTransactionsThatCrossInOppositeDirectionsAllFinish(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
