@@ -21,6 +21,7 @@ type credentialStatus struct {
 	ReadOnly   bool      `json:"read_only"`
 	SquashRoot bool      `json:"squash_root"`
 	Expires    time.Time `json:"expires"`
+	issued     time.Time
 }
 
 func newListCredentialsCommand() *cobra.Command {
@@ -58,7 +59,7 @@ func listCredentials(config *cluster.Config) []credentialStatus {
 	paths, _ := pathsOf(config.CredentialPath)
 	for _, path := range paths {
 		if c, err := credential.Load(path); err == nil { // the authority is not one
-			list = append(list, credentialStatus{c.Name, credential.RoleName(c.Role), c.ReadOnly, c.SquashRoot, c.Expires})
+			list = append(list, credentialStatus{c.Name, credential.RoleName(c.Role), c.ReadOnly, c.SquashRoot, c.Expires, c.Issued})
 		}
 	}
 	return list

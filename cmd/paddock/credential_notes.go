@@ -24,6 +24,11 @@ func noteRevocation(config *cluster.Config, revocation credential.Revocation) er
 	return cluster.WriteFile(path, text, 0o644)
 }
 
+func isNotedAsRevoked(config *cluster.Config, kept credentialStatus) bool {
+	noted, _ := readRevocation(config.RevocationPath(kept.Name))
+	return kept.issued.UnixNano() < noted.Before
+}
+
 // readRevocation returns one that ends nothing if it fails.
 func readRevocation(path string) (noted credential.Revocation, _ error) {
 	text, err := os.ReadFile(path)

@@ -208,6 +208,20 @@ func TestExpiryIsWarnedOfAndThenRefused(t *testing.T) {
 	wantOneLine(t, c.Run("mount", t.TempDir(), "--credential", c.CredentialPath("brief")), "expired")
 }
 
+func TestStatusAsksForTheRenewalOfNoRevokedCredential(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	for _, name := range []string{"revoked", "renewed"} {
+		c.Must("credential", "issue", name, "--lifetime", "48h")
+	}
+	c.Must("credential", "revoke", "revoked")
+	c.Must("credential", "renew", "renewed", "--lifetime", "48h")
+	c.Must("credential", "revoke", "renewed", "--keep-newest")
+	if problems := fmt.Sprint(c.Status().Problems); strings.Contains(problems, "renew revoked") || !strings.Contains(problems, "renew renewed") {
+		t.Errorf("status says %s", problems)
+	}
+}
+
 func TestAMountWhoseClockIsYearsAheadAtItsStartWaitsForTheDate(t *testing.T) {
 	if !clock.Supported() {
 		t.Skip("this machine cannot move a process's clock")

@@ -363,7 +363,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		report("The block servers are %d%% full. Delete files, or add a block server.", 100*s.UsedBytes/max(s.CapacityBytes, 1))
 	}
 	for _, kept := range listCredentials(c.config) {
-		if left := time.Until(kept.Expires); left < credential.WarningPeriod {
+		if left := time.Until(kept.Expires); left < credential.WarningPeriod && !isNotedAsRevoked(c.config, kept) {
 			report("The credential %s ends on %s. Run \"paddock credential renew %[1]s\", and copy the file to its host.", kept.Name, kept.Expires.Format(time.DateOnly))
 		}
 	}
