@@ -378,6 +378,5 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Edges of moved directories, and of callers that cannot be seen](open-moved-directories-get-new-nodes.md)
 - [Overwritten bytes keep their room](open-overwritten-bytes-keep-their-room.md)
 - [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
-- [A sendfile gives zeros beside a synced append and a chmod](open-sendfile-gives-zeros-beside-a-chmod.md)
 - [False errors from a mount that cannot see its callers](open-truncations-and-locks-of-unseen-callers.md)
 - [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)

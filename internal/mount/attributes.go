@@ -209,6 +209,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
 	fs.tellChanged(&attr, r.thread(), request.Set&api.SetSize != 0)
+	if err == nil && request.Set&api.SetSize == 0 {
+		fs.raiseToReply(&attr, fs.insist)
+	}
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
 }

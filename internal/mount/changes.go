@@ -75,6 +75,18 @@ func (fs *filesystem) raiseBeforeChange(inode paddock.Inode) {
 	}
 }
 
+// raiseToReply follows tellChanged, whose size the kernel has been offered. But that offer may be on its way still, or have been ignored.
+func (fs *filesystem) raiseToReply(reply *api.Attr, insist func(*client.Handle, proc.Thread, func(held uint64) bool) bool) {
+	reader := fs.growth.reader(reply.Inode)
+	if reader == nil || fs.sizes.of(reply.Inode).least >= reply.Size {
+		return
+	}
+	size := reply.Size
+	if insist(reader, 0, func(held uint64) bool { return held >= size }) {
+		fs.sizes.raised(reply)
+	}
+}
+
 // landed is for a request that is made under the file's lock.
 func (s *sizes) landed(inode paddock.Inode) {
 	if told := s.known(inode); told.change != (change{}) || told.allocation != (allocation{}) || told.floor < told.least {

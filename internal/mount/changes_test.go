@@ -4,7 +4,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 func fileAt(version, size uint64) *api.Attr {
@@ -91,4 +94,23 @@ func TestAWriterMayHaveFoundAnySizeSinceTheLockWasLastTaken(t *testing.T) {
 	expectFloor(500, "a write")
 	fs.tell(fileAt(3, 100))
 	expectFloor(100, "a truncation")
+}
+
+func TestTheKernelHoldsTheSizeOfAChmodsReplyBeforeItIsSent(t *testing.T) {
+	fs := &filesystem{sizes: newSizes()}
+	fs.tell(fileAt(1, 100))
+	fs.tell(fileAt(2, 200)) // to a stat, whose reply the kernel ignores
+	reply := fileAt(3, 200)
+	fs.tellChanged(reply, 1, false)
+	fs.growth.files = map[paddock.Inode]*paddedFile{7: {handle: new(client.Handle)}}
+	held := uint64(100)
+	fs.raiseToReply(reply, func(_ *client.Handle, _ proc.Thread, willDo func(uint64) bool) bool {
+		if !willDo(held) {
+			held = 200
+		}
+		return willDo(held)
+	})
+	if reply.Size > held {
+		t.Errorf("the reply raises the size from %d to %d", held, reply.Size)
+	}
 }
