@@ -28,7 +28,7 @@ type draft struct {
 	err       error
 	loss      *loss // nil unless its failure dropped something
 	pieces    []*piece
-	end       uint64 // the greatest offset that the pieces reach
+	end       uint64 // the greatest offset that the pieces reach; see piece.reach
 	length    uint64 // of all the pieces
 	author    Caller
 	writtenAt int64
@@ -139,6 +139,6 @@ func (d *draft) layOut() {
 		if p.appended {
 			p.start = max(d.file.attr.Size, d.end)
 		}
-		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)
+		d.end, d.length = max(d.end, p.reach()), d.length+uint64(p.length)
 	}
 }

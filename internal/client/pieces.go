@@ -81,7 +81,7 @@ func (d *draft) fillTail(part *Part) {
 		}
 		tail.length += n
 		part.Data, part.Offset = part.Data[n:], part.Offset+uint64(n)
-		d.end, d.length = max(d.end, tail.end()), d.length+uint64(n)
+		d.end, d.length = max(d.end, tail.reach()), d.length+uint64(n)
 	}
 	if len(part.Data) > 0 || tail.length == schema.MaxPieceBytes {
 		d.send(d.closeTail())

@@ -228,7 +228,7 @@ func (f *file) plan(s span) (p plan, ok bool) {
 		pieces = slices.DeleteFunc(slices.Clone(f.draft.pieces), func(p *piece) bool { return p.appended })
 	}
 	for _, piece := range pieces {
-		end = max(end, min(piece.end(), f.roomOf(piece)))
+		end = max(end, min(piece.reach(), f.roomOf(piece)))
 	}
 	if ok && w.through < f.attr.Size {
 		end = w.through

@@ -20,6 +20,7 @@ import (
 type stores struct {
 	bits []byte // one for each of the piece's bytes
 	load uint64 // the earliest that any filler is from; see Pages
+	end  int    // of the last of them
 }
 
 // add notes the first n bytes of the part, which go to that place in the piece.
@@ -28,6 +29,7 @@ func (s *stores) add(at int, part *Part, n int) {
 	for i, stored := range part.stored[:n] {
 		if stored {
 			s.bits[(at+i)/8] |= 1 << ((at + i) % 8)
+			s.end = at + i + 1
 		}
 	}
 	s.load, part.stored = min(s.load, part.load), part.stored[n:]
@@ -36,6 +38,17 @@ func (s *stores) add(at int, part *Part, n int) {
 func (s *stores) has(at uint64) bool { return s.bits[at/8]&(1<<(at%8)) != 0 }
 
 func (p *piece) isMapped() bool { return p.stores != nil }
+
+// reach is the size that the piece gives the file at least. Filler gives it none, since another mount may have cut that off.
+func (p *piece) reach() uint64 {
+	switch {
+	case !p.isMapped():
+		return p.end()
+	case p.stores.end == 0:
+		return 0
+	}
+	return p.start + uint64(p.stores.end)
+}
 
 // hasStaleFiller needs f.mu.
 func (f *file) hasStaleFiller(p *piece) bool { return p.isMapped() && p.stores.load <= f.pages.Stale }

@@ -259,3 +259,23 @@ func TestTheKernelsCopyOfAnAppendIsNotPublishedInItsPage(t *testing.T) {
 		})
 	}
 }
+
+func TestFillerHidesNoTruncationByAnotherMount(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("........")))
+		m := b.mapOn(0, "f", 8)
+		m.store(0, "N")
+		b.Must(b.Mounts[1].WriteFile("f", []byte("new")))
+		attr, err := b.Mounts[0].Client().GetAttr(b.Context(), m.handle.Inode())
+		if b.Must(err); attr.Size != 3 {
+			t.Errorf("the size is %d after the truncation", attr.Size)
+		}
+		b.expectRead(m.handle, 0, 8, []byte("New"))
+		m.store(1, "E")
+		if size := m.handle.LastAttr().Size; size != 3 {
+			t.Errorf("the size is %d after a further write-back", size)
+		}
+		m.sync()
+		b.expectPublished("f", []byte("NEw"))
+	})
+}
