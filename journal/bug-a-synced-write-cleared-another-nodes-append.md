@@ -8,10 +8,10 @@
 That read brought the record, and the writer then cleared it. A trace showed the zeros in a write-back that often came before the write's own request. So the mount has no notice of the call, as it has of [an allocation](bug-an-allocation-cleared-another-nodes-append.md).
 
 **Fix.** The writer holds the file's lock. So `toldSize.floor` keeps the least size that a holder can have found, and rises with each request under the lock. While a file can be both stored to and written through its pages,
-a read of pages with bytes beyond the floor has a visitor take the lock. If that has to wait, the bytes are marked as for an allocation.
+a read of pages with bytes beyond the floor has a visitor take the lock. If that has to wait [for a holder that makes no request](bug-stored-zeros-were-taken-for-the-kernels.md), the bytes are marked as for an allocation.
 
-**What is left** is as for an allocation. But these marks are a guess. If some other call keeps the lock for 0.1 s, a store of zero over another node's new bytes is lost too, until the page is dropped as stale.
+**What is left** is as for an allocation. But these marks are a guess. If some other call keeps the lock for 0.1 s in silence, a store of zero over another node's new bytes is lost too, until the page is dropped as stale.
 
 **Test.** `TestAWriterMayHaveFoundAnySizeSinceTheLockWasLastTaken` has the floor, and `cases/synced-write-beside-a-map-spares-appends` the kernel's part.
 
-**Cost.** Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.1 s at most unless the machine is overloaded.
+**Cost.** Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.4 s at most unless the machine is overloaded.

@@ -140,6 +140,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 		n, err = fs.readDirect(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	} else {
 		f.Faults(in.Pid, in.Offset+uint64(in.Size))
+		fs.sizes.heardFrom(r.inode, r.thread())
 		n, err = fs.readPages(r.ctx, f.Handle, buffer[:in.Size], in.Offset)
 	}
 	if err == nil {
@@ -159,6 +160,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := fs.begin(cancel, &in.InHeader)
 	r.ctx.savesWrites = true
+	defer fs.serving(r.inode)()
 	f := fs.files.get(in.Fh)
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
 	var sync bool // no FSYNC follows a direct write
@@ -262,6 +264,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	defer fs.serving(r.inode)()
 	f := fs.files.get(in.Fh)
 	err := cmp.Or(fs.takeAllUnsent(r.ctx, f.Handle), f.Sync(r.ctx))
 	if err == nil {
@@ -312,6 +315,7 @@ func (fs *filesystem) allocate(r *request, f *openFile, in *fuse.FallocateIn) er
 func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	defer fs.serving(r.inode)()
 	err := fs.takeStores(&r)
 	if err != nil {
 		return r.end(err)

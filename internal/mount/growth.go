@@ -60,6 +60,7 @@ type paddedFile struct {
 	settler        atomic.Uint32 // the visitor of settles
 	seen           atomic.Bool   // by a round of watch
 	shedding       atomic.Bool   // see doubtPages
+	activity       activity      // see newspace.go
 }
 
 // limit is the greatest size that the kernel may hold.

@@ -18,6 +18,43 @@ import (
 // A write through the pages clears them from the size that it found up to its own start, before it makes any request.
 // It may sleep on a page's read meanwhile, which brings the kernel a greater size and the bytes for it. See toldSize.floor.
 
+// A page that is marked in error loses a program's stores of zeros. So a doubt is short-lived, and is not raised by a lock's holder
+// that is making requests, as a sync does: one that is about to clear a page is asleep on it.
+const (
+	// newSpaceLasts is how long after the size has risen a page that is read may yet be cleared.
+	newSpaceLasts = time.Second
+	// busyPatience is how long a read of pages waits for the file's other requests to cease.
+	busyPatience = 3 * pagesPatience
+)
+
+// activity counts a file's writes, write-backs, syncs and seeks.
+type activity struct{ begun, ended atomic.Uint64 }
+
+// serving notes such a request, until the result is called.
+func (fs *filesystem) serving(inode paddock.Inode) (end func()) {
+	end = func() {}
+	fs.growth.update(inode, func(f *paddedFile) {
+		f.activity.begun.Add(1)
+		end = func() { f.activity.ended.Add(1) }
+	})
+	return end
+}
+
+// holderSleeps reports whether the file's lock stays with a holder that makes no request. It returns false as soon as the pages are safe.
+func (a *activity) holderSleeps(safe, isLocked func() bool) bool {
+	began, quietSince, ended := time.Now(), time.Now(), a.ended.Load()
+	for ; !safe() && time.Since(began) < mendPatience; time.Sleep(mendPause) {
+		if a.begun.Load() != ended {
+			if quietSince, ended = time.Now(), a.ended.Load(); time.Since(began) > busyPatience {
+				return false
+			}
+		} else if time.Since(quietSince) > pagesPatience && isLocked() {
+			return true
+		}
+	}
+	return false
+}
+
 // An allocation is the range that the kernel takes for new, while the reply may not have landed. See sizes.landed.
 type allocation struct {
 	offset, end uint64
@@ -59,16 +96,25 @@ func (fs *filesystem) allocated(inode paddock.Inode, offset, end uint64, by proc
 	}
 }
 
+// heardFrom notes a read of pages. If it is the allocator's own, its call has returned.
+func (s *sizes) heardFrom(inode paddock.Inode, thread proc.Thread) {
+	s.update(inode, 0, func(t *toldSize) {
+		if thread != 0 && thread == t.allocation.by {
+			t.allocation = allocation{}
+		}
+	})
+}
+
 // doubtNewSpace comes before a read of pages is answered, and after the kernel has been given their size.
 func (fs *filesystem) doubtNewSpace(handle *client.Handle, offset uint64, read []byte) {
 	inode := handle.Inode()
 	told := fs.sizes.of(inode)
-	if last := told.allocation; time.Since(last.at) < resizePatience {
+	if last := told.allocation; time.Since(last.at) < newSpaceLasts {
 		fs.doubtRange(handle, offset, read, last.offset, last.end, func() bool {
 			return fs.sizes.of(inode).allocation != last || last.by.HasLeftChange()
 		})
 	}
-	if fs.mapsDirectFiles && handle.IsStoredToAndWrittenThrough() {
+	if fs.mapsDirectFiles && time.Since(told.raisedAt) < newSpaceLasts && handle.IsStoredToAndWrittenThrough() {
 		end := min(offset+uint64(len(read)), told.least)
 		fs.doubtRange(handle, offset, read, told.floor, end, func() bool { return fs.sizes.of(inode).floor >= end })
 	}
@@ -81,13 +127,14 @@ func (fs *filesystem) doubtRange(handle *client.Handle, offset uint64, read []by
 	if from >= end || !slices.ContainsFunc(read[from-offset:end-offset], func(b byte) bool { return b != 0 }) {
 		return
 	}
+	var file *paddedFile
+	if fs.growth.update(handle.Inode(), func(f *paddedFile) { file = f }); file == nil {
+		return
+	}
 	var locker atomic.Uint32
 	go fs.takeLock(handle, func(visitor proc.Thread) { locker.Store(uint32(visitor)) })
-	for began := time.Now(); !safe(); time.Sleep(mendPause) {
-		if waited := time.Since(began); waited > mendPatience || waited > pagesPatience && proc.Thread(locker.Load()).AwaitsLock() {
-			handle.MayBeCleared(from, end)
-			return
-		}
+	if file.activity.holderSleeps(safe, func() bool { return proc.Thread(locker.Load()).AwaitsLock() }) {
+		handle.MayBeCleared(from, end)
 	}
 }
 

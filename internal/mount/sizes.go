@@ -56,6 +56,7 @@ type toldSize struct {
 	allocation  allocation
 	resizes     int       // that are under way, and may yet leave any size
 	resizedAt   time.Time // when the last was answered, unless a write has followed it
+	raisedAt    time.Time // when least last rose
 	handles     int
 	writer      proc.Thread // of the latest write
 	notices     notices     // see rollbacks.go
@@ -87,7 +88,10 @@ func (s *sizes) update(inode paddock.Inode, size uint64, change func(*toldSize))
 	if !known {
 		told.least = size
 	}
-	change(&told)
+	least := told.least
+	if change(&told); told.least > least {
+		told.raisedAt = time.Now()
+	}
 	told.floor = min(told.floor, told.least)
 	if told.handles > 0 || told.resizes > 0 {
 		s.idle.Remove(inode)
