@@ -28,3 +28,4 @@ Nor can the `FSYNC` wait for more, since it holds the lock that the next step ne
 `cases/whole-rwf-sync-append-own-pid-ns`, found by an independent test of the core. An append of 1.3 MB comes in two requests, and other nodes' records land between them for good.
 Each must be published before it is answered, since no `FSYNC` follows. A mount that can see its caller takes the rest from that one's memory, and this one cannot.
 It could refuse every full request with that flag, but that would also fail long writes that no other node comes near. That was not built.
+Nor was a refusal of the second request when another node's record has come between. The call would then return a true short count, but its caller's next write would leave the record as torn, and a separate append that follows one of exactly a full request would fail.
