@@ -17,7 +17,8 @@ const (
 	// in markInterval, unless a commit depends on it: see attest.go.
 	markInterval = time.Second
 	// A start raises the mark by at least startLeap, past any that another copy of the disk reached and did not tell.
-	startLeap = 1 << 32
+	// As nanoseconds it is less than a restart takes, or a crash loop would use up marks that a start after a restore will take.
+	startLeap = 1 << 26
 	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
 	reminderInterval = 10 * time.Second
 	// witnessSeats bounds how many other metadata servers are witnesses, and so how many syncs a mark costs.
@@ -181,9 +182,13 @@ func (n *node) complainOfWitnesses() {
 // raiseMark commits the batch with a new mark. Taking the time into account
 // makes two copies of one disk differ even if each is started just once.
 func (n *node) raiseMark(batch *pebble.Batch, above uint64) (uint64, error) {
-	mark := max(above+startLeap, n.panel.MarkBase()+uint64(time.Now().UnixNano()))
+	mark := startingMark(above, n.panel.MarkBase(), time.Now())
 	batch.Set(markKey, encode(numbers{mark}), nil)
 	return mark, n.disk.Log.Commit(batch, pebble.Sync)
+}
+
+func startingMark(above, base uint64, now time.Time) uint64 {
+	return max(above+startLeap, base+uint64(now.UnixNano()))
 }
 
 func (n *node) foundReplicas(batch *pebble.Batch) {
