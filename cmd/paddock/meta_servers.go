@@ -6,14 +6,11 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/arena"
-	"github.com/paddockfs/paddock/internal/route"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wire"
 )
@@ -148,33 +145,10 @@ on their old disks, and run "paddock fsck --repair" afterwards.`,
 		if err != nil {
 			return metaResult{}, err
 		}
-		c.nameSurvivor(ctx, args[0])
 		return metaResult{args[0], "the only replica", salvaged.Partitions}, nil
 	})
 	command.Flags().BoolVar(&accepted, "accept-loss", false, "go ahead, although confirmed changes may be lost")
 	return command
-}
-
-// nameSurvivor tells the block servers that they may find no other metadata server. One that it misses waits for a second, as ever.
-func (c *console) nameSurvivor(ctx context.Context, name string) {
-	addrs := map[string]bool{}
-	for _, server := range c.config.Block {
-		addrs[server.Addr] = true
-	}
-	asking, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	if fleet, err := route.Call(asking, c.router, paddock.Control, arena.GetStatus, &wire.Empty{}); err == nil {
-		for _, server := range fleet.Servers {
-			addrs[server.Addr] = true
-		}
-	}
-	ctx, cancel = context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for addr := range addrs {
-		calls.Go(func() { c.network.NameSurvivor(ctx, addr, name) })
-	}
-	calls.Wait()
 }
 
 type metaResult struct {

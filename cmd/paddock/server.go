@@ -75,7 +75,6 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	s.network.Save, s.network.Discover = s.saveRevocations, metaServersOf
 	// A metadata server must answer its peers and its operator whoever is down, and it can change no file without them.
 	s.network.Wary, s.network.OneWillDo = role == cluster.RoleBlock, s.config.Replicas == 1
-	s.loadSurvivor()
 	partners := s.config.MetaAddrs()
 	if role == cluster.RoleMeta && !slices.Contains(partners, self.Addr) {
 		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone
@@ -193,21 +192,4 @@ func (s *server) saveRevocations(known *credential.Revocations) error {
 		return err
 	}
 	return cluster.WriteFile(s.revocationsPath(), text, 0o600)
-}
-
-// loadSurvivor lets a block server restart while a salvage's survivor is still the only metadata server.
-func (s *server) loadSurvivor() {
-	path := filepath.Join(s.data, "survivor")
-	if name, err := os.ReadFile(path); err == nil {
-		s.network.SetSurvivor(string(name))
-	}
-	s.network.SaveSurvivor = func(name string) error {
-		if info, err := os.Stat(s.data); err != nil || !info.IsDir() {
-			return err // a raw device has no place for it
-		}
-		if name == "" {
-			return os.Remove(path)
-		}
-		return cluster.WriteFile(path, []byte(name), 0o600)
-	}
 }

@@ -39,8 +39,6 @@ type Network struct {
 	Wary bool
 	// OneWillDo says that the filesystem can work with a single metadata server, so a second may never answer.
 	OneWillDo bool
-	// SaveSurvivor, if it is set before use, keeps what SetSurvivor is given.
-	SaveSurvivor func(name string) error
 
 	path       string
 	own        atomic.Pointer[Credential]
@@ -62,7 +60,6 @@ type Network struct {
 	// Dialled has the name at each address, and informants the names of those that have said what is revoked.
 	callers, dialled map[string]string
 	informants       map[string]bool
-	survivor         string // see survivor.go
 }
 
 // NewNetwork returns a network that shows the credential in the file at path.
@@ -151,9 +148,6 @@ func (l *listener) Accept() (net.Conn, error) {
 func (n *Network) Identify(ctx context.Context, accepted net.Conn) (wire.Peer, error) {
 	c := accepted.(*conn)
 	err := c.HandshakeContext(ctx)
-	if err == nil && n.noteSurvivor(c.peer.Peer) {
-		err = net.ErrClosed // the caller has nothing more to say
-	}
 	if err == nil {
 		err = n.door.admit(c)
 	}

@@ -46,7 +46,6 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 		if n.OneWillDo && (time.Since(began) > secondOpinionWait || len(known) == 1 && !unheard) {
 			n.settleForOne()
 		}
-		n.weighAnswers(answers)
 		n.hangUpOnLapsed()
 		n.saveAgain()
 		if own := n.Credential(); time.Until(own.Expires) < WarningPeriod {
