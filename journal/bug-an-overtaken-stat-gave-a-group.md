@@ -8,7 +8,7 @@
 
 **Fix.** Once a node's group has changed in a reply that held no lock, a change to another group has a visitor read the one that the kernel holds (`keepsGroup`). If that is the one asked for, the answer is `ESTALE`, on which a call by name is judged again.
 
-**What is left.** The visitor needs `CAP_DAC_READ_SEARCH`. And a later `stat` can bring the kernel the new group between its check and the look. To refuse whenever a `stat` is that recent would fail a member's `fchown`, so we did not.
+**What is left.** The visitor needs `CAP_DAC_READ_SEARCH` (`overtaken-stat-gives-no-group-without-handles-own-pid-ns`). And a later `stat` can bring the kernel the new group between its check and the look. To refuse whenever a `stat` is that recent would fail a member's `fchown`, so we did not.
 
 **Test.** `TestAGroupThatTheKernelHasKeptProvesNoMembership`, and `cases/overtaken-stat-gives-no-group-own-pid-ns`.
 
