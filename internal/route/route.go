@@ -3,6 +3,7 @@ package route
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -160,6 +161,9 @@ func (r *Router) IsOurs(ctx context.Context, server *wire.Client) (bool, error) 
 		return true, nil
 	}
 	m, err := GetMap.Call(ctx, server, &wire.Empty{})
+	if errors.Is(err, paddock.ErrBusy) {
+		return false, nil // a block server has the address now: a metadata server serves its map from its first connection
+	}
 	if err == nil && !r.believes(server.Addr(), m) {
 		err = fmt.Errorf("the server at %s belongs to a copy of this filesystem: %w", server.Addr(), paddock.ErrUnavailable)
 	}

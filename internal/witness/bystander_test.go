@@ -40,3 +40,24 @@ func TestOnlyAServerOfItsOwnSiteJudgesABystander(t *testing.T) {
 		})
 	}
 }
+
+func TestABystanderMayCallABlockServerWhereAMetadataServerWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New()
+		node := network.Node("meta2", paddock.RoleServer)
+		listener, _ := node.Listen("meta2")
+		go wire.NewServer(node).Serve(t.Context(), listener)
+
+		pool := wire.NewPool(network.Node("mount1", paddock.RoleMount))
+		defer pool.Close()
+		founders := []string{"meta1", "meta2"}
+		router := route.New(pool, founders)
+		router.Learn(&route.Map{Site: founders, Servers: founders})
+		router.Learn(&route.Map{Site: founders, Servers: founders[:1]})
+		b := NewBystander(router, func() {})
+		b.note(Sighting{Marks: Recorded{"meta1": 7}})
+		if err := b.Greet(t.Context(), pool.To("meta2")); err != nil {
+			t.Error(err)
+		}
+	})
+}
