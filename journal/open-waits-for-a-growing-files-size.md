@@ -4,6 +4,7 @@
 
 **A task's turn takes seconds** (`calls-on-a-growing-mapped-log-are-prompt`). Another node appends to a log, and five tasks here use its end by maps, `O_DSYNC` writes and `sendfile`. An open, a seek, a store, an `msync` and a close together took up to 5 s.
 It was first seen on a mount in its own PID namespace, but an ordinary mount is as slow, and so is `252704b`. Without the appends no turn took over 0.4 s. Nothing was lost, and nothing hung.
+At `73e874b`, whose reads of pages wait for the file's lock beside an `O_DSYNC` descriptor, that rose from 5 s to between 8 and 11 s, side by side on a busy machine. The longest that we have seen since is 16 s.
 
 By the code, each call that learns a greater size waits half a second or more for readers to finish with the padded page (`mount/growth.go`), and the next call meets a later append. A shorter wait would make
 [zeros for a starved reader](open-zeros-for-a-starved-reader.md) likelier, so none was tried.
