@@ -45,6 +45,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 | `TestARunawayNodeCostsOthersNoLeaseAndNoError` in CI at `8049d3f` | [The runaway filled the queue for a mutex](bug-a-runaway-filled-the-queue-for-a-mutex.md), and shared a process with its victims. | The first was fixed, and the test was replaced; see below. |
 | `TestALeaderIsCaughtInTheMiddleOfACommit` in CI at `8049d3f` | [The torture ended without a fault.](bug-the-torture-passed-without-a-fault.md) | Fixed; and see below. |
+| That seed, 898971654, by hand at `d3ed9cd`, once, at a load of 190 and a low priority | Three calls waited 20 to 25 s with no fault. Its logs were not kept, and the cause is not known. | Nothing. |
 
 ### One run of `db9921b` on a slow host
 
@@ -108,5 +109,5 @@ Someone who had not written them read all of these. Where that reader found one 
 | Four tests of killed mappers, and two of sizes | Removed with what they tested: [a fix that was undone](open-a-killed-mapper-makes-no-close.md), and [one that was replaced](bug-a-late-reply-took-back-a-size.md). |
 | The cases `space-returns-beside-rejoins` and `-beside-stalling-mounts` | Their first forms often held without the fix. They have new loads and waits, and fail without it. |
 | `TestALostLockBarsItsHolderOnAMountThatCannotSeeIt` | It waits until nothing uses a killed mount, and once waited in vain beside tests whose mount namespaces had a copy of it. Such a copy fails it at will. It now runs in a process and a namespace of its own, with the same checks and limits. |
-| `TestARunawayNodeCostsOthersNoLeaseAndNoError` | The runaway has a process and a session of its own, as a node does. It shared both with the writers that it was measured against, so the test could starve itself. Its 3000 callers, its 8 s and the checks are the same, and it now gets many more calls to the server. |
-| The five tests that run a torture | [The torture has a session of its own](bug-the-torture-passed-without-a-fault.md), so it gets more of a busy machine, and the nodes no more than they did. The flags, limits and checks are the same. |
+| `TestARunawayNodeCostsOthersNoLeaseAndNoError` | The runaway has a process and a session of its own, as a node does. It shared both with the writers that it was measured against, so the test could starve itself. Its 3000 callers, its 8 s and the checks are the same, and it gets more calls to the server on a busy machine. Its first form once passed with every rename starved, so what is published in the first second no longer counts. It can pass without `wire.Turns`. |
+| `TestALeaderIsCaughtInTheMiddleOfACommit` | It required that a random trap was sprung within a lease, which nothing promises. [The torture now sets new traps for up to a minute](bug-the-torture-passed-without-a-fault.md), so **by itself it is looser**: it passes with three of the four steps disarmed, and a pause of one lease in commits no longer fails it. `TestEveryStepOfACommitIsFoundInTheLogs` makes up for the first. A session of its own for the torture was tried too, and undone when a second reader found that it gave five tests more slack. |

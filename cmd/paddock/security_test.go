@@ -308,6 +308,7 @@ func runAway(t *testing.T, description string) {
 			}
 		}()
 	}
+	time.Sleep(time.Second) // what the others publish before the flood has risen shows nothing
 	fmt.Println(answered.Load())
 	<-over
 	fmt.Println(answered.Load())

@@ -35,16 +35,11 @@ type Result struct {
 // Run runs the program to its end.
 func Run(t testing.TB, args ...string) Result {
 	t.Helper()
-	return run(t, nil, args)
-}
-
-func run(t testing.TB, attributes *syscall.SysProcAttr, args []string) Result {
-	t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, Program(t), args...)
-	command.Stdout, command.Stderr, command.SysProcAttr = &stdout, &stderr, attributes
+	command.Stdout, command.Stderr = &stdout, &stderr
 	// A program that is built with the race detector otherwise sleeps for a second before it exits.
 	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
 	err := command.Run()
@@ -122,13 +117,6 @@ func (c *Cluster) finish() {
 func (c *Cluster) Run(args ...string) Result {
 	c.t.Helper()
 	return Run(c.t, append(args, "--dir", c.Dir())...)
-}
-
-// Torture runs that command in a session of its own, as each node has. Linux shares the processors out by session,
-// and the torture serves the nodes' disks and links: in the session of "go test" it would share one node's part with every test.
-func (c *Cluster) Torture(flags ...string) Result {
-	c.t.Helper()
-	return run(c.t, &syscall.SysProcAttr{Setsid: true}, slices.Concat([]string{"torture"}, flags, []string{"--dir", c.Dir()}))
 }
 
 // Must is Run for a command that has to succeed. It returns the standard output.

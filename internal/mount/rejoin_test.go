@@ -60,7 +60,6 @@ func TestSlowLookUpsKeepNoMountFromRejoining(t *testing.T) {
 	// The shell adds flags to the words that follow it.
 	mountAt(t, c, place, "slow", "sh", "-c", `exec "$@" --no-cache --connect-to "$0"`, meta+"="+slowRelay(t, meta, &delay))
 	c.Must("fence", "slow")
-	time.Sleep(3 * time.Second) // or on a busy machine, the slow link could leave it open whether the fence or the rejoin came first
 	delay.Store(int64(300 * time.Millisecond))
 
 	var walkers sync.WaitGroup

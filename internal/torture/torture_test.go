@@ -27,7 +27,7 @@ func TestARunningClusterIsTorturedAndHandedBackWithItsFiles(t *testing.T) {
 	if err := os.WriteFile(c.Mount(1, "mine"), []byte("mine"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	result := c.Torture("--duration", "5s", "--json")
+	result := c.Run("torture", "--duration", "5s", "--json")
 	if r := report(t, result); result.Code != 0 || !r.Passed || r.Calls == 0 || len(r.Faults) == 0 || r.Upkeep.CompactedBytes == 0 {
 		t.Fatalf("%+v\n%s", r, result.Stderr)
 	}
@@ -40,7 +40,7 @@ func TestANodeThatEndsUnaskedFailsTheRunAndLeavesEvidence(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1")
 	done := make(chan clustertest.Result)
-	go func() { done <- c.Torture("--seed", "7", "--faults", "delay", "--json") }()
+	go func() { done <- c.Run("torture", "--seed", "7", "--faults", "delay", "--json") }()
 	clustertest.Eventually(t, "the first fault has begun", func() bool {
 		logs, _ := filepath.Glob(filepath.Join(c.Dir(), "logs", "torture-7-*", "faults.log"))
 		if len(logs) == 0 {
@@ -69,7 +69,7 @@ func TestDamageThatNoFaultDidFailsTheRun(t *testing.T) {
 	for _, path := range manifests {
 		os.Remove(path)
 	}
-	result := c.Torture("--faults", "delay", "--json")
+	result := c.Run("torture", "--faults", "delay", "--json")
 	if r := report(t, result); r.Passed || !strings.Contains(result.Stdout, "no fault damaged meta2") {
 		t.Fatalf("%+v\n%s", r, result.Stderr)
 	}
@@ -78,7 +78,7 @@ func TestDamageThatNoFaultDidFailsTheRun(t *testing.T) {
 // The fault reads the store's logs as they are written, so a change to their format would silently disarm it.
 func TestALeaderIsCaughtInTheMiddleOfACommit(t *testing.T) {
 	t.Parallel()
-	result := clustertest.Start(t).Torture("--duration", "5s", "--faults", "mid-commit", "--json")
+	result := clustertest.Start(t).Run("torture", "--duration", "5s", "--faults", "mid-commit", "--json")
 	if r := report(t, result); !r.Passed || r.Faults["mid-commit"] == 0 {
 		t.Fatalf("%+v\n%s", r, result.Stderr)
 	}
@@ -87,7 +87,7 @@ func TestALeaderIsCaughtInTheMiddleOfACommit(t *testing.T) {
 // The same goes for this fault and the block servers' journals.
 func TestABlockServersJournalIsCutShort(t *testing.T) {
 	t.Parallel()
-	result := clustertest.Start(t).Torture("--duration", "1s", "--faults", "rot-journal", "--json")
+	result := clustertest.Start(t).Run("torture", "--duration", "1s", "--faults", "rot-journal", "--json")
 	if r := report(t, result); !r.Passed || !strings.Contains(result.Stderr, "frames of its journal") {
 		t.Fatalf("%+v\n%s", r, result.Stderr)
 	}
