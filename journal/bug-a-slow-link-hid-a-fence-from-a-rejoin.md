@@ -10,7 +10,7 @@ So a fence just before the rejoin and one just after it give the same answers, a
 **Fix.** A rejoin or release is refused if the fence may have followed it by 50 ms or more, once no quicker round trip has settled that in 8 s (`PardonAsOf` in `lease/lease.go`).
 Alone, that would also refuse the usual order, a fence and then at once a rejoin. So mounts report how long their calls take, and `paddock fence` waits that long before it returns, as in a commit wait.
 The wait only spares refusals: nothing is safe because of it. Taking the middle of the round trip was weighed, but errs on a link that is slower in one direction.
-If the link has only just become slow, the leader's time in the mount's last renewal shows how late an answer is, and settles the doubt.
+If the link has only just become slow, the leader's time in the mount's [last few renewals](bug-a-link-that-turned-slow-refused-a-rejoin.md) shows how late an answer is, and settles the doubt.
 
 **Not covered.** That last step errs, as before, if the leader's clock has since fallen behind by less than one round trip.
 

@@ -6,4 +6,3 @@
 |---|---|---|
 | `interrupted-rejoin-leaves-a-mount-listed` | A `paddock rejoin` is killed just after the servers have given the new epoch. The mount gives `EROFS`, but `status` shows it as live and `release` passes over it. `252704b` has it too. | The mount abandons the new lease, and says that it is held under an epoch that is still live. `withHeld` (`lease/held.go`) lists neither epoch until that lease ends. |
 | `release-follows-a-fence-under-a-long-lease` | With `--lease 30s`, `release --all` straight after a fence succeeds and leaves idle mounts held. `252704b` has it too. | It waits 1.5 s for mounts to say that they are held. An idle one hears of its fence at its next renewal, after up to a tenth of the lease. |
-| `rejoin-follows-a-fence-on-a-link-that-turns-slow` | A rejoin straight after a fence is refused, if the link turned slow one to three renewals earlier. It came with [the fix for slow links](bug-a-slow-link-hid-a-fence-from-a-rejoin.md), whose bug was worse. | The mount no longer takes an answer for late, but has yet to report its longer round trip, so `paddock fence` does not wait for it. |

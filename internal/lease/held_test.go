@@ -174,6 +174,22 @@ func TestALinkThatSlowsOnlyAfterAFenceHidesNoOrder(t *testing.T) {
 	})
 }
 
+func TestALinkThatSlowedJustBeforeAFenceHidesNoOrder(t *testing.T) {
+	for slowFor := time.Duration(0); slowFor < length; slowFor += length / 40 {
+		onFarm(t, func(f *farm) {
+			l := f.mount("node")
+			time.Sleep(length)
+			defer f.net.Delay("node", "meta1", length/30)()
+			defer f.net.Delay("meta1", "node", length/30)()
+			time.Sleep(slowFor)
+			time.Sleep(askAsAdmin(f, api.Fence, &api.FenceRequest{Epoch: l.Epoch()}).RoundTrip)
+			if _, err := l.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+				f.Errorf("after %v of a slow link, a word from after the fence gave %v", slowFor, err)
+			}
+		})
+	}
+}
+
 func TestAMountThatIsFencedSoonAfterItsRejoinIsListedOnce(t *testing.T) {
 	for name, announces := range map[string]bool{"in use": true, "never used": false} {
 		t.Run(name, func(t *testing.T) {

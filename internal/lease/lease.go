@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +69,7 @@ type Lease struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	stopped chan struct{}
-	clock   atomic.Pointer[reading]
+	clock   atomic.Pointer[readings]
 	seals   chan paddock.Token
 	slots   slots
 
@@ -106,7 +107,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 		close(l.announced)
 	}
 	l.roundTrip.note(asked)
-	l.clock.Store(&reading{reply.Time, time.Now()})
+	l.noteTime(reply.Time)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
 	return l, nil
@@ -212,10 +213,28 @@ type reading struct {
 	heardAt     time.Time
 }
 
+func (r reading) now() time.Time { return time.Unix(0, r.nanoseconds).Add(time.Since(r.heardAt)) }
+
+// readings are the last few, newest first. They reach back to before the renewals that it takes to report a slow link.
+type readings [4]reading
+
 // Now returns the time by the servers' clocks, which stamp the files. It may lag, but this machine's date does not affect it.
 func (l *Lease) Now() time.Time {
-	last := l.clock.Load()
-	return time.Unix(0, last.nanoseconds).Add(time.Since(last.heardAt))
+	return l.clock.Load()[0].now()
+}
+
+// leastLaggingNow is Now by the quickest of the readings, in case the link has become slow since the oldest.
+func (l *Lease) leastLaggingNow() time.Time {
+	readings := l.clock.Load()
+	return slices.MaxFunc(readings[:], func(a, b reading) int { return a.now().Compare(b.now()) }).now()
+}
+
+func (l *Lease) noteTime(nanoseconds int64) {
+	next := slices.Repeat([]reading{{nanoseconds, time.Now()}}, len(readings{}))
+	if last := l.clock.Load(); last != nil {
+		copy(next[1:], last[:])
+	}
+	l.clock.Store((*readings)(next))
 }
 
 // Context ends, with a cause that is ErrFenced, once the epoch is known to be over or has been given up.
@@ -249,7 +268,7 @@ func (l *Lease) keepAlive() {
 		if err != nil {
 			continue
 		}
-		l.clock.Store(&reading{reply.Time, time.Now()})
+		l.noteTime(reply.Time)
 		if 0 < reply.Lease && reply.Lease < request.Lease {
 			request.Lease = reply.Lease
 			ticker.Reset(reply.Lease / renewalsPerLease)
@@ -322,7 +341,7 @@ func (l *Lease) LeaveToRejoin(ctx context.Context) (api.Pardon, error) {
 // PardonAsOf is LeaveToRejoin for a word to rejoin that may have waited, and whose age the function gives.
 func (l *Lease) PardonAsOf(ctx context.Context, age func() time.Duration) (api.Pardon, error) {
 	l.Abandon()
-	return PardonAsOf(ctx, l.router, l.Epoch(), l.request.Name, age, l.Now)
+	return PardonAsOf(ctx, l.router, l.Epoch(), l.request.Name, age, l.leastLaggingNow)
 }
 
 // PardonAsOf returns the pardon for a word of the given age, or ErrFenced if a fence may have come since.
