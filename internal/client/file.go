@@ -59,6 +59,9 @@ func (f *file) learn(attr *api.Attr) (newest bool) {
 	if attr.Version > f.attr.Version {
 		f.windows, f.pages.Stale = nil, f.pages.Loaded
 	}
+	if attr.Size < f.attr.Size {
+		f.pages.writtenTo = min(f.pages.writtenTo, attr.Size)
+	}
 	f.attr = *attr
 	// During a publication the size may count some of the pieces already. Its end lays them out.
 	if f.draft != nil && len(f.draft.publishing) == 0 {

@@ -56,6 +56,8 @@ type pageLog struct {
 	complete bool
 	// clearing is being made a hole, which the kernel's pages do not show yet.
 	clearing stretch
+	// writtenTo is how far this mount's writes and stores have reached. The kernel holds no lesser size, whatever late answers it has been offered.
+	writtenTo uint64
 	// readWhileStorable says that a map may have been stored to, and writeBacks counts those that have ended. See UnsentStores.
 	readWhileStorable bool
 	writeBacks        uint64
@@ -194,6 +196,13 @@ func (l *pageLog) newImage(index uint64) *pageImage {
 
 // wrote notes a part that is now in the draft.
 func (l *pageLog) wrote(part *Part, storable bool) {
+	reach := len(part.Data)
+	for part.stored != nil && reach > 0 && !part.stored[reach-1] {
+		reach--
+	}
+	if reach > 0 {
+		l.writtenTo = max(l.writtenTo, part.Offset+uint64(reach))
+	}
 	switch {
 	case part.Cached:
 		l.wroteThrough(part, storable)
@@ -336,6 +345,13 @@ func (i *pageImage) isCleared(offset uint64, b byte) bool {
 	}
 	i.clearable[offset%pageBytes] = false
 	return b == 0
+}
+
+// WrittenTo returns a size below which the kernel takes nothing for new space.
+func (h *Handle) WrittenTo() uint64 {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.pages.writtenTo
 }
 
 // MayBeCleared says that the kernel may put zeros over the range in the pages that have been read, though the file

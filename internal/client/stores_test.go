@@ -279,3 +279,24 @@ func TestFillerHidesNoTruncationByAnotherMount(t *testing.T) {
 		b.expectPublished("f", []byte("NEw"))
 	})
 }
+
+// Bytes below the reach are never taken for new space, so a program's zeros over them are published.
+func TestOnlyAMountsOwnBytesCountTowardsItsReach(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[1].WriteFile("f", []byte("old.new.")))
+		m := b.mapOn(0, "f", 8)
+		expect := func(want uint64) {
+			t.Helper()
+			if m.sync(); m.handle.WrittenTo() != want {
+				t.Errorf("the reach is %d, not %d", m.handle.WrittenTo(), want)
+			}
+		}
+		m.store(2, "x") // the rest of the page is filler
+		expect(3)
+		b.Must(m.handle.WritePart(b.Context(), client.Part{Data: []byte("own"), Offset: 8}))
+		expect(11)
+		_, err := m.handle.Truncate(b.Context(), 5)
+		b.Must(err)
+		expect(5)
+	})
+}

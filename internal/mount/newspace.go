@@ -116,7 +116,7 @@ func (fs *filesystem) doubtNewSpace(handle *client.Handle, offset uint64, read [
 	}
 	if fs.mapsDirectFiles && time.Since(told.raisedAt) < newSpaceLasts && handle.IsStoredToAndWrittenThrough() {
 		end := min(offset+uint64(len(read)), told.least)
-		fs.doubtRange(handle, offset, read, told.floor, end, func() bool { return fs.sizes.of(inode).floor >= end })
+		fs.doubtRange(handle, offset, read, max(told.floor, handle.WrittenTo()), end, func() bool { return fs.sizes.of(inode).floor >= end })
 	}
 }
 
