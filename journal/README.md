@@ -48,6 +48,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [fault-tests.md](fault-tests.md) the fault tests that failed or were changed meanwhile.
 
+- [A backup that copied the block servers first lost the files that compaction had moved](bug-a-backup-of-block-servers-lacked-moved-files.md)
 - [Metadata servers that started on a backup before any block server lost moved files](bug-a-backup-that-started-first-lost-moved-files.md)
 - [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md)
 - [A block server without room ignored SIGTERM](bug-a-block-server-without-room-ignored-sigterm.md)
@@ -63,6 +64,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A closed handle shrank the kernel's size](bug-a-closed-handle-shrank-the-kernels-size.md)
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
 - [A copy was published in steps](bug-a-copy-was-published-in-steps.md)
+- [A crash loop spoiled the restore that followed it](bug-a-crash-loop-spoiled-a-restore.md)
 - [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md)
 - [A shorter lease fenced mounts that had joined before an upgrade](bug-a-cut-fenced-leases-from-the-last-release.md)
 - [A cut-off mount sent old pages](bug-a-cut-off-mount-sent-old-pages.md)
@@ -110,6 +112,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A later mount of the same name hid a waiting rejoin from a fence](bug-a-later-mount-hid-a-rejoin-from-a-fence.md)
 - [A later list of servers outlived a restore](bug-a-later-roster-outlived-a-restore.md)
 - [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md)
+- [A link that had just turned slow refused a rejoin](bug-a-link-that-turned-slow-refused-a-rejoin.md)
 - [A live namesake, or one with another credential, hid a waiting rejoin from a fence](bug-a-live-namesake-hid-a-rejoin-from-a-fence.md)
 - [A writer on the reader's own mount starved a read of many extents](bug-a-local-writer-starved-a-read-of-many-extents.md)
 - [A lock beside a close gave EBADF](bug-a-lock-beside-a-close-gave-ebadf.md)
@@ -130,8 +133,12 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A memory map undid a synced write](bug-a-map-undid-a-synced-write.md)
 - [A memory map undid another node's stores](bug-a-map-undid-another-nodes-stores.md)
 - [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md)
+- [A map's filler hid another node's truncation, and then undid it](bug-a-maps-filler-undid-a-truncation.md)
 - [A map's last store gave way to an earlier write](bug-a-maps-last-store-gave-way-to-an-earlier-write.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
+- [A mount refused a block server at a retired founder's address](bug-a-mount-refused-a-block-server-at-a-founders-address.md)
+- [A trial of a backup at a retired founder's address stopped live mounts](bug-a-mount-trusted-a-retired-founders-address.md)
+- [A mount was listed as rejoined too soon](bug-a-mount-was-listed-as-rejoined-too-soon.md)
 - [A moved directory that had mounts beneath it could not be renamed](bug-a-moved-directory-could-not-be-renamed.md)
 - [A FIFO or socket that had been renamed connected nobody](bug-a-moved-fifo-connected-nobody.md)
 - [A directory that moved while its mounts were sought lost them](bug-a-moving-bearer-was-taken-for-none.md)
@@ -153,6 +160,8 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A refused lock waited for a process](bug-a-refused-lock-waited-for-a-process.md)
 - [A mount lost its open files just after it rejoined, or behind one bad route](bug-a-rejoined-mount-lost-its-open-files.md)
 - [A relayed lease kept a dead process's lock](bug-a-relayed-lease-kept-a-dead-holders-lock.md)
+- [A release counted a mount twice](bug-a-release-counted-a-mount-twice.md)
+- [A release passed over held mounts](bug-a-release-passed-over-held-mounts.md)
 - [A release that waited for the leader undid a fence](bug-a-release-that-waited-for-the-leader-undid-a-fence.md)
 - [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md)
 - [A removal detached too many mounts, or too few](bug-a-removed-directory-and-its-mounts.md)
@@ -171,9 +180,11 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A revocation whose save failed was never saved](bug-a-revocation-was-not-saved-again.md)
 - [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md)
 - [A rotten record in the log's manifest went unnoticed](bug-a-rotten-manifest-went-unnoticed.md)
+- [A runaway node filled the queue for a leader's mutex](bug-a-runaway-filled-the-queue-for-a-mutex.md)
 - [A salvage could not find the pieces that compaction had moved](bug-a-salvage-could-not-find-moved-pieces.md)
 - [A salvage from a backup lost the files that compaction had moved](bug-a-salvage-from-a-backup-lost-moved-files.md)
 - [After a salvage, fsck gave two files the same bytes](bug-a-salvage-gave-two-files-the-same-bytes.md)
+- [After a salvage, half-written files stood under their final names, and fsck named none](bug-a-salvage-left-half-written-files-unnamed.md)
 - [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md)
 - [A second locker read old pages](bug-a-second-locker-read-old-pages.md)
 - [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md)
@@ -187,7 +198,9 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A shorter lease fenced healthy mounts](bug-a-shorter-lease-fenced-healthy-mounts.md)
 - [A shorter lease left stale names](bug-a-shorter-lease-left-stale-names.md)
 - [A shredded file stopped every repack](bug-a-shredded-file-stopped-every-repack.md)
+- [A signal failed the sync of a large map](bug-a-signal-failed-the-sync-of-a-large-map.md)
 - [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md)
+- [A slow link hid a fence from a rejoin](bug-a-slow-link-hid-a-fence-from-a-rejoin.md)
 - [A read that waited for a block server kept a mount from rejoining](bug-a-slow-read-held-up-a-rejoin.md)
 - [A slow copy was never waited for while the other lacked the bytes](bug-a-slow-sound-copy-was-never-waited-for.md)
 - [A squashed root gave its files to any group](bug-a-squashed-root-gave-files-to-any-group.md)
@@ -202,12 +215,15 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md)
 - [A stray notice of a truncation never expired](bug-a-stray-notice-never-expired.md)
 - [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md)
+- [A synced append was also published over another node's](bug-a-synced-append-replaced-another-nodes.md)
 - [A synced copy beside a reader went in steps](bug-a-synced-copy-beside-a-reader-went-in-steps.md)
+- [A synced write further on cleared another node's append](bug-a-synced-write-cleared-another-nodes-append.md)
 - [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
 - [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
 - [A trial of a backup made live mounts refuse every call](bug-a-trial-of-a-backup-stopped-live-mounts.md)
 - [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md)
 - [A trial's mount was led to the original](bug-a-trials-mount-reached-the-original.md)
+- [A truncation that lengthened a file cleared another node's append](bug-a-truncation-cleared-another-nodes-append.md)
 - [After 2 s, a revoked server's own word opened a block server](bug-a-wait-made-one-servers-word-enough.md)
 - [A waiting create stopped all freeing](bug-a-waiting-create-stopped-all-freeing.md)
 - [A waiting rejoin undid a fence](bug-a-waiting-rejoin-undid-a-fence.md)
@@ -224,6 +240,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md)
 - [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md)
 - [Limits that the documents admitted, and that no test showed](bug-admitted-limits-had-no-tests.md)
+- [An allocation cleared another node's append in a mapped page](bug-an-allocation-cleared-another-nodes-append.md)
 - [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md)
 - [An append from its own map went in parts](bug-an-append-from-its-own-map-went-in-parts.md)
 - [An append's guessed size outlasted a truncation](bug-an-appends-guessed-size-lasted.md)
@@ -235,7 +252,10 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [An old block server took its name back while its replacement caught up](bug-an-old-disk-displaced-its-replacement.md)
 - [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md)
 - [An old server could resume a punch past its start](bug-an-old-server-could-resume-a-punch-past-its-start.md)
+- [After an older backup had been restored, a newer one lost files that nobody had changed](bug-an-older-backup-spoiled-a-newer.md)
 - [An open file's lock outlasted its close](bug-an-open-files-lock-outlasted-its-close.md)
+- [An outage dropped a map's stores, though no call was made in it](bug-an-outage-dropped-a-maps-stores.md)
+- [An overtaken stat let an owner give a file back to its old group](bug-an-overtaken-stat-gave-a-group.md)
 - [An owner gave a file back to a group that it was not in](bug-an-owner-gave-a-file-back-to-its-old-group.md)
 - [A restore that had been undone condemned the servers of the next](bug-an-undone-restore-condemned-the-restored.md)
 - [An append's flag cannot be heeded where its call is not seen](bug-an-unseen-append-flag-cannot-be-heeded.md)
@@ -279,6 +299,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [fsck took a slow disk for a dead one](bug-fsck-took-a-slow-disk-for-a-dead-one.md)
 - [An fsync or an unlock succeeded for writes that were lost](bug-fsync-and-unlock-succeeded-for-lost-writes.md)
 - [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md)
+- [F_GETLK named a closed file's lock](bug-getlk-named-a-closed-lock.md)
 - [Deleting half of the files did not cure a full server that had missed it](bug-half-the-deletes-never-reached-a-full-server.md)
 - [Archives took different files for links to one](bug-inode-numbers-collided-in-archives.md)
 - [Servers without their disks and their notes founded a second filesystem](bug-late-disks-needed-a-note.md)
@@ -290,7 +311,9 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A process that had lost its lock went on changing what it guarded](bug-lost-lock-barred-nobody.md)
 - [A process that had lost its lock read the next holder's half-done work](bug-lost-lock-read-the-next-holders-work.md)
 - [A piece that had once been given up was excused from every proof](bug-lost-mark-excused-a-found-piece.md)
+- [`make cases` skipped eight cases](bug-make-cases-skipped-eight-cases.md)
 - [Many epochs broke `fence` and `status`](bug-many-epochs-broke-fence-and-status.md)
+- [Many later mounts hid a waiting rejoin from a fence](bug-many-later-mounts-hid-a-rejoin-from-a-fence.md)
 - [Many open files got a mount fenced](bug-many-open-files-got-a-mount-fenced.md)
 - [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md)
 - [Mending a bad sector stopped the server](bug-mend-stopped-on-a-bad-sector.md)
@@ -316,6 +339,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A page that was refused after a fence failed a later task](bug-refused-page-failed-a-later-task.md)
 - [No deleted file was freed while mounts kept rejoining](bug-rejoins-kept-a-census-from-ending.md)
 - [A release waited for a mount whose name was taken](bug-release-waited-for-a-displaced-mount.md)
+- [Renames into one directory formed a convoy](bug-renames-into-one-directory-formed-a-convoy.md)
 - [A repack skipped the pieces that its first copy lacked](bug-repack-skipped-pieces.md)
 - [Repair believed a wrong extent, and listed no damage](bug-repair-believed-a-wrong-extent.md)
 - [A replica that lacked a file went unnoticed, and then cost the file](bug-replicas-were-never-compared.md)
@@ -326,6 +350,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [`credential revoke` said "Revoked" and revoked nothing](bug-revoke-named-nobody.md)
 - [`revoke` ended nothing if the clock had gone back](bug-revoke-went-by-a-clock-that-was-behind.md)
 - [An rmdir made another directory list as empty](bug-rmdir-killed-a-swapped-directory.md)
+- [`rmdir` of a full directory that had been swapped gave `ESTALE`](bug-rmdir-of-a-swapped-full-directory-gave-estale.md)
 - [Room never returned where holes cannot be punched](bug-room-never-returned-without-holes.md)
 - [A salvage could choose a log that lacked a committed entry](bug-salvage-chose-a-log-without-a-commit.md)
 - [A crash in a salvage set aside the last copy of the metadata](bug-salvage-did-not-survive-a-crash.md)
@@ -334,11 +359,14 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [After a salvage, adding servers took the votes of others](bug-salvage-reused-roster-versions.md)
 - [Scattered discards took quadratic time](bug-scattered-discards-took-quadratic-time.md)
 - [sendfile and io_uring lagged behind other nodes](bug-sendfile-and-io-uring-lagged.md)
+- [A sendfile gave zeros beside a synced append and a chmod](bug-sendfile-gave-zeros-beside-a-chmod.md)
 - [sendfile met the old end within a write](bug-sendfile-met-the-old-end-within-a-write.md)
 - [Slow disks elected no leader](bug-slow-disks-elected-no-leader.md)
+- [Slow publications starved a read of many extents](bug-slow-publications-starved-a-read-of-many-extents.md)
 - [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md)
 - [A squashed credential could rewrite root's files](bug-squashed-mount-rewrote-roots-files.md)
 - [Status advised deleting files that had only moved](bug-status-advised-deleting-files-that-had-only-moved.md)
+- [`status` asked for the renewal of a revoked credential](bug-status-asked-to-renew-a-revoked-credential.md)
 - [With no leader, `status` said that nobody was catching up](bug-status-called-unknown-caught-up.md)
 - [`status --json` gave `null` for no problems](bug-status-gave-null-for-no-problems.md)
 - [`status` said "All is well" after a scrub had found a loss](bug-status-said-all-is-well-after-a-loss.md)
@@ -347,12 +375,14 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A mount that was stopped unmounted its successor](bug-stopped-mount-unmounted-its-successor.md)
 - [Stopping a mount dropped writes that had finished](bug-stopping-a-mount-dropped-finished-writes.md)
 - [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md)
+- [A program's zeros were taken for the kernel's](bug-stored-zeros-were-taken-for-the-kernels.md)
 - [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md)
 - [syncfs succeeded without a loop device](bug-syncfs-succeeded-without-a-loop-device.md)
 - [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md)
 - [The kernel checked no permission](bug-the-kernel-checked-no-permission.md)
 - [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md)
 - [The runbook for a salvage waited for its own next step](bug-the-salvage-runbook-waited-for-its-next-step.md)
+- [The torture passed without injecting a fault](bug-the-torture-passed-without-a-fault.md)
 - [The torture starved its own disks, and left servers that could not be killed](bug-the-torture-starved-its-own-disks.md)
 - [The torture of a copy emptied the disks of the original](bug-torture-wiped-the-original.md)
 - [Two execs waited for each other](bug-two-execs-waited-for-each-other.md)
@@ -366,17 +396,30 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md)
 - [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md)
 - [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md)
+- [Zeros over a node's own append were lost](bug-zeros-over-a-nodes-own-append-were-lost.md)
 
 ## Attempts that failed
 
+- [A direct read from a disk into a map is lost now and then](open-a-direct-read-into-a-map-is-lost-now-and-then.md)
+- [A fast clock hides a restore from a running mount](open-a-fast-clock-hides-a-restore-from-a-mount.md)
+- [One start with a fast clock spoils a later restore](open-a-fast-clock-spoils-a-restore.md)
 - [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
+- [A killed `writev` leaves part of its record](open-a-killed-writev-is-torn.md)
+- [A lone survivor leaves block servers shut](open-a-lone-survivor-leaves-block-servers-shut.md)
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
+- [A synced write into another node's append clears the rest of it](open-a-synced-write-clears-the-rest-of-an-append.md)
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
+- [A backup that copies the block servers in turn can lack moved files](open-block-servers-backed-up-in-turn.md)
 - [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)
+- [Edges of rejoins and releases](open-edges-of-rejoins-and-releases.md)
 - [Edges of restores, salvages and upgrades](open-edges-of-salvages-and-upgrades.md)
+- [Long calls are given up while they make progress](open-long-calls-are-given-up-while-they-move.md)
 - [Edges of moved directories, and of callers that cannot be seen](open-moved-directories-get-new-nodes.md)
 - [Overwritten bytes keep their room](open-overwritten-bytes-keep-their-room.md)
 - [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
+- [Stored zeros are lost beside an `O_DSYNC` descriptor](open-stored-zeros-are-lost-beside-a-synced-descriptor.md)
 - [False errors from a mount that cannot see its callers](open-truncations-and-locks-of-unseen-callers.md)
+- [Waits for the size of a growing file whose pages are in use](open-waits-for-a-growing-files-size.md)
+- [Writes at a file's end beside a map clear another writer's record](open-writes-at-the-end-beside-a-map-clear-a-record.md)
 - [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)

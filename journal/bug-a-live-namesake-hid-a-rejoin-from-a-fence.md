@@ -15,4 +15,4 @@ A [later fix](bug-many-later-mounts-hid-a-rejoin-from-a-fence.md) took away that
 **Test.** `lease`: `TestAFenceOfALiveMountOverrulesAWordToAnEarlierOneOfItsName`, `TestOldEpochsAreForgottenThoughTheirNameIsFencedOften`.
 Cases: `fence-outlasts-a-rejoin-behind-another-credential`, `fence-outlasts-a-rejoin-behind-a-live-mount`.
 
-**Cost.** Each `paddock fence` first reads the list of epochs, and makes up to eight more commits if the name has had other mounts in the last hour.
+**Cost.** Each `paddock fence` first reads the list of epochs. Its extra commits went with [a later fix](bug-many-later-mounts-hid-a-rejoin-from-a-fence.md).

@@ -18,6 +18,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 
 | Fix | Cost in speed, availability or format |
 |---|---|
+| [A backup that copied the block servers first lost the files that compaction had moved](bug-a-backup-of-block-servers-lacked-moved-files.md) | One byte in each row of the reverse map, and 16 for each of a piece's last eight moves, in a sixth field that an earlier release ignores and drops. Two messages have a new last field. One counter for each pair of arenas that compaction moves between, for 30 days. Each batch of discards looks for those counters. If there are any, it asks the servers of the destinations whether they have restarted, and if so reads their reverse maps. Space in a compacted arena waits while every copy of a destination is down, and after a real loss there until `fsck --repair` has run or the file is deleted. |
 | [Metadata servers that started on a backup before any block server lost moved files](bug-a-backup-that-started-first-lost-moved-files.md) | A sweep makes one more call to each copy. After a restore that left out a witness, every block server catches up again, and orphans and drains wait for a repair, even if nothing had moved. There are a new counter, an optional field in the witnesses' ledger, and two fields at the end of `block.Description`. An older release ignores them, and keeps the bug. |
 | [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md) | The address travels in the TLS handshake, as `addr1:`, which older servers ignore. It let [a revoked metadata server open a block server](bug-a-revoked-server-opened-a-block-server.md). |
 | [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md) | Each renewal also lists the files that were looked up in the last 1.5 s, and a file that another node has just looked at is freed up to that much later. The kernel now forgets idle files, and looks up a forgotten name for one caller at a time. So during an outage the others outlast `SIGKILL` until the first has ended: `sigkill-ends-a-second-lookup`, which held at `f7c9a75`. |
@@ -30,6 +31,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A chmod cleared another node's append](bug-a-chmod-cleared-another-nodes-append.md) | A change to a file that is open for reading, and has grown, takes a visit. |
 | [A close changed the times that fstat had shown](bug-a-close-changed-the-times-that-fstat-had-shown.md) | Such a `stat` takes as long as an `fsync`, and waits if the servers are away. |
 | [A copy was published in steps](bug-a-copy-was-published-in-steps.md) | A program that ignores a short count from these calls now meets one more often, and always with `O_SYNC`. A mount that cannot see the caller still publishes a copy in steps. |
+| [A crash loop spoiled the restore that followed it](bug-a-crash-loop-spoiled-a-restore.md) | Where the clock has gone back, a start passes 67 million writes that no witness heard of, and no longer 4 billion. A clock that was fast in the lost history [still has the old effect](open-a-fast-clock-spoils-a-restore.md). |
 | [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md) | A server that is cured after such a loop is taken back 30 s later. Meanwhile it is no source for others. A new leader starts the count again. No format or protocol changed. |
 | [A shorter lease fenced mounts that had joined before an upgrade](bug-a-cut-fenced-leases-from-the-last-release.md) | One write for up to a thousand such epochs. Do not shorten the lease in the same restart as the upgrade: nothing then knows the old length. |
 | [A cut-off mount sent old pages](bug-a-cut-off-mount-sent-old-pages.md) | In an outage of over 4 s, `sendfile` waits where it went on from its pages, and so does a map's first touch of a page that had been read ahead. A program that runs from a mount that has noticed a restore gets `SIGBUS`. Shedding also writes back dirty pages, so an outage that outlasts the patience now drops a map's unsynced stores, with `EIO` (`unsynced-store-outlasts-a-long-outage`). |
@@ -74,8 +76,9 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A later mount of the same name hid a waiting rejoin from a fence](bug-a-later-mount-hid-a-rejoin-from-a-fence.md) | Each `paddock fence` makes one more read. For a name that was unmounted it reads the list of epochs, and commits once for each that was fenced in the last hour. |
 | [A later list of servers outlived a restore](bug-a-later-roster-outlived-a-restore.md) | After a cold start, a newer list spreads only once its holder has heard from its witnesses. |
 | [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md) | One new call between servers. While the route stays bad the server is tried again every few minutes, and each time no arena is lent for about 10 s. A leader that is cut from only some block servers still takes them for lost. |
-| [A live namesake, or one with another credential, hid a waiting rejoin from a fence](bug-a-live-namesake-hid-a-rejoin-from-a-fence.md) | Each `paddock fence` first reads the list of epochs, and makes up to eight more commits if the name has had other mounts in the last hour. |
-| [A writer on the reader's own mount starved a read of many extents](bug-a-local-writer-starved-a-read-of-many-extents.md) | Those writes are published up to 2 s sooner than otherwise, as whole calls. The case's reads take 5 to 10 s on a busy machine. If every publication takes over 2 s, such a read can still starve. |
+| [A link that had just turned slow refused a rejoin](bug-a-link-that-turned-slow-refused-a-rejoin.md) | A leader's clock that falls behind by less than a round trip can hide a fence from a rejoin. That now counts from four renewals before the fence, and not from one. |
+| [A live namesake, or one with another credential, hid a waiting rejoin from a fence](bug-a-live-namesake-hid-a-rejoin-from-a-fence.md) | Each `paddock fence` first reads the list of epochs. Its extra commits went with [a later fix](bug-many-later-mounts-hid-a-rejoin-from-a-fence.md). |
+| [A writer on the reader's own mount starved a read of many extents](bug-a-local-writer-starved-a-read-of-many-extents.md) | Those writes are published up to 2 s sooner than otherwise, as whole calls. The case's reads take 5 to 10 s on a busy machine. If every publication takes over 2 s, such a read could still starve, [until later](bug-slow-publications-starved-a-read-of-many-extents.md). |
 | [A lock left the kernel an old size](bug-a-lock-left-the-kernel-an-old-size.md) | The first lock after a file has shrunk waits for one look at the kernel's size, and for half a second at most. |
 | [A lock that gave EBADF stayed held](bug-a-lock-that-gave-ebadf-stayed-held.md) | Two readings of `/proc` for each `fcntl` lock. In its own PID namespace, the mount also refuses a lock if it was a duplicate that was closed, since that sends it the very same request. Such a program could not have relied on its lock, which the same close would have dropped a moment later. And it misses a close that reaches it before the call does. |
 | [A lock that gave EIO stayed held](bug-a-lock-that-gave-eio-stayed-held.md) | One owner's threads now take turns for the reading of the attributes too. |
@@ -91,6 +94,8 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md) | A file that is both mapped and written on one node has its pages dropped every 0.4 s. A `stat` of a mapped file that has grown elsewhere waits 0.5 s. |
 | [A map's last store gave way to an earlier write](bug-a-maps-last-store-gave-way-to-an-earlier-write.md) | Part of the older bug is open again. A killed task's stores can land on any rerun that writes in place (`killed-tasks-stores-spare-its-rerun-in-place`), and on one that empties the file if the task's node could not reach the metadata servers at the release. |
 | [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md) | One small call from each mount every 2 s, and a round trip at each later connection to a metadata server. An older server does not know the call, which is passed over. A mount that is left running through a restore must be mounted again, where before it seemed to work. |
+| [A trial of a backup at a retired founder's address stopped live mounts](bug-a-mount-trusted-a-retired-founders-address.md) | One more round trip at each connection to a retired founder's address. A mount that has not asked for the map since the removal, or that starts with the old address in its description, still trusts it. |
+| [A mount was listed as rejoined too soon](bug-a-mount-was-listed-as-rejoined-too-soon.md) | One more round trip for each rejoin, and one new field in a renewal. An older mount or leader has the bug. |
 | [A moved directory that had mounts beneath it could not be renamed](bug-a-moved-directory-could-not-be-renamed.md) | One more `EINTR`. |
 | [A FIFO or socket that had been renamed connected nobody](bug-a-moved-fifo-connected-nobody.md) | None of its own. |
 | [A directory that moved while its mounts were sought lost them](bug-a-moving-bearer-was-taken-for-none.md) | None, but for the second look. |
@@ -108,6 +113,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A reader wasted a slow link](bug-a-reader-wasted-a-slow-link.md) | A read from a server that dies or stalls while it is sending goes to another copy after 0.6 s, not 0.3 s. No format or protocol changed. |
 | [A mount lost its open files just after it rejoined, or behind one bad route](bug-a-rejoined-mount-lost-its-open-files.md) | A rejoin delays a census by a tenth of a lease. The unlinked files of a held mount that dies are freed after a lease, and not 3 s. |
 | [A relayed lease kept a dead process's lock](bug-a-relayed-lease-kept-a-dead-holders-lock.md) | A bad route to the leader of partition 0 still fences the mounts that hold locks. |
+| [A release passed over held mounts](bug-a-release-passed-over-held-mounts.md) | A release takes up to 3 s longer after an election, and makes two more listings, 1.5 s apart, on a slow link. One new field in the list of epochs. A new leader of an older release does not send it, and has the bug. |
 | [A release that waited for the leader undid a fence](bug-a-release-that-waited-for-the-leader-undid-a-fence.md) | One more call for each mount that is released, and no change of protocol. With a leader that gives no ages, the bug remains. |
 | [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md) | Stop a server before its replacement starts elsewhere. While the recorded one is down, a namesake still counts as its replacement. |
 | [A removal detached too many mounts, or too few](bug-a-removed-directory-and-its-mounts.md) | One stat a second for each parked directory. The first look-up of a directory that another node has removed reads the mount tables, if it had directories in it. |
@@ -121,9 +127,11 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A retrying task kept a mount from rejoining](bug-a-retrying-task-kept-a-mount-from-rejoining.md) | One more assumption: the callers in a long queue wait less than about 4 ms each, on average, for a processor. |
 | [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md) | A block server that reaches only one metadata server opens 2 s later. It [now waits for good](bug-a-wait-made-one-servers-word-enough.md). |
 | [A rotten record in the log's manifest went unnoticed](bug-a-rotten-manifest-went-unnoticed.md) | One small read at a start. |
+| [A runaway node filled the queue for a leader's mutex](bug-a-runaway-filled-the-queue-for-a-mutex.md) | A second mutex for a call that finds the first one taken. Connections whose numbers differ by a multiple of 64 share a turn. |
 | [A salvage could not find the pieces that compaction had moved](bug-a-salvage-could-not-find-moved-pieces.md) | 48 bytes for each piece that is moved beside a down replica, and one more write for each batch. After a salvage, a repair that meets a loss reads every orphan, and leaks wait for that repair. There are two new counters, a new call, and fields at the ends of `Unlinked` and two messages. An older leader ignores them, and keeps no notes. |
 | [A salvage from a backup lost the files that compaction had moved](bug-a-salvage-from-a-backup-lost-moved-files.md) | A piece grows by 24 bytes at each move, which `used_bytes` counts. After a salvage, fsck holds up to one arena in memory, and checksums orphans sixteen times over if it has lost a long piece. A leader of an earlier release refuses a copy with a note, so compaction skips its partitions until the upgrade is done. What an earlier release moved has no note. |
 | [After a salvage, fsck gave two files the same bytes](bug-a-salvage-gave-two-files-the-same-bytes.md) | Such a piece takes new room during the repair. |
+| [After a salvage, half-written files stood under their final names, and fsck named none](bug-a-salvage-left-half-written-files-unnamed.md) | Such a file is listed even if it was whole before its rename, since nothing that is left can tell. |
 | [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md) | All data is read once after a salvage, before fsck can begin. |
 | [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md) | In that second, such a caller's rename onto that name can again succeed beside another node's. To serve the open of a twin instead would give the file pages that no recall reaches. |
 | [A seek kept the end from before a truncation](bug-a-seek-kept-the-old-end.md) | The first seek after a truncation takes a visit. |
@@ -135,7 +143,9 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A shorter lease fenced healthy mounts](bug-a-shorter-lease-fenced-healthy-mounts.md) | The epoch's record and both messages of a renewal have an optional field. After a cut, a mount that dies just as the leader changes is allowed its old lease. An epoch that an older server granted [gets its length later](bug-a-cut-fenced-leases-from-the-last-release.md). |
 | [A shorter lease left stale names](bug-a-shorter-lease-left-stale-names.md) | With a lease under 5.3 s, a dead mount's cached keys hold up changes for 4 s after an election, where they did for three quarters of the lease. |
 | [A shredded file stopped every repack](bug-a-shredded-file-stopped-every-repack.md) | Such a piece keeps its arena from being emptied. |
+| [A signal failed the sync of a large map](bug-a-signal-failed-the-sync-of-a-large-map.md) | Even `SIGKILL` waits for that comparison. A close of a file that may have been stored to reads its caller's system call in `/proc`. |
 | [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md) | A mount that cannot clear its recalls in 4 s loses its cache of that partition. No format or protocol changed. |
+| [A slow link hid a fence from a rejoin](bug-a-slow-link-hid-a-fence-from-a-rejoin.md) | `paddock fence` returns one of the mount's round trips after the fence is recorded, 3 s at most. One new field in a join, a renewal, `Held` and the reply to `Fence`, which older programs ignore. On a slow link, a rejoin straight after a fence is refused, and must be run again, if the leader did not know the round trip: it is new, or older, or the mount has yet to hear of an earlier fence. So is a release from a host whose own link is the slow one. An older mount or `paddock release` has the bug. |
 | [A read that waited for a block server kept a mount from rejoining](bug-a-slow-read-held-up-a-rejoin.md) | None. Before Linux 6.6 every read is still waited for. |
 | [A squashed root gave its files to any group](bug-a-squashed-root-gave-files-to-any-group.md) | An unseen, squashed root's true supplementary groups do not count. |
 | [A stalled new leader kept its lead](bug-a-stalled-new-leader-kept-its-lead.md) | Such a partition still stands for about 6 s. No format or protocol changed. |
@@ -147,12 +157,15 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md) | One visit for each read of pages of a file that is open `O_RDWR` and also written through its pages: under `O_SYNC`, or before Linux 6.6. |
 | [A stray notice of a truncation never expired](bug-a-stray-notice-never-expired.md) | An unseen `ftruncate` that waits behind such a write or allocation can give `ESTALE`, as [one that follows it](open-truncations-and-locks-of-unseen-callers.md) can. So can one that waits for over a second behind more than eight other calls. |
 | [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md) | Between a salvage and its repair, empty arenas stay, and so do dead pieces on a copy that missed their discard. One optional field in a call between metadata servers. |
+| [A synced append was also published over another node's](bug-a-synced-append-replaced-another-nodes.md) | Stores that are published with such an append take a publication of their own. |
 | [A synced copy beside a reader went in steps](bug-a-synced-copy-beside-a-reader-went-in-steps.md) | Such a copy returns a short count after 64 KiB, as it does with no reader, and drops the file's pages twice. |
+| [A synced write further on cleared another node's append](bug-a-synced-write-cleared-another-nodes-append.md) | Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.4 s at most unless the machine is overloaded. On a log that another node keeps lengthening, [the slowest calls take twice as long](open-waits-for-a-growing-files-size.md). [A program's zeros can be lost.](open-stored-zeros-are-lost-beside-a-synced-descriptor.md) |
 | [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md) | Where the mount cannot see the caller's buffers, a long synced write is always published in parts, one transaction each. |
 | [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md) | During an outage, such a process takes up to the mount's patience to end, as one with a single thread always did. So does one that crashes in another thread. |
 | [A trial of a backup made live mounts refuse every call](bug-a-trial-of-a-backup-stopped-live-mounts.md) | One more round trip at each connection to a metadata server that was added. |
 | [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md) | The digests travel in the TLS handshake, as `site1:`, which older servers ignore. A cluster cannot change every one of its addresses without restarting its servers on the way. |
 | [A trial's mount was led to the original](bug-a-trials-mount-reached-the-original.md) | A field at the end of the map. A server of an older release gives none, and is believed. |
+| [A truncation that lengthened a file cleared another node's append](bug-a-truncation-cleared-another-nodes-append.md) | A truncation that may lengthen a file which is open for reading takes a visit. A read of pages that it is waiting for takes 0.1 s more, if it has bytes in the new space. |
 | [After 2 s, a revoked server's own word opened a block server](bug-a-wait-made-one-servers-word-enough.md) | A block server that starts, and reaches only one metadata server, counts as down until it reaches another. Two that both missed the revocation still open it. |
 | [A waiting create stopped all freeing](bug-a-waiting-create-stopped-all-freeing.md) | Two optional fields in a renewal. The partition in which the create waits still frees nothing meanwhile. |
 | [A waiting rejoin undid a fence](bug-a-waiting-rejoin-undid-a-fence.md) | One more field in the reply to `Leave`; a leader of the older release sends none, and has the bug. A rejoin during which the lease runs out fails, and must be run again. |
@@ -165,6 +178,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [`access` misled a squashed root about directories and overlays](bug-access-misled-a-squashed-root-of-directories-and-overlays.md) | On squashed mounts, root's steps along a path read `/proc`, and its `access` walks the path again for each directory on it that lacks the permission. A mount that cannot see the call still says yes. |
 | [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md) | On squashed mounts, one more request for each `stat` and `open` of a cached file, and for root a look at `/proc`. |
 | [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md) | None. Root's own `access` through an overlay is still refused. |
+| [An allocation cleared another node's append in a mapped page](bug-an-allocation-cleared-another-nodes-append.md) | An allocation that may lengthen a file which is open for reading takes a visit. A read of pages that the allocation is waiting for takes 0.1 s more, if it has bytes in the new space. |
 | [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md) | For each write by AIO, one reading of the caller's memory for every request that was submitted with it. |
 | [An append from its own map went in parts](bug-an-append-from-its-own-map-went-in-parts.md) | An append of over 1 MB to a file that has had pages loaded reads its buffer twice. |
 | [An arena with many ranges never healed](bug-an-arena-with-many-ranges-never-healed.md) | A new call, `block.SurveyPage`. Such an arena heals only once its servers are upgraded. |
@@ -174,7 +188,10 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [An interrupted unlock kept its lock](bug-an-interrupted-unlock-kept-its-lock.md) | An unlock that is interrupted in its last step is sent twice. |
 | [An old block server took its name back while its replacement caught up](bug-an-old-disk-displaced-its-replacement.md) | A server that moves to a new address waits up to a second for the old one. To bring the old disk back, stop its replacement first. |
 | [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md) | A server that is truly too small has its copies listed at each pass. |
+| [After an older backup had been restored, a newer one lost files that nobody had changed](bug-an-older-backup-spoiled-a-newer.md) | A restored piece keeps 24 bytes for each of those moves. |
 | [An open file's lock outlasted its close](bug-an-open-files-lock-outlasted-its-close.md) | A refused `F_SETLK` makes one more call, to see what is in its way. It and `F_GETLK` take 100 ms if that is an open file's lock which stays. Servers and older mounts give an owner's number no meaning, so no format changes. |
+| [An outage dropped a map's stores, though no call was made in it](bug-an-outage-dropped-a-maps-stores.md) | In an outage, some dozens of system calls for each run of dirty pages, every 4 s. |
+| [An overtaken stat let an owner give a file back to its old group](bug-an-overtaken-stat-gave-a-group.md) | Only on a mount that cannot see its caller, and for a file whose group another node has changed: a change of group takes a visit, and a member's `fchown` to a group that the kernel has kept gives `ESTALE` until a `stat`. |
 | [An owner gave a file back to a group that it was not in](bug-an-owner-gave-a-file-back-to-its-old-group.md) | One map entry for each node that the kernel holds. On such a mount, a true member who undoes another node's change of group by `fchown` can be refused until it has used `fstat` and tried again. |
 | [A caller outside the mount's PID namespace had no supplementary groups](bug-an-unseen-caller-had-no-groups.md) | One more reading of attributes when such a caller's groups matter. For those callers, a change of mode or group in the instant after the kernel's check no longer stops the call. |
 | [An unseen holder read past its lost lock](bug-an-unseen-holder-read-past-its-lost-lock.md) | On such a mount, bystanders get `EIO` from that one file, or `SIGBUS` from a map of it, until the old holder unlocks, closes or ends. |
@@ -209,6 +226,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [fsck named a sound file for bytes that it had given up](bug-fsck-named-a-file-for-bytes-that-it-had-given-up.md) | None. Damage to the hidden part of a piece that the file still uses is reported as before. |
 | [fsck took a slow disk for a dead one](bug-fsck-took-a-slow-disk-for-a-dead-one.md) | Each slice of data takes about four more calls to each block server. No format or protocol changed. |
 | [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md) | `make fuzz` takes longer on a small machine. |
+| [F_GETLK named a closed file's lock](bug-getlk-named-a-closed-lock.md) | An `F_GETLK` whose wait runs out makes one more call. |
 | [Deleting half of the files did not cure a full server that had missed it](bug-half-the-deletes-never-reached-a-full-server.md) | The snapshot is sent twice. Until the second has arrived the server has no copy of that partition, not even a stale one. If one of the two others loses its disk just then, the partition needs a salvage from the third, where more room would have been enough before. A server that cannot regain its reserve by any one partition, or that is one of only two replicas, still needs more room. |
 | [Servers without their disks and their notes founded a second filesystem](bug-late-disks-needed-a-note.md) | One optional field, which an earlier release ignores. |
 | [A merge or a mend that was late for a drop left bytes behind](bug-late-merge-outlived-a-drop.md) | Every server's copies are listed once a minute, or for a hundredth of the time if that is less, but at least once an hour. |
@@ -219,7 +237,9 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A process that had lost its lock went on changing what it guarded](bug-lost-lock-barred-nobody.md) | Taking a lock makes a file in `/run`, whose name has a version. A mount in its own PID namespace refuses all changes until the old holders have closed their files. A mount of the older version leaves no notes, so the upgrade itself bars nobody. |
 | [A process that had lost its lock read the next holder's half-done work](bug-lost-lock-read-the-next-holders-work.md) | One more commit for the first read of each version of a locked file, and a request to the mount for every read of one. |
 | [A piece that had once been given up was excused from every proof](bug-lost-mark-excused-a-found-piece.md) | A dead server that shared an arena with a file that is known to be rotten is removed only by force, or once that file is deleted. |
+| [`make cases` skipped eight cases](bug-make-cases-skipped-eight-cases.md) | Eight more cases in `make cases`. |
 | [Many epochs broke `fence` and `status`](bug-many-epochs-broke-fence-and-status.md) | One credential serves about 20,000 mounts at most. Eight hostile ones together could still overfill the list, until they are revoked. |
+| [Many later mounts hid a waiting rejoin from a fence](bug-many-later-mounts-hid-a-rejoin-from-a-fence.md) | One counter for each name that was fenced in the last hour, and one commit for each fence in place of up to nine. One new field in `Leave`. A leader of an older release ignores both, and has the bug. |
 | [Many open files got a mount fenced](bug-many-open-files-got-a-mount-fenced.md) | One user can use up the million, and the others then get `ENFILE` too. |
 | [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md) | A look that waits for a page holds up the stats of other files in its lane, if their sizes have changed too. |
 | [A directory that another node moved was a new one to the kernel](bug-moved-directories-got-new-nodes.md) | The first look-up of a moved directory starts a thread. It waits 10 ms if its caller is unseen, and 30 ms if the parent is locked. Under that load, calls were two to four times slower. On a mount in its own PID namespace, about one call in 50,000 then gave `ECHILD`, and one rename in 300 gave `ESTALE`, where one in 2,000 had. |
@@ -239,7 +259,8 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [Readers got the kernel's old pages and sizes](bug-readers-got-the-kernels-old-pages.md) | - No node keeps a file's bytes for `read`: each call goes to the mount, and to a block server unless it was read ahead. Each open, and each private map, drops the mapped pages. On a saturated machine a second reading of a 64 MiB file ran at about 170 MB/s, where it ran at 700 to 1,100. The first was no slower. There the main job, on two mounts, made about 65 files a second where it made 87, in two runs of a few seconds. - A file that stays open for reading costs a call every 0.4 s unless its attributes are cached, and 500 a second at most for a mount. - A seek to the end can wait 0.5 s, and fails with `EIO` if the pages cannot be dropped within 10 s. |
 | [A page that was refused after a fence failed a later task](bug-refused-page-failed-a-later-task.md) | One more open and close, after a refusal. |
 | [No deleted file was freed while mounts kept rejoining](bug-rejoins-kept-a-census-from-ending.md) | None. A mount that stalls just after it rejoins can still delay a census, to a lease and 3 s. |
-| [A release waited for a mount whose name was taken](bug-release-waited-for-a-displaced-mount.md) | None. The servers can tell only while they have the first mount's own record, which goes an hour after its fence. After that it is listed again, and a release of it fails, until its successor's record has gone too. |
+| [A release waited for a mount whose name was taken](bug-release-waited-for-a-displaced-mount.md) | One new field in `Held`. An older mount does not send it, and is listed again once its own record has gone. |
+| [Renames into one directory formed a convoy](bug-renames-into-one-directory-formed-a-convoy.md) | A transaction with a ticket that reads and changes a key can lose once more, in each partition, to parts that read it. |
 | [Repair believed a wrong extent, and listed no damage](bug-repair-believed-a-wrong-extent.md) | Format: `Inode` has a new field of up to 9 bytes, which earlier versions skip, and drop when they change the inode. Protocol: an optional field in the answer to `check.Mend`. Before the scrubber rewrites a row of the reverse map, it reads that partition's whole map. `damaged_paths` may name a file that is right. |
 | [A replica that lacked a file went unnoticed, and then cost the file](bug-replicas-were-never-compared.md) | Speed: every replica reads its whole state ten seconds into each term, and then for about 1% of the time. An idle partition logs one entry a minute. After an election, orphans wait for a comparison. Protocol: a new call, `host.AskDigest`. To earlier versions the marker is the deletion of a key that does not exist. During an upgrade orphans stay until a majority of each partition has the new call. |
 | [A restart believed pages that a failed sync had never written](bug-restart-believed-unwritten-pages.md) | A block server starts with a cold page cache. |
@@ -254,6 +275,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A salvage gave out arena, epoch and token numbers again](bug-salvage-reused-numbers.md) | After a salvage, epochs and arenas have numbers of sixteen digits, and fsck shares out the arenas less evenly. Partition 0 gains two counters, which an older release ignores. A repack that an older release leads would not end after a salvage by this one. |
 | [After a salvage, adding servers took the votes of others](bug-salvage-reused-roster-versions.md) | None. The skipped IDs are entries of removed servers, which every release understands. |
 | [sendfile and io_uring lagged behind other nodes](bug-sendfile-and-io-uring-lagged.md) | Twenty calls a second for each such file whose attributes are not cached: at most 640 for a mount. |
+| [A sendfile gave zeros beside a synced append and a chmod](bug-sendfile-gave-zeros-beside-a-chmod.md) | A change to a file that is open for reading, and has just grown, can take a further visit. |
 | [sendfile met the old end within a write](bug-sendfile-met-the-old-end-within-a-write.md) | A map or a `sendfile` that needs the last page of a file that has just grown elsewhere waits half a second. A `stat` behind it can wait a second, where it waited half. |
 | [Slow disks elected no leader](bug-slow-disks-elected-no-leader.md) | A split vote takes longer to repeat on slow disks. In the simulated cluster under load, a new leader serves after 2-8 s with syncs of 300 ms, and after 5-25 s with 700 ms. That is still slower than before votes waited for witnesses. No format or protocol changed. |
 | [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md) | A raised quota is noticed only after ten minutes or a restart. |
@@ -263,10 +285,12 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [status showed a held mount as live](bug-status-showed-a-held-mount-as-live.md) | One more read for each rejoin. |
 | [`status` took slow servers for down](bug-status-took-slow-servers-for-down.md) | `status` takes 3 s if a server has only just stopped, or if only the asker cannot reach it. |
 | [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md) | A stop can take a second longer. Where the mount cannot see a writer that is still writing, or is unmounted by force from outside, it also drops the unsynced calls of the last 2 s that it cannot tell from the cut one. |
+| [A program's zeros were taken for the kernel's](bug-stored-zeros-were-taken-for-the-kernels.md) | In that second, a read of pages with bytes in the new space can wait 0.3 s for a sync. |
 | [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md) | - The type in the mount table is `fuseblk.paddock`, and each mount takes a loop device. An older program does not know that type, so it does not clear such a mount that has died: `umount` it. - `sync` on the machine waits for the mount: up to its patience if it holds writes that it cannot publish, and for as long as its process is frozen. - So does the unmount that ends the filesystem, even a lazy one, while the process is frozen. `umount -f`, or killing the process, ends that wait. |
 | [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md) | On a mount in its own PID namespace, the `close` of a file of 30 KB took 5.7 ms on a busy machine, where it took 3.7. A stream of writes is no slower. The first `setxattr` after a write waits a second there. Calls that are counted cost what they did. |
 | [The kernel checked no permission](bug-the-kernel-checked-no-permission.md) | One more request for each directory of a path, which goes to a server if the directory has just changed; [costs.md](costs.md) has the timing. Setuid programs and devices need `-o suid,dev`. The kernel no longer passes `access` on, so it does not show that root is squashed, and it judges `fchmod` by the owner that it last heard of ([docs/posix.md](../docs/posix.md#permissions)). |
 | [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md) | One more file in the data directory, which older servers ignore. |
+| [The torture passed without injecting a fault](bug-the-torture-passed-without-a-fault.md) | Such a run takes longer than it was asked to. |
 | [The torture starved its own disks, and left servers that could not be killed](bug-the-torture-starved-its-own-disks.md) | A connection keeps a few KiB more, and a drive up to 16 MiB. A deleted block file is noticed at the next sync, which is still before any write is confirmed. |
 | [Two execs waited for each other](bug-two-execs-waited-for-each-other.md) | A goroutine for each look at a call that a publication is waiting for. |
 | [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md) | A mount that follows a crashed one cannot start while any partition has no leader. `Join` has version 1. Mounts and servers of version 0 work with it, and keep the old behaviour. |
@@ -279,3 +303,4 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md) | None. A server that an older release started is still taken for a mount. |
 | [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md) | None known. |
 | [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md) | Format: a metadata server's directory has two more files, `witness.0` and `witness.1`. An older release ignores them, and so remembers the others' marks only as of the newer one's last start. |
+| [Zeros over a node's own append were lost](bug-zeros-over-a-nodes-own-append-were-lost.md) | None known. [Another node's bytes can still come back.](open-stored-zeros-are-lost-beside-a-synced-descriptor.md) |

@@ -46,6 +46,12 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestARunawayNodeCostsOthersNoLeaseAndNoError` in CI at `8049d3f` | [The runaway filled the queue for a mutex](bug-a-runaway-filled-the-queue-for-a-mutex.md), and shared a process with its victims. | The first was fixed, and the test was replaced; see below. |
 | `TestALeaderIsCaughtInTheMiddleOfACommit` in CI at `8049d3f` | [The torture ended without a fault.](bug-the-torture-passed-without-a-fault.md) | Fixed; and see below. |
 | That seed, 898971654, by hand at `d3ed9cd`, once, at a load of 190 and a low priority | Three calls waited 20 to 25 s with no fault. Its logs were not kept, and the cause is not known. | Nothing. |
+| The case `busy-directory-moves` at `8049d3f`, once, at a load of 500 | A move took 14.5 s of its 12. The cause is not known; [a convoy](bug-renames-into-one-directory-formed-a-convoy.md) would fit. | Nothing then. It held twice at a lower load, which explains nothing. |
+| An independent record of calls, in 5 seeds of 14 at `8049d3f` and `50669dd` | Three met `read-outlasts-the-patience-while-it-moves`. In two, a rename on a mount in its own PID namespace gave `ESTALE` beside an exchange of directories. None lost data. | Nothing: both are known issues. |
+| The cases `read-of-many-extents-ends` and `-beside-a-local-writer`, once each, at a load of 250 | One read took over their 20 s of patience, which is [a known issue](open-long-calls-are-given-up-while-they-move.md). | Nothing. |
+| `internal/mount` by hand, once, at a low priority beside CI | Its servers went unanswered for seconds. Only the end of the log was kept, so starvation is not proved. | Nothing. The same code passed later. |
+| The case `direct-read-into-a-map-survives-a-sync`, in 1 or 2 runs of 100 | Not traced. | It is now a known issue. |
+| `TestSlowLookUpsKeepNoMountFromRejoining`, on a draft of `91567b6` | A rejoin was refused when the link slowed after the fence. | Fixed, and [again](bug-a-link-that-turned-slow-refused-a-rejoin.md). A pause in the test was undone when a second reader found that it avoided the bug. |
 
 ### One run of `db9921b` on a slow host
 
@@ -111,3 +117,4 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestALostLockBarsItsHolderOnAMountThatCannotSeeIt` | It waits until nothing uses a killed mount, and once waited in vain beside tests whose mount namespaces had a copy of it. Such a copy fails it at will. It now runs in a process and a namespace of its own, with the same checks and limits. |
 | `TestARunawayNodeCostsOthersNoLeaseAndNoError` | The runaway has a process and a session of its own, as a node does. It shared both with the writers that it was measured against, so the test could starve itself. Its 3000 callers, its 8 s and the checks are the same, and it gets more calls to the server on a busy machine. Its first form once passed with every rename starved, so what is published in the first second no longer counts. It can pass without `wire.Turns`. |
 | `TestALeaderIsCaughtInTheMiddleOfACommit` | It required that a random trap was sprung within a lease, which nothing promises. [The torture now sets new traps for up to a minute](bug-the-torture-passed-without-a-fault.md), so **by itself it is looser**: it passes with three of the four steps disarmed, and a pause of one lease in commits no longer fails it. `TestEveryStepOfACommitIsFoundInTheLogs` makes up for the first. A session of its own for the torture was tried too, and undone when a second reader found that it gave five tests more slack. |
+| `TestOnlyAServerOfItsOwnSiteJudgesABystander` | It expects `ErrUnavailable` from a server of a copy, since [the mount now hangs up on one](bug-a-mount-trusted-a-retired-founders-address.md). That server must still not be confronted. |
