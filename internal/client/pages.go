@@ -308,6 +308,8 @@ func (f *file) unspoilt(part Part) (parts []Part) {
 		}
 		copy(page.image.at(within), given.at(within))
 		page.inHand = true
+		// A write-back ends within a page only at the kernel's size, and the kernel has then cleared the rest.
+		f.pages.mayBeCleared(page, stretch{within.end, (index + 1) * pageBytes})
 	}
 	for _, r := range ranges {
 		rest := part
@@ -361,19 +363,23 @@ func (h *Handle) MayBeCleared(offset, end uint64) {
 	defer h.file.mu.Unlock()
 	l := &h.file.pages
 	for index, page := range l.tracked {
-		r := stretch{max(offset, index*pageBytes), min(end, (index+1)*pageBytes)}
-		if r.isEmpty() {
+		l.mayBeCleared(page, stretch{max(offset, index*pageBytes), min(end, (index+1)*pageBytes)})
+	}
+}
+
+// mayBeCleared is MayBeCleared for a range within the page.
+func (l *pageLog) mayBeCleared(page *trackedPage, r stretch) {
+	if r.isEmpty() {
+		return
+	}
+	for i, b := range page.image.at(r) {
+		if b == 0 {
 			continue
 		}
-		for i, b := range page.image.at(r) {
-			if b == 0 {
-				continue
-			}
-			if page.image.clearable == nil {
-				page.image.clearable = make([]bool, pageBytes)
-			}
-			page.image.clearable[r.start%pageBytes+uint64(i)], l.Stale = true, l.Loaded
+		if page.image.clearable == nil {
+			page.image.clearable = make([]bool, pageBytes)
 		}
+		page.image.clearable[r.start%pageBytes+uint64(i)], l.Stale = true, l.Loaded
 	}
 }
 

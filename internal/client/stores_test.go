@@ -240,6 +240,21 @@ func TestZerosThatTheKernelPutsInAPageAreNotPublished(t *testing.T) {
 	})
 }
 
+// The page was read with bytes beyond the kernel's size, which rises between two write-backs.
+func TestZerosBeyondAShortWriteBackAreNotPublished(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("old.new.")))
+		m := b.mapOn(0, "f", 8)
+		copy(m.pages, "O")
+		clear(m.pages[4:])
+		b.Must(m.handle.WritePart(b.Context(), client.Part{Data: m.pages[:4], Mapped: true}))
+		m.store(2, "\x00")
+		m.store(7, "x")
+		m.sync()
+		b.expectPublished("f", []byte("Ol\x00.newx"))
+	})
+}
+
 // The kernel copies the append to its own end of the file, in a page that has another mount's record there.
 func TestTheKernelsCopyOfAnAppendIsNotPublishedInItsPage(t *testing.T) {
 	for name, settled := range map[string]bool{"read before the write": true, "read during the write": false} {
