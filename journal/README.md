@@ -86,6 +86,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
 - [A synced write that had failed landed later](bug-a-failed-synced-write-landed-later.md)
 - [A synced write that failed reported its first parts as written](bug-a-failed-synced-write-reported-its-first-parts.md)
+- [A failed write let the kernel clear another node's append](bug-a-failed-write-left-its-reach.md)
 - [After a salvage, block servers refused every token](bug-a-fast-clock-kept-writes-out-after-a-salvage.md)
 - [A clock that had been fast took away the grace of unlinked files](bug-a-fast-clock-took-away-the-grace-of-unlinked-files.md)
 - [A fenced write was published by a later map](bug-a-fenced-write-was-published-by-a-later-map.md)
@@ -187,6 +188,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [After a salvage, half-written files stood under their final names, and fsck named none](bug-a-salvage-left-half-written-files-unnamed.md)
 - [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md)
 - [A second locker read old pages](bug-a-second-locker-read-old-pages.md)
+- [A thread's second synced write cleared another node's append](bug-a-second-synced-write-cleared-an-append.md)
 - [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md)
 - [A seek kept the end from before a truncation](bug-a-seek-kept-the-old-end.md)
 - [A metadata server that was left out of a restore replaced what was confirmed since](bug-a-server-left-out-of-a-restore-took-over.md)
@@ -218,6 +220,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A synced append was also published over another node's](bug-a-synced-append-replaced-another-nodes.md)
 - [A synced copy beside a reader went in steps](bug-a-synced-copy-beside-a-reader-went-in-steps.md)
 - [A synced write further on cleared another node's append](bug-a-synced-write-cleared-another-nodes-append.md)
+- [A synced write into another node's append cleared the rest of it](bug-a-synced-write-cleared-the-rest-of-an-append.md)
 - [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
 - [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
 - [A trial of a backup made live mounts refuse every call](bug-a-trial-of-a-backup-stopped-live-mounts.md)
@@ -396,6 +399,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md)
 - [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md)
 - [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md)
+- [Writes at a file's end beside a map cleared another writer's record](bug-writes-at-the-end-beside-a-map-cleared-a-record.md)
 - [Zeros over a node's own append were lost](bug-zeros-over-a-nodes-own-append-were-lost.md)
 
 ## Attempts that failed
@@ -408,7 +412,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A lone survivor leaves block servers shut](open-a-lone-survivor-leaves-block-servers-shut.md)
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
-- [A synced write into another node's append clears the rest of it](open-a-synced-write-clears-the-rest-of-an-append.md)
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
 - [A backup that copies the block servers in turn can lack moved files](open-block-servers-backed-up-in-turn.md)
 - [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)
@@ -421,5 +424,4 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Stored zeros are lost beside an `O_DSYNC` descriptor](open-stored-zeros-are-lost-beside-a-synced-descriptor.md)
 - [False errors from a mount that cannot see its callers](open-truncations-and-locks-of-unseen-callers.md)
 - [Waits for the size of a growing file whose pages are in use](open-waits-for-a-growing-files-size.md)
-- [Writes at a file's end beside a map clear another writer's record](open-writes-at-the-end-beside-a-map-clear-a-record.md)
 - [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)

@@ -10,6 +10,8 @@ The main job on an idle machine of 32 cores: 32 mounts, flat out for 10 s, three
 | `149ec30`: the fixes to maps, synced writes, rejoins and restores | 1,054 / 813 / 1,167 | 2,792 / 2,618 / 2,833 | 173 to 242, against 72 to 78 |
 | `1eeb0c8`: the fixes to sizes, moved directories, releases and salvages. The host was busy in the first run. | 942 / 1,438 / 1,517 | 3,225 / 3,321 / 4,044 | 123 to 215, against 50 to 66 |
 
+The fixes from `8049d3f` to `498cbee` cost the job nothing that we could measure: 1,368 / 1,485 / 1,498 files a second, against 1,362 / 1,449 / 1,461.
+
 So most of the loss had come by the first of those commits, which adds a request for each directory of a path. The other fixes were not timed one by one.
 On a busy machine, a second read of a file fell from 700 MB/s or more to 170, and a loop of `write` and `fstat` became 30 times slower.
 An idle mount makes about one call a second for each lately written file that it has open.
@@ -160,6 +162,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A synced append was also published over another node's](bug-a-synced-append-replaced-another-nodes.md) | Stores that are published with such an append take a publication of their own. |
 | [A synced copy beside a reader went in steps](bug-a-synced-copy-beside-a-reader-went-in-steps.md) | Such a copy returns a short count after 64 KiB, as it does with no reader, and drops the file's pages twice. |
 | [A synced write further on cleared another node's append](bug-a-synced-write-cleared-another-nodes-append.md) | Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.4 s at most unless the machine is overloaded. On a log that another node keeps lengthening, [the slowest calls take twice as long](open-waits-for-a-growing-files-size.md). [A program's zeros can be lost.](open-stored-zeros-are-lost-beside-a-synced-descriptor.md) |
+| [A synced write into another node's append cleared the rest of it](bug-a-synced-write-cleared-the-rest-of-an-append.md) | None beyond that fix's. |
 | [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md) | Where the mount cannot see the caller's buffers, a long synced write is always published in parts, one transaction each. |
 | [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md) | During an outage, such a process takes up to the mount's patience to end, as one with a single thread always did. So does one that crashes in another thread. |
 | [A trial of a backup made live mounts refuse every call](bug-a-trial-of-a-backup-stopped-live-mounts.md) | One more round trip at each connection to a metadata server that was added. |
@@ -303,4 +306,5 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md) | None. A server that an older release started is still taken for a mount. |
 | [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md) | None known. |
 | [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md) | Format: a metadata server's directory has two more files, `witness.0` and `witness.1`. An older release ignores them, and so remembers the others' marks only as of the newer one's last start. |
+| [Writes at a file's end beside a map cleared another writer's record](bug-writes-at-the-end-beside-a-map-cleared-a-record.md) | The file's pages are dropped once more after such a write-back. The case's rate changed by less than it varies. |
 | [Zeros over a node's own append were lost](bug-zeros-over-a-nodes-own-append-were-lost.md) | None known. [Another node's bytes can still come back.](open-stored-zeros-are-lost-beside-a-synced-descriptor.md) |

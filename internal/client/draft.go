@@ -119,6 +119,8 @@ func (d *draft) forget(n int) {
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
 	d.forgetDeserted(n)
 	d.layOut()
+	// They may have been dropped, or appended short of where the kernel put them.
+	d.file.pages.writtenTo = min(d.file.pages.writtenTo, d.file.visible().Size)
 	if len(d.pieces) == 0 && d.timer != nil {
 		d.timer.Stop()
 		d.timer = nil

@@ -315,3 +315,15 @@ func TestOnlyAMountsOwnBytesCountTowardsItsReach(t *testing.T) {
 		expect(5)
 	})
 }
+
+func TestAWriteThatWasDroppedLeavesNoReach(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[0].WriteFile("f", []byte("old.")))
+		m, mend := b.mapOn(0, "f", 4), b.cutOffBlocks()
+		defer mend()
+		b.Must(m.handle.WritePart(b.Context(), client.Part{Data: []byte("own"), Offset: 8}))
+		if err := m.handle.Flush(b.Context()); err == nil || m.handle.WrittenTo() > 4 {
+			t.Errorf("the flush gave %v, and the reach is %d", err, m.handle.WrittenTo())
+		}
+	})
+}

@@ -23,8 +23,7 @@ func (fs *filesystem) readPages(ctx context.Context, handle *client.Handle, into
 		}
 		end := min(offset+uint64(n), handle.LastAttr().Size)
 		if n == len(into) || fs.mayPad(handle.Inode(), end) || tries == maxPeeks {
-			fs.raiseSize(handle, end)
-			fs.doubtNewSpace(handle, offset, into[:n])
+			fs.doubtNewSpace(handle, offset, into[:n], fs.raiseSize(handle, end))
 			fs.settlePages(handle)
 			return n, nil
 		}
@@ -52,19 +51,23 @@ func (fs *filesystem) lowerSize(handle *client.Handle) {
 //
 // Another node may have overwritten and extended the file in one call. And an append lands after whatever other nodes
 // have published. Until then its end is a guess, the kernel's or ours. Reading that far has published it, so now we know.
-func (fs *filesystem) raiseSize(handle *client.Handle, end uint64) {
+//
+// It returns the size that it has offered, if it gave up before the kernel was seen to take that. The kernel may take it all the same.
+func (fs *filesystem) raiseSize(handle *client.Handle, end uint64) (unconfirmed uint64) {
 	attr := handle.LastAttr()
 	attr.Size = fs.growth.admissible(attr.Inode, attr.Size)
 	told := fs.sizes.of(attr.Inode)
 	if told.least > end || told.least >= attr.Size {
-		return
+		return 0
 	}
 	if attr.Size = fs.pageSize(attr); told.least >= attr.Size {
-		return
+		return 0
 	}
 	if fs.insist(handle, told.writer, func(held uint64) bool { return held >= attr.Size }) {
 		fs.sizes.raised(&attr)
+		return 0
 	}
+	return attr.Size
 }
 
 // insist offers the kernel the handle's attributes, and reports whether it is then seen to hold a size that will do.

@@ -106,7 +106,7 @@ func (s *sizes) heardFrom(inode paddock.Inode, thread proc.Thread) {
 }
 
 // doubtNewSpace comes before a read of pages is answered, and after the kernel has been given their size.
-func (fs *filesystem) doubtNewSpace(handle *client.Handle, offset uint64, read []byte) {
+func (fs *filesystem) doubtNewSpace(handle *client.Handle, offset uint64, read []byte, unconfirmed uint64) {
 	inode := handle.Inode()
 	told := fs.sizes.of(inode)
 	if last := told.allocation; time.Since(last.at) < newSpaceLasts {
@@ -114,8 +114,8 @@ func (fs *filesystem) doubtNewSpace(handle *client.Handle, offset uint64, read [
 			return fs.sizes.of(inode).allocation != last || last.by.HasLeftChange()
 		})
 	}
-	if fs.mapsDirectFiles && time.Since(told.raisedAt) < newSpaceLasts && handle.IsStoredToAndWrittenThrough() {
-		end := min(offset+uint64(len(read)), told.least)
+	if fs.mapsDirectFiles && (unconfirmed > 0 || time.Since(told.raisedAt) < newSpaceLasts) && handle.IsStoredToAndWrittenThrough() {
+		end := min(offset+uint64(len(read)), max(told.least, unconfirmed))
 		fs.doubtRange(handle, offset, read, max(told.floor, handle.WrittenTo()), end, func() bool { return fs.sizes.of(inode).floor >= end })
 	}
 }
