@@ -52,6 +52,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `internal/mount` by hand, once, at a low priority beside CI | Its servers went unanswered for seconds. Only the end of the log was kept, so starvation is not proved. | Nothing. The same code passed later. |
 | The case `direct-read-into-a-map-survives-a-sync`, in 1 or 2 runs of 100 | Not traced. | It is now a known issue. |
 | `TestSlowLookUpsKeepNoMountFromRejoining`, on a draft of `91567b6` | A rejoin was refused when the link slowed after the fence. | Fixed, and [again](bug-a-link-that-turned-slow-refused-a-rejoin.md). A pause in the test was undone when a second reader found that it avoided the bug. |
+| An independent record of calls, in 2 seeds of 7 at `7bf00b2` to `498cbee` | Each had one error that its checker does not excuse, and no wrong or lost data. A store to a map gave `EFAULT` when a patience of 3 s ran out, as it does at `252704b`. A read gave `ESTALE` on a fenced mount whose file had been unlinked, which [the manual](../docs/posix.md) seems to allow; it was not reproduced. | Nothing. |
 
 ### One run of `db9921b` on a slow host
 

@@ -16,3 +16,8 @@ A fix for [a lone survivor](open-a-lone-survivor-leaves-block-servers-shut.md) w
 - `two-replicas-outlast-a-bad-checksum`. With two replicas a damaged store leaves its partitions without a majority. After a salvage every file was there.
 
 **Not reproduced.** Deleted files that stay in use during an upgrade. [Refused copies](bug-compaction-wrote-copies-that-an-old-leader-refused.md) did stay so, which may be the same wait of a sweep for an old leader. With deletes alone (`space-returns-after-an-upgrade`) the space came back in all five runs. That took 5 to 8 s, or 50 s where the block servers were upgraded first.
+
+**From reading the code, and not tried.**
+
+- After a restore of the block servers, a dead piece could be discarded just after fsck has given it back to its file, if the repair falls between `readDead` and `withoutOriginals` (`reclaim/dead.go`).
+- A mount could hang up on its own cluster, if the only address that the old and the new `cluster.json` share is a retired founder's.
