@@ -154,6 +154,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
 - [A quota stopped a metadata server](bug-a-quota-stopped-a-metadata-server.md)
 - [A quota stopped block servers](bug-a-quota-stopped-block-servers.md)
+- [A read after a synced write stalled for a second](bug-a-read-after-a-synced-write-stalled.md)
 - [A read into a memory map was lost](bug-a-read-into-a-map-was-lost.md)
 - [A read of more extents than a reply holds starved](bug-a-read-of-more-extents-than-a-reply-starved.md)
 - [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md)
@@ -412,6 +413,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A lone survivor leaves block servers shut](open-a-lone-survivor-leaves-block-servers-shut.md)
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
+- [A store over another node's append is lost after a write](open-a-store-over-an-append-is-lost-after-a-write.md)
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
 - [A backup that copies the block servers in turn can lack moved files](open-block-servers-backed-up-in-turn.md)
 - [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)

@@ -135,6 +135,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [After a salvage, fsck gave two files the same bytes](bug-a-salvage-gave-two-files-the-same-bytes.md) | Such a piece takes new room during the repair. |
 | [After a salvage, half-written files stood under their final names, and fsck named none](bug-a-salvage-left-half-written-files-unnamed.md) | Such a file is listed even if it was whole before its rename, since nothing that is left can tell. |
 | [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md) | All data is read once after a salvage, before fsck can begin. |
+| [A thread's second synced write cleared another node's append](bug-a-second-synced-write-cleared-an-append.md) | More pages are doubted, so [a program's zeros](open-stored-zeros-are-lost-beside-a-synced-descriptor.md) may be lost in more cases. |
 | [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md) | In that second, such a caller's rename onto that name can again succeed beside another node's. To serve the open of a twin instead would give the file pages that no recall reaches. |
 | [A seek kept the end from before a truncation](bug-a-seek-kept-the-old-end.md) | The first seek after a truncation takes a visit. |
 | [A metadata server that was left out of a restore replaced what was confirmed since](bug-a-server-left-out-of-a-restore-took-over.md) | One more sync at each start, under a new key of the log database. The witnesses' message and ledger have one more field, of a few kilobytes at most, which older programs pass over. |

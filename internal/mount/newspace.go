@@ -132,8 +132,11 @@ func (fs *filesystem) doubtRange(handle *client.Handle, offset uint64, read []by
 		return
 	}
 	var locker atomic.Uint32
-	go fs.takeLock(handle, func(visitor proc.Thread) { locker.Store(uint32(visitor)) })
-	if file.activity.holderSleeps(safe, func() bool { return proc.Thread(locker.Load()).AwaitsLock() }) {
+	var taken atomic.Bool // which safe does not show if the size's rise was not seen
+	go func() {
+		taken.Store(fs.takeLock(handle, func(visitor proc.Thread) { locker.Store(uint32(visitor)) }) == nil)
+	}()
+	if file.activity.holderSleeps(func() bool { return taken.Load() || safe() }, func() bool { return proc.Thread(locker.Load()).AwaitsLock() }) {
 		handle.MayBeCleared(from, end)
 	}
 }
