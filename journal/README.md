@@ -215,6 +215,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A read or an msync missed a store that was made beside another thread's fault](bug-a-store-beside-a-fault-was-missed.md)
 - [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md)
 - [A store outlasted its own process's truncation](bug-a-store-outlasted-its-own-truncation.md)
+- [A store over another node's append was lost after a write](bug-a-store-over-an-append-was-lost-after-a-write.md)
 - [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md)
 - [A stray notice of a truncation never expired](bug-a-stray-notice-never-expired.md)
 - [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md)
@@ -413,7 +414,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A lone survivor leaves block servers shut](open-a-lone-survivor-leaves-block-servers-shut.md)
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
-- [A store over another node's append is lost after a write](open-a-store-over-an-append-is-lost-after-a-write.md)
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
 - [A backup that copies the block servers in turn can lack moved files](open-block-servers-backed-up-in-turn.md)
 - [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)

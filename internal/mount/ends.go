@@ -73,7 +73,7 @@ func (fs *filesystem) raiseSize(handle *client.Handle, end uint64) (unconfirmed 
 // insist offers the kernel the handle's attributes, and reports whether it is then seen to hold a size that will do.
 // The visitor whose offer is taken sleeps on the pages that we are reading, and it takes another to see that it was.
 //
-// No offer is taken while a write waits to drop those pages. They will be read again, so it gives up if writer is asleep.
+// No offer is taken while a write waits to drop those pages. They will be read again, so it gives up if writer is asleep in a call.
 func (fs *filesystem) insist(handle *client.Handle, writer proc.Thread, willDo func(held uint64) bool) bool {
 	taken := make(chan bool, maxPeeks)
 	for try := range maxPeeks {
@@ -87,7 +87,7 @@ func (fs *filesystem) insist(handle *client.Handle, writer proc.Thread, willDo f
 				return true
 			}
 		case <-time.After(resizePause << try):
-			if writer.Uninterruptible() {
+			if writer.Uninterruptible() && !writer.IsFaulting() {
 				return false
 			}
 		}

@@ -39,6 +39,9 @@ func (t Thread) BlockedIn() (call Call, running, ok bool) {
 	return call, bytes.HasPrefix(text, []byte("running")), ok
 }
 
+// IsFaulting reports whether the thread is seen to sleep outside of any system call, as in a page fault of its own code.
+func (t Thread) IsFaulting() bool { return bytes.HasPrefix(t.read("syscall"), []byte("-1 ")) }
+
 // AwaitBlocked is BlockedIn for the caller of a request that has not been answered, which is about to sleep.
 func (t Thread) AwaitBlocked() (Call, bool) {
 	for pause := 20 * time.Microsecond; ; pause *= 2 {
