@@ -16,7 +16,7 @@
 The case then lost 0 records of 104,104, against 28 of 115,090. With stores of zeros among the others it lost 0 of 40,785, against 20 of 45,152.
 
 **What is left.** By the code, until the page is dropped as stale a map can show those zeros, and a store of zero over them is lost. And if the size rose between the kernel's clearing and its sending of the page, the zeros would be published. Neither has been seen.
-`insist` still gives up for a writer that is only in a fault.
+That `insist` gave up for a writer that was only in a fault [has been fixed since](bug-a-store-over-an-append-was-lost-after-a-write.md).
 
 **Test.** `TestZerosBeyondAShortWriteBackAreNotPublished` has the marks, and `cases/writes-at-the-end-beside-a-map-spare-others` the kernel's part.
 

@@ -53,6 +53,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | The case `direct-read-into-a-map-survives-a-sync`, in 1 or 2 runs of 100 | Not traced. | It is now a known issue. |
 | `TestSlowLookUpsKeepNoMountFromRejoining`, on a draft of `91567b6` | A rejoin was refused when the link slowed after the fence. | Fixed, and [again](bug-a-link-that-turned-slow-refused-a-rejoin.md). A pause in the test was undone when a second reader found that it avoided the bug. |
 | An independent record of calls, in 2 seeds of 7 at `7bf00b2` to `498cbee` | Each had one error that its checker does not excuse, and no wrong or lost data. A store to a map gave `EFAULT` when a patience of 3 s ran out, as it does at `252704b`. A read gave `ESTALE` on a fenced mount whose file had been unlinked, which [the manual](../docs/posix.md) seems to allow; it was not reproduced. | Nothing. |
+| The case `some-deletes-reach-a-full-server` at `aa7520a`, once | The server had caught up, but still used 97 of its 128 MiB after 30 s, and creates gave `ENOSPC`. The cause is not known. | Nothing: it is a known issue. To look for a regression it was run 8 times each at `cdb1095` and `8049d3f`, and held in all. |
 
 ### One run of `db9921b` on a slow host
 
