@@ -412,6 +412,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
 - [A killed `writev` leaves part of its record](open-a-killed-writev-is-torn.md)
 - [A lone survivor leaves block servers shut](open-a-lone-survivor-leaves-block-servers-shut.md)
+- [A map lags behind a read](open-a-map-lags-behind-a-read.md)
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)

@@ -157,7 +157,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md) | Images of up to 1,024 pages (4 MiB) for each file that is open for writing and read through the kernel's pages. |
 | [A read or an msync missed a store that was made beside another thread's fault](bug-a-store-beside-a-fault-was-missed.md) | Only for a file that is open `O_RDWR` and has had pages loaded on that node. A direct read copies the loaded pages of its range once more, and a sync or close all of them, up to 256 MiB. On a very busy machine an `msync` of one page went from 4 to 5 ms with 1 MiB loaded, and from 3 to 250 ms with 200 MiB. A page that differs and never becomes dirty holds up one call for six seconds, and the mount logs that. No load has shown one. An independent test found that each child's `exec` pays that too: 550 ms with 200 MiB, against 2. A handled `SIGTERM` in that time gives `EIO` (`sync-of-a-large-map-outlasts-a-signal`). We kept the fix, since the old bug lost a synced store and said nothing. |
 | [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md) | Up to 4 MiB more for each file that is mapped and written, and one more copy of each write-back. |
-| [A store over another node's append was lost after a write](bug-a-store-over-an-append-was-lost-after-a-write.md) | One more reading of `/proc` while a size is slow to rise. By the code the loss remains if the last writer is asleep in some other call, or the mount may not trace it. |
+| [A store over another node's append was lost after a write](bug-a-store-over-an-append-was-lost-after-a-write.md) | One more reading of `/proc` while a size is slow to rise. Beside another local writer, [a fault can now take half a second, and the store can still be lost](open-a-map-lags-behind-a-read.md). By the code the loss remains if the last writer is asleep in some other call, or the mount may not trace it. |
 | [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md) | One visit for each read of pages of a file that is open `O_RDWR` and also written through its pages: under `O_SYNC`, or before Linux 6.6. |
 | [A stray notice of a truncation never expired](bug-a-stray-notice-never-expired.md) | An unseen `ftruncate` that waits behind such a write or allocation can give `ESTALE`, as [one that follows it](open-truncations-and-locks-of-unseen-callers.md) can. So can one that waits for over a second behind more than eight other calls. |
 | [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md) | Between a salvage and its repair, empty arenas stay, and so do dead pieces on a copy that missed their discard. One optional field in a call between metadata servers. |
