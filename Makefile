@@ -8,7 +8,7 @@ demo: fuse build
 	@examples/demo/run
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
-# Those on virtual time run twice, since the race detector keeps them to one thread: see internal/bubble.
+# Those on virtual time run twice, since the race detector keeps them to one thread: see internal/lab/bubble.
 test: fuse lint
 	go test -race -count=1 -timeout 15m ./...
 	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
@@ -48,7 +48,7 @@ model:
 # Half of the schedules are the same every time, and half are new. A failure leaves its log and history in out/sim.
 SCHEDULES ?= 1000
 sim:
-	go test -c -o bin/sim.test ./internal/sim
+	go test -c -o bin/sim.test ./internal/lab/sim
 	for seed in 1 0; do \
 		bin/sim.test -test.run Seeded -test.v -sim.seed $$seed -sim.count $$(($(SCHEDULES) / 2)) -sim.out out/sim || exit 1; \
 	done

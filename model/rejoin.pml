@@ -6,7 +6,7 @@
  * reach the mount much later, and reach the store later still. The reply to a join may be lost.
  * An epoch may be fenced again while the word to rejoin is on its way. The two are taken to be dated exactly.
  * A second mount may start under the same name.
- * The drain is taken to be exact: internal/fusedev/drain.go says how near the real one comes.
+ * The drain is taken to be exact: internal/mount/fusedev/drain.go says how near the real one comes.
  *
  * Each WITHOUT_ macro takes out one safeguard, and must make the check fail.
  */

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/paddockfs/paddock/internal/bench"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/lab/bench"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/paddockfs/paddock/internal/populate"
+	"github.com/paddockfs/paddock/internal/meta/populate"
 )
 
 func newPopulateCommand() *cobra.Command {

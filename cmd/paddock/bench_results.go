@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/paddockfs/paddock/internal/bench"
+	"github.com/paddockfs/paddock/internal/lab/bench"
 )
 
 func newMergeCommand() *cobra.Command {

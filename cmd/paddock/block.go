@@ -7,7 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 func newBlockCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 func writeFile(t *testing.T, path, content string) {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/credential"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/credential"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 func newCredentialCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/net/credential"
 )
 
 type credentialStatus struct {

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/net/credential"
 )
 
 // Each name's latest revocation is noted beside its credential, since the servers' own copies go back with their disks.

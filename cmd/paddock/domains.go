@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/arena"
 )
 
 // byDomain returns the names of the servers in each failure domain.

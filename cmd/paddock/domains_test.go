@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/arena"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
+	"github.com/paddockfs/paddock/internal/meta/arena"
 )
 
 func TestInitRefusesOrWarnsOfALayoutThatOneFailureWouldBreak(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 // A farm publishes files through one mount and reads each back through the other,

@@ -8,8 +8,8 @@ import (
 
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/clustertest"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 func TestServersRestartWhenOnlyAddedMetadataServersAreUp(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/paddockfs/paddock/internal/check"
+	"github.com/paddockfs/paddock/internal/meta/check"
 )
 
 // The exit statuses of fsck(8), besides 8 for a check that could not run and 16 for bad usage.

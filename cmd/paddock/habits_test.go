@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 	"github.com/paddockfs/paddock/internal/mount"
 )
 

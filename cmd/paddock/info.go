@@ -16,7 +16,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 func newInfoCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/meta"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // The first few block servers are witnesses to the metadata servers' disks. So are those that spreadWitnesses chooses.

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 func newMetaAddCommand() *cobra.Command {

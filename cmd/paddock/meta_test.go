@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 // These tests follow the metadata servers' runbooks.

@@ -18,8 +18,8 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (

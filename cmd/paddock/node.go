@@ -21,7 +21,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/credential"
+	"github.com/paddockfs/paddock/internal/net/credential"
 )
 
 // A node is what meta, block and mount have in common: their flags, and then what start makes of them.

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // A peerFile keeps the address of every metadata server that one has heard of, outside its store.

@@ -17,7 +17,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/mount"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 func wantMetric(t *testing.T, addr, line string) {

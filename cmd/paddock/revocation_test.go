@@ -9,10 +9,10 @@ import (
 
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/clustertest"
-	"github.com/paddockfs/paddock/internal/credential"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
+	"github.com/paddockfs/paddock/internal/net/credential"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // startExtraMeta starts a metadata server that the description does not list, as the runbook says.

@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/check"
-	"github.com/paddockfs/paddock/internal/reclaim"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/check"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 const scrubControlTimeout = 10 * time.Second

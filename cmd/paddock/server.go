@@ -18,10 +18,10 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/credential"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/traffic"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/meta/traffic"
+	"github.com/paddockfs/paddock/internal/net/credential"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // serverComparePeriod is how often a server compares revocations with the metadata servers.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/check"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/meta/check"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 func newStatusCommand() *cobra.Command {

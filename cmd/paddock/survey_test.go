@@ -8,10 +8,10 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 func TestASurveyWaitsForASlowServerOnlyIfAnotherHearsIt(t *testing.T) {

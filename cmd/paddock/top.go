@@ -14,8 +14,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/traffic"
+	"github.com/paddockfs/paddock/internal/meta/traffic"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 const clearScreen = "\x1b[H\x1b[2J"

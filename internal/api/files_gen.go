@@ -4,7 +4,7 @@ package api
 
 import (
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/tinylib/msgp/msgp"
 )
 

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // A range may have more extents than fit in a reply, and change between any two replies. So they are

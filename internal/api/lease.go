@@ -8,8 +8,8 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false

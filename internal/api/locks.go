@@ -2,8 +2,8 @@ package api
 
 import (
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 func TestLossOfPowerAmongRewritesAndDropsLosesNothingConfirmed(t *testing.T) {

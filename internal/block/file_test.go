@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 func openTestVolume(t testing.TB, disk Disk) *volume {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 func TestAWriteNeedsItsTenure(t *testing.T) {

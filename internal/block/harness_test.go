@@ -10,10 +10,10 @@ import (
 	"testing/synctest"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/block/memdisk"
-	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/simnet"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 const diskBytes = 128 << 20

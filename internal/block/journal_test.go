@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 // FuzzJournal loads a disk whose journal is one true frame of any records, and then any bytes.

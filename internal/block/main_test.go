@@ -3,7 +3,7 @@ package block
 import (
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/bubble"
+	"github.com/paddockfs/paddock/internal/lab/bubble"
 )
 
 func TestMain(m *testing.M) { bubble.Main(m) }

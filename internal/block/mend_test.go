@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 // A badSector makes one page unreadable until all of it is written. To write part of it, the kernel would have to read it.

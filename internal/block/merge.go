@@ -8,8 +8,8 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // merge is how a server catches up after a restart, and how a new copy is filled.

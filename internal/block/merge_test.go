@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/block/memdisk"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 func (n *node) mergeFrom(source *node, arena paddock.ArenaID, token paddock.Token) error {

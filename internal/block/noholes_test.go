@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 // A solidFile is a File on a filesystem that cannot punch holes.

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 // roomy starts a server that has enough room to prime chunks, with arena 1 open.

@@ -3,7 +3,7 @@
 package block
 
 import (
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/tinylib/msgp/msgp"
 )
 

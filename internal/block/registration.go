@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 func TestWhatIsConfirmedAfterAFailedSyncAndARestartSurvivesLossOfPower(t *testing.T) {

@@ -23,11 +23,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/wire"
-	"github.com/paddockfs/paddock/internal/witness"
 )
 
 const (

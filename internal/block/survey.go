@@ -7,7 +7,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // These are variables for tests to lower.

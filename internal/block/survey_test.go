@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 func TestAnArenaWithTooManyRangesForOneMessageIsMerged(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/block/memdisk"
+	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
 // emptyBytes is what a disk takes for its label and the journal's first chunk.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
 // beforeAnswer runs work while the next stat by mount1 has been answered, and the answer has yet to leave its server.

@@ -30,11 +30,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/cache"
-	"github.com/paddockfs/paddock/internal/data"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/wire"
-	"github.com/paddockfs/paddock/internal/witness"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 )
 
 // What a Config means by zero, and the least memory that keeps a pipeline moving.

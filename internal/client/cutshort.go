@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 var errCutShort = errors.New("the mount ended in the middle of a write")

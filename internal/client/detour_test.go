@@ -11,8 +11,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/sim"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/lab/sim"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // A badRoute reaches one address only by way of another.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
 func TestAPublicationWhoseAnswerIsSlowHidesNoLaterWrite(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/access"
 )
 
 // freshFor is how long an open file is read on the strength of a server's last

@@ -6,8 +6,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/grant"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/store"
 )
 

@@ -11,11 +11,11 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/data"
+	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/witness"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/lab/sim"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // runHolding is run for mounts that do not resume by themselves.

@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
 // deadTakers lists the processes that it is told of, each of which then ends.

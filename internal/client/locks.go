@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // closeGrace is how long a call that must not wait does wait for a lock of an open file. The kernel tells a

@@ -8,7 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 var errLockLost = fmt.Errorf("a lock was lost: %w", paddock.ErrFenced)

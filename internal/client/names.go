@@ -6,9 +6,9 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // Lookup returns what a name in dir refers to.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // pipelineBytes bounds what one file has on its way to the block servers.

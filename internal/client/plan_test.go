@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 func TestANewTryFetchesOnlyWhatHasChanged(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
 // The file has two windows of extents. Another mount overwrites it all while the reader holds only the first.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/block"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // The kernel writes a memory map back in whole pages, and does not say which bytes were stored to. The others,

@@ -8,7 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/sim"
+	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
 // A mapping plays the kernel's part for a file's pages.

@@ -7,8 +7,8 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/access"
 )
 
 // GetXattr is getxattr(2). The kernel, ls and cp ask after capabilities and ACLs

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/credential"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/credential"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // The credentials that Init makes besides the servers'.

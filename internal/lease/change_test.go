@@ -8,7 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 func TestAServerWhoseClockIsWrongTakesChangesInTimeAndRefusesLateOnes(t *testing.T) {

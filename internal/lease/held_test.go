@@ -9,11 +9,11 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 func askAsAdmin[Request, Reply any](f *farm, m wire.Method[Request, Reply], request *Request) *Reply {

@@ -7,7 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/store"
 )
 

@@ -13,13 +13,13 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/lab/storetest"
 	"github.com/paddockfs/paddock/internal/lease"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/schema"
-	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/store/storetest"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/namespace"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 var errLate = fmt.Errorf("the change was held up: %w: %w", paddock.ErrBusy, api.ErrLate)

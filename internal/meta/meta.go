@@ -20,16 +20,16 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/arena"
-	"github.com/paddockfs/paddock/internal/check"
-	"github.com/paddockfs/paddock/internal/grant"
 	"github.com/paddockfs/paddock/internal/lease"
-	"github.com/paddockfs/paddock/internal/populate"
-	"github.com/paddockfs/paddock/internal/reclaim"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/meta/check"
+	"github.com/paddockfs/paddock/internal/meta/grant"
+	"github.com/paddockfs/paddock/internal/meta/populate"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/meta/traffic"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/traffic"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // Config describes one metadata server.

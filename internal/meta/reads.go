@@ -6,12 +6,12 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/namespace"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // view runs a rule that only reads.

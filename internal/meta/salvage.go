@@ -2,10 +2,10 @@ package meta
 
 import (
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/arena"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
-	"github.com/paddockfs/paddock/internal/namespace"
-	"github.com/paddockfs/paddock/internal/schema"
+	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/store"
 )
 

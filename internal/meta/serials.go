@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/store"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store/storetest"
+	"github.com/paddockfs/paddock/internal/lab/storetest"
 )
 
 func TestInodeNumbersStayApartIn32BitsAndAsDoubles(t *testing.T) {

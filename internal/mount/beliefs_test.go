@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 func TestChangesAreJudgedByWhatIsThereAndNotByWhatTheKernelBelieves(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/witness"
+	"github.com/paddockfs/paddock/internal/net/witness"
 )
 
 // A mount that gets no answer about a file cannot tell whether its pages are stale, and a splice would go on sending them.

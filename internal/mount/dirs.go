@@ -7,9 +7,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/fusedev"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 

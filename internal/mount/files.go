@@ -12,8 +12,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/proc"
-	"github.com/paddockfs/paddock/internal/schema"
 )
 
 // An openFile is a client's handle, and how the kernel was told to treat it.

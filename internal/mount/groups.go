@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/cache"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/fs/access"
 )
 
 // A request leaves out its caller's supplementary groups, and /proc does not show a caller outside the mount's PID namespace.

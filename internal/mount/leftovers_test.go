@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 func TestStoppingAMountPublishesWhatWasStoredToAMap(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/cache"
+	"github.com/paddockfs/paddock/internal/client/cache"
 )
 
 // loans knows how long the kernel may go on answering from the names and attributes that it was given.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/fusedev"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 

@@ -9,11 +9,11 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/access"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/proc"
-	"github.com/paddockfs/paddock/internal/schema"
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {

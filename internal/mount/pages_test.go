@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/cache"
-	"github.com/paddockfs/paddock/internal/clustertest"
-	"github.com/paddockfs/paddock/internal/torture/clock"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/torture/clock"
 )
 
 // putStill writes a file that looks as if it had lain still for years.

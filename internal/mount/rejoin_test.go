@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )

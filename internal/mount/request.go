@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 

@@ -12,10 +12,10 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/cache"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/proc"
-	"github.com/paddockfs/paddock/internal/schema"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/namespace"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 )
 
 // A route opens a visitor's file, and offers the kernel the file's attributes on the way.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 const fullPart = 255*4096 + 1

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 // A scenario gets an empty directory, as two mounts see it.

@@ -7,8 +7,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/proc"
-	"github.com/paddockfs/paddock/internal/schema"
 )
 
 // watchedRenamers is more threads than look anything up between the two look-ups of one rename.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/clustertest"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 var (

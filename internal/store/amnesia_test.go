@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/simnet"
-	"github.com/paddockfs/paddock/internal/wire"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // expectSilence checks that for a long while no running server answers a read or commits a write.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
 )
 
 func TestACopyThatLacksOnlyTheLastCommitWaitsForTheServerThatHasIt(t *testing.T) {

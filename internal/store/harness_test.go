@@ -21,11 +21,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/route"
-	"github.com/paddockfs/paddock/internal/simnet"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
-	"github.com/paddockfs/paddock/internal/wire"
-	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // A cluster is some servers on a simulated network, with a witness to stand for the block servers.

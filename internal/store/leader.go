@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // A leader decides one partition's transactions for one term.

@@ -2,8 +2,8 @@ package store
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // inquiryDelay is how long a prepared part waits to be told its outcome before it asks.

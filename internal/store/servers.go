@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 // What operators ask of metadata servers.

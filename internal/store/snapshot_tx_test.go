@@ -7,8 +7,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/paddockfs/paddock/internal/lab/storetest"
 	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/store/storetest"
 )
 
 func TestASnapshotTxReadsWhatATransactionDoes(t *testing.T) {

@@ -25,11 +25,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // A Store is one server's part of the store, and its way to all the rest.

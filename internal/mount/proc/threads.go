@@ -10,7 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/rawio"
+	"github.com/paddockfs/paddock/internal/net/rawio"
 )
 
 const procFilesKept = 256

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/witness"
+	"github.com/paddockfs/paddock/internal/net/witness"
 )
 
 // The witnesses hear of a server's progress once a second, so they take a copy of its disk that is

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/wire"
-	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // An empty directory may be a new disk, or only the mount point of one that is late. So a start on it

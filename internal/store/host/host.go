@@ -33,10 +33,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
-	"github.com/paddockfs/paddock/internal/wire"
-	"github.com/paddockfs/paddock/internal/witness"
 )
 
 const ledgerFile = "witness"

@@ -12,7 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/route"
+	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/wait"
 )

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/wait"
-	"github.com/paddockfs/paddock/internal/witness"
 )
 
 // Servers that are lost, drained or left over hold nothing, so changes must not wait for them as witnesses. They are

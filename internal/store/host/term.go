@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/disk"
-	"github.com/paddockfs/paddock/internal/wire"
 )
 
 const (

@@ -1,9 +1,0 @@
-package arena_test
-
-import (
-	"testing"
-
-	"github.com/paddockfs/paddock/internal/bubble"
-)
-
-func TestMain(m *testing.M) { bubble.Main(m) }

@@ -1,0 +1,251 @@
+package cache_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/lab/storetest"
+	"github.com/paddockfs/paddock/internal/meta/grant"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const window = 4 * time.Second
+
+var (
+	input  = schema.EntryKey(paddock.Root, "input")
+	output = schema.EntryKey(paddock.Root, "output")
+)
+
+// A farm is one store, whose grantor can be made to start afresh as a new leader's does.
+type farm struct {
+	*testing.T
+	net     *simnet.Net
+	store   *store.Store
+	grantor *grant.Grantor
+	depose  func()
+}
+
+func onFarm(t *testing.T, test func(*farm)) {
+	storetest.Bubble(t, func(t *testing.T) {
+		f := &farm{T: t, net: simnet.New(), depose: func() {}}
+		node := f.net.Node("meta1", paddock.RoleServer)
+		server := wire.NewServer(node)
+		f.grantor = grant.NewGrantor(server, window)
+		f.store = storetest.Start(t, 1, func(c *store.Config) { c.Server, c.Gate = server, f })
+		listener, _ := node.Listen("meta1")
+		var serving sync.WaitGroup
+		serving.Go(func() { server.Serve(t.Context(), listener) })
+		t.Cleanup(serving.Wait)
+		f.elect()
+		defer func() { f.depose() }()
+		test(f)
+	})
+}
+
+// Enter makes the farm the store's gate, so that the grantor can be replaced.
+func (f *farm) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, origin uint64) (func(), error) {
+	return f.grantor.Enter(ctx, p, keys, origin)
+}
+
+func (f *farm) elect() {
+	f.depose()
+	ctx, cancel := context.WithCancel(f.Context())
+	var leading sync.WaitGroup
+	leading.Go(func() { f.grantor.Lead(ctx, f.store, 0) })
+	f.depose = func() { cancel(); leading.Wait() }
+}
+
+// mount returns a cache that holds the input.
+func (f *farm) mount(name string) *cache.Cache {
+	pool := wire.NewPool(f.net.Node(name, paddock.RoleMount))
+	c := cache.New(route.New(pool, []string{"meta1"}))
+	f.Cleanup(func() { pool.Close(); c.Close(f.Context()) })
+	c.Want(input, true)
+	time.Sleep(time.Second)
+	if _, hit := cached(c); !hit {
+		f.Fatal("the input was not granted")
+	}
+	return c
+}
+
+func cached(c *cache.Cache) (value string, hit bool) {
+	hit = c.Read(func(tx *cache.Tx) { value = string(tx.Get(input)) })
+	return value, hit
+}
+
+func (f *farm) put(k store.Key, value string) (took time.Duration) {
+	start := time.Now()
+	err := f.store.Update(f.Context(), 0, func(tx store.Tx) error { tx.Put(k, []byte(value)); return nil })
+	if err != nil {
+		f.Fatal(err)
+	}
+	return time.Since(start)
+}
+
+// replace changes the input, checks that the caches no longer have it, and returns how long that took.
+func (f *farm) replace(caches ...*cache.Cache) time.Duration {
+	f.Helper()
+	took := f.put(input, "new")
+	for _, c := range caches {
+		if value, hit := cached(c); hit {
+			f.Errorf("%q is still cached after the change", value)
+		}
+	}
+	return took
+}
+
+func (f *farm) wantPrompt(what string, took time.Duration) {
+	f.Helper()
+	if took > window/10 {
+		f.Errorf("%s waited for %v of virtual time", what, took)
+	}
+}
+
+func TestKeyStaysCachedLongAfterOneWindow(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		f.put(input, "old")
+		c := f.mount("a")
+		time.Sleep(10 * window)
+		if value, hit := cached(c); !hit || value != "old" {
+			f.Errorf("got %q, %v", value, hit)
+		}
+	})
+}
+
+func TestChangeRecallsFromEveryHolderAtOnce(t *testing.T) {
+	onFarm(t, func(f *farm) { f.wantPrompt("the change", f.replace(f.mount("a"), f.mount("b"))) })
+}
+
+func TestCutOffHolderDelaysOnlyItsOwnKeysAndNeverAnswersStale(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		mend := f.net.Isolate("a")
+		f.wantPrompt("a change to another key", f.put(output, "x"))
+		if took := f.replace(c); took > window {
+			f.Errorf("the change took %v", took)
+		}
+		mend()
+		time.Sleep(window)
+		if value, hit := cached(c); hit {
+			f.Errorf("%q came back with the network", value)
+		}
+	})
+}
+
+func TestSlowRepliesNeverOutlastTheServersWindow(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		defer f.net.Delay("meta1", "a", 2500*time.Millisecond)()
+		time.Sleep(2 * time.Second)
+		defer f.net.Cut("a", "meta1")()
+		f.replace(c)
+	})
+}
+
+func TestNewLeaderHonoursItsPredecessorsGrants(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		defer f.net.Isolate("a")()
+		f.elect()
+		f.wantPrompt("a change to an unmarked key", f.put(output, "x"))
+		f.replace(c)
+	})
+}
+
+func TestCacheOutlivesAnElection(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		f.elect()
+		time.Sleep(3 * window)
+		if _, hit := cached(c); !hit {
+			f.Error("the input was dropped")
+		}
+		f.wantPrompt("the change", f.replace(c))
+	})
+}
+
+func TestWatchThatLapsedInAnOutageHoldsUpNoLaterLeader(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		f.depose()
+		time.Sleep(3 * window)
+		f.elect()
+		time.Sleep(window / 20)
+		f.elect()
+		f.wantPrompt("the change", f.replace(c))
+	})
+}
+
+func TestLeaderWithAShorterLeaseWaitsOutTheWindowThatWasGiven(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		defer f.net.Isolate("a")()
+		f.depose()
+		f.grantor = grant.NewGrantor(wire.NewServer(f.net.Node("meta2", paddock.RoleServer)), window/4)
+		f.elect()
+		f.replace(c)
+	})
+}
+
+func TestRecallThatOvertakesAnAnswerIsMadeAgain(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		var believed atomic.Bool
+		c.OnRecall(func(store.Key) bool { return believed.Swap(false) })
+		c.Read(func(tx *cache.Tx) { tx.Lasts(input) })
+		time.AfterFunc(cache.Slack/2, func() { believed.Store(true) })
+		f.replace(c)
+		if time.Sleep(cache.Slack); believed.Load() {
+			t.Error("the borrower keeps the old value")
+		}
+	})
+}
+
+func TestRecallDoesNotWaitForABorrowerThatHasLongForgotten(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		c.OnRecall(func(store.Key) bool { return false })
+		c.Read(func(tx *cache.Tx) { tx.Lasts(input) })
+		time.Sleep(cache.Slack)
+		f.wantPrompt("the change", f.replace(c))
+	})
+}
+
+func TestOutputThatJustChangedIsNotGranted(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		c := f.mount("a")
+		f.put(output, "x")
+		c.Want(output, false)
+		time.Sleep(time.Second)
+		if c.Read(func(tx *cache.Tx) { tx.Get(output) }) {
+			f.Error("it was granted")
+		}
+	})
+}
+
+func TestClosedCacheDelaysNothingAndLeavesNoMarks(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		f.mount("a").Close(f.Context())
+		f.wantPrompt("the change", f.replace())
+		time.Sleep(window)
+		synctest.Wait()
+		var marks []store.Pair
+		err := f.store.View(f.Context(), 0, func(tx store.Tx) error {
+			marks = append(tx.Scan(schema.GrantMarks.In(0), 10), tx.Scan(schema.WatchMarks.In(0), 10)...)
+			return nil
+		})
+		if err != nil || len(marks) > 0 {
+			f.Errorf("left %q, %v", marks, err)
+		}
+	})
+}

@@ -1,0 +1,180 @@
+package data
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// maxOpenTenures bounds how widely a writer spreads large files.
+	maxOpenTenures = 4
+	// A tenure with this much on its way is busy, and a reason to open another.
+	busyBytes = 4 * schema.MaxPieceBytes
+	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up, and a rebuild of its arenas proved.
+	maxTenureAge = time.Minute
+	retryPause   = 100 * time.Millisecond
+)
+
+// A tenure is the writer's use of one arena. The writer's lock guards it.
+type tenure struct {
+	api.TakeArenaReply
+	taken     time.Time
+	cursor    uint64 // where the next piece goes
+	sending   int    // bytes that are not yet confirmed
+	unsettled int    // pieces that may yet be published
+	retired   bool   // it takes no more pieces
+}
+
+func (t *tenure) room() uint64 { return t.End - min(t.cursor, t.End) }
+
+func (t *tenure) sealable() bool { return t.retired && t.unsettled == 0 }
+
+func (t *tenure) reserve(length int) (offset uint64) {
+	offset = t.cursor
+	t.cursor = schema.AlignToPage(offset + uint64(length))
+	t.sending += length
+	t.unsettled++
+	return offset
+}
+
+// choose returns the oldest tenure that is not busy, or else the least busy, or nil.
+func (w *Writer) choose(length int) (best *tenure) {
+	for _, t := range w.tenures {
+		switch {
+		case t.retired:
+		case t.room() < uint64(length):
+			w.retire(t)
+		case best == nil || best.sending >= schema.MaxPieceBytes && t.sending < best.sending:
+			best = t
+		}
+	}
+	return best
+}
+
+// shortOfRoom reports whether to take another arena now, before a piece has to wait for one.
+func (w *Writer) shortOfRoom() bool {
+	open := 0
+	for _, t := range w.tenures {
+		if t.retired {
+			continue
+		}
+		if open++; t.sending < busyBytes && t.room() > (t.End-t.Start)/8 {
+			return false
+		}
+	}
+	return open < maxOpenTenures
+}
+
+func (w *Writer) retire(t *tenure) {
+	if t.retired = true; t.sealable() {
+		w.maySeal.Ring()
+	}
+}
+
+// A taking is one request for an arena.
+type taking struct {
+	done chan struct{}
+	err  error
+}
+
+func newTaking() *taking { return &taking{done: make(chan struct{})} }
+
+// takeArenas asks for one arena at a time, which keeps w.tenures in the order of their tokens.
+func (w *Writer) takeArenas() {
+	for w.wantRoom.Await(w.ctx) {
+		w.mu.Lock()
+		wanted := w.shortOfRoom()
+		w.mu.Unlock()
+		if !wanted {
+			continue
+		}
+		reply, err := w.takeArena()
+		w.mu.Lock()
+		if err == nil && reply.Token > w.forsworn {
+			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: schema.AlignToPage(reply.Start)})
+		}
+		finished := w.next
+		w.next = newTaking()
+		w.mu.Unlock()
+		finished.err = err
+		close(finished.done)
+		if err != nil {
+			wait.For(w.ctx, retryPause)
+		}
+	}
+}
+
+func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
+	w.mu.Lock()
+	request := &api.TakeArenaRequest{Epoch: w.lease.Epoch(), Avoid: w.suspects.list()}
+	if len(request.Avoid) == 0 { // a late server is better than a silent one, and the leader could not tell them apart
+		request.Avoid = w.laggards.shunned()
+	}
+	w.mu.Unlock()
+	reply, err := route.Call(w.ctx, w.router, paddock.Control, api.TakeArena, request)
+	if w.ctx.Err() != nil {
+		return nil, context.Cause(w.ctx)
+	}
+	return reply, w.lease.Notice(err)
+}
+
+// sealTenures gives back the oldest tenures once nothing more can come of them.
+func (w *Writer) sealTenures() {
+	aging := time.NewTicker(maxTenureAge / 4)
+	defer aging.Stop()
+	var sealed, wanted paddock.Token
+	crossed := false // the last request was for what is sealed already
+	for {
+		select {
+		case <-w.maySeal:
+		case wanted = <-w.lease.SealRequests():
+			// One request may cross its seal. More come from servers that were restored from a backup, and have forgotten it.
+			if wanted <= sealed && crossed {
+				sealed = wanted - 1
+			}
+			crossed = wanted <= sealed
+		case <-aging.C:
+		case <-w.ctx.Done():
+			return
+		}
+		through := w.sealableThrough(wanted)
+		if through <= sealed {
+			continue
+		}
+		_, err := route.Call(w.ctx, w.router, paddock.Control, api.Seal, &api.SealRequest{Epoch: w.lease.Epoch(), Through: through})
+		if err == nil {
+			sealed = through
+			w.mu.Lock()
+			w.tenures = slices.DeleteFunc(w.tenures, func(t *tenure) bool { return t.Token <= through })
+			w.mu.Unlock()
+		} else if w.ctx.Err() == nil && !errors.Is(w.lease.Notice(err), paddock.ErrFenced) {
+			w.log.Warn("arenas could not be sealed", "error", err)
+		}
+	}
+}
+
+// sealableThrough retires the tenures that are old or wanted, and returns the greatest token up to which all are sealable.
+// The wanted one may be one that this writer never heard of, because its taking failed halfway.
+func (w *Writer) sealableThrough(wanted paddock.Token) (through paddock.Token) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.forsworn = max(w.forsworn, wanted)
+	for _, t := range w.tenures {
+		if t.retired = t.retired || time.Since(t.taken) > maxTenureAge || t.Token <= wanted; t.sealable() {
+			through = t.Token
+		} else if t.Token <= wanted {
+			return through
+		} else {
+			break
+		}
+	}
+	return max(through, wanted)
+}

@@ -1,0 +1,255 @@
+// Package data moves file data between a node and the block servers: a Writer
+// appends pieces to the arenas of one epoch, and a Reader fetches and checks them.
+//
+// Neither knows a file, and neither repairs anything in place. A writer whose copy fails
+// moves to another arena (tenure.go). A reader tries another copy, and reports a corrupt one.
+// Both avoid a server that has lately failed them (suspects.go).
+package data
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// A copy that takes this long, or several times what is usual, is taken for failed.
+	minPatience    = 700 * time.Millisecond
+	patienceFactor = 5
+	// A piece's patience doubles with each failure, in case it is merely slow. A server that it has not tried
+	// before and that sends nothing at all is probably out of reach, so it takes this many of those to double it.
+	silencesPerDoubling = 8
+	// maxFullArenas is how often a piece may be refused for lack of space by servers that have failed it before, until
+	// the caller hears of it. The leader gives a writer such servers only if it has no others.
+	maxFullArenas = 2
+)
+
+var errSilent = errors.New("nothing came from it")
+
+// A Writer stores pieces for one epoch.
+//
+// A piece is confirmed only when every copy of one arena has synced it. If a
+// copy fails or dawdles, nothing is repaired in place: the writer retires that
+// tenure and sends the piece to another. What it leaves behind is never
+// published, and is swept up once the tenure is sealed. It also leaves a server
+// that keeps answering later than the others, though no piece has failed.
+type Writer struct {
+	lease    *lease.Lease
+	router   *route.Router
+	pool     *wire.Pool
+	log      *slog.Logger
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	running  sync.WaitGroup
+	wantRoom wait.Bell
+	maySeal  wait.Bell
+
+	mu       sync.Mutex
+	tenures  []*tenure     // not yet sealed, in the order of their tokens
+	next     *taking       // the coming request for an arena
+	forsworn paddock.Token // a tenure up to this one that arrives late is not used, since it may be sealed
+	suspects suspects
+	laggards laggards
+	usual    time.Duration // a moving mean of how long a piece takes
+}
+
+// NewWriter returns a writer that works until the lease's epoch ends. It takes no arena until it needs one.
+func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.Logger) *Writer {
+	w := &Writer{lease: l, router: router, pool: pool, log: log,
+		wantRoom: wait.NewBell(), maySeal: wait.NewBell(), next: newTaking(), suspects: suspects{}, laggards: laggards{}}
+	w.ctx, w.cancel = context.WithCancelCause(l.Context())
+	w.running.Go(w.takeArenas)
+	w.running.Go(w.sealTenures)
+	return w
+}
+
+// Close stops the writer. Its arenas go back when its epoch ends.
+func (w *Writer) Close() {
+	w.cancel(fmt.Errorf("writer is closed: %w", paddock.ErrFenced))
+	w.running.Wait()
+}
+
+// Store puts 1 to schema.MaxPieceBytes bytes in an arena, and returns once every
+// copy has synced them. The caller says where the write belongs, and must Settle it.
+func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
+	sums := schema.Sums(bytes)
+	var culprits, avoided []string
+	for failures, silences, full := 0, 0, 0; ; failures++ {
+		t, offset, patience, err := w.reserve(ctx, len(bytes))
+		if err != nil {
+			return api.Write{}, err
+		}
+		request := &block.WriteRequest{Arena: t.Arena, Token: t.Token, Offset: offset, Data: bytes, Sums: sums}
+		took, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures-silences+silences/silencesPerDoubling, 4))
+		if err == nil {
+			w.confirm(t, len(bytes), took)
+			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: offset, Length: uint32(len(bytes)), Sums: sums}}, nil
+		}
+		if ctx.Err() != nil {
+			w.abandon(t, len(bytes), "")
+			return api.Write{}, fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
+		}
+		w.log.Info("a block server refused a write, or did not answer", "server", culprit, "arena", t.Arena, "token", t.Token, "error", err)
+		if errors.Is(err, paddock.ErrBadToken) {
+			culprit = "" // it is well: it has restarted, or we are fenced
+		}
+		if culprit != "" && slices.Contains(avoided, culprit) {
+			avoided = nil // the leader has no others, so those that failed longer ago get another chance
+		}
+		avoided = append(avoided, culprit)
+		w.suspectAgain(avoided)
+		w.abandon(t, len(bytes), culprit)
+		isFull := errors.Is(err, syscall.ENOSPC)
+		if culprit != "" && !slices.Contains(culprits, culprit) {
+			if culprits = append(culprits, culprit); errors.Is(err, errSilent) {
+				silences++
+			}
+		} else if isFull {
+			full++
+		}
+		if full == maxFullArenas {
+			return api.Write{}, err
+		}
+		if !isFull && failures > 1 {
+			wait.For(ctx, retryPause)
+		}
+	}
+}
+
+// suspectAgain keeps a piece from going back to the servers that have failed it, however long its later tries took.
+func (w *Writer) suspectAgain(addrs []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, addr := range addrs {
+		if addr != "" {
+			w.suspects.add(addr)
+		}
+	}
+}
+
+// writeCopies sends the request to every address at once, and names the first that fails.
+// It waits for the copies in turn, so it can time only the last against the others, and picks that by chance.
+func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration) (took timing, culprit string, err error) {
+	start, first := time.Now(), rand.IntN(len(addrs))
+	addrs = slices.Concat(addrs[first:], addrs[:first])
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	calls := make([]wire.Pending[wire.Empty], len(addrs))
+	received := make([]int64, len(addrs))
+	for i, addr := range addrs {
+		server := w.pool.To(addr)
+		received[i] = server.Received()
+		calls[i] = block.Write.Start(ctx, server, request)
+	}
+	for i, call := range calls {
+		if _, failure := call.Wait(ctx); failure != nil && err == nil {
+			if culprit, err = addrs[i], failure; ctx.Err() != nil && w.pool.To(culprit).Received() <= received[i] {
+				err = fmt.Errorf("%w: %w", errSilent, err)
+			}
+			cancel()
+		}
+		elapsed := time.Since(start)
+		if took.others = took.all; i == 0 {
+			took.others = elapsed // an only copy is never late
+		}
+		took.addr, took.all = addrs[i], elapsed
+	}
+	return took, culprit, err
+}
+
+// Settle says that the writes will not be published, or already have been.
+func (w *Writer) Settle(writes ...api.Write) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, write := range writes {
+		if i := slices.IndexFunc(w.tenures, func(t *tenure) bool { return t.Token == write.Token }); i >= 0 {
+			w.settle(w.tenures[i])
+		}
+	}
+}
+
+func (w *Writer) settle(t *tenure) {
+	if t.unsettled--; t.sealable() {
+		w.maySeal.Ring()
+	}
+}
+
+// reserve sets room aside for a piece, waiting for an arena if need be.
+func (w *Writer) reserve(ctx context.Context, length int) (t *tenure, offset uint64, patience time.Duration, err error) {
+	for {
+		w.mu.Lock()
+		if t = w.choose(length); t != nil {
+			offset, patience = t.reserve(length), max(minPatience, patienceFactor*w.usual)
+		}
+		if w.shortOfRoom() {
+			w.wantRoom.Ring()
+		}
+		next := w.next
+		w.mu.Unlock()
+		if w.ctx.Err() != nil {
+			return nil, 0, 0, context.Cause(w.ctx)
+		}
+		if t != nil {
+			return t, offset, patience, nil
+		}
+		select {
+		case <-next.done:
+			if next.err != nil {
+				return nil, 0, 0, next.err
+			}
+		case <-w.ctx.Done():
+		case <-ctx.Done():
+			return nil, 0, 0, fmt.Errorf("no arena to write in: %w", paddock.ErrUnavailable)
+		}
+	}
+}
+
+func (w *Writer) confirm(t *tenure, length int, took timing) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t.sending -= length
+	w.usual += (took.all - w.usual) / 16
+	if w.laggards.note(took) {
+		w.log.Info("a block server keeps answering late, so writes go elsewhere", "server", took.addr, "took", took.all, "others", took.others)
+		w.leave(took.addr)
+	}
+}
+
+// leave retires every tenure with a copy on the server.
+func (w *Writer) leave(addr string) {
+	for _, t := range w.tenures {
+		if slices.Contains(t.Addrs, addr) {
+			w.retire(t)
+		}
+	}
+}
+
+// abandon gives up a piece, its tenure, and every tenure with a copy on the culprit.
+func (w *Writer) abandon(failed *tenure, length int, culprit string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	failed.sending -= length
+	w.settle(failed)
+	if culprit != "" {
+		w.suspects.add(culprit)
+	}
+	if !failed.retired {
+		w.leave(culprit)
+	}
+	w.retire(failed)
+}

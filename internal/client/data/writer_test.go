@@ -1,0 +1,98 @@
+package data_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+// serveLeader lends arenas on the first of the servers that a writer does not avoid, or else on the first of all.
+func serveLeader(t *testing.T, net *simnet.Net, servers []string) {
+	meta := serve(t, net, "meta")
+	route.GetMap.Handle(meta, func(context.Context, *wire.Empty) (*route.Map, error) {
+		return &route.Map{Leads: []route.Lead{{Addr: "meta", Term: 1}}}, nil
+	})
+	api.Join.Handle(meta, func(context.Context, *api.JoinRequest) (*api.JoinReply, error) {
+		return &api.JoinReply{Epoch: 1, Lease: time.Hour, Partitions: 1}, nil
+	})
+	var tokens atomic.Uint64
+	api.TakeArena.Handle(meta, func(_ context.Context, r *api.TakeArenaRequest) (*api.TakeArenaReply, error) {
+		first := slices.IndexFunc(servers, func(addr string) bool { return !slices.Contains(r.Avoid, addr) })
+		reply := &api.TakeArenaReply{Token: paddock.Token(tokens.Add(1)), End: block.ArenaBytes}
+		reply.Arena, reply.Addrs = paddock.ArenaID(reply.Token), []string{servers[max(first, 0)]}
+		return reply, nil
+	})
+}
+
+func TestAWriterSaysThatTheDisksAreFullOnlyIfAllAre(t *testing.T) {
+	for _, lastSays := range []error{nil, syscall.ENOSPC} {
+		synctest.Test(t, func(t *testing.T) {
+			net := simnet.New()
+			var servers []string
+			for i, answer := range append(slices.Repeat([]error{syscall.ENOSPC}, 12), lastSays) {
+				servers = append(servers, fmt.Sprint("block", i))
+				block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*wire.Empty, error) { return nil, answer })
+			}
+			serveLeader(t, net, servers)
+			pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
+			defer pool.Close()
+			router := route.New(pool, []string{"meta"})
+			l, err := lease.Take(t.Context(), router, lease.Request{Name: "mount"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer l.Abandon()
+			writer := data.NewWriter(l, router, pool, slog.New(slog.DiscardHandler))
+			defer writer.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := writer.Store(ctx, []byte("frame")); !errors.Is(err, lastSays) {
+				t.Errorf("got %v, want %v", err, lastSays)
+			}
+		})
+	}
+}
+
+func TestAWriterSoonPassesManyServersThatItCannotReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := simnet.New()
+		var servers []string
+		for i := range 13 {
+			servers = append(servers, fmt.Sprint("block", i))
+			block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*wire.Empty, error) { return nil, nil })
+		}
+		serveLeader(t, net, servers)
+		defer net.Partition([]string{"mount"}, servers[:12])()
+		pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
+		defer pool.Close()
+		router := route.New(pool, []string{"meta"})
+		l, err := lease.Take(t.Context(), router, lease.Request{Name: "mount"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Abandon()
+		writer := data.NewWriter(l, router, pool, slog.New(slog.DiscardHandler))
+		defer writer.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		if _, err := writer.Store(ctx, []byte("frame")); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package namespace
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// Allocate is fallocate(2). Every write goes to fresh space, so there is none to
+// reserve: allocating only lengthens the file, and zeroing makes a hole.
+func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
+	file, err := loadFile(c.Tx, r.Inode)
+	if err = firstOf(err, checkAllocation(r)); err != nil {
+		return nil, err
+	}
+	if c.hasCut(file) {
+		return c.resumeCut(file)
+	}
+	if err := c.markWritten(file); err != nil {
+		return nil, err
+	}
+	end := r.Offset + r.Length
+	if r.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
+		file.Cut = &schema.Cut{From: r.Offset, To: end}
+		file.narrowCut(c.Tx)
+	}
+	if r.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+		file.Size = max(file.Size, end)
+	}
+	return c.endStep(file)
+}
+
+func checkAllocation(r *api.AllocateRequest) error {
+	switch mode := r.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
+	case mode != 0 && mode != unix.FALLOC_FL_ZERO_RANGE && r.Mode != unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE:
+		return syscall.EOPNOTSUPP
+	case r.Length == 0:
+		return syscall.EINVAL
+	case r.Offset > maxFileBytes || r.Length > maxFileBytes-r.Offset:
+		return syscall.EFBIG
+	}
+	return nil
+}

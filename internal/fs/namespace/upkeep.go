@@ -1,0 +1,123 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// Free takes one bounded step in freeing an inode that is listed as Unlinked, and
+// reports whether it is off the list. The caller must know that nobody has it open.
+// An inode that has names, or entries, is listed by mistake and is not freed.
+func Free(tx store.Tx, id paddock.Inode) (done bool) {
+	n := node{id, schema.Get[schema.Inode](tx, schema.InodeKey(id))}
+	if n.Inode != nil && n.unlinked() && !n.hasEntries(tx) {
+		if !n.resize(tx, 0) {
+			n.Freeing = true
+			n.save(tx)
+			return false
+		}
+		n.erase(tx)
+	}
+	tx.Delete(schema.UnlinkedKey(id))
+	return true
+}
+
+func (n node) erase(tx store.Tx) {
+	if n.IsDir() {
+		tx.Delete(schema.ChangeTimeKey(n.id))
+	}
+	for _, key := range n.xattrKeys(tx) {
+		tx.Delete(key)
+	}
+	if key := schema.LocksKey(n.id); tx.Get(key) != nil {
+		tx.Delete(key)
+	}
+	tx.Delete(schema.InodeKey(n.id))
+	tx.Add(schema.InodeCount.Key(n.id.Partition()), -1)
+}
+
+// Relocate makes the extents of the piece at offset in arena refer to a copy of
+// it, which the epoch has stored, and marks the original dead. The file does not
+// change. It fails with ENOENT if p no longer uses the piece.
+func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint64, epoch paddock.Epoch, moved *api.Write) error {
+	if err := checkUpkeepPiece(tx, p, epoch, moved); err != nil {
+		return err
+	}
+	owner := schema.Get[schema.Owner](tx, schema.OwnerKey(p, arena, offset))
+	if owner == nil {
+		return syscall.ENOENT
+	}
+	movedKey := schema.OwnerKey(p, moved.Piece.Arena, moved.Piece.Offset)
+	if tx.Get(movedKey) != nil {
+		return errPublished
+	}
+	file, err := loadFile(tx, owner.Inode)
+	if err == syscall.ESTALE {
+		return syscall.ENOENT // it is being freed
+	} else if err != nil {
+		return err
+	}
+	original := file.pieceAt(tx, owner, arena, offset)
+	if original == nil || !isCopyOf(original, &moved.Piece) || file.repoint(tx, owner, original, &moved.Piece) != owner.Live {
+		return syscall.EINVAL // not a true copy, or the reverse map is wrong
+	}
+	file.bury(tx, original, true)
+	owner.Origins = owner.Origins.With(original)
+	if note := moved.Piece.Length - original.Length; note > 0 {
+		owner.Length = moved.Piece.Length
+		tx.Add(schema.OwnedBytes.Key(p), int64(note))
+	}
+	schema.Put(tx, movedKey, owner)
+	return nil
+}
+
+// pieceAt returns the piece at a place, as the first of its owner's extents has it, or nil.
+func (n node) pieceAt(tx store.Tx, owner *schema.Owner, arena paddock.ArenaID, offset uint64) *schema.Piece {
+	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
+		if e.Piece.Arena == arena && e.Piece.Offset == offset {
+			return &e.Piece
+		}
+	}
+	return nil
+}
+
+// isCopyOf allows a copy without the note, which a compactor of an earlier release makes.
+func isCopyOf(original, moved *schema.Piece) bool {
+	bare := moved.Length == original.Length && slices.Equal(moved.Sums, original.Sums)
+	return bare || moved.Equal(new(original.MovedTo(moved.Arena, moved.Offset)))
+}
+
+// checkUpkeepPiece refuses a piece that the epoch can no longer publish in p.
+func checkUpkeepPiece(tx store.Tx, p paddock.Partition, epoch paddock.Epoch, w *api.Write) error {
+	standing := StandingOf(tx, p, epoch)
+	if standing.Fenced {
+		return paddock.ErrFenced
+	}
+	call := Call{Tx: tx, SealedThrough: standing.SealedThrough}
+	return call.checkPiece(w)
+}
+
+// repoint makes the extents of one piece refer to another, and returns their length.
+func (n node) repoint(tx store.Tx, owner *schema.Owner, from, to *schema.Piece) (length uint32) {
+	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
+		if e.Piece.Equal(from) {
+			e.Piece = *to
+			n.putExtent(tx, e)
+			length += e.Length
+		}
+	}
+	return length
+}
+
+// StandingOf returns what p holds against the epoch.
+func StandingOf(tx store.Tx, p paddock.Partition, epoch paddock.Epoch) schema.Standing {
+	if standing := schema.Get[schema.Standing](tx, schema.StandingKey(p, epoch)); standing != nil {
+		return *standing
+	}
+	return schema.Standing{}
+}

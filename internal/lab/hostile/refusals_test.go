@@ -1,0 +1,99 @@
+package hostile
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// forMounts is all that a mount's credential may call. Think of docs/security.md before adding to it.
+var forMounts = strings.Fields(`
+	route.GetMap store.GetStatus witness.Confront
+	Join Renew Leave Held TakeArena Seal Locate Space ReportDamage
+	Lookup GetAttr Open Extents List Make Link Remove Rename SetAttr Publish Allocate
+	GetXattr ListXattrs SetXattr SetLock TestLock Clock
+	grant.Poll grant.Fetch grant.FetchShelf
+	block.Write block.Read`)
+
+func TestAMountIsRefusedRaftFencesRepairsAndEveryOtherServersMethod(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		m := f.mount("vandal")
+		var refused []string
+		for _, method := range f.methods {
+			denied := errors.Is(m.send(method, nil), paddock.ErrDenied)
+			if denied == slices.Contains(forMounts, method.Name) {
+				f.Errorf("%s on %s: denied is %v", method.Name, method.addr, denied)
+			}
+			if denied {
+				refused = append(refused, method.Name)
+			}
+		}
+		for _, name := range []string{"Fence", "block.Open", "block.Discard", "block.Mend"} {
+			if !slices.Contains(refused, name) {
+				f.Errorf("%s was not tried", name)
+			}
+		}
+	})
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func TestAMountCannotUseAnothersEpochOrArenaEvenKnowingTheToken(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		victim, vandal := f.mount("victim"), f.mount("vandal")
+		unpublished := victim.piece
+		unpublished.Piece.Offset += 1 << 12
+		for attempt, err := range map[string]error{
+			"renew":        errorOf(call(vandal, api.Renew, api.RenewRequest{Epoch: victim.epoch})),
+			"leave":        errorOf(call(vandal, api.Leave, api.LeaveRequest{Epoch: victim.epoch})),
+			"take":         errorOf(call(vandal, api.TakeArena, api.TakeArenaRequest{Epoch: victim.epoch})),
+			"seal":         errorOf(call(vandal, api.Seal, api.SealRequest{Epoch: victim.epoch, Through: victim.arena.Token})),
+			"change":       errorOf(call(vandal, api.SetAttr, api.SetAttrRequest{Change: victim.change(), Inode: victim.file, Set: api.SetSize})),
+			"write":        errorOf(block.Write.Call(f.Context(), vandal.pool.To("block"), victim.write(1))),
+			"publish":      errorOf(call(vandal, api.Publish, api.PublishRequest{Change: vandal.change(), Inode: vandal.file, Writes: []api.Write{unpublished}})),
+			"join as fsck": errorOf(call(vandal, api.Join, api.JoinRequest{Name: "fsck", Purpose: schema.ForCheck})),
+		} {
+			if !errors.Is(err, paddock.ErrDenied) && !errors.Is(err, paddock.ErrBadToken) {
+				f.Errorf("%s: got %v", attempt, err)
+			}
+		}
+		must(vandal, api.Join, api.JoinRequest{Name: "victim", Nonce: 1}) // which must not displace its namesake
+		must(victim, api.Renew, api.RenewRequest{Epoch: victim.epoch})
+		victim.publish(1)
+	})
+}
+
+func TestAMountCannotOverwriteWhatItHasPublished(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		m := f.mount("vandal")
+		again := m.write(0)
+		again.Data = []byte("rubble")
+		again.Sums = schema.Sums(again.Data)
+		_, writeErr := block.Write.Call(f.Context(), m.pool.To("block"), again)
+		reply, err := block.Read.Call(f.Context(), m.pool.To("block"), &block.ReadRequest{Arena: again.Arena, Offset: again.Offset, Length: 6})
+		if writeErr == nil || err != nil || string(reply.Data) != "pixels" {
+			f.Errorf("the write gave %v, and the read %v, %v", writeErr, reply, err)
+		}
+	})
+}
+
+func TestPublishingWhatWasNeverWrittenDoesNotHurtTheArenasNextTenant(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		vandal := f.mount("vandal")
+		forged := vandal.piece
+		forged.Piece.Offset += 1 << 12
+		must(vandal, api.Publish, api.PublishRequest{Change: vandal.change(), Inode: vandal.file, Writes: []api.Write{forged}})
+		must(vandal, api.Leave, api.LeaveRequest{Epoch: vandal.epoch})
+		time.Sleep(time.Second) // for the arena to be taken back
+		if next := f.mount("next"); next.arena.Arena == vandal.arena.Arena {
+			f.Error("the arena was handed on")
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// emptyDiskBytes is what a block server's label and the first megabyte of its journal take.
+const emptyDiskBytes = 1<<20 + 64<<10
+
+// Admin returns an administrator's connections.
+func (c *Cluster) Admin() (*route.Router, *wire.Pool) { return c.router, c.pool }
+
+// Tamper runs a transaction behind the back of every rule, as only a bug could.
+func (c *Cluster) Tamper(home paddock.Partition, change func(store.Tx)) {
+	c.Helper()
+	c.Await(fmt.Sprint("partition ", home, " has a leader"), time.Minute, func() bool {
+		err := c.Leader(home).store.Load().Update(c.ctx, home, func(tx store.Tx) error {
+			change(tx)
+			return nil
+		})
+		if errors.Is(err, paddock.ErrNotLeader) { // it has just handed over, and did nothing
+			return false
+		}
+		c.Must(err)
+		return true
+	})
+}
+
+// AwaitEmptyDisks returns once the block servers hold nothing, and have given the room back to their disks.
+func (c *Cluster) AwaitEmptyDisks() {
+	c.Helper()
+	c.Await("the block servers hold nothing", time.Minute, func() bool { return c.LiveBytes() == 0 })
+	for _, b := range c.Blocks {
+		c.Await(b.Name+"'s disk is empty", time.Minute, func() bool { return b.Disk().Allocated() <= emptyDiskBytes })
+	}
+}

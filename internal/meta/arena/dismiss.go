@@ -1,0 +1,118 @@
+package arena
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// dismiss drops a copy that the record does not list. It first offers it to the listed
+// ones, so that no step of healing can destroy the last copy of anything.
+func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	// Even if a piece is sound nowhere, this copy has now been read, and has nothing more to give.
+	if err := p.offer(stray, id, record, Proof{}); err != nil && !errors.Is(err, ErrUnmendable) {
+		return err
+	}
+	return p.drop(stray, id, record)
+}
+
+// drop may follow only an offer.
+func (p *pass) drop(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	// The Drop names the server's boot, which must have been learnt before the record was last read.
+	if now, err := p.readArena(p.ctx, id); err != nil || now != nil && now.Version != record.Version {
+		return errors.Join(errStale, err)
+	}
+	_, err := ask(p.ctx, p.client(stray), block.Drop, &block.DropRequest{Arena: id, Boot: stray.said.Boot, Version: record.Version})
+	if errors.Is(err, paddock.ErrBadToken) && record.Owner == 0 {
+		return errors.Join(err, p.leapVersion(id, record.Version))
+	}
+	return err
+}
+
+// lostVersions is more moves of one arena than a history that was lost can have made.
+const lostVersions = 1 << 16
+
+// leapVersion follows a refusal to drop a copy. If the record has gone back in time, the
+// server remembers being listed by a later version of it, and would otherwise refuse for good.
+func (p *pass) leapVersion(id paddock.ArenaID, version uint64) error {
+	_, err := p.relist(id, version, func(_ store.Tx, record *schema.Arena) error {
+		record.Version += lostVersions
+		return nil
+	})
+	return err
+}
+
+// offer gives the listed copies whatever only the server has, and proves them.
+func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena, proof Proof) error {
+	err := errors.Join(inParallel(without(record.Copies, from.name), func(_ int, name string) error {
+		m := p.member(name)
+		if !m.up {
+			return fmt.Errorf("%s is down", name)
+		}
+		return p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}})
+	})...)
+	if err != nil {
+		return err
+	}
+	// A merge copies rot as faithfully as data, and replaces none that it finds in place.
+	proof.Stray = from.record.Addr
+	return p.prove(id, record, proof)
+}
+
+// dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.
+func (p *pass) dismissStrays(m member) error {
+	var first error
+	err := p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
+		if record == nil {
+			first = cmp.Or(first, p.sweepIfGone(listed.Arena))
+		} else if !slices.Contains(record.Copies, m.name) && p.isShort(record) {
+			first = cmp.Or(first, fmt.Errorf("arena %d has too few copies to give one up", listed.Arena))
+		} else if !slices.Contains(record.Copies, m.name) {
+			first = cmp.Or(first, p.countHealed(p.dismiss(m, listed.Arena, record)))
+		}
+		return p.ctx.Err() == nil
+	})
+	return errors.Join(err, first, p.ctx.Err())
+}
+
+// countHealed shows work that no plan has counted as progress, since fsck waits only while there is some.
+func (p *pass) countHealed(outcome error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if outcome == nil {
+		p.healer.healed++
+	}
+	return outcome
+}
+
+// eachCopy visits what the server holds, with the arena's record or nil, for as long as visit returns true.
+func (p *pass) eachCopy(m member, visit func(block.Listed, *schema.Arena) bool) error {
+	for request := (block.ListRequest{}); ; {
+		page, err := block.List.Call(p.ctx, p.client(m), &request)
+		if err != nil {
+			return err
+		}
+		ids := make([]paddock.ArenaID, len(page.Copies))
+		for i, listed := range page.Copies {
+			ids[i], request.After = listed.Arena, listed.Arena
+		}
+		records, err := p.readArenas(p.ctx, ids...)
+		if err != nil {
+			return err
+		}
+		for i, record := range records {
+			if !visit(page.Copies[i], record) {
+				return nil
+			}
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package arena
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// A merge compares ranges, and not bytes. It cannot tell a sound copy from one that is rotten, cut
+// short or torn, nor two whole copies from two empty ones. So there is one rule, and prove applies it:
+//
+//	A copy is whole once it has been read, and every piece that files have in the arena has
+//	matched its checksums there or been mended from another copy.
+//
+// A server has caught up, and a new copy counts, only after that. Another copy is dropped only if
+// the listed ones are whole, or if it has been read and has nothing better. Its server is drained,
+// or forgotten, only if they are whole.
+
+// These are how Pieces says why a proof did not hold.
+var (
+	ErrUnsealed        = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
+	ErrSilentPartition = fmt.Errorf("a check needs every partition: %w", paddock.ErrUnavailable)
+	// ErrUnmendable says that all was mended that could be, and that a listed copy still lacks something.
+	ErrUnmendable = errors.New("its copies cannot be made whole")
+)
+
+// Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
+type Pieces interface {
+	// Published reports whether some file has these bytes of an arena, with these checksums.
+	Published(ctx context.Context, part schema.Piece) (bool, error)
+	// Prove fails unless each piece that files have, or may yet be given, is sound on every listed copy. It mends what it can.
+	Prove(context.Context, Proof) error
+}
+
+// A Proof says which copies of an arena are to be checked.
+type Proof struct {
+	Arena  paddock.ArenaID
+	Record *schema.Arena
+	// Listed has the addresses of the copies that must be whole.
+	Listed []string
+	// Stray, if set, is the address of one more copy to mend them from, which is about to be dropped.
+	Stray string
+	// Away says that a server which cannot be asked is about to be done without.
+	Away bool
+	// Undisturbed says that the arena's tenure began on the present run of every listed copy, so that
+	// what is yet to be published needs no proof, and its writer can be left alone.
+	Undisturbed bool
+	// Retry says that a proof which fails on the same piece as the last need read no more.
+	Retry bool
+}
+
+// prove checks the arena's listed copies, and stores the outcome in its record. The proof needs only its options set.
+func (p *pass) prove(id paddock.ArenaID, record *schema.Arena, proof Proof) error {
+	var names []string
+	proof.Undisturbed = record.Version == 1
+	for _, name := range filled(record) {
+		if m := p.member(name); m.up {
+			names, proof.Listed = append(names, name), append(proof.Listed, m.record.Addr)
+			proof.Undisturbed = proof.Undisturbed && m.firstToken != 0 && m.firstToken <= record.Token
+		} else if m.record.State != schema.Abandoned {
+			return fmt.Errorf("%s is down", name)
+		}
+	}
+	if len(names) == 0 {
+		return errors.New("none of its listed copies can be read")
+	}
+	proof.Arena, proof.Record = id, record
+	outcome := p.askPieces(proof)
+	unproved := withoutAll(record.Unproved, names)
+	if leavesUnproved(outcome) {
+		unproved = withAll(unproved, names)
+		p.doubt(names...)
+	} else if outcome != nil {
+		return outcome
+	}
+	if !slices.Equal(unproved, record.Unproved) {
+		if err := p.amend(id, record.Version, func(stored *schema.Arena) { stored.Unproved = unproved }); err != nil {
+			return err
+		}
+		record.Unproved = unproved
+	}
+	return outcome
+}
+
+// leavesUnproved reports whether a proof has read and mended all that is published, and still does not hold.
+func leavesUnproved(outcome error) bool {
+	return errors.Is(outcome, ErrUnmendable) || errors.Is(outcome, ErrUnsealed)
+}
+
+// askPieces asks for a seal if the proof needs one: an idle writer would take a minute. Once a partition
+// has been silent, the pass's other proofs fail at once, or rebuilds would queue behind their waits.
+func (p *pass) askPieces(proof Proof) error {
+	if p.Pieces == nil {
+		return nil
+	}
+	if err := p.silentPartition.Load(); err != nil {
+		return *err
+	}
+	err := p.Pieces.Prove(p.ctx, proof)
+	switch {
+	case errors.Is(err, ErrUnsealed):
+		p.AskToSeal(proof.Record.Owner, proof.Record.Token)
+	case errors.Is(err, ErrSilentPartition):
+		p.silentPartition.Store(&err)
+	}
+	return err
+}
+
+// doubt has the servers shown as catching up until the next scan, which goes by what is stored.
+func (p *pass) doubt(names ...string) {
+	p.rescan.Store(true)
+	for _, name := range names {
+		p.change(name, func(m *member) { m.doubted = true })
+	}
+}
+
+// withAll returns the names that are in either list, in order.
+func withAll(names, more []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, more))))
+}
+
+func withoutAll(names, unwanted []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unwanted, name) })
+}

@@ -1,0 +1,85 @@
+package arena
+
+import (
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple Status ServerStatus SetStateRequest Reach
+//msgp:replace schema.ServerState with:uint8
+
+// The operator's calls. They go to the leader of the control partition, and are safe to repeat.
+var (
+	// GetStatus asks every block server how it is, and waits a second at most for each.
+	GetStatus = wire.Method[wire.Empty, Status]{ID: 520, Name: "arena.GetStatus", Roles: paddock.RoleAdmin | paddock.RoleServer}
+	// SetState starts or stops the draining or removal of a block server. It fails with
+	// ENOENT for an unknown one, and with EINVAL if too few would be left for the copies.
+	SetState = wire.Method[SetStateRequest, wire.Empty]{ID: 521, Name: "arena.SetState", Roles: paddock.RoleAdmin}
+)
+
+// getReach goes to any metadata server.
+var getReach = wire.Method[wire.Empty, Reach]{ID: 529, Name: "arena.GetReach", Roles: paddock.RoleServer}
+
+// A Reach counts the failure domains in which an active block server has just answered a metadata server.
+type Reach struct{ Domains int }
+
+// A Status describes the block servers and the state of healing.
+type Status struct {
+	Servers []ServerStatus `json:"servers"`
+	Copies  int            `json:"copies"`
+	// UsedBytes and CapacityBytes are sums over the servers.
+	UsedBytes     uint64 `json:"used_bytes"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	// AtRiskArenas have a copy on a server that is down or has yet to catch up, or have two in one failure domain.
+	AtRiskArenas int `json:"at_risk_arenas"`
+	// The healing that is under way has seen to HealedArenas, and has PendingArenas to go.
+	HealedArenas  int `json:"healed_arenas"`
+	PendingArenas int `json:"pending_arenas"`
+	// HeldUp says why the last try at healing left something undone.
+	HeldUp string `json:"held_up,omitempty"`
+	// UnsoundArenas are those of the pending that have a piece with no sound copy. Waiting does nothing for them.
+	UnsoundArenas int `json:"unsound_arenas,omitempty"`
+	// HostsShared says that there are too few hosts, so that an arena may have all its copies on one.
+	HostsShared bool `json:"hosts_shared,omitempty"`
+	// Salvaged says that the control partition has gone back in time, and fsck has yet to repair the files.
+	Salvaged bool `json:"salvaged,omitempty"`
+}
+
+// A ServerStatus describes one block server.
+type ServerStatus struct {
+	Name   string `json:"name"`
+	Addr   string `json:"addr"`
+	Domain string `json:"domain"`
+	State  string `json:"state"` // active, draining, removing or abandoned
+	Up     bool   `json:"up"`
+	// DownFor counts from when this leader last heard from it.
+	DownFor time.Duration `json:"down_for_ns"`
+	// CatchingUp says that it may lack something that it should hold, if only its share of the data.
+	CatchingUp bool `json:"catching_up"`
+	// Drained says that it is not active, that no arena lists it, and that its copies have been checked and dropped.
+	Drained       bool   `json:"drained"`
+	UsedBytes     uint64 `json:"used_bytes"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	Tenures       int    `json:"tenures"`
+}
+
+// CatchingUp returns the names of the servers that may lack something that they should hold.
+func (s *Status) CatchingUp() (names []string) {
+	for _, server := range s.Servers {
+		if server.CatchingUp {
+			names = append(names, server.Name)
+		}
+	}
+	return names
+}
+
+// A SetStateRequest names a block server, and what is wanted of it.
+type SetStateRequest struct {
+	Name  string
+	State schema.ServerState
+}

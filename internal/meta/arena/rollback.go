@@ -1,0 +1,70 @@
+package arena
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// leastLeap is all that a counter gains if the clock is far behind.
+	leastLeap = 1 << 24
+	// everyPartition is the control partition's schema.Salvaged when it stands for the others too.
+	everyPartition = 2
+)
+
+// WentBack reports whether p has gone back in time, and has not been repaired since.
+func WentBack(tx store.Tx, p paddock.Partition) bool {
+	return schema.Salvaged.Read(tx, p) != 0 || schema.Salvaged.Read(tx, paddock.Control) == everyPartition
+}
+
+// NoteRollback makes the filesystem count as salvaged if the block server has seen a history that the
+// metadata servers have lost. It may then hold the only copies of pieces that compaction moved in that history,
+// so nothing on it may be freed as an orphan, or lent, until this has returned nil.
+//
+// It changes only the control partition, since a sweep needs them all, and fsck searches if any is salvaged.
+// Epochs are left alone: mounts may have joined since, and one that saw the lost history stops by itself.
+func NoteRollback(ctx context.Context, s *store.Store, said *block.Description, log *slog.Logger) error {
+	rollback, isNews := rollbackShown(s, said), false
+	if rollback == 0 {
+		return nil
+	}
+	err := s.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		if isNews = rollback > uint64(schema.LastRollback.Read(tx, paddock.Control)); isNews {
+			schema.LastRollback.Set(tx, paddock.Control, int64(rollback))
+			schema.Salvaged.Set(tx, paddock.Control, everyPartition)
+			Salvaged(tx, func(counter int64) int64 { return max(counter+leastLeap, clockFloor(time.Now())) })
+		}
+		return nil
+	})
+	if err == nil && isNews {
+		log.Warn(`a block server has seen changes that the metadata servers no longer have: they were put back to older disks; `+
+			`stop every mount and run "paddock fsck --repair", which finds the files that have moved since`, "server", said.Name)
+	}
+	return err
+}
+
+func rollbackShown(s *store.Store, said *block.Description) uint64 {
+	return max(said.Rollback, s.RollbackPast(said.Marks))
+}
+
+// noteRollback asks the store once in a term, since a block server shows its latest rollback for good.
+func (t *term) noteRollback(ctx context.Context, said *block.Description) error {
+	rollback := rollbackShown(t.Store, said)
+	if rollback <= t.lastRollback.Load() {
+		return nil
+	}
+	err := NoteRollback(ctx, t.Store, said, t.Log)
+	if err == nil {
+		err = t.reload(ctx) // every server may have to catch up again
+	}
+	if err == nil {
+		t.lastRollback.Store(rollback)
+	}
+	return err
+}

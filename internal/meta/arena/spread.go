@@ -1,0 +1,71 @@
+package arena
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// spread moves copies to the servers that are owed their share: new ones, and
+// those that were emptied while they were away. Otherwise stored data is left where
+// it is, and only the placing of new arenas keeps the servers even.
+func (p *pass) spread() error {
+	unfit := func(m member) bool { return !m.available() || !m.whole() }
+	owed := slices.DeleteFunc(p.fleet(), func(m member) bool { return unfit(m) || !m.record.Owed })
+	if len(owed) == 0 {
+		return nil
+	}
+	p.probeAll(p.ctx)
+	fleet := slices.DeleteFunc(p.fleet(), unfit)
+	excess := excessBytes(fleet)
+	donors := slices.DeleteFunc(fleet, func(m member) bool { return excess[m.name] <= 0 })
+	if err := errors.Join(inParallel(donors, func(_ int, m member) error { return p.donate(m, excess) })...); err != nil {
+		return err
+	}
+	return errors.Join(inParallel(owed, func(_ int, m member) error {
+		return p.changeServer(m.name, func(s *schema.BlockServer) { s.Owed = false })
+	})...)
+}
+
+// excessBytes returns how much more each server holds than it would if all were equally full.
+func excessBytes(fleet []member) map[string]int64 {
+	var used, capacity float64
+	for _, m := range fleet {
+		used, capacity = used+float64(m.said.UsedBytes), capacity+float64(m.capacity())
+	}
+	excess := map[string]int64{}
+	for _, m := range fleet {
+		excess[m.name] = int64(float64(m.said.UsedBytes) - used*float64(m.capacity())/max(capacity, 1))
+	}
+	return excess
+}
+
+// donate moves the donor's copies for as long as that makes it and their new server more even. The term's lock guards excess.
+func (p *pass) donate(donor member, excess map[string]int64) error {
+	var moveErr error
+	err := p.eachCopy(donor, func(listed block.Listed, record *schema.Arena) bool {
+		size := int64(listed.LiveBytes)
+		if size == 0 || record == nil || record.Leaving != "" || !slices.Contains(record.Copies, donor.name) {
+			return true
+		}
+		record, err := p.beginMove(listed.Arena, record, donor.name, func(m member) bool {
+			return m.record.Owed && excess[m.name] < 0 && size < excess[donor.name]-excess[m.name]
+		})
+		if err == nil && record != nil {
+			p.mu.Lock()
+			excess[donor.name] -= size
+			excess[record.Copies[len(record.Copies)-1]] += size
+			p.mu.Unlock()
+			_, err = p.finishMove(listed.Arena, record)
+		}
+		if !errors.Is(err, errNoRoom) {
+			moveErr = err
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return moveErr == nil && excess[donor.name] > 0
+	})
+	return errors.Join(err, moveErr)
+}

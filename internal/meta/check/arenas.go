@@ -1,0 +1,204 @@
+package check
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// arenas compares a few arenas' records, all partitions' reverse maps of them, and their copies.
+//
+// A piece goes from owned to dead to discarded, and these are read in that order,
+// after the seal. So sealed bytes that are neither owned nor dead, and are still
+// held afterwards, were not in passing from one state to the next: they are leaked.
+func (x *examination) arenas(ctx context.Context) error {
+	l, sweeping, err := x.nextArenas(ctx)
+	if err != nil {
+		return err
+	}
+	first, end := paddock.ArenaID(x.From), paddock.ArenaID(x.reply.Next)
+	owned, err := reclaim.Pieces(ctx, x.store, schema.Owners, first, end)
+	if err != nil {
+		return err
+	}
+	dead, err := reclaim.Pieces(ctx, x.store, schema.DeadPieces, first, end)
+	if err != nil {
+		return err
+	}
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(l.Arenas)), maps.Keys(owned))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if len(x.reply.Findings) >= maxSuspects {
+			x.reply.Next = uint64(id)
+			break
+		}
+		a := &arenaSurvey{id: id, Layout: l, sweeping: sweeping[id], owned: owned[id], dead: dead[id].Ranges}
+		if err := x.arena(ctx, a); err != nil {
+			return err
+		}
+		x.reply.Examined++
+	}
+	return nil
+}
+
+// nextArenas reads the slice's records, and so decides where it ends.
+func (x *examination) nextArenas(ctx context.Context) (l arena.Layout, sweeping map[paddock.ArenaID]bool, err error) {
+	err = x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		l, sweeping, x.reply.Next = arena.ReadLayout(tx), map[paddock.ArenaID]bool{}, x.To
+		for i, row := range tx.Scan(schema.Arenas.Between(paddock.Control, x.From, x.To), x.Limit+1) {
+			if id := arenaOf(row.Key); i == x.Limit && uint64(id) > x.From {
+				x.reply.Next = uint64(id)
+			} else if record := schema.Decoded[schema.Arena](row.Value); record != nil {
+				l.Arenas[id], sweeping[id] = record, tx.Get(schema.SweepKey(id)) != nil
+			}
+		}
+		return nil
+	})
+	return l, sweeping, err
+}
+
+// An arenaSurvey is all that is known of one arena.
+type arenaSurvey struct {
+	id paddock.ArenaID
+	arena.Layout
+	sweeping bool
+	owned    reclaim.ArenaPieces
+	dead     []block.Range
+	// held has the ranges of each server that answered.
+	held map[string][]block.Range
+}
+
+func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
+	a.held = map[string][]block.Range{}
+	for _, server := range a.FullCopies(a.id) {
+		if x.isSilent(server) {
+			continue
+		}
+		if reply, err := ask(ctx, x.pool, a.Layout, server, block.FullSurvey, &block.SurveyRequest{Arena: a.id}); err != nil {
+			x.noteSilent(server)
+		} else {
+			a.held[server] = reply.Held
+		}
+	}
+	if err := x.judgeRecord(ctx, a); err != nil {
+		return err
+	}
+	if a.id == schema.LostArena {
+		// Each partition numbers its lost pieces by itself, so they may overlap.
+		return x.eachOwner(ctx, a.id, a.owned.Ranges, x.judgeCopies)
+	}
+	if err := x.eachOwner(ctx, a.id, a.owned.Overlaps, x.judgeOverlap); err != nil {
+		return err
+	}
+	if err := x.eachOwner(ctx, a.id, a.missing(), x.judgeCopies); err != nil {
+		return err
+	}
+	return x.judgeSpace(ctx, a)
+}
+
+// missing returns the owned bytes that some copy lacks.
+func (a *arenaSurvey) missing() []block.Range {
+	everywhere := a.owned.Ranges
+	for _, held := range a.held {
+		everywhere = reclaim.Without(everywhere, reclaim.Without(everywhere, held))
+	}
+	return reclaim.Without(a.owned.Ranges, everywhere)
+}
+
+// eachOwner calls judge with the key of every Owner, in any partition, whose piece meets the ranges.
+func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges []block.Range, judge func(context.Context, store.Key) error) error {
+	if len(ranges) == 0 {
+		return nil
+	}
+	suspected := reclaim.Joined(ranges)
+	var keys []store.Key
+	taken := map[bool]int{} // by whether they are known to be lost, or those would hide the rest for ever
+	for p := range paddock.Partition(x.store.Partitions()) {
+		rest := suspected
+		err := store.ViewAll(ctx, x.store, schema.OwnersIn(p, id), func(k store.Key, value []byte) {
+			piece, ok := reclaim.RangeOf(k, value)
+			for ok && len(rest) > 0 && rest[0].To <= piece.From {
+				rest = rest[1:]
+			}
+			if ok && len(rest) > 0 && rest[0].From < piece.To {
+				lost := schema.Decoded[schema.Owner](value).Lost
+				if taken[lost]++; taken[lost] <= maxFindingsOfAKind {
+					keys = append(keys, k)
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return each(ctx, keys, judge)
+}
+
+// judgeOverlap needs no second look: no offset is ever given out twice, so overlapping pieces are wrong whenever each was seen.
+func (x *examination) judgeOverlap(ctx context.Context, k store.Key) error {
+	s, err := x.sight(ctx, k)
+	if s != nil && err == nil {
+		x.report(s.finding(DoubleOwned, "overlap another piece"))
+	}
+	return err
+}
+
+func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
+	record, subject := a.Arenas[a.id], Subject{arenaRule, string(schema.ArenaKey(a.id))}
+	var holders []string
+	var beyondSeal bool
+	for _, server := range slices.Sorted(maps.Keys(a.held)) {
+		if held := a.held[server]; len(held) > 0 {
+			holders = append(holders, server)
+			beyondSeal = beyondSeal || record != nil && held[len(held)-1].To > record.Sealed
+		}
+	}
+	if record != nil && record.Owner == 0 && !beyondSeal || record == nil && len(holders) == 0 {
+		return nil
+	}
+	var findings []Finding
+	err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		q := x.inquire(tx)
+		// The copies say nothing of an arena that has changed hands since they were asked.
+		if now := schema.Decoded[schema.Arena](tx.Get(schema.ArenaKey(a.id))); now == nil && record == nil || now != nil && record != nil && now.Token == record.Token && now.Owner == record.Owner {
+			q.subject = subject
+			q.arena(schema.ArenaKey(a.id), holders)
+		}
+		findings = q.findings()
+		return nil
+	})
+	if err == nil {
+		x.report(findings...)
+	}
+	return err
+}
+
+// arena is the rule that an arena in use has a record, and that unless it is lent it is
+// sealed beyond its last byte. The caller has seen that the holders have bytes, and some beyond the seal if it has no owner.
+func (q *inquiry) arena(k store.Key, holders []string) {
+	id, record := arenaOf(k), schema.Decoded[schema.Arena](q.tx.Get(k))
+	retire := func() {
+		record.Owner = 0
+		arena.Retire(q.tx, id, record)
+		schema.Put(q.tx, k, record)
+	}
+	switch {
+	case record == nil:
+		// The version must pass any that a block server remembers.
+		record = &schema.Arena{Copies: holders, Version: 1 << 32}
+		q.find(UnrecordedArena, retire, "files use arena %d, on %v, but it has no record", id, holders).Sound = holders
+	case record.Owner == 0:
+		q.find(UnfinishedFence, retire, "arena %d has no owner, but has bytes beyond its seal", id)
+	case q.tx.Get(schema.TenureKey(record.Owner, record.Token)) == nil:
+		if epoch := schema.Decoded[schema.Epoch](q.tx.Get(schema.EpochKey(record.Owner))); epoch == nil || epoch.State == schema.Fenced {
+			q.find(UnfinishedFence, retire, "arena %d will never be taken back from epoch %d", id, record.Owner)
+		}
+	}
+}

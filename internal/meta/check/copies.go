@@ -1,0 +1,194 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// A sighting is a piece in use, as one transaction saw it.
+type sighting struct {
+	holding
+	arena.Layout
+	path string
+	// salvaged says that the file's partition has gone back in time, and has not been repaired since.
+	salvaged bool
+	// hidden says that no reader can reach the piece, so its bytes are no loss.
+	hidden bool
+}
+
+func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err error) {
+	err = e.store.View(ctx, k.Partition(), func(tx store.Tx) error {
+		s = nil
+		q := e.inquire(tx)
+		if h, ok := q.holdingUnder(k); ok {
+			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), arena.WentBack(tx, k.Partition()), q.isHidden(k, &h.owner)}
+		}
+		return nil
+	})
+	return s, err
+}
+
+// isHidden reports whether a truncation or a punch has taken all of the piece from its file, and has only to drop the extents.
+func (q *inquiry) isHidden(k store.Key, owner *schema.Owner) bool {
+	file := schema.Decoded[schema.Inode](q.tx.Get(schema.InodeKey(owner.Inode)))
+	if file == nil || file.Cut == nil {
+		return false
+	}
+	return !slices.ContainsFunc(q.extentsOf(k, owner), func(e schema.Extent) bool { return e.Start < file.Cut.From || e.End() > file.Cut.To })
+}
+
+func (s *sighting) finding(kind Kind, format string, args ...any) Finding {
+	return Finding{
+		Kind: kind, Subject: Subject{pieceRule, string(ownerKey(s.owner.Inode, s.piece))},
+		Inode: s.owner.Inode, Path: s.path, Piece: *s.piece, Bytes: uint64(s.owner.Live),
+		Detail: fmt.Sprintf("%d bytes at %d, in arena %d at %d, ", s.piece.Length, s.owner.Start, s.piece.Arena, s.piece.Offset) + fmt.Sprintf(format, args...),
+	}
+}
+
+// judgeCopies is the rule that every copy of the piece whose Owner is under k matches
+// its checksums. A piece that dies is never used again, so one that is in use both
+// before and after the block servers answer was in use while they did.
+func (x *examination) judgeCopies(ctx context.Context, k store.Key) error {
+	before, err := x.sight(ctx, k)
+	if before == nil || err != nil {
+		return err
+	}
+	id := before.piece.Arena
+	v, err := x.settledVerdict(ctx, before)
+	if err != nil {
+		return err
+	}
+	inParts := len(v.sound) == 0 && len(v.unsound) > 1 && len(v.lacking) == 0 && x.isSoundInParts(ctx, before)
+	s, err := x.sight(ctx, k)
+	if s == nil || s.hidden || err != nil || !slices.Equal(before.FullCopies(id), s.FullCopies(id)) {
+		return err
+	}
+	switch lost := !inParts && len(v.unsound) == len(s.FullCopies(id)); {
+	case lost && s.owner.Lost:
+		x.report(s.finding(KnownLoss, "are on no block server"))
+	case lost:
+		f := s.finding(LostData, "are sound on no block server")
+		f.Loss, f.Origins = true, s.owner.Origins
+		x.report(f)
+	case (len(v.sound) > 0 || inParts) && len(v.unsound) > 0 && s.Arenas[id] != nil:
+		slices.Sort(v.unsound)
+		f := s.finding(BadCopy, "are missing or corrupt on %v", v.unsound)
+		f.Sound, f.Unsound = v.sound, v.unsound
+		x.report(f)
+	}
+	return nil
+}
+
+// isSoundInParts reports whether each checksum of the piece is matched on some copy, which is all that a reader needs.
+func (x *examination) isSoundInParts(ctx context.Context, s *sighting) bool {
+	return !slices.ContainsFunc(x.verdicts(ctx, s.Layout, partsOf(*s.piece)), func(v verdict) bool { return len(v.sound) == 0 })
+}
+
+// partsOf cuts a piece at its checksums.
+func partsOf(piece schema.Piece) (parts []schema.Piece) {
+	for i := range piece.Sums {
+		skipped := uint32(i * schema.SumBytes)
+		parts = append(parts, schema.Piece{Arena: piece.Arena, Offset: piece.Offset + uint64(skipped), Length: min(piece.Length-skipped, schema.SumBytes), Sums: piece.Sums[i : i+1]})
+	}
+	return parts
+}
+
+// settledVerdict leaves out a server that lacks the piece while it is catching up, or while one that the arena
+// has missed is. And it calls no copy the last while any server is away, since that may come back with one.
+func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdict, _ error) {
+	look := func() error {
+		v = x.verdicts(ctx, s.Layout, []schema.Piece{*s.piece})[0]
+		return nil
+	}
+	var missed []string
+	if record := s.Arenas[s.piece.Arena]; record != nil {
+		missed = record.Missed
+	}
+	healing, err := x.healingDuring(ctx, s.Layout, slices.Concat(s.FullCopies(s.piece.Arena), missed), look)
+	if err == nil && len(v.sound) == 0 {
+		healing, err = x.healingDuring(ctx, s.Layout, slices.Collect(maps.Keys(s.Addrs)), look)
+	}
+	if len(v.sound) > 0 && slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
+		healing = append(healing, v.lacking...)
+	}
+	for _, server := range healing {
+		if len(v.sound) == 0 {
+			x.noteSilent(server)
+			v.unsound = nil
+		} else if slices.Contains(v.lacking, server) {
+			x.noteSilent(server)
+			v.unsound = slices.DeleteFunc(v.unsound, func(other string) bool { return other == server })
+		}
+	}
+	return v, err
+}
+
+// A verdict names the servers that answered for one piece.
+type verdict struct {
+	sound, unsound []string
+	// lacking are those of the unsound that do not have it at all.
+	lacking []string
+}
+
+func (x *examination) verdicts(ctx context.Context, l arena.Layout, pieces []schema.Piece) []verdict {
+	shares := map[string][]int{}
+	for i, piece := range pieces {
+		for _, server := range l.FullCopies(piece.Arena) {
+			shares[server] = append(shares[server], i)
+		}
+	}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	verdicts := make([]verdict, len(pieces))
+	for server, share := range shares {
+		calls.Go(func() {
+			bad, ok := x.verifyOn(ctx, l, server, pieces, share)
+			mu.Lock()
+			defer mu.Unlock()
+			for at, i := range share {
+				v := &verdicts[i]
+				if missing, unsound := bad[at]; unsound {
+					if v.unsound = append(v.unsound, server); missing {
+						v.lacking = append(v.lacking, server)
+					}
+				} else if ok {
+					v.sound = append(v.sound, server)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return verdicts
+}
+
+// verifyOn returns the positions, in share, of the pieces that the server lacks (true) or has wrong (false).
+func (x *examination) verifyOn(ctx context.Context, l arena.Layout, server string, pieces []schema.Piece, share []int) (bad map[int]bool, answered bool) {
+	if x.isSilent(server) {
+		return nil, false
+	}
+	request := &block.VerifyRequest{Pieces: make([]schema.Piece, len(share))}
+	for at, i := range share {
+		request.Pieces[at] = pieces[i]
+	}
+	reply, err := ask(ctx, x.pool, l, server, block.Verify, request)
+	if err != nil {
+		x.noteSilent(server)
+		return nil, false
+	}
+	bad = map[int]bool{}
+	for _, at := range reply.Corrupt {
+		bad[at] = false
+	}
+	for _, at := range reply.Missing {
+		bad[at] = true
+	}
+	return bad, true
+}

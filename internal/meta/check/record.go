@@ -1,0 +1,128 @@
+package check
+
+import (
+	"strings"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// A form is what the rows of one table look like.
+type form struct {
+	// numbers is how many a key has, and named whether a name follows them.
+	numbers int
+	named   bool
+	// decodes is nil if another rule has a better cure for a bad value than the record rule's.
+	decodes func([]byte) bool
+}
+
+func decodes[T any](value []byte) bool { return schema.Decoded[T](value) != nil }
+
+func isCounter(value []byte) bool { return len(value) == len(store.CounterValue(0)) }
+
+var forms = [256]form{
+	schema.Inodes:         {1, false, nil},
+	schema.Entries:        {1, true, nil},
+	schema.ChangeTimes:    {1, false, isCounter},
+	schema.Subdirectories: {1, false, isCounter},
+	schema.Extents:        {2, false, nil},
+	schema.Xattrs:         {1, true, decodes[schema.Xattr]},
+	schema.FileLocks:      {1, false, decodes[schema.Locks]},
+	schema.UnlinkedInodes: {1, false, decodes[schema.Unlinked]},
+	schema.Owners:         {2, false, nil},
+	schema.DeadPieces:     {2, false, decodes[schema.Dead]},
+	schema.Standings:      {1, false, decodes[schema.Standing]},
+	schema.Receipts:       {2, false, decodes[schema.Receipt]},
+	schema.Counters:       {0, true, isCounter},
+	schema.Epochs:         {1, false, decodes[schema.Epoch]},
+	schema.LatestEpochs:   {0, true, isCounter},
+	schema.Arenas:         {1, false, decodes[schema.Arena]},
+	schema.Tenures:        {2, false, decodes[schema.Tenure]},
+	schema.Spares:         {1, false, isCounter},
+	schema.BlockServers:   {0, true, decodes[schema.BlockServer]},
+	schema.Sweeps:         {1, false, isCounter},
+	schema.Scrubs:         {0, false, decodes[schema.Scrub]},
+}
+
+// nodeTables are keyed by inode first. The ledger is every other table but the reverse map.
+var (
+	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories,
+		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes}
+	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Counters,
+		schema.Epochs, schema.LatestEpochs, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs}
+)
+
+func inodeOf(k store.Key) paddock.Inode { return schema.Number[paddock.Inode](k, 0) }
+
+func arenaOf(k store.Key) paddock.ArenaID { return schema.Number[paddock.ArenaID](k, 0) }
+
+// wellFormed reports whether the key could have been made by package schema.
+func wellFormed(k store.Key) bool {
+	table := schema.TableOf(k)
+	rest := len(k) - len(schema.ScrubKey()) - 8*forms[table].numbers
+	if rest < 0 || (rest > 0) != forms[table].named {
+		return false
+	}
+	switch table {
+	case schema.Entries:
+		name := schema.Name(k)
+		if name == "." || name == ".." || strings.IndexByte(name, '/') >= 0 || strings.IndexByte(name, 0) >= 0 {
+			return false
+		}
+		fallthrough
+	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes:
+		return inodeOf(k) != 0 && inodeOf(k).Partition() == k.Partition()
+	}
+	return true
+}
+
+// record is the rule that a row makes sense by itself, and that a dead piece has no Owner.
+func (q *inquiry) record(k store.Key, value []byte) {
+	table := schema.TableOf(k)
+	switch {
+	case value == nil:
+	case !wellFormed(k):
+		q.find(BadRecord, func() { q.tx.Delete(k) }, "the key %q makes no sense", k)
+	case forms[table].decodes != nil && !forms[table].decodes(value):
+		q.find(BadRecord, func() { q.replace(k) }, "the value of %q does not decode", k)
+	case table == schema.DeadPieces:
+		if q.tx.Get(schema.OwnerKey(k.Partition(), arenaOf(k), schema.Number[uint64](k, 1))) != nil {
+			q.find(WronglyCondemned, func() { q.tx.Delete(k) }, "arena %d has a piece at %d that is both owned and dead", arenaOf(k), schema.Number[uint64](k, 1))
+		}
+	}
+}
+
+// replace removes a row that does not decode, unless its absence would mean something
+// worse. Later rules make good what can be: an arena's record, a count, a leak.
+func (q *inquiry) replace(k store.Key) {
+	switch schema.TableOf(k) {
+	case schema.Standings:
+		schema.Put(q.tx, k, &schema.Standing{Fenced: true})
+	case schema.UnlinkedInodes:
+		schema.Put(q.tx, k, &schema.Unlinked{Time: time.Now().UnixNano()})
+	default:
+		q.tx.Delete(k)
+	}
+}
+
+// fence is the rule that a fenced epoch is refused in a partition. The key is that of its Standing there.
+func (q *inquiry) fence(k store.Key) {
+	epoch := schema.Number[paddock.Epoch](k, 0)
+	if standing := schema.Decoded[schema.Standing](q.tx.Get(k)); standing != nil && standing.Fenced {
+		return
+	}
+	if record := schema.Decoded[schema.Epoch](q.tx.Get(schema.EpochKey(epoch))); record != nil && record.State == schema.Fenced {
+		q.find(UnfinishedFence, func() { schema.Put(q.tx, k, &schema.Standing{Fenced: true}) },
+			"epoch %d is fenced, but partition %d does not refuse it", epoch, k.Partition())
+	}
+}
+
+// transaction is the rule that the store can finish a transaction that it has begun. One that it cannot is given up,
+// and whatever it did in other partitions is then for the other rules to square.
+func (q *inquiry) transaction(k store.Key, value []byte) {
+	if why := store.WhyStranded(k, value, q.partitions); value != nil && why != nil {
+		q.find(UnfinishedTransaction, func() { q.tx.Delete(k) }, "partition %d cannot finish %q: %v", k.Partition(), k, why)
+	}
+}

@@ -1,0 +1,217 @@
+package check
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// A Rescuer proves that an arena's copies are whole, and mends them from each other. Only extents
+// have the checksums that tell a sound piece from a rotten one, so the healer cannot do this alone.
+type Rescuer struct {
+	examiner
+	// unsound has the Owner's key of the piece on which each arena's last proof failed.
+	unsound *lru.Cache[paddock.ArenaID, store.Key]
+}
+
+// NewRescuer returns a rescuer.
+func NewRescuer(s *store.Store, pool *wire.Pool) *Rescuer {
+	unsound, _ := lru.New[paddock.ArenaID, store.Key](1 << 16) // fails only for a size below 1
+	return &Rescuer{examiner{store: s, pool: pool}, unsound}
+}
+
+// compareUnpublished fails if the copies differ where no file has checksums yet, since nobody can say which is right.
+func (r *Rescuer) compareUnpublished(ctx context.Context, id paddock.ArenaID, unpublished []block.Range, addrs []string, from string) error {
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	// The pieces that died while the published ones were read are not among those, and need no comparing.
+	for i := 0; i < len(addrs) && len(unpublished) > 0; i++ {
+		survey, err := block.FullSurvey.Call(ctx, r.pool.To(addrs[i]), &block.SurveyRequest{Arena: id})
+		if err != nil {
+			return err
+		}
+		unpublished = reclaim.Without(unpublished, survey.Dead)
+	}
+	for _, rest := range unpublished {
+		for ; rest.From < rest.To; rest.From += schema.MaxPieceBytes {
+			part := block.Range{From: rest.From, To: min(rest.To, rest.From+schema.MaxPieceBytes)}
+			if err := r.compare(ctx, id, part, addrs, from); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Range, addrs []string, from string) error {
+	fetched, err := block.Fetch.Call(ctx, r.pool.To(from), &block.ArenaRanges{Arena: id, Ranges: []block.Range{part}})
+	if err != nil {
+		return err
+	}
+	if len(fetched.Unreadable) > 0 {
+		return arena.ErrUnsealed
+	}
+	request, data := &block.VerifyRequest{}, bytes.NewBuffer(fetched.Data)
+	for _, held := range fetched.Ranges {
+		request.Pieces = append(request.Pieces, schema.Piece{Arena: id, Offset: held.From, Length: uint32(held.Length()), Sums: schema.Sums(data.Next(int(held.Length())))})
+	}
+	for _, addr := range addrs {
+		verdict, err := block.Verify.Call(ctx, r.pool.To(addr), request)
+		if err != nil {
+			return err
+		}
+		if len(verdict.Corrupt)+len(verdict.Missing) > 0 {
+			return arena.ErrUnsealed
+		}
+	}
+	return nil
+}
+
+// A batch has piecesPerRescue pieces. Tiny ones cost more in calls than in reading, so
+// it takes up to tinyPiecesPerRescue of those for as long as it has less than tinyBatchBytes.
+const (
+	piecesPerRescue     = 16
+	tinyPiecesPerRescue = 256
+	tinyBatchBytes      = 64 << 10
+)
+
+// ownersIn returns the keys of the arena's pieces, in batches that each lie in one partition.
+func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][]store.Key, err error) {
+	ctx, cancel := context.WithTimeout(ctx, blockPatience) // a partition may have no leader
+	defer cancel()
+	for p := range paddock.Partition(r.store.Partitions()) {
+		var own batcher
+		err := store.ViewAll(ctx, r.store, schema.OwnersIn(p, id), own.add)
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("partition %d: %w", p, arena.ErrSilentPartition)
+		} else if err != nil {
+			return nil, err
+		}
+		batches = append(batches, own.batches...)
+	}
+	return batches, nil
+}
+
+// A batcher cuts a run of Owners into batches.
+type batcher struct {
+	batches   [][]store.Key
+	lastBytes uint64
+}
+
+func (b *batcher) add(k store.Key, value []byte) {
+	last := len(b.batches) - 1
+	if last < 0 || len(b.batches[last]) >= tinyPiecesPerRescue || len(b.batches[last]) >= piecesPerRescue && b.lastBytes >= tinyBatchBytes {
+		b.batches, b.lastBytes, last = append(b.batches, nil), 0, last+1
+	}
+	if piece, ok := reclaim.RangeOf(k, value); ok {
+		b.lastBytes += piece.Length()
+	}
+	b.batches[last] = append(b.batches[last], k)
+}
+
+// A flaw is a part of a piece that no copy could give to one that lacks it.
+type flaw struct {
+	// owner is the key of the piece's Owner.
+	owner store.Key
+	part  schema.Piece
+	// held says that the copy has other bytes there, or cannot read them.
+	held bool
+	// dead says that the copy has discarded the piece, and so will never take it again.
+	dead bool
+}
+
+// mendAll has each listed copy check the pieces, and take those that are bad or missing from any other copy.
+func (r *Rescuer) mendAll(ctx context.Context, proof arena.Proof, holdings []holding) (flaws []flaw, err error) {
+	request := &block.VerifyRequest{}
+	for _, h := range holdings {
+		request.Pieces = append(request.Pieces, *h.piece)
+	}
+	for _, addr := range proof.Listed {
+		verdict, err := block.Verify.Call(ctx, r.pool.To(addr), request)
+		if err != nil {
+			return nil, err
+		}
+		sources := slices.DeleteFunc(append(slices.Clone(proof.Listed), proof.Stray), func(source string) bool { return source == addr || source == "" })
+		for _, i := range slices.Concat(verdict.Corrupt, verdict.Missing) {
+			h := holdings[i]
+			parts, err := r.mendPiece(ctx, addr, *h.piece, sources)
+			dead := errors.Is(err, paddock.ErrGone)
+			if dead {
+				parts = []schema.Piece{*h.piece}
+			} else if err != nil {
+				return nil, err
+			}
+			for _, part := range parts {
+				flaws = append(flaws, flaw{ownerKey(h.owner.Inode, h.piece), part, slices.Contains(verdict.Corrupt, i), dead})
+			}
+		}
+	}
+	return flaws, nil
+}
+
+// mendPiece returns the parts that no source could give. If none has the whole piece it goes
+// a checksum at a time, as a reader would, because copies that are rotten in different places still make a sound one.
+func (r *Rescuer) mendPiece(ctx context.Context, addr string, piece schema.Piece, sources []string) (unmended []schema.Piece, _ error) {
+	_, err := block.Mend.Call(ctx, r.pool.To(addr), &block.MendRequest{Piece: piece, Sources: sources})
+	switch {
+	case !errors.Is(err, paddock.ErrCorrupt):
+		return nil, err
+	case len(piece.Sums) <= 1:
+		return []schema.Piece{piece}, nil
+	}
+	for _, part := range partsOf(piece) {
+		left, err := r.mendPiece(ctx, addr, part, sources)
+		if err != nil {
+			return nil, err
+		}
+		unmended = append(unmended, left...)
+	}
+	return unmended, nil
+}
+
+// hasNothingBetter reports whether the copy at addr has been seen to lack the part, or to have
+// other bytes there. A read that fails shows neither: the next one may succeed.
+func (r *Rescuer) hasNothingBetter(ctx context.Context, addr string, part schema.Piece) (bool, error) {
+	wanted := []block.Range{{From: part.Offset, To: part.End()}}
+	fetched, err := block.Fetch.Call(ctx, r.pool.To(addr), &block.ArenaRanges{Arena: part.Arena, Ranges: wanted})
+	if err != nil {
+		return false, err
+	}
+	return len(fetched.Unreadable) == 0 && !slices.Equal(schema.Sums(fetched.Data), part.Sums), nil
+}
+
+func (r *Rescuer) holdingsUnder(ctx context.Context, owners []store.Key) (holdings []holding, err error) {
+	err = r.store.View(ctx, owners[0].Partition(), func(tx store.Tx) error {
+		holdings = nil
+		for _, k := range owners {
+			if h, ok := r.inquire(tx).holdingUnder(k); ok {
+				holdings = append(holdings, h)
+			}
+		}
+		return nil
+	})
+	return holdings, err
+}
+
+// noteFound takes back the mark of a piece that was given up for lost, so that later proofs do not excuse it.
+func (r *Rescuer) noteFound(ctx context.Context, k store.Key) error {
+	return r.store.Update(ctx, k.Partition(), func(tx store.Tx) error {
+		if owner := schema.Decoded[schema.Owner](tx.Get(k)); owner != nil && owner.Lost {
+			owner.Lost = false
+			schema.Put(tx, k, owner)
+		}
+		return nil
+	})
+}

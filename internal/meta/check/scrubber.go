@@ -1,0 +1,281 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// Left to itself the scrubber aims to finish in passTime, which leaves part of the day for delays.
+	passTime         = 20 * time.Hour
+	minRowsPerSecond = 1000
+	// It then rests for restFactor times as long as the pass took, but for minRest at least, and begins once a day at least.
+	restFactor = 10
+	minRest    = 5 * time.Minute
+	day        = 24 * time.Hour
+	// A pass reads all the data, up to bytesPerPass. Beyond that it reads a share, and maxShares passes read all of it.
+	bytesPerPass = 8 << 40
+	maxShares    = 16
+
+	// Slices are small, so that none holds a core for long.
+	maxScrubRows    = 2048
+	rowsPerArena    = 256
+	scrubPatience   = 2 * time.Minute
+	savePause       = time.Second
+	scrubRetryPause = 5 * time.Second
+
+	finished = straysPart + 1
+)
+
+// The scrubber is a coordinator that runs on the control partition's leader. Each
+// partition's leader scans its own rows, a small slice at a time. The cursors are
+// saved every second, so a new leader repeats a second's work at most.
+type scrubber struct {
+	pass
+	store   *store.Store
+	log     *slog.Logger
+	stirred wait.Bell // the settings have changed
+
+	files, passes prometheus.Counter
+	findings      *prometheus.CounterVec
+}
+
+func newScrubber(config Config) *scrubber {
+	metrics := promauto.With(config.Metrics)
+	return &scrubber{
+		pass:  pass{router: config.Store.Router(), partitions: config.Store.Partitions()},
+		store: config.Store, log: config.Log, stirred: wait.NewBell(),
+		files:    metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_scrub_files_total", Help: "Files that the scrubber has checked."}),
+		passes:   metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_scrub_passes_total", Help: "Passes that the scrubber has finished."}),
+		findings: metrics.NewCounterVec(prometheus.CounterOpts{Name: "paddock_scrub_findings_total", Help: "What the scrubber has found."}, []string{"kind", "outcome"}),
+	}
+}
+
+// change alters the stored state, and returns it. State that does not decode is begun afresh.
+func (s *scrubber) change(ctx context.Context, alter func(store.Tx, *schema.Scrub)) (state *schema.Scrub, err error) {
+	err = s.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		stored := tx.Get(schema.ScrubKey())
+		if state = schema.Decoded[schema.Scrub](stored); state == nil {
+			state = &schema.Scrub{}
+		}
+		before := schema.Encode(state)
+		if alter(tx, state); !slices.Equal(before, schema.Encode(state)) {
+			schema.Put(tx, schema.ScrubKey(), state)
+		}
+		return nil
+	})
+	return state, err
+}
+
+func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.Scrub, error) {
+	if !s.store.Leads(paddock.Control) {
+		return nil, paddock.ErrNotLeader
+	}
+	if request.Rate != nil && *request.Rate < 0 {
+		return nil, fmt.Errorf("the rate is negative: %w", syscall.EINVAL)
+	}
+	state, err := s.change(ctx, func(_ store.Tx, state *schema.Scrub) {
+		if request.Paused != nil {
+			state.Paused = *request.Paused
+		}
+		if request.Rate != nil {
+			state.Rate = *request.Rate
+		}
+		if request.FoundLoss != nil {
+			state.FoundLoss = *request.FoundLoss
+		}
+	})
+	s.stirred.Ring()
+	return state, err
+}
+
+// run has a copy of the scrubber to itself, since the last term's may still be returning.
+func (s scrubber) run(term context.Context) {
+	for began, rest := time.Now(), time.Duration(0); ; {
+		select {
+		case <-time.After(rest):
+		case <-s.stirred:
+		case <-term.Done():
+			return
+		}
+		var err error
+		if rest, err = s.work(term, began); err != nil {
+			if !paddock.Transient(err) && !errors.Is(err, paddock.ErrOffline) && term.Err() == nil {
+				s.log.Warn("the scrubber is held up", "error", err)
+			}
+			rest = scrubRetryPause
+		}
+	}
+}
+
+// work scrubs for about savePause, if it is time to, and says how long to wait.
+func (s *scrubber) work(ctx context.Context, termBegan time.Time) (rest time.Duration, err error) {
+	var offline bool
+	state, err := s.change(ctx, func(tx store.Tx, _ *schema.Scrub) { offline = schema.Checker.Read(tx, paddock.Control) != 0 })
+	switch {
+	case err != nil:
+		return 0, err
+	case offline:
+		return 0, paddock.ErrOffline
+	case state.Paused:
+		return day, nil
+	case len(state.Cursors) != s.partitions+1:
+		if rest := time.Until(nextPass(state, termBegan)); rest > 0 {
+			return min(rest, day), nil
+		}
+		state.Cursors, state.Current, s.plans = make([]schema.ScrubCursor, s.partitions+1), schema.ScrubPass{Began: time.Now().UnixNano()}, nil
+		state.Cursors[s.partitions].Part = uint8(arenasPart)
+	}
+	if s.plans == nil {
+		if err := s.plan(ctx); err != nil {
+			return 0, err
+		}
+	}
+	lostBefore := state.Current.LostPieces
+	failure := s.advance(ctx, state)
+	return 0, cmp.Or(s.save(ctx, state, lostBefore), failure)
+}
+
+// save stores the progress in state, and keeps what an operator has changed meanwhile.
+func (s *scrubber) save(ctx context.Context, state *schema.Scrub, lostBefore int64) error {
+	_, shares := s.pace(state)
+	lost, ended := state.Current.LostPieces, state.Cursors == nil
+	if ended {
+		lost = state.Last.LostPieces
+	}
+	allSound := ended && shares == 1 && lost == 0 && !state.Last.Partial
+	_, err := s.change(ctx, func(_ store.Tx, stored *schema.Scrub) {
+		state.Paused, state.Rate = stored.Paused, stored.Rate
+		state.FoundLoss = lost > lostBefore || stored.FoundLoss && !allSound
+		*stored = *state
+	})
+	return err
+}
+
+func nextPass(state *schema.Scrub, termBegan time.Time) time.Time {
+	began, ended := time.Unix(0, state.Last.Began), time.Unix(0, state.Last.Ended)
+	switch {
+	case state.Rate > 0:
+		return ended.Add(savePause)
+	case state.Passes == 0:
+		return termBegan.Add(minRest)
+	}
+	return ended.Add(min(max(minRest, restFactor*ended.Sub(began)), day-ended.Sub(began)))
+}
+
+// pace returns how fast to go, and which share of the data to read. The rate fixes how long a pass takes, data included.
+func (s *scrubber) pace(state *schema.Scrub) (rowsPerSecond float64, shares uint64) {
+	inodes, bytes := int64(1), int64(0)
+	for _, plan := range s.plans {
+		inodes, bytes = inodes+max(plan.Inodes, 0), bytes+max(plan.OwnedBytes, 0)
+	}
+	shares = uint64(min(1+bytes/bytesPerPass, maxShares))
+	rows := float64(3*inodes + bytes/int64(shares)/bytesPerRow + rowsPerArena*(bytes>>28))
+	if state.Rate > 0 {
+		return rows / float64(inodes) * float64(state.Rate), shares
+	}
+	return max(rows/passTime.Seconds(), minRowsPerSecond), shares
+}
+
+// advance moves the cursors on for savePause. The arenas come last, when every reverse map has been checked.
+func (s *scrubber) advance(ctx context.Context, state *schema.Scrub) (failure error) {
+	rowsPerSecond, shares := s.pace(state)
+	rows := int(min(max(rowsPerSecond/10, 1), maxScrubRows))
+	model := slice{To: math.MaxUint64, Limit: rows, Share: shares, Turn: state.Passes % shares, FinishCuts: true}
+	interval := time.Duration(float64(rows) / rowsPerSecond * float64(time.Second))
+	due, until := time.Now(), time.Now().Add(savePause)
+	for failure == nil && time.Now().Before(until) {
+		var lanes []int
+		for i, cursor := range state.Cursors[:s.partitions] {
+			if part(cursor.Part) < arenasPart {
+				lanes = append(lanes, i)
+			}
+		}
+		if len(lanes) == 0 {
+			if part(state.Cursors[s.partitions].Part) >= finished {
+				s.finish(state)
+				return nil
+			}
+			lanes = []int{s.partitions}
+		}
+		failure = s.lap(ctx, state, lanes, model, func() {
+			wait.Until(ctx, due)
+			due = due.Add(interval)
+		})
+	}
+	wait.Until(ctx, due)
+	return failure
+}
+
+// lap takes one slice in each lane, calling rest before each. A lane that fails stays where it is.
+func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, model slice, rest func()) (failure error) {
+	replies, errs := make([]*sliceReply, len(lanes)), make([]error, len(lanes))
+	var running sync.WaitGroup
+	for i, lane := range lanes {
+		next := model
+		next.Part, next.From, next.Offset = part(state.Cursors[lane].Part), state.Cursors[lane].From, state.Cursors[lane].Offset
+		switch next.Part {
+		case arenasPart:
+			next.Partition, next.Limit = paddock.Partition(next.From%uint64(s.partitions)), max(next.Limit/rowsPerArena, 1)
+		case straysPart:
+		default:
+			next.Partition = paddock.Partition(lane)
+		}
+		rest()
+		running.Go(func() { replies[i], errs[i] = s.examineOne(ctx, &next, scrubPatience) })
+		if next.Part == accountsPart {
+			running.Wait() // a recount is of a whole partition, and the lanes all come to theirs together
+		}
+	}
+	running.Wait()
+	for i, reply := range replies {
+		if errs[i] != nil {
+			failure = errs[i]
+			continue
+		}
+		// An arena's reverse map is examined whole, and so a slice may be longer than was paid for.
+		for range reply.Examined/int64(model.Limit) - 1 {
+			rest()
+		}
+		s.files.Add(float64(reply.Files))
+		s.mendOnline(ctx, reply, &state.Current, s.log, s.tell)
+		if cursor := &state.Cursors[lanes[i]]; reply.Next == math.MaxUint64 {
+			*cursor = schema.ScrubCursor{Part: cursor.Part + 1}
+		} else {
+			cursor.From, cursor.Offset = reply.Next, reply.NextOffset
+		}
+	}
+	return failure
+}
+
+func (s *scrubber) tell(f *Finding, gone bool) {
+	if gone {
+		s.findings.WithLabelValues(f.Kind.String(), "mended").Inc()
+		s.log.Warn("the scrubber mended a problem", "finding", f.String())
+	} else {
+		s.findings.WithLabelValues(f.Kind.String(), "left").Inc()
+		s.log.Error("the scrubber found a problem that it cannot mend", "finding", f.String())
+	}
+}
+
+func (s *scrubber) finish(state *schema.Scrub) {
+	state.Current.Ended = time.Now().UnixNano()
+	state.Passes, state.Last, state.Current, state.Cursors = state.Passes+1, state.Current, schema.ScrubPass{}, nil
+	s.passes.Inc()
+}

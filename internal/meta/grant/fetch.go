@@ -1,0 +1,110 @@
+package grant
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// maxKeyBytes is more than an entry with the longest name needs.
+const maxKeyBytes = 512
+
+// fetch lends the keys first and reads them after. A change that reaches the gate
+// later therefore recalls them, and one that reached it earlier is either over,
+// and seen by the read, or still there, and keeps its keys from being lent.
+func (l *ledger) fetch(ctx context.Context, r *FetchRequest) (*FetchReply, error) {
+	if len(r.Keys) > MaxFetch {
+		return nil, fmt.Errorf("%d keys in one fetch: %w", len(r.Keys), syscall.EINVAL)
+	}
+	return l.read(l.lend(ctx, r), nil)
+}
+
+// A lending is the keys of one fetch. Those that have yet to be marked have their loans.
+type lending map[store.Key]*loan
+
+func (lent lending) add(k store.Key, loan *loan) {
+	if lent[k] = loan; loan.marked {
+		lent[k] = nil
+	}
+}
+
+// read marks the keys and returns their values. If isComplete is not nil, it is asked in the same transaction.
+func (l *ledger) read(lent lending, isComplete func(store.Tx) bool) (*FetchReply, error) {
+	reply := &FetchReply{}
+	if len(lent) == 0 {
+		return reply, nil
+	}
+	err := l.db.Update(store.TrustingClocks(l.ctx), l.partition, func(tx store.Tx) error {
+		reply.Granted = make([]Granted, 0, len(lent))
+		for k, unmarked := range lent {
+			if reply.Granted = append(reply.Granted, Granted{Key: string(k), Value: tx.Get(k)}); unmarked != nil {
+				tx.Put(schema.GrantMarkKey(k), []byte{1})
+			}
+		}
+		reply.Complete = isComplete != nil && isComplete(tx)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, unmarked := range lent {
+		if unmarked != nil {
+			unmarked.marked = true
+		}
+	}
+	return reply, nil
+}
+
+// lend makes the watch a holder of those keys that are fit to be cached.
+func (l *ledger) lend(ctx context.Context, r *FetchRequest) lending {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := l.find(ctx, r.Watch)
+	if w == nil {
+		return nil
+	}
+	l.changed.age(time.Now(), settleTime)
+	lent := lending{}
+	for _, wanted := range r.Keys {
+		if k := store.Key(wanted.Key); l.lendable(k) && (wanted.EvenIfNew || !l.changed.has(k)) {
+			l.hold(w, k, lent)
+		}
+	}
+	return lent
+}
+
+func (l *ledger) hold(w *watch, k store.Key, lent lending) *loan {
+	loan := l.loanOf(k)
+	if loan.holders == nil {
+		loan.holders = map[*watch]uint64{}
+	}
+	if _, holds := loan.holders[w]; !holds {
+		l.holdings++
+	}
+	loan.holders[w], w.held[k] = w.recalls(), struct{}{}
+	lent.add(k, loan)
+	return loan
+}
+
+func (l *ledger) loanOf(k store.Key) *loan {
+	if l.loans[k] == nil {
+		l.loans[k] = &loan{}
+	}
+	return l.loans[k]
+}
+
+func (l *ledger) lendable(k store.Key) bool {
+	if len(k) < 3 || len(k) > maxKeyBytes || k.Partition() != l.partition || !Cacheable(k) || l.changing[k] > 0 || l.holdings >= maxHoldings {
+		return false
+	}
+	if loan := l.loans[k]; loan != nil {
+		return !loan.unmarking
+	}
+	return len(l.loans) < maxLoans
+}

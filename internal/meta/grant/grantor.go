@@ -1,0 +1,151 @@
+package grant
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// maxWindow is the longest window that any leader gives, whatever its lease.
+const maxWindow = 4 * time.Second
+
+// Window returns how long grants outlast the last word from their holder, which is always less than a lease.
+func Window(lease time.Duration) time.Duration { return min(maxWindow, lease*3/4) }
+
+// Cacheable reports whether k is of a table that mounts may cache.
+func Cacheable(k store.Key) bool {
+	switch schema.TableOf(k) {
+	case schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories:
+		return true
+	}
+	return false
+}
+
+// A Grantor gives out and recalls the grants of the partitions that one server leads. It is the store's Gate.
+type Grantor struct {
+	window time.Duration
+
+	mu      sync.Mutex
+	ledgers map[paddock.Partition]*ledger
+	opened  chan struct{} // closed, and replaced, when a ledger is added
+}
+
+// NewGrantor returns a grantor whose methods are on the server.
+func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
+	g := &Grantor{window: window, ledgers: map[paddock.Partition]*ledger{}, opened: make(chan struct{})}
+	Poll.Handle(server, func(ctx context.Context, r *PollRequest) (*PollReply, error) {
+		if l, _ := g.ledger(r.Partition); l != nil {
+			return l.poll(ctx, r)
+		}
+		return nil, paddock.ErrNotLeader
+	})
+	Fetch.Handle(server, func(ctx context.Context, r *FetchRequest) (*FetchReply, error) {
+		if l, _ := g.ledger(r.Partition); l != nil {
+			return l.fetch(ctx, r)
+		}
+		return nil, paddock.ErrNotLeader
+	})
+	FetchShelf.Handle(server, func(ctx context.Context, r *ShelfRequest) (*FetchReply, error) {
+		if l, _ := g.ledger(r.Dir.Partition()); l != nil {
+			return l.fetchShelf(ctx, r)
+		}
+		return nil, paddock.ErrNotLeader
+	})
+	return g
+}
+
+// Lead keeps p's grants until ctx ends. Run it for each term of leadership, since no cacheable key changes without it.
+func (g *Grantor) Lead(ctx context.Context, db store.DB, p paddock.Partition) {
+	l := newLedger(ctx, db, p, g.window)
+	for l.inherit() != nil {
+		if !l.pause() {
+			return
+		}
+	}
+	g.mu.Lock()
+	if ctx.Err() == nil {
+		g.ledgers[p] = l
+		close(g.opened)
+		g.opened = make(chan struct{})
+	}
+	g.mu.Unlock()
+
+	for l.pause() {
+		l.tidy()
+	}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ledgers[p] == l {
+		delete(g.ledgers, p)
+	}
+}
+
+// ledger returns the ledger of the present term, or else a channel that says when to look again.
+func (g *Grantor) ledger(p paddock.Partition) (*ledger, <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if l := g.ledgers[p]; l != nil && l.ctx.Err() == nil {
+		return l, nil
+	}
+	return nil, g.opened
+}
+
+// IsWaiting reports whether p has a watch that may be dead, and for which a new leader would wait a whole window.
+func (g *Grantor) IsWaiting(p paddock.Partition) bool {
+	l, _ := g.ledger(p)
+	if l == nil {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.watches { // one that is over stays here until its mark has gone
+		if w.over || time.Since(w.heard) > PollHold*3/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// Enter implements store.Gate. It returns once no mount can still use the keys.
+func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, _ uint64) (leave func(), err error) {
+	cacheable := spoiledBy(keys)
+	if len(cacheable) == 0 {
+		return func() {}, nil
+	}
+	for {
+		l, opened := g.ledger(p)
+		if l != nil {
+			return l.enter(ctx, cacheable)
+		}
+		select {
+		case <-opened:
+		case <-time.After(time.Second):
+			return nil, fmt.Errorf("the grants of partition %d are not known here: %w", p, paddock.ErrNotLeader)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// spoiledBy returns the cacheable keys that a change spoils. A repair changes entries without stamping their directory.
+func spoiledBy(changed []store.Key) []store.Key {
+	spoiled := make([]store.Key, 0, len(changed)+1)
+	for _, k := range changed {
+		if Cacheable(k) {
+			spoiled = append(spoiled, k)
+		}
+		if schema.TableOf(k) == schema.Entries {
+			spoiled = append(spoiled, CompleteKey(k))
+		}
+	}
+	slices.Sort(spoiled)
+	return slices.Compact(spoiled)
+}

@@ -1,0 +1,204 @@
+package grant
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	tidyPeriod = 500 * time.Millisecond
+	// maxLoans bounds the keys that one partition has granted, and maxHoldings the sum of their holders.
+	maxLoans, maxHoldings = 1 << 18, 1 << 20
+	// marksPerStep bounds the marks that one transaction reads or removes.
+	marksPerStep = 4096
+	// A key that changed within this long, or twice this long at most, is not granted. It will
+	// probably change again, and its writer must not have to wait for a reader that has died.
+	settleTime = 1500 * time.Millisecond
+)
+
+// A ledger is one leader's record of the grants in one partition.
+//
+// Its invariant: if a mount may be using a key, then the key and the watch are
+// marked in the store, and here the key's loan names that watch, is on a shelf
+// whose loan does, or is inherited.
+type ledger struct {
+	ctx       context.Context // ends with the term
+	db        store.DB
+	partition paddock.Partition
+	window    time.Duration
+	id        uint64 // tells this leader's recalls from another's
+	began     time.Time
+
+	mu       sync.Mutex
+	watches  map[WatchID]*watch
+	loans    map[store.Key]*loan
+	holdings int               // the holders of all loans
+	changing map[store.Key]int // keys that have passed the gate, or wait at it
+	changed  recentKeys
+	restless recentKeys // see distrust
+	// heirlooms counts the watches that were inherited and still stand.
+	heirlooms int
+	// Marks that may be removed: of keys that had no holder when last seen, and of watches that are over.
+	returned map[store.Key]struct{}
+	ended    []WatchID
+	// confirmed is a time at which no later leader had been elected.
+	confirmed time.Time
+}
+
+// A loan is a key that is, or is about to be, marked.
+type loan struct {
+	// holders says for each watch how many recalls it had been sent when it was granted the key.
+	holders map[*watch]uint64
+	// on is the shelf whose holders may hold the key too, and heads the one that the key stands for.
+	on, heads *shelf
+	// inherited says that any watch that began under an earlier leader may hold the key too.
+	inherited bool
+	// lingersUntil is when the kernels of those who gave the key back are done with it.
+	lingersUntil time.Time
+	marked       bool
+	unmarking    bool
+}
+
+func newLedger(ctx context.Context, db store.DB, p paddock.Partition, window time.Duration) *ledger {
+	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(),
+		watches: map[WatchID]*watch{}, loans: map[store.Key]*loan{}, changing: map[store.Key]int{}, returned: map[store.Key]struct{}{}}
+}
+
+func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }
+
+// inherit takes over from earlier leaders. Whatever window they gave, they gave it
+// from a moment at which they still led, so it closes within maxWindow from now.
+// Their lease, and so their window, may have been longer than ours.
+func (l *ledger) inherit() error {
+	err := l.eachMark(schema.WatchMarks, func(mark store.Pair) {
+		id := schema.Number[WatchID](mark.Key, 0)
+		l.watches[id] = newWatch(id, string(mark.Value), time.Now().Add(maxWindow))
+		l.watches[id].inherited = true
+	})
+	if err != nil {
+		return err
+	}
+	l.heirlooms = len(l.watches)
+	return l.eachMark(schema.GrantMarks, func(mark store.Pair) {
+		k := schema.Marked(mark.Key)
+		l.loans[k] = &loan{marked: true, inherited: l.heirlooms > 0}
+		l.returned[k] = struct{}{}
+	})
+}
+
+func (l *ledger) eachMark(table schema.Table, visit func(store.Pair)) error {
+	for rest := table.In(l.partition); ; {
+		var marks []store.Pair
+		err := l.db.View(l.ctx, l.partition, func(tx store.Tx) error {
+			marks = tx.Scan(rest, marksPerStep)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for _, mark := range marks {
+			visit(mark)
+		}
+		if len(marks) < marksPerStep {
+			return nil
+		}
+		rest = rest.After(marks[len(marks)-1].Key)
+	}
+}
+
+// tidy ends the watches whose windows have closed, and removes marks that guard nothing.
+func (l *ledger) tidy() {
+	keys, watches := l.findStaleMarks()
+	if len(keys)+len(watches) == 0 {
+		return
+	}
+	unmark := func(tx store.Tx) error {
+		for _, k := range keys {
+			tx.Delete(schema.GrantMarkKey(k))
+		}
+		for _, id := range watches {
+			tx.Delete(schema.WatchMarkKey(l.partition, uint64(id)))
+		}
+		return nil
+	}
+	for l.db.Update(l.ctx, l.partition, unmark) != nil {
+		if !l.pause() {
+			return
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, k := range keys {
+		delete(l.loans, k)
+	}
+	for _, id := range watches {
+		delete(l.watches, id)
+	}
+}
+
+func (l *ledger) findStaleMarks() (keys []store.Key, watches []WatchID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for _, w := range l.watches {
+		l.stands(w, now)
+	}
+	l.makeRoom()
+	for k := range l.returned {
+		loan := l.loans[k]
+		if loan != nil && now.Before(loan.lingersUntil) {
+			continue
+		}
+		if delete(l.returned, k); loan != nil && len(loan.holders) == 0 && loan.on == nil && !loan.inherited {
+			loan.unmarking = true
+			if keys = append(keys, k); len(keys) == marksPerStep {
+				break
+			}
+		}
+	}
+	watches, l.ended = l.ended, nil
+	return keys, watches
+}
+
+// makeRoom recalls some keys at random when there are nearly too many. Those in use are soon fetched again.
+func (l *ledger) makeRoom() {
+	if len(l.loans) < maxLoans-marksPerStep && l.holdings < maxHoldings-marksPerStep {
+		return
+	}
+	recalled := 0
+	for k, loan := range l.loans {
+		for w := range loan.holders {
+			w.recall(k)
+		}
+		if recalled += max(len(loan.holders), 1); recalled >= marksPerStep {
+			return
+		}
+	}
+}
+
+// recentKeys remembers keys for between one and two periods.
+type recentKeys struct {
+	young, old map[store.Key]struct{}
+	since      time.Time
+}
+
+func (r *recentKeys) age(now time.Time, period time.Duration) {
+	if age := now.Sub(r.since); age > period {
+		r.young, r.old, r.since = make(map[store.Key]struct{}, len(r.young)), r.young, now
+		if age > 2*period {
+			r.old = nil
+		}
+	}
+}
+
+func (r *recentKeys) has(k store.Key) bool {
+	_, young := r.young[k]
+	_, old := r.old[k]
+	return young || old
+}

@@ -1,0 +1,108 @@
+package grant
+
+import (
+	"context"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// enter stops new grants of the keys until leave, and recalls those that are out.
+func (l *ledger) enter(ctx context.Context, keys []store.Key) (leave func(), err error) {
+	leave = func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, k := range keys {
+			if l.changing[k]--; l.changing[k] == 0 {
+				delete(l.changing, k)
+			}
+		}
+	}
+	owed := l.recall(keys)
+	if owed == nil {
+		return leave, nil
+	}
+	for w, recalls := range owed {
+		if err := l.await(ctx, w, recalls); err != nil {
+			leave()
+			return nil, err
+		}
+	}
+	if !wait.Until(ctx, l.settle(keys)) {
+		leave()
+		return nil, ctx.Err()
+	}
+	return leave, nil
+}
+
+// recall tells every possible holder of the keys, and returns how far each must get.
+func (l *ledger) recall(keys []store.Key) (owed map[*watch]uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.changed.age(time.Now(), settleTime)
+	for _, k := range keys {
+		l.changing[k]++
+		l.changed.young[k] = struct{}{}
+		loan := l.loans[k]
+		if loan == nil {
+			continue
+		}
+		if owed == nil {
+			owed = map[*watch]uint64{}
+		}
+		for w := range loan.holders {
+			owed[w] = w.recall(k)
+		}
+		if loan.on != nil {
+			l.recallShelved(loan.on, k, owed)
+		} else if len(loan.holders) > 0 && schema.TableOf(k) == schema.ChangeTimes {
+			l.distrust(k)
+		}
+		if loan.inherited {
+			for _, w := range l.watches {
+				if w.inherited && !w.over {
+					owed[w] = w.recall(k)
+				}
+			}
+		}
+	}
+	return owed
+}
+
+// await returns once the watch has confirmed that many recalls, or is over.
+func (l *ledger) await(ctx context.Context, w *watch, recalls uint64) error {
+	for {
+		l.mu.Lock()
+		done := w.done >= recalls || !l.stands(w, time.Now())
+		progress, closes := w.progress.next(), w.closes
+		l.mu.Unlock()
+		if done {
+			return nil
+		}
+		select {
+		case <-progress:
+		case <-time.After(time.Until(closes)):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-l.ctx.Done():
+			return paddock.ErrNotLeader
+		}
+	}
+}
+
+// settle notes that the keys have been recalled from everybody, and says until when they linger.
+func (l *ledger) settle(keys []store.Key) (until time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, k := range keys {
+		if loan := l.loans[k]; loan != nil {
+			loan.inherited, until = false, later(until, loan.lingersUntil)
+			l.unshelve(k)
+			l.returned[k] = struct{}{}
+		}
+	}
+	return until
+}

@@ -1,0 +1,183 @@
+package reclaim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// maxBacklog bounds the keys that one backlog remembers. The rest wait in the store.
+	maxBacklog = 1 << 18
+	// rescanEvery bounds how long a row can go unnoticed, whatever the Lookout missed.
+	rescanEvery = 5 * time.Minute
+)
+
+// A Lookout tells a leader of new work as it is stored.
+//
+// The lists of work are tables whose rows live for a second or two. Each row
+// leaves a tombstone that lives far longer, so to poll such a table is to step
+// over millions of them to find a few rows. Instead the leader scans it once when
+// its term begins, and from then on overhears the keys that pass the store's Gate.
+// What it overhears is a hint: the row is read before anything is done about it.
+type Lookout struct {
+	next store.Gate
+
+	mu       sync.Mutex
+	backlogs map[list]*backlog
+}
+
+type list struct {
+	partition paddock.Partition
+	table     schema.Table
+}
+
+// NewLookout returns a Gate for the store, which passes every change on to next, if there is one.
+func NewLookout(next store.Gate) *Lookout { return &Lookout{next: next, backlogs: map[list]*backlog{}} }
+
+// striking labels transactions that only remove rows from the table, which is no news. No epoch has such a number.
+func striking(ctx context.Context, table schema.Table) context.Context {
+	return store.WithOrigin(ctx, ^uint64(table))
+}
+
+// Enter implements store.Gate.
+func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, origin uint64) (leave func(), err error) {
+	leave = func() {}
+	if l.next != nil {
+		if leave, err = l.next.Enter(ctx, p, keys, origin); err != nil {
+			return nil, err
+		}
+	}
+	var news []store.Key
+	for _, k := range keys {
+		switch table := schema.TableOf(k); table {
+		case schema.UnlinkedInodes, schema.DeadPieces, schema.Sweeps:
+			if origin != ^uint64(table) {
+				news = append(news, k)
+			}
+		}
+	}
+	if news == nil {
+		return leave, nil
+	}
+	leaveNext := leave
+	return func() {
+		leaveNext()
+		l.note(p, news)
+	}, nil
+}
+
+func (l *Lookout) note(p paddock.Partition, keys []store.Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, k := range keys {
+		if b := l.backlogs[list{p, schema.TableOf(k)}]; b != nil {
+			b.add(k)
+		}
+	}
+}
+
+// follow returns the backlog of a table, for one term of leadership.
+func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
+	b := &backlog{store: s, rows: table.In(p), keys: map[store.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backlogs[list{p, table}] = b
+	context.AfterFunc(term, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.backlogs[list{p, table}] == b {
+			delete(l.backlogs, list{p, table})
+		}
+	})
+	return b
+}
+
+// A backlog is the keys of one table that may have work waiting under them.
+type backlog struct {
+	store   *store.Store
+	rows    store.Range
+	stirred wait.Bell
+
+	// Only the taker uses these.
+	unscanned store.Range // what is left of the scan under way
+	scannedAt time.Time
+
+	mu      sync.Mutex
+	keys    map[store.Key]struct{}
+	unheard bool // the table may have rows that are not in keys
+}
+
+func (b *backlog) add(keys ...store.Key) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, k := range keys {
+		if len(b.keys) < maxBacklog {
+			b.keys[k] = struct{}{}
+		} else {
+			b.unheard = true
+		}
+		b.stirred.Ring()
+	}
+}
+
+// drain hands the backlog to work, a round at a time, until ctx ends. Every key
+// of a round was heard of at least a pause ago. Work adds back those that it leaves.
+func (b *backlog) drain(ctx context.Context, pause time.Duration, work func([]store.Key)) {
+	for ctx.Err() == nil {
+		keys, more := b.take(ctx)
+		if len(keys) > 0 || more {
+			if wait.For(ctx, pause) && len(keys) > 0 {
+				work(keys)
+			}
+			continue
+		}
+		select {
+		case <-b.stirred:
+		case <-time.After(rescanEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// take empties the backlog, and adds a page of the scan if one is under way or due.
+func (b *backlog) take(ctx context.Context) (keys []store.Key, scanning bool) {
+	b.mu.Lock()
+	taken := b.keys
+	b.keys = map[store.Key]struct{}{}
+	if b.unscanned.From == "" && (b.unheard || time.Since(b.scannedAt) >= rescanEvery) {
+		b.unscanned, b.unheard, b.scannedAt = b.rows, false, time.Now()
+	}
+	b.mu.Unlock()
+	if b.unscanned.From != "" {
+		b.scan(ctx, taken)
+	}
+	return slices.Sorted(maps.Keys(taken)), b.unscanned.From != ""
+}
+
+// scan moves the scan on by a page. After a failure it stays where it was.
+func (b *backlog) scan(ctx context.Context, into map[store.Key]struct{}) {
+	snapshot, err := b.store.Snapshot(ctx, b.rows.From.Partition())
+	if err != nil {
+		return
+	}
+	defer snapshot.Close()
+	rows, rest := snapshot.Iterate(b.unscanned), store.Range{}
+	for n := 0; rows.Next(); n++ {
+		if n == maxBacklog {
+			rest = store.Range{From: rows.Key(), To: b.rows.To}
+			break
+		}
+		into[rows.Key()] = struct{}{}
+	}
+	if rows.Close() == nil {
+		b.unscanned = rest
+	}
+}

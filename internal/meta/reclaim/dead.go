@@ -1,0 +1,170 @@
+package reclaim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	// deadPause lets dead pieces gather, since each batch costs every block server a sync.
+	deadPause      = 400 * time.Millisecond
+	piecesPerBatch = 512
+)
+
+// forwardDead has p's dead pieces discarded, for as long as this server leads it.
+func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
+	b := r.lookout.follow(term, r.store, p, schema.DeadPieces)
+	b.drain(term, deadPause, func(keys []store.Key) {
+		spread(term, keys, piecesPerBatch, deadPause/2, func(batch []store.Key) {
+			left, err := r.forward(term, p, batch)
+			if err != nil {
+				r.trouble(term, "discard dead pieces", err)
+				left = batch
+			}
+			b.add(left...)
+		})
+	})
+}
+
+// forward returns the keys that must wait for a later round.
+func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []store.Key) (left []store.Key, err error) {
+	dead, err := r.readDead(ctx, p, keys)
+	if err == nil && len(dead.signed) > 0 {
+		_, err = route.Call(ctx, r.store.Router(), paddock.Control, discardDead, &dead.request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	swept, left, err := r.leaveToSweeps(ctx, dead.unsigned)
+	if err != nil || len(dead.signed)+len(swept) == 0 {
+		return left, err
+	}
+	// A piece dies once, so nothing can have replaced these rows, and the transaction need compare nothing.
+	return left, r.store.Update(striking(ctx, schema.DeadPieces), p, func(tx store.Tx) error {
+		for _, k := range slices.Concat(dead.signed, swept) {
+			tx.Delete(k)
+		}
+		return nil
+	})
+}
+
+// deadRows are a batch of Dead rows. The request discards the pieces of those that are signed.
+type deadRows struct {
+	request          block.DiscardRequest
+	signed, unsigned []store.Key
+}
+
+// readDead leaves for the checker any row that does not decode, or whose piece still has an Owner.
+func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []store.Key) (*deadRows, error) {
+	snapshot, err := r.store.Snapshot(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	dead, view := &deadRows{}, snapshot.Tx(p)
+	request := &dead.request
+	for _, k := range keys {
+		arena, value := schema.Number[paddock.ArenaID](k, 0), view.Get(k)
+		piece, ok := RangeOf(k, value)
+		if !ok || view.Get(schema.OwnerKey(p, arena, piece.From)) != nil {
+			continue
+		}
+		if !isSigned(k, value) {
+			dead.unsigned = append(dead.unsigned, k)
+			continue
+		}
+		if n := len(request.Arenas); n == 0 || request.Arenas[n-1].Arena != arena {
+			request.Arenas = append(request.Arenas, block.ArenaRanges{Arena: arena})
+		}
+		last := &request.Arenas[len(request.Arenas)-1]
+		last.Ranges, dead.signed = append(last.Ranges, piece), append(dead.signed, k)
+	}
+	return dead, view.Err()
+}
+
+// leaveToSweeps asks for sweeps in place of rows whose word cannot be taken, since a sweep gathers
+// its own evidence. It passes over what a writer has yet to seal, so those rows are left until then.
+func (r *reclaimer) leaveToSweeps(ctx context.Context, keys []store.Key) (swept, left []store.Key, err error) {
+	if len(keys) == 0 {
+		return nil, nil, nil
+	}
+	var arenas []paddock.ArenaID
+	err = r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		swept, left, arenas = nil, nil, nil
+		for _, k := range keys {
+			id := schema.Number[paddock.ArenaID](k, 0)
+			switch record := schema.Decoded[schema.Arena](tx.Get(schema.ArenaKey(id))); {
+			case record == nil:
+				swept = append(swept, k)
+			case record.Owner != 0 && schema.Number[uint64](k, 1) >= record.Sealed:
+				left = append(left, k)
+			default:
+				swept, arenas = append(swept, k), append(arenas, id)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return swept, left, r.requestSweeps(ctx, slices.Compact(arenas))
+}
+
+// discardDead discards pieces on the copies that are up. A copy that is down
+// leaves one request to sweep each of its arenas, and not a row for every piece.
+func (r *reclaimer) discardDead(ctx context.Context, request *block.DiscardRequest) (*wire.Empty, error) {
+	if !r.store.Leads(paddock.Control) {
+		return nil, paddock.ErrNotLeader
+	}
+	ids := make([]paddock.ArenaID, len(request.Arenas))
+	for i, arena := range request.Arenas {
+		ids[i] = arena.Arena
+	}
+	before, err := r.readLayout(ctx, ids...)
+	if err != nil {
+		return nil, err
+	}
+	unwanted, err := r.withoutOriginals(ctx, ids, request.Arenas)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := r.discard(ctx, before, unwanted, r.metrics.deadBytes)
+	after, err := r.readLayout(ctx, ids...)
+	if err != nil {
+		return nil, err
+	}
+	unfinished := slices.DeleteFunc(ids, func(id paddock.ArenaID) bool {
+		was, is := before.Arenas[id], after.Arenas[id]
+		if was == nil || is == nil {
+			return true
+		}
+		outcome := outcomes[id]
+		empty := outcome.left.LiveBytes == 0 && is.Owner == 0
+		return outcome.confirmed == len(was.Copies) && slices.Equal(was.Copies, is.Copies) && !empty
+	})
+	if err := r.requestSweeps(ctx, unfinished); err != nil {
+		return nil, fmt.Errorf("request sweeps: %w", err)
+	}
+	return nil, nil
+}
+
+func (r *reclaimer) requestSweeps(ctx context.Context, arenas []paddock.ArenaID) error {
+	if len(arenas) == 0 {
+		return nil
+	}
+	return r.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		for _, id := range arenas {
+			tx.Add(schema.SweepKey(id), 1)
+		}
+		return nil
+	})
+}

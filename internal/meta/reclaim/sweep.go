@@ -1,0 +1,243 @@
+package reclaim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+const (
+	sweepPause   = 500 * time.Millisecond
+	sweepsAtOnce = 8
+	// sweepPatience bounds each step of a sweep, which needs every partition. One that fails waits for sweepRetry.
+	sweepPatience = 30 * time.Second
+	sweepRetry    = 10 * time.Second
+)
+
+// sweepOnRequest carries out the stored requests to sweep, for as long as this server leads the control partition.
+func (r *reclaimer) sweepOnRequest(term context.Context) {
+	b := r.lookout.follow(term, r.store, paddock.Control, schema.Sweeps)
+	var mu sync.Mutex
+	failedAt := map[store.Key]time.Time{}
+	b.drain(term, sweepPause, func(keys []store.Key) {
+		maps.DeleteFunc(failedAt, func(_ store.Key, at time.Time) bool { return time.Since(at) > sweepRetry })
+		due := slices.DeleteFunc(keys, func(k store.Key) bool {
+			_, failed := failedAt[k]
+			if failed {
+				b.add(k)
+			}
+			return failed
+		})
+		var sweeps errgroup.Group
+		sweeps.SetLimit(sweepsAtOnce)
+		for _, k := range due {
+			sweeps.Go(func() error {
+				if err := r.answerRequest(term, k); err != nil {
+					r.trouble(term, "sweep an arena", err)
+					b.add(k)
+					mu.Lock()
+					defer mu.Unlock()
+					failedAt[k] = time.Now()
+				}
+				return nil
+			})
+		}
+		sweeps.Wait()
+	})
+}
+
+// answerRequest sweeps, and then removes the request under k unless it has been made again meanwhile. Nothing else
+// removes one. If two sweeps could, the slower might take a new request for the one that both had read.
+func (r *reclaimer) answerRequest(ctx context.Context, k store.Key) error {
+	var asked []byte
+	err := r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		asked = tx.Get(k)
+		return nil
+	})
+	if err == nil {
+		_, err = r.sweep(ctx, &SweepRequest{Arena: schema.Number[paddock.ArenaID](k, 0)})
+	}
+	if err != nil {
+		return err
+	}
+	return r.store.Update(striking(ctx, schema.Sweeps), paddock.Control, func(tx store.Tx) error {
+		if asked != nil && bytes.Equal(asked, tx.Get(k)) {
+			tx.Delete(k)
+		}
+		return nil
+	})
+}
+
+// sweepNow is a sweep for a caller that may not wait for all of it. A stored request then stands in.
+func (r *reclaimer) sweepNow(ctx context.Context, request *SweepRequest) (*SweepReply, error) {
+	reply, err := r.sweep(ctx, request)
+	if err != nil && ctx.Err() != nil {
+		ctx, cancel := context.WithTimeout(wire.Lasting(ctx), blockPatience)
+		defer cancel()
+		err = errors.Join(err, r.requestSweeps(ctx, []paddock.ArenaID{request.Arena}))
+	}
+	return reply, err
+}
+
+// sweep discards whatever lies below the arena's seal and has no Owner, once confirmOrphans agrees.
+//
+// The order of the two reads is the whole argument. Sealed is read first, and it
+// was raised only after every partition had begun to refuse what lies below it. So
+// a piece that the reverse maps then fail to name can never be named by them.
+//
+// A salvage breaks that argument, so no arena that has a record is swept until fsck has followed it. Not even a range
+// that every listed copy lacks may be discarded: the bytes may be on an unlisted one, and a discard wins in a merge.
+// An arena with no record is dropped only if it was deleted before the history that is lost.
+func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepReply, error) {
+	reading, cancel := context.WithTimeout(ctx, sweepPatience)
+	defer cancel()
+	id, reply := request.Arena, &SweepReply{}
+	l, err := r.readLayout(reading, id)
+	if err == nil && l.Arenas[id] != nil {
+		err = r.askOfRollback(reading, l, l.Arenas[id].Copies)
+	}
+	if err == nil {
+		err = r.confirmMoves(reading, id) // before the reverse maps are read, since fsck may give files their originals
+	}
+	if err != nil {
+		return nil, err
+	}
+	owned, err := gatherPieces(reading, r.store.Router(), r.store.Partitions(), schema.Owners, id, id+1, piecesRequest{ToFree: l.Arenas[id] != nil})
+	if errors.Is(err, paddock.ErrCorrupt) && l.Arenas[id] != nil {
+		// A discard of nothing still tells the compactor of the arena, and that frees only what it has copied.
+		r.discard(ctx, l, []block.ArenaRanges{{Arena: id}}, r.metrics.orphanBytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if owned[id].Unreadable {
+		return nil, fmt.Errorf("arena %d: its reverse map needs fsck: %w", id, paddock.ErrCorrupt)
+	}
+	if l.Arenas[id] != nil {
+		reply.FreedBytes, err = r.discardOrphans(ctx, l, id, owned[id].Ranges)
+	}
+	if err == nil && len(owned[id].Ranges) == 0 {
+		ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+		defer cancel()
+		reply.Dropped, err = r.drop(ctx, l, id)
+	}
+	return reply, err
+}
+
+// askOfRollback comes before the reverse maps are read, since an answer may make the filesystem count as salvaged.
+// A server that gives none is taken out of the layout, and so stays away for the rest of the sweep.
+func (r *reclaimer) askOfRollback(ctx context.Context, l arena.Layout, servers []string) error {
+	answers := askEach(slices.Values(servers), func(server string) (*block.Description, error) {
+		return ask(ctx, r, l, server, block.Describe, &wire.Empty{})
+	})
+	for _, server := range servers {
+		if said := answers[server]; said == nil {
+			delete(l.Addrs, server)
+		} else if err := arena.NoteRollback(ctx, r.store, said, r.log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddock.ArenaID, owned []block.Range) (freed uint64, err error) {
+	record := l.Arenas[id]
+	held, dead, err := r.survey(ctx, l, id)
+	settled := []block.Range{{To: record.Sealed}}
+	if record.Owner != 0 {
+		// Beyond the seal, one copy may have missed what another was told to discard.
+		settled = Joined(append(settled, dead...))
+	}
+	gaps := Without(settled, owned)
+	if err != nil {
+		// Nothing is confirmed of what only a silent copy holds.
+		gaps = within(gaps, Joined(slices.Concat(held, dead)))
+	}
+	// That some copy has discarded the bytes is evidence enough, beside the reverse map's.
+	if err := r.confirmOrphans(ctx, id, record, Without(within(gaps, held), dead)); err != nil {
+		return 0, err
+	}
+	for first := true; first || len(gaps) > 0; first = false {
+		n := min(len(gaps), piecesPerPage)
+		outcome := r.discard(ctx, l, []block.ArenaRanges{{Arena: id, Ranges: gaps[:n]}}, r.metrics.orphanBytes)[id]
+		if freed, gaps = freed+outcome.freed, gaps[n:]; outcome.confirmed < len(record.Copies) {
+			err = fmt.Errorf("arena %d has a copy that is away: %w", id, paddock.ErrUnavailable)
+		}
+	}
+	return freed, err
+}
+
+// survey returns what any copy of the arena holds, and what any has discarded. With an error, it is of those that answered.
+func (r *reclaimer) survey(ctx context.Context, l arena.Layout, id paddock.ArenaID) (held, dead []block.Range, err error) {
+	for _, server := range l.Arenas[id].Copies {
+		reply, failure := ask(ctx, r, l, server, block.FullSurvey, &block.SurveyRequest{Arena: id})
+		if failure != nil {
+			err = failure
+			continue
+		}
+		held, dead = append(held, reply.Held...), append(dead, reply.Dead...)
+	}
+	return Joined(held), Joined(dead), err
+}
+
+// drop removes an arena that no piece is in, unless somebody may still write in it.
+// The record goes first, so that nobody can be lent the arena. The request to
+// sweep outlives it, and brings a new leader back here to drop the copies.
+func (r *reclaimer) drop(ctx context.Context, l arena.Layout, id paddock.ArenaID) (gone bool, err error) {
+	swept, holders := l.Arenas[id], slices.Collect(maps.Keys(l.Addrs))
+	if swept != nil {
+		holders = swept.Copies
+	}
+	err = r.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+		if swept == nil {
+			gone = wasDeleted(tx, id)
+		} else if gone = swept.Owner == 0 && isUnchanged(tx, id, swept); gone {
+			arena.Delete(tx, id)
+			if swept.Version > 1 { // a copy that has moved may be on a server that the record no longer lists
+				tx.Add(schema.SweepKey(id), 1)
+			}
+		}
+		return nil
+	})
+	if err != nil || !gone {
+		return false, err
+	}
+	if swept != nil {
+		r.metrics.droppedArenas.Inc()
+	}
+	for _, server := range holders {
+		_, failure := ask(ctx, r, l, server, block.Drop, &block.DropRequest{Arena: id})
+		err = errors.Join(err, failure)
+	}
+	return true, err
+}
+
+// isUnchanged does not compare the stored bytes, which lack any field that was added since they were written.
+func isUnchanged(tx store.Tx, id paddock.ArenaID, record *schema.Arena) bool {
+	now := schema.Get[schema.Arena](tx, schema.ArenaKey(id))
+	return now != nil && bytes.Equal(schema.Encode(now), schema.Encode(record))
+}
+
+// wasDeleted tells an arena that was deleted from one whose record is merely lost.
+func wasDeleted(tx store.Tx, id paddock.ArenaID) bool {
+	if tx.Get(schema.ArenaKey(id)) != nil || !arena.WasMade(tx, id) {
+		return false
+	}
+	tenures := schema.Scan[schema.Tenure](tx, schema.Tenures.In(paddock.Control), math.MaxInt32)
+	return !slices.ContainsFunc(tenures, func(t schema.Row[schema.Tenure]) bool { return t.Record.Arena == id })
+}

@@ -1,0 +1,291 @@
+// Package fusedev carries requests between /dev/fuse and go-fuse's protocol server.
+//
+// go-fuse's own loop parks threads in blocking reads, so that a request which needs the
+// network passes through three or four threads, and waking those is most of what it
+// costs. Here the device is one more descriptor in the runtime's poller. A request, its
+// calls and their replies can then all be served by the one thread that is awake.
+//
+// Owning the loop also shows when a reply really reached the kernel, which
+// matters because its timeouts run from then.
+package fusedev
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/net/rawio"
+)
+
+// The operations whose frames this package looks into.
+const (
+	opLookup      = 1
+	opGetAttr     = 3
+	opReadLink    = 5
+	opOpen        = 14
+	opRead        = 15
+	opGetXattr    = 22
+	opListXattr   = 23
+	opFlush       = 25
+	opOpenDir     = 27
+	opReadDir     = 28
+	opFsyncDir    = 30
+	opDestroy     = 38
+	opIoctl       = 39
+	opNotifyReply = 41
+	opReadDirPlus = 44
+	opSyncFS      = 50
+)
+
+const (
+	inHeaderBytes  = int(unsafe.Sizeof(fuse.InHeader{}))
+	outHeaderBytes = int(unsafe.Sizeof(fuse.OutHeader{}))
+	// smallBytes holds any request but a write, and any reply but those of isBulky.
+	smallBytes = 8 << 10
+	// largeBytes holds any at all. Only the pages that are touched take memory.
+	largeBytes     = maxReadBytes + smallBytes
+	maxReadBytes   = 1 << 20
+	maxIdleWorkers = 16
+)
+
+type large [largeBytes]byte
+
+// A Device is one mounted FUSE connection.
+type Device struct {
+	// Overdue is how long a reply may take to reach the kernel before its timeouts are revoked.
+	Overdue time.Duration
+	// NoSyncs says why the kernel will not tell of syncfs(2) and sync(2), or is nil if it will.
+	NoSyncs error
+
+	file     *os.File
+	raw      syscall.RawConn
+	reader   *rawio.Reader
+	protocol *fuse.ProtocolServer
+	offered  uint64
+	minor    uint32 // of the kernel's protocol
+
+	// keptLarges, which may be nil, holds spare buffers for good. The rest are in larges, until the collector takes them.
+	keptLarges chan *large
+	larges     sync.Pool
+
+	work    chan request
+	idle    atomic.Int32
+	workers sync.WaitGroup
+
+	inHand   inHand
+	draining atomic.Pointer[drain] // nil unless Drain is running
+
+	retrievals retrievals
+	stopped    chan struct{} // closed once Serve reads no more
+}
+
+// A request is a frame from the kernel.
+type request struct {
+	frame    []byte
+	borrowed *large // what frame lies in, if it is large
+	serial   uint64 // its number in inHand
+}
+
+func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
+
+// Mount mounts fs, and returns once the kernel and it have agreed on a protocol. Calls wait until Serve.
+func Mount(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+	return mount(new(Device), mountpoint, fs, options)
+}
+
+// MountDisk is Mount for a filesystem that stands in for a server's disk. It may stall without holding up
+// the machine's sync(2), and keeps more memory at hand, since most of its requests are large.
+func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+	d := &Device{Overdue: math.MaxInt64, NoSyncs: errors.New("they were not asked for"), keptLarges: make(chan *large, maxIdleWorkers)}
+	return mount(d, mountpoint, fs, options)
+}
+
+func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+	d.protocol, d.work = fuse.NewProtocolServer(fs, options), make(chan request)
+	d.stopped = make(chan struct{})
+	fd, err := d.attach(mountpoint, options)
+	if err != nil {
+		return nil, err
+	}
+	d.larges.New = func() any { return new(large) }
+	if err := d.greet(fd); err != nil {
+		d.file.Close()
+		return nil, fmt.Errorf("greeting the kernel: %w", err)
+	}
+	return d, nil
+}
+
+func (d *Device) greet(fd int) error {
+	err := syscall.SetNonblock(fd, true)
+	if d.file = os.NewFile(uintptr(fd), "/dev/fuse"); err != nil {
+		return err
+	}
+	if d.raw, err = d.file.SyscallConn(); err != nil {
+		return err
+	}
+	d.reader = rawio.NewReader(d.raw)
+	buffer := d.takeLarge()
+	n, err := d.reader.Read(buffer[:])
+	if err != nil {
+		return err
+	}
+	greeting := (*fuse.InitIn)(unsafe.Pointer(buffer))
+	d.offered, d.minor = greeting.Flags64(), greeting.Minor
+	d.answer(request{frame: buffer[:n], borrowed: buffer}, make([]byte, smallBytes))
+	return nil
+}
+
+// Offers reports whether the kernel has a capability.
+func (d *Device) Offers(capability uint64) bool { return d.offered&capability != 0 }
+
+// AlwaysFlushes reports whether the kernel ignores FOPEN_NOFLUSH, as before Linux 5.16.
+func (d *Device) AlwaysFlushes() bool { return d.minor < 35 }
+
+// Severed reports whether the kernel has ended the connection. It does so before it fails the calls that are under way.
+func (d *Device) Severed() bool {
+	severed := true
+	d.raw.Control(func(fd uintptr) {
+		fds := []unix.PollFd{{Fd: int32(fd)}}
+		_, err := unix.Poll(fds, 0)
+		for err == unix.EINTR {
+			_, err = unix.Poll(fds, 0)
+		}
+		severed = err != nil || fds[0].Revents&unix.POLLERR != 0
+	})
+	return severed
+}
+
+// Close ends the connection wherever it is mounted. Every call on it fails from then on.
+func (d *Device) Close() { d.file.Close() }
+
+// Serve answers requests until the filesystem is unmounted.
+func (d *Device) Serve() error {
+	defer d.file.Close()
+	defer d.workers.Wait()
+	defer close(d.work)
+	defer close(d.stopped)
+	buffer := d.takeLarge()
+	for {
+		n, err := d.reader.Read(buffer[:])
+		switch {
+		case errors.Is(err, syscall.ENOENT): // the request was withdrawn
+		case err != nil:
+			return d.whyStopped(buffer[:])
+		case n <= smallBytes:
+			d.dispatch(request{frame: append(make([]byte, 0, max(n, inHeaderBytes)), buffer[:n]...)})
+		default:
+			d.dispatch(request{frame: buffer[:n], borrowed: buffer})
+			buffer = d.takeLarge()
+		}
+	}
+}
+
+// whyStopped asks the device itself, since the poller reports an unmount as just some error.
+func (d *Device) whyStopped(buffer []byte) (err error) {
+	d.raw.Control(func(fd uintptr) { _, err = syscall.Read(int(fd), buffer) })
+	if errors.Is(err, syscall.ENODEV) || errors.Is(err, syscall.ECONNABORTED) {
+		return nil
+	}
+	return fmt.Errorf("reading /dev/fuse: %w", err)
+}
+
+// dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
+func (d *Device) dispatch(r request) {
+	if r.header().Opcode == opNotifyReply {
+		d.retrievals.deliver(r)
+		return
+	}
+	r.serial = d.inHand.add(r.header(), d.isPlainRead(r))
+	select {
+	case d.work <- r:
+	default:
+		d.workers.Go(func() { d.answerFrom(r) })
+	}
+}
+
+// answerFrom is a worker. It ends if it would be one idle worker too many.
+func (d *Device) answerFrom(r request) {
+	scratch := make([]byte, smallBytes)
+	for more := true; more; {
+		d.answer(r, scratch)
+		d.inHand.remove(r.serial)
+		if more = d.idle.Add(1) <= maxIdleWorkers; more {
+			r, more = <-d.work
+		}
+		d.idle.Add(-1)
+	}
+}
+
+func (d *Device) takeLarge() *large {
+	select {
+	case buffer := <-d.keptLarges:
+		return buffer
+	default:
+		return d.larges.Get().(*large)
+	}
+}
+
+func (d *Device) giveBack(buffer *large) {
+	select {
+	case d.keptLarges <- buffer:
+	default:
+		d.larges.Put(buffer)
+	}
+}
+
+func isBulky(opcode uint32) bool {
+	switch opcode {
+	case opRead, opReadDir, opReadDirPlus, opGetXattr, opListXattr, opIoctl:
+		return true
+	}
+	return false
+}
+
+func (d *Device) answer(r request, reply []byte) {
+	if r.borrowed != nil {
+		defer d.giveBack(r.borrowed)
+	}
+	switch r.header().Opcode {
+	case opSyncFS:
+		r = asFsyncDir(r, WholeFilesystem)
+	case opDestroy:
+		r = asFsyncDir(r, Unmounting)
+	}
+	if isBulky(r.header().Opcode) {
+		borrowed := d.takeLarge()
+		defer d.giveBack(borrowed)
+		reply = borrowed[:]
+	}
+	began := time.Now()
+	n, status := d.protocol.HandleRequest([][]byte{r.frame}, [][]byte{reply})
+	if !status.Ok() {
+		n = len(appendOutHeader(reply[:0], outHeaderBytes, -int32(status), r.header().Unique))
+	}
+	if n == 0 {
+		return // it wants no reply
+	}
+	if dr := d.draining.Load(); dr != nil {
+		dr.note(r.header(), syscall.Errno(-(*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status))
+	}
+	// This fails only if the request was withdrawn or the mount is gone.
+	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })
+	if time.Since(began) > d.Overdue && n > outHeaderBytes {
+		d.revoke(r, reply[outHeaderBytes:n])
+	}
+}
+
+func appendOutHeader(b []byte, length int, status int32, unique uint64) []byte {
+	b = binary.NativeEndian.AppendUint32(b, uint32(length))
+	b = binary.NativeEndian.AppendUint32(b, uint32(status))
+	return binary.NativeEndian.AppendUint64(b, unique)
+}

@@ -1,0 +1,29 @@
+package route
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple Map Lead
+
+// GetMap asks a metadata server who it believes leads each partition. It needs no majority.
+var GetMap = wire.Method[wire.Empty, Map]{ID: 1, Name: "route.GetMap", Roles: paddock.AnyRole}
+
+// A Map is one server's view of the metadata servers. It is a hint: nothing is safe because of it.
+type Map struct {
+	// Servers are the addresses of all metadata servers.
+	Servers []string
+	// Leads has an element for each partition.
+	Leads []Lead
+	// Site has addresses from the server's own description of the cluster. Servers of one cluster have some in common.
+	Site []string
+}
+
+// A Lead is the last known leader of a partition. Of two, the one with the greater term is newer.
+type Lead struct {
+	Addr string // empty if unknown
+	Term uint64
+}

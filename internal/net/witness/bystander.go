@@ -1,0 +1,115 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// followPause is how often a Bystander asks for newer marks.
+const followPause = 2 * time.Second
+
+// ErrWentBack ends a mount's use of servers that have lost what it has seen.
+var ErrWentBack = fmt.Errorf("the servers have been put back to a time before what this mount has seen; mount it again: %w", paddock.ErrFenced)
+
+// Confront shows a metadata server what a Bystander has seen. It is answered once the server has judged its disk.
+var Confront = wire.Method[Sighting, Verdict]{ID: 801, Name: "witness.Confront", Roles: paddock.AnyRole}
+
+// Judge answers Confront for the named server. Only the control partition's leader gives newer marks.
+func (w *Witness) Judge(seen *Sighting, self string, leads bool) (*Verdict, error) {
+	known := w.latest.Load()
+	switch {
+	case known.founding().Conflicts(Founding(seen.Founding)):
+		return nil, fmt.Errorf("%s has a disk from another founding: %w", self, paddock.ErrUnavailable)
+	case known.abandons(seen.Marks):
+		return &Verdict{WentBack: true}, nil
+	case !leads:
+		return &Verdict{}, nil
+	}
+	marks := Recorded{self: w.recorded.Load()}
+	maps.Copy(marks, known.Recorded)
+	return &Verdict{Newer: Sighting{Founding: uint64(known.founding()), Marks: marks}}, nil
+}
+
+// A Bystander is a mount's memory of the recorded marks. If all servers are put back together, only it knows better.
+//
+// It cannot give them back what they lost, nor stop them, since the operator may have meant it. But all that the mount
+// holds is then of a history that they have abandoned: its epoch, its locks, the bytes that it has stored, and the
+// versions of files that its caches go by. So it confronts every server that it connects to, before any other call.
+type Bystander struct {
+	router *route.Router
+	// wentBack is called when a server says so.
+	wentBack func()
+
+	mu   sync.Mutex
+	seen Sighting // its Marks are never changed in place
+}
+
+// NewBystander returns one that has seen nothing.
+func NewBystander(router *route.Router, wentBack func()) *Bystander {
+	return &Bystander{router: router, wentBack: wentBack}
+}
+
+// Follow keeps the marks up to date until ctx ends.
+func (b *Bystander) Follow(ctx context.Context) {
+	for ok := true; ok; ok = wait.For(ctx, followPause) {
+		if leader := b.router.ToLeader(paddock.Control); leader != nil {
+			asking, cancel := context.WithTimeout(ctx, callTimeout)
+			if verdict, err := b.confront(asking, leader, b.sighting()); err == nil {
+				b.note(verdict.Newer)
+			}
+			cancel()
+		}
+	}
+}
+
+// Greet is a wire.Greeting. A trial of a backup and its original each skip marks that the other reaches, so neither judges the other's mounts.
+func (b *Bystander) Greet(ctx context.Context, server *wire.Client) error {
+	seen := b.sighting()
+	if len(seen.Marks) == 0 {
+		return nil
+	}
+	if isOurs, err := b.router.IsOurs(ctx, server); !isOurs {
+		return err
+	}
+	_, err := b.confront(ctx, server, seen)
+	if errors.Is(err, paddock.ErrBusy) {
+		return nil // it runs an older release
+	}
+	return err
+}
+
+func (b *Bystander) confront(ctx context.Context, server *wire.Client, seen Sighting) (*Verdict, error) {
+	verdict, err := Confront.Call(ctx, server, &seen)
+	if err == nil && verdict.WentBack {
+		b.wentBack()
+		return nil, ErrWentBack
+	}
+	return verdict, err
+}
+
+func (b *Bystander) sighting() Sighting {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.seen
+}
+
+func (b *Bystander) note(newer Sighting) {
+	if len(newer.Marks) == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for server, mark := range b.seen.Marks {
+		newer.Marks[server] = max(newer.Marks[server], mark)
+	}
+	b.seen = newer
+}
