@@ -4,6 +4,7 @@ import (
 	"go/build"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -22,14 +23,8 @@ func architecture(t *testing.T) string {
 
 // listedPackages returns the directories under internal that the architecture lists, in its order.
 func listedPackages(t *testing.T) (dirs []string) {
-	var parent string
-	for _, line := range regexp.MustCompile(`(?m)^ {8}(  )?(\w+)/ `).FindAllStringSubmatch(architecture(t), -1) {
-		if nested := line[1] != ""; nested {
-			dirs = append(dirs, path.Join(parent, line[2]))
-		} else {
-			parent = path.Join("internal", line[2])
-			dirs = append(dirs, parent)
-		}
+	for _, line := range regexp.MustCompile(`(?m)^ {8}([\w/]+)/ `).FindAllStringSubmatch(architecture(t), -1) {
+		dirs = append(dirs, path.Join("internal", line[1]))
 	}
 	return dirs
 }
@@ -69,6 +64,31 @@ func TestArchitectureNamesOnlyFilesThatExist(t *testing.T) {
 	for _, named := range regexp.MustCompile("`([a-z/]+\\.go)`").FindAllStringSubmatch(architecture(t), -1) {
 		if _, err := os.Stat(path.Join("internal", named[1])); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// linked returns every package that dirs import, directly or not.
+func linked(t *testing.T, dirs ...string) []string {
+	out, err := exec.Command("go", append([]string{"list", "-deps"}, dirs...)...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.Fields(string(out))
+}
+
+func TestOnlyTheMetadataServerLinksPebbleAndRaft(t *testing.T) {
+	for _, name := range linked(t, "./internal/mount/...", "./internal/client/...", "./internal/block/...") {
+		if strings.Contains(name, "cockroachdb/pebble") || strings.Contains(name, "etcd.io/raft") {
+			t.Errorf("the mount or the block server links %s", name)
+		}
+	}
+}
+
+func TestNoNodeLinksATestRig(t *testing.T) {
+	for _, name := range linked(t, "./internal/mount/...", "./internal/meta/...", "./internal/block/...") {
+		if strings.Contains(name, "paddock/internal/lab/") {
+			t.Errorf("a node links %s", name)
 		}
 	}
 }

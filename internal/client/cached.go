@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // An Answer is an inode's attributes, and how long the kernel may go on trusting them.
@@ -29,7 +29,7 @@ func (c *Client) Caches() bool { return !c.config.NoCache }
 // OnRecall names a function that must make the kernel forget an inode's attributes before it returns,
 // or report that the kernel does not know the inode.
 func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
-	c.cache.OnRecall(func(k store.Key) bool {
+	c.cache.OnRecall(func(k kv.Key) bool {
 		return schema.TableOf(k) == schema.Entries || forget(schema.Number[paddock.Inode](k, 0))
 	})
 }

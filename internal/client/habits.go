@@ -7,8 +7,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -32,7 +32,7 @@ type habit struct {
 }
 
 // shelf says what to fetch after the latest look-up. One missing name means nothing, as every create begins with one.
-func (h habit) shelf(dir paddock.Inode, entry store.Key, found bool) (_ grant.ShelfRequest, ok bool) {
+func (h habit) shelf(dir paddock.Inode, entry kv.Key, found bool) (_ grant.ShelfRequest, ok bool) {
 	switch {
 	case !found:
 		return grant.ShelfRequest{Dir: dir, Most: grant.MaxShelf, Complete: true}, h.missing == 2 && !h.written || h.missing%lookupsPerShelf == 0

@@ -8,8 +8,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // getting the same answer twice. After that its neighbours are taken on trust,
 // until this mount makes or removes something among them. In a directory that lies
 // still, which only its server can tell, they are fetched before they are needed.
-func (c *Client) consider(dir paddock.Inode, entry store.Key, attr *api.Attr) {
+func (c *Client) consider(dir paddock.Inode, entry kv.Key, attr *api.Attr) {
 	switch {
 	case attr != nil && attr.IsDir():
 		c.want(dir, entry, attr, true)
@@ -80,7 +80,7 @@ func (c *Client) enter(dir paddock.Inode, name string) bool {
 	}
 }
 
-func (c *Client) want(dir paddock.Inode, entry store.Key, attr *api.Attr, evenIfNew bool) {
+func (c *Client) want(dir paddock.Inode, entry kv.Key, attr *api.Attr, evenIfNew bool) {
 	c.cache.Want(schema.InodeKey(dir), true)
 	c.cache.Want(entry, evenIfNew)
 	if attr != nil {

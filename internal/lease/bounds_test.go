@@ -10,18 +10,18 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // flood stores epochs of one credential as its joins would, under the longest names.
 func (f *farm) flood(count int, state schema.EpochState) {
 	const batch = 2100
 	for range count / batch {
-		err := f.DB.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+		err := f.DB.Update(f.Context(), paddock.Control, func(tx kv.Tx) error {
 			last := paddock.Epoch(schema.LastEpoch.Next(tx, paddock.Control, 1))
-			tx.Put(schema.LastEpoch.Key(paddock.Control), store.CounterValue(int64(last+batch-1)))
+			tx.Put(schema.LastEpoch.Key(paddock.Control), kv.CounterValue(int64(last+batch-1)))
 			for e := last; e < last+batch; e++ {
 				schema.Put(tx, schema.EpochKey(e), &schema.Epoch{Name: fmt.Sprintf("%01024d", e), Holder: "viewer", State: state})
 			}

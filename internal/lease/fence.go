@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Why an epoch ended.
@@ -41,7 +41,7 @@ func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*api.Leave
 	}
 	var name string
 	var pardon api.Pardon
-	err = t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err = t.DB.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		record := schema.GetEpoch(tx, request.Epoch)
 		if name = request.Name; record != nil {
 			name = record.Name
@@ -177,7 +177,7 @@ func (t *term) fence(e paddock.Epoch, log *slog.Logger, reason string) bool {
 }
 
 func (t *term) revoke(e paddock.Epoch, reason string) error {
-	return t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
+	return t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		if record := schema.GetEpoch(tx, e); record != nil && record.State == schema.Live {
 			if reason != reasonLeft {
 				t.dateFence(fenceTarget{epoch: e})
@@ -196,7 +196,7 @@ func (t *term) install(e paddock.Epoch) error {
 	var group errgroup.Group
 	for p := range paddock.Partition(t.DB.Partitions()) {
 		group.Go(func() error {
-			return t.DB.Update(t.ctx, p, func(tx store.Tx) error {
+			return t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
 				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true})
 				for _, receipt := range tx.Scan(schema.ReceiptsOf(p, e), api.MaxSlots) {
 					tx.Delete(receipt.Key)
@@ -210,7 +210,7 @@ func (t *term) install(e paddock.Epoch) error {
 }
 
 func (t *term) record(e paddock.Epoch) error {
-	return t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
+	return t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		record := schema.GetEpoch(tx, e)
 		if record == nil || record.State == schema.Fenced {
 			return nil
@@ -233,7 +233,7 @@ func (t *term) forgetOldEpochs() (more bool) {
 	maps.DeleteFunc(t.fencedAt, func(_ fenceTarget, at time.Time) bool { return time.Since(at) > rememberFor })
 	t.mu.Unlock()
 	cutoff, forgotten := time.Now().Add(-rememberFor).UnixNano(), 0
-	err := t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
+	err := t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		forgotten = 0
 		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
 			if forgotten == atMost || record.State != schema.Fenced || record.Ended > cutoff || len(tx.Scan(schema.TenuresOf(e), 1)) > 0 {
@@ -241,12 +241,12 @@ func (t *term) forgetOldEpochs() (more bool) {
 			}
 			forgotten++
 			tx.Delete(schema.EpochKey(e))
-			if key := schema.LatestEpochKey(record.Holder, record.Name); paddock.Epoch(store.Counter(tx.Get(key))) == e {
+			if key := schema.LatestEpochKey(record.Holder, record.Name); paddock.Epoch(kv.Counter(tx.Get(key))) == e {
 				tx.Delete(key)
 			}
 		})
-		store.ScanAll(tx, schema.FencedNames(), func(key store.Key, date []byte) {
-			if forgotten < atMost && store.Counter(date) <= cutoff {
+		kv.ScanAll(tx, schema.FencedNames(), func(key kv.Key, date []byte) {
+			if forgotten < atMost && kv.Counter(date) <= cutoff {
 				forgotten++
 				tx.Delete(key)
 			}

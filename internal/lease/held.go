@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -92,7 +92,7 @@ func (t *term) pardons(ctx context.Context, epochs []paddock.Epoch) (map[paddock
 	for key, name := range t.heldNames() {
 		names[key.epoch] = name
 	}
-	return pardons, t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+	return pardons, t.DB.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		for _, e := range epochs {
 			record, name := schema.GetEpoch(tx, e), names[e]
 			if record != nil {
@@ -105,8 +105,8 @@ func (t *term) pardons(ctx context.Context, epochs []paddock.Epoch) (map[paddock
 }
 
 // leastPardon returns the earliest that lets the mount of an ended epoch rejoin. The epoch's record is nil if it has been dropped.
-func leastPardon(tx store.Tx, record *schema.Epoch, name string) api.Pardon {
-	return pardonAfter(record, store.Counter(tx.Get(schema.FencedNameKey(name))))
+func leastPardon(tx kv.Tx, record *schema.Epoch, name string) api.Pardon {
+	return pardonAfter(record, kv.Counter(tx.Get(schema.FencedNameKey(name))))
 }
 
 func pardonAfter(record *schema.Epoch, nameFenced int64) api.Pardon {
@@ -130,9 +130,9 @@ func (t *term) voidPardons(ctx context.Context, e paddock.Epoch) (name string, e
 		return "", err
 	}
 	t.dateFence(fenceTarget{name: name})
-	return name, t.DB.Update(ctx, paddock.Control, func(tx store.Tx) error {
+	return name, t.DB.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		key := schema.FencedNameKey(name)
-		tx.Put(key, store.CounterValue(max(lastEnd+1, store.Counter(tx.Get(key))+1, time.Now().UnixNano())))
+		tx.Put(key, kv.CounterValue(max(lastEnd+1, kv.Counter(tx.Get(key))+1, time.Now().UnixNano())))
 		// The epoch's own date keeps it in the list, and is all that a leader of an older release looks at.
 		if record := cmp.Or(schema.GetEpoch(tx, e), forgotten); record != nil && record.State != schema.Live {
 			record.Ended = max(record.Ended+1, time.Now().UnixNano())
@@ -144,7 +144,7 @@ func (t *term) voidPardons(ctx context.Context, e paddock.Epoch) (name string, e
 
 // lastEndOfName returns the epoch's name, and the latest date on which any of that name ended. A new date must pass it, though the clock has been set back.
 func (t *term) lastEndOfName(ctx context.Context, e paddock.Epoch, forgotten *schema.Epoch) (name string, last int64, err error) {
-	err = t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err = t.DB.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		name, last = cmp.Or(schema.GetEpoch(tx, e), forgotten, &schema.Epoch{}).Name, 0
 		eachEpoch(tx, 0, func(_ paddock.Epoch, record *schema.Epoch) {
 			if record.Name == name {
@@ -202,11 +202,11 @@ func (t *term) rejoining() map[heldKey]string {
 }
 
 // withHeld marks the epochs of held mounts in a sorted list, and adds those that it lacks.
-func (t *term) withHeld(tx store.Tx, epochs []api.EpochStatus) []api.EpochStatus {
+func (t *term) withHeld(tx kv.Tx, epochs []api.EpochStatus) []api.EpochStatus {
 	held := t.heldNames()
 	maps.Copy(held, t.rejoining())
 	for key, name := range held {
-		last := paddock.Epoch(store.Counter(tx.Get(schema.LatestEpochKey(key.holder, name))))
+		last := paddock.Epoch(kv.Counter(tx.Get(schema.LatestEpochKey(key.holder, name))))
 		latest := schema.GetEpoch(tx, last)
 		switch {
 		case latest == nil:

@@ -10,10 +10,10 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func askAsAdmin[Request, Reply any](f *farm, m wire.Method[Request, Reply], request *Request) *Reply {
@@ -98,7 +98,7 @@ func TestAWordToRejoinDoesNotOutlastTheRecordOfAFence(t *testing.T) {
 		if _, err := old.PardonAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
 			f.Errorf("a word from before the fence gave %v", err)
 		}
-		f.View(f.Context(), paddock.Control, func(tx store.Tx) error {
+		f.View(f.Context(), paddock.Control, func(tx kv.Tx) error {
 			if len(tx.Scan(schema.FencedNames(), 1)) > 0 {
 				f.Error("the date of the fence is still stored")
 			}

@@ -8,17 +8,17 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Holders knows which credential took each epoch. That never changes, so any server may remember it.
 type Holders struct {
-	db    store.DB
+	db    kv.DB
 	known *lru.Cache[paddock.Epoch, string]
 }
 
 // NewHolders returns Holders that ask db.
-func NewHolders(db store.DB) *Holders {
+func NewHolders(db kv.DB) *Holders {
 	known, _ := lru.New[paddock.Epoch, string](1 << 14) // fails only for a size below 1
 	return &Holders{db: db, known: known}
 }
@@ -27,7 +27,7 @@ func NewHolders(db store.DB) *Holders {
 func (h *Holders) Check(ctx context.Context, e paddock.Epoch) error {
 	holder, ok := h.known.Peek(e)
 	if !ok {
-		err := h.db.View(ctx, paddock.Control, func(tx store.Tx) error {
+		err := h.db.View(ctx, paddock.Control, func(tx kv.Tx) error {
 			record := schema.GetEpoch(tx, e)
 			if record == nil {
 				return fmt.Errorf("epoch %d: %w", e, paddock.ErrFenced)

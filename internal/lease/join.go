@@ -9,8 +9,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const maxNameBytes = 1024
@@ -88,7 +88,7 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows pa
 	case <-ctx.Done():
 		return 0, nil, ctx.Err()
 	}
-	err = t.DB.Update(ctx, paddock.Control, func(tx store.Tx) (err error) {
+	err = t.DB.Update(ctx, paddock.Control, func(tx kv.Tx) (err error) {
 		epoch, displaced, err = admit(tx, record, follows, pardon)
 		return err
 	})
@@ -102,9 +102,9 @@ func keepsName(latest *schema.Epoch, nonce uint64) bool {
 
 // admit stores a new epoch, and returns it with those that must end to make way for it.
 // A mount gets none while the last epoch of its name is not fenced: only that one is returned.
-func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.Pardon) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+func admit(tx kv.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.Pardon) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	latestKey := schema.LatestEpochKey(record.Holder, record.Name)
-	latest := paddock.Epoch(store.Counter(tx.Get(latestKey)))
+	latest := paddock.Epoch(kv.Counter(tx.Get(latestKey)))
 	switch old := schema.GetEpoch(tx, latest); {
 	case old == nil:
 	case old.Nonce == record.Nonce && latest > follows && (old.State == schema.Live || follows != 0):
@@ -134,15 +134,15 @@ func admit(tx store.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.
 	}
 	epoch = paddock.Epoch(schema.LastEpoch.NextUnused(tx, schema.Epochs, schema.Standings))
 	schema.Put(tx, schema.EpochKey(epoch), record)
-	tx.Put(latestKey, store.CounterValue(int64(epoch)))
+	tx.Put(latestKey, kv.CounterValue(int64(epoch)))
 	if record.Purpose == schema.ForCheck {
-		tx.Put(schema.Checker.Key(paddock.Control), store.CounterValue(int64(epoch)))
+		tx.Put(schema.Checker.Key(paddock.Control), kv.CounterValue(int64(epoch)))
 	}
 	return epoch, displaced, nil
 }
 
 // othersThanMounts lists the unfenced epochs but for self, or fails with EBUSY if one is a mount's.
-func othersThanMounts(tx store.Tx, self paddock.Epoch) (others []paddock.Epoch, err error) {
+func othersThanMounts(tx kv.Tx, self paddock.Epoch) (others []paddock.Epoch, err error) {
 	eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
 		switch {
 		case e == self || record.State == schema.Fenced:

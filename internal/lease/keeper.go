@@ -20,15 +20,15 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // Config is what a Keeper needs.
 type Config struct {
-	DB     store.DB
+	DB     kv.DB
 	Server *wire.Server
 	// Router, if not nil, lets this server pass renewals on to the leader.
 	Router *route.Router
@@ -114,9 +114,9 @@ func insist(ctx context.Context, step func() error) bool {
 }
 
 // eachEpoch visits the stored epochs from the given one on.
-func eachEpoch(tx store.Tx, from paddock.Epoch, visit func(paddock.Epoch, *schema.Epoch)) {
-	epochs := store.Range{From: schema.EpochKey(from), To: schema.Epochs.In(paddock.Control).To}
-	store.ScanAll(tx, epochs, func(k store.Key, value []byte) { visit(schema.Number[paddock.Epoch](k, 0), schema.EpochIn(value)) })
+func eachEpoch(tx kv.Tx, from paddock.Epoch, visit func(paddock.Epoch, *schema.Epoch)) {
+	epochs := kv.Range{From: schema.EpochKey(from), To: schema.Epochs.In(paddock.Control).To}
+	kv.ScanAll(tx, epochs, func(k kv.Key, value []byte) { visit(schema.Number[paddock.Epoch](k, 0), schema.EpochIn(value)) })
 }
 
 // The list of epochs must fit in one message, since "paddock fence" needs it.
@@ -132,10 +132,10 @@ func listedBytes(name string) int { return len(name) + 64 }
 
 func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error) {
 	reply := api.EpochsReply{HeldKnownIn: max(heldSilence-time.Since(t.began), 0)}
-	return &reply, t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+	return &reply, t.DB.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		reply.Epochs = nil
-		fencedNames := map[store.Key]int64{}
-		store.ScanAll(tx, schema.FencedNames(), func(key store.Key, date []byte) { fencedNames[key] = store.Counter(date) })
+		fencedNames := map[kv.Key]int64{}
+		kv.ScanAll(tx, schema.FencedNames(), func(key kv.Key, date []byte) { fencedNames[key] = kv.Counter(date) })
 		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
 			reply.Epochs = append(reply.Epochs, api.EpochStatus{
 				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,

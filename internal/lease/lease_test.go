@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/lab/storetest"
 	"github.com/paddockfs/paddock/internal/lease"
@@ -30,7 +31,7 @@ const (
 // A farm is a keeper on a real store that can be made to stop answering.
 type farm struct {
 	*testing.T
-	store.DB
+	kv.DB
 	net    *simnet.Net
 	server *wire.Server
 	keeper *lease.Keeper
@@ -39,11 +40,11 @@ type farm struct {
 	storeDown, arenasStuck atomic.Bool
 }
 
-func (f *farm) View(ctx context.Context, home paddock.Partition, fn func(store.Tx) error) error {
+func (f *farm) View(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
 	return f.Update(ctx, home, fn)
 }
 
-func (f *farm) Update(ctx context.Context, home paddock.Partition, fn func(store.Tx) error) error {
+func (f *farm) Update(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
 	if f.storeDown.Load() {
 		return paddock.ErrUnavailable
 	}
@@ -104,7 +105,7 @@ func (f *farm) mount(name string) *lease.Lease {
 // expect checks the epoch's state, and that a recorded fence is in every partition.
 func (f *farm) expect(l *lease.Lease, want schema.EpochState) {
 	f.Helper()
-	err := f.DB.View(f.Context(), paddock.Control, func(tx store.Tx) error {
+	err := f.DB.View(f.Context(), paddock.Control, func(tx kv.Tx) error {
 		if got := schema.Get[schema.Epoch](tx, schema.EpochKey(l.Epoch())).State; got != want {
 			return errors.New("it is " + got.String())
 		}
@@ -164,7 +165,7 @@ func TestALeaseThatAnEarlierReleaseGrantedOutlastsALaterCut(t *testing.T) {
 		}
 		restartWith(24 * length)
 		l := f.mount("a")
-		err := f.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+		err := f.Update(f.Context(), paddock.Control, func(tx kv.Tx) error {
 			record := schema.GetEpoch(tx, l.Epoch())
 			record.LeaseNanoseconds = 0
 			schema.Put(tx, schema.EpochKey(l.Epoch()), record)
@@ -446,7 +447,7 @@ func TestALeaseEndsOnceItsEpochHasBeenGivenAgain(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		asking, renewing := f.mount("a"), f.mount("b")
 		f.depose()
-		err := f.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+		err := f.Update(f.Context(), paddock.Control, func(tx kv.Tx) error {
 			for _, l := range []*lease.Lease{asking, renewing} {
 				record := schema.Get[schema.Epoch](tx, schema.EpochKey(l.Epoch()))
 				record.Nonce++

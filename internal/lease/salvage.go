@@ -5,7 +5,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const reasonSalvaged = "the control partition was salvaged"
@@ -15,7 +15,7 @@ const reasonSalvaged = "the control partition was salvaged"
 // Other partitions still have the receipts and standings of the epochs that were forgotten, so their
 // numbers are skipped. An epoch that seems live may have been fenced since, or hold arenas under tokens
 // that were forgotten, so each is revoked. The next leader finishes the fences.
-func Salvaged(tx store.Tx, leap store.Leap) {
+func Salvaged(tx kv.Tx, leap kv.Leap) {
 	schema.LastEpoch.Set(tx, paddock.Control, leap(schema.LastEpoch.Read(tx, paddock.Control)))
 	eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
 		if record.State == schema.Live {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -50,7 +50,7 @@ func (t *term) unnoted() (news map[paddock.Epoch]uint8, again <-chan struct{}) {
 }
 
 func (t *term) note(silences map[paddock.Epoch]uint8) error {
-	return t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
+	return t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		for _, e := range slices.Sorted(maps.Keys(silences)) {
 			if record := schema.GetEpoch(tx, e); record != nil && record.State == schema.Live {
 				record.SilentQuarters, record.LeaseNanoseconds = silences[e], cmp.Or(record.LeaseNanoseconds, int64(t.Length))

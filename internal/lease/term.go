@@ -9,7 +9,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // ticksPerLease is how finely silence is measured.
@@ -64,7 +64,7 @@ func newTerm(ctx context.Context, cfg Config) *term {
 
 // open takes a range of roll numbers above any earlier leader's, and resumes unfinished fences.
 func (t *term) open() error {
-	err := t.DB.Update(t.ctx, paddock.Control, func(tx store.Tx) error {
+	err := t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		t.roll = uint64(schema.LastKeeper.Next(tx, paddock.Control, 1)) << 32
 		return nil
 	})
@@ -88,7 +88,7 @@ func (t *term) catchUp(ctx context.Context) error {
 	t.mu.Unlock()
 	var newest paddock.Epoch
 	var found map[paddock.Epoch]*schema.Epoch
-	err := t.DB.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err := t.DB.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		found = map[paddock.Epoch]*schema.Epoch{}
 		if newest = paddock.Epoch(schema.LastEpoch.Read(tx, paddock.Control)); newest > known {
 			eachEpoch(tx, known+1, func(e paddock.Epoch, record *schema.Epoch) { found[e] = record })

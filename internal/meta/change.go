@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -101,7 +102,7 @@ type attempt[Reply any] struct {
 	resumed bool
 }
 
-func (a *attempt[Reply]) transact(tx store.Tx) error {
+func (a *attempt[Reply]) transact(tx kv.Tx) error {
 	a.reply, a.verdict = nil, nil
 	standing := namespace.StandingOf(tx, a.home, a.id.Epoch)
 	if standing.Fenced {

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
@@ -76,7 +77,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 // format makes the root when the filesystem is new.
 func (f *files) format(ctx context.Context, p paddock.Partition, owner api.Caller) {
 	for p == paddock.Control && !f.formatted.Load() && ctx.Err() == nil {
-		err := f.store.Update(ctx, p, func(tx store.Tx) error {
+		err := f.store.Update(ctx, p, func(tx kv.Tx) error {
 			namespace.Format(tx, owner, time.Now().UnixNano())
 			return nil
 		})

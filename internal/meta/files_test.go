@@ -17,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/lab/storetest"
 	"github.com/paddockfs/paddock/internal/lease"
@@ -75,8 +76,8 @@ func (s *fileServer) expect(what string, got, want error) {
 	}
 }
 
-func (s *fileServer) put(k store.Key, r schema.Record) {
-	s.expect("put", s.store.Update(s.Context(), k.Partition(), func(tx store.Tx) error { schema.Put(tx, k, r); return nil }), nil)
+func (s *fileServer) put(k kv.Key, r schema.Record) {
+	s.expect("put", s.store.Update(s.Context(), k.Partition(), func(tx kv.Tx) error { schema.Put(tx, k, r); return nil }), nil)
 }
 
 // A rawMount is a connection and an epoch.
@@ -237,7 +238,7 @@ func TestACallThatFinishesAnothersCutHasNoPlaceToResumeFrom(t *testing.T) {
 		a := &attempt[api.Attr]{home: file.Partition(), id: request.ID, run: func(c *namespace.Call) (*api.Attr, error) { return c.Allocate(&request) }}
 		s.expect("the first step", s.store.Update(s.Context(), a.home, a.transact), nil)
 		s.expect("its verdict", a.verdict, namespace.ErrUnfinished)
-		s.expect("view", s.store.View(s.Context(), a.home, func(tx store.Tx) error {
+		s.expect("view", s.store.View(s.Context(), a.home, func(tx kv.Tx) error {
 			if r := schema.Get[schema.Receipt](tx, schema.ReceiptKey(a.home, a.id.Epoch, a.id.Slot)); r != nil && r.Sequence == a.id.Sequence {
 				s.Errorf("it left the receipt %+v", r)
 			}

@@ -9,9 +9,9 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // view runs a rule that only reads.
@@ -20,7 +20,7 @@ func view[Reply any](ctx context.Context, f *files, home paddock.Partition, call
 		return nil, err
 	}
 	call := &namespace.Call{Caller: callerOf(ctx, caller)}
-	err = f.store.View(ctx, home, func(tx store.Tx) (err error) {
+	err = f.store.View(ctx, home, func(tx kv.Tx) (err error) {
 		call.Tx = tx
 		reply, err = run(call)
 		return err
@@ -31,7 +31,7 @@ func view[Reply any](ctx context.Context, f *files, home paddock.Partition, call
 // trusting returns the context in which to run a request's views.
 func trusting(ctx context.Context, clocks bool) context.Context {
 	if clocks {
-		return store.TrustingClocks(ctx)
+		return kv.TrustingClocks(ctx)
 	}
 	return ctx
 }

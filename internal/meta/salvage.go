@@ -4,14 +4,14 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // salvaged is part of the step that takes a partition back in time, so it is done before any leader runs.
 // Other partitions, block servers and mounts still remember what the lost history gave out.
-func salvaged(tx store.Tx, p paddock.Partition, leap store.Leap) {
+func salvaged(tx kv.Tx, p paddock.Partition, leap kv.Leap) {
 	namespace.LeapSerials(tx, p)
 	schema.Salvaged.Set(tx, p, 1)
 	if p == paddock.Control {

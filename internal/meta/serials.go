@@ -6,7 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // serialsPerBlock is how many creates share one write to a partition's counter.
@@ -16,14 +16,14 @@ const serialsPerBlock = 1 << 16
 // the store. A block stays the server's whoever leads the partition, and what is
 // left of it when the server stops is never used.
 type serials struct {
-	db store.DB
+	db kv.DB
 	// blocks has each partition's block, except while someone is using it.
 	blocks []chan serialBlock
 }
 
 type serialBlock struct{ next, end uint64 }
 
-func newSerials(db store.DB) *serials {
+func newSerials(db kv.DB) *serials {
 	s := &serials{db: db, blocks: make([]chan serialBlock, db.Partitions())}
 	for p := range s.blocks {
 		s.blocks[p] = make(chan serialBlock, 1)
@@ -44,7 +44,7 @@ func (s *serials) take(ctx context.Context, p paddock.Partition) (paddock.Inode,
 	step := serialStep(p)
 	if block.next >= block.end {
 		var first uint64
-		err := s.db.Update(ctx, p, func(tx store.Tx) error {
+		err := s.db.Update(ctx, p, func(tx kv.Tx) error {
 			first = namespace.ReserveSerials(tx, p, serialsPerBlock)
 			return nil
 		})

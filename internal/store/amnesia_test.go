@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
@@ -19,7 +20,7 @@ import (
 func (c *cluster) expectSilence() {
 	c.t.Helper()
 	for _, s := range c.running() {
-		for _, fn := range []func(Tx) error{func(Tx) error { return nil }, put(key(0, "k"), "wrong")} {
+		for _, fn := range []func(kv.Tx) error{func(kv.Tx) error { return nil }, put(key(0, "k"), "wrong")} {
 			if err := s.store().Update(within(c.t, 5*time.Second), 0, fn); !paddock.Transient(err) {
 				c.t.Fatalf("%s answered: %v", s.name, err)
 			}
@@ -379,7 +380,7 @@ func TestADamagedFileIsNoticedAndItsReplicasAreRebuilt(t *testing.T) {
 				c.start(s)
 				// The damage may be met at the start, or only when the server leads and reads.
 				c.eventually("the damage was mended", func() bool {
-					s.store().View(within(t, time.Second), 0, func(tx Tx) error { tx.Scan(table(0), bytes); return nil })
+					s.store().View(within(t, time.Second), 0, func(tx kv.Tx) error { tx.Scan(table(0), bytes); return nil })
 					return s.count("snapshots") > 0
 				})
 				c.expectOnlyFrom(s, 0, bytes)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 var (
@@ -109,7 +110,7 @@ type bank struct {
 	clock   int64
 	history []porcupine.Operation
 	// unsure are the transfers that got no answer, by their place in the history.
-	unsure map[int]Key
+	unsure map[int]kv.Key
 }
 
 type balances [bankAccounts]int64
@@ -125,7 +126,7 @@ type answer struct {
 	Seen balances
 }
 
-func account(i int) Key { return key(paddock.Partition(i%bankPartitions), i) }
+func account(i int) kv.Key { return key(paddock.Partition(i%bankPartitions), i) }
 
 func (b *bank) now() int64 {
 	b.mu.Lock()
@@ -134,7 +135,7 @@ func (b *bank) now() int64 {
 	return b.clock
 }
 
-func (b *bank) record(op porcupine.Operation, receipt Key, sure bool) {
+func (b *bank) record(op porcupine.Operation, receipt kv.Key, sure bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !sure {
@@ -144,7 +145,7 @@ func (b *bank) record(op porcupine.Operation, receipt Key, sure bool) {
 }
 
 func (b *bank) run(c *cluster, seed uint64, meanwhile func()) {
-	b.unsure = map[int]Key{}
+	b.unsure = map[int]kv.Key{}
 	ctx, stop := context.WithCancel(context.Background())
 	var clients sync.WaitGroup
 	defer clients.Wait()
@@ -178,14 +179,14 @@ func (b *bank) act(t *testing.T, l *life, random *rand.Rand, name string) {
 	receipt, byScan := ownKey(paddock.Partition(random.IntN(bankPartitions)), 'z', []byte(name)...), random.IntN(2) == 0
 	var out answer
 	called := b.now()
-	err := l.Update(ctx, home, func(tx Tx) error {
+	err := l.Update(ctx, home, func(tx kv.Tx) error {
 		if in.Amount == 0 {
 			out = audit(tx, byScan)
 			return nil
 		}
 		out = answer{}
-		out.Seen[in.From] = Counter(tx.Get(account(in.From)))
-		tx.Put(account(in.From), CounterValue(out.Seen[in.From]-in.Amount))
+		out.Seen[in.From] = kv.Counter(tx.Get(account(in.From)))
+		tx.Put(account(in.From), kv.CounterValue(out.Seen[in.From]-in.Amount))
 		tx.Add(account(in.To), in.Amount)
 		tx.Put(receipt, make([]byte, 8<<10))
 		return nil
@@ -205,13 +206,13 @@ func (b *bank) act(t *testing.T, l *life, random *rand.Rand, name string) {
 	}
 }
 
-func audit(tx Tx, byScan bool) (out answer) {
+func audit(tx kv.Tx, byScan bool) (out answer) {
 	for i := range bankAccounts {
 		if !byScan {
-			out.Seen[i] = Counter(tx.Get(account(i)))
+			out.Seen[i] = kv.Counter(tx.Get(account(i)))
 		} else if i < bankPartitions {
 			for _, pair := range tx.Scan(table(paddock.Partition(i)), bankAccounts) {
-				out.Seen[pair.Key[3]-'0'] = Counter(pair.Value)
+				out.Seen[pair.Key[3]-'0'] = kv.Counter(pair.Value)
 			}
 		}
 	}
@@ -224,7 +225,7 @@ func (b *bank) resolve(c *cluster) {
 	for i, op := range b.history {
 		happened := true
 		if receipt, unsure := b.unsure[i]; unsure {
-			c.update(receipt.Partition(), func(tx Tx) error { happened = tx.Get(receipt) != nil; return nil })
+			c.update(receipt.Partition(), func(tx kv.Tx) error { happened = tx.Get(receipt) != nil; return nil })
 		}
 		if happened && op.Input == nil {
 			c.t.Errorf("a transfer that failed with ErrNotLeader took effect")
@@ -234,7 +235,7 @@ func (b *bank) resolve(c *cluster) {
 		}
 	}
 	var last answer
-	c.update(0, func(tx Tx) error { last = audit(tx, false); return nil })
+	c.update(0, func(tx kv.Tx) error { last = audit(tx, false); return nil })
 	b.history = append(resolved, porcupine.Operation{Input: transfer{}, Output: last, Call: b.clock + 2, Return: b.clock + 3})
 }
 

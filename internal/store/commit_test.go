@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
-func putEverywhere(tx Tx) error {
+func putEverywhere(tx kv.Tx) error {
 	for p := range paddock.Partition(3) {
 		tx.Add(key(p, "n"), 1)
 	}
@@ -55,9 +56,9 @@ func strikeCommit(c *cluster, delay time.Duration, strike func(*cluster)) int64 
 	strike(c)
 	struckAt, told := time.Now(), <-done
 	var counts [3]int64
-	c.must(c.servers[2].store().View(within(c.t, 2*time.Second-time.Since(struckAt)), 2, func(tx Tx) error {
+	c.must(c.servers[2].store().View(within(c.t, 2*time.Second-time.Since(struckAt)), 2, func(tx kv.Tx) error {
 		for p := range paddock.Partition(3) {
-			counts[p] = Counter(tx.Get(key(p, "n")))
+			counts[p] = kv.Counter(tx.Get(key(p, "n")))
 		}
 		return nil
 	}))
@@ -80,7 +81,7 @@ func TestAComparePreparedElsewhereHoldsUntilTheDecision(t *testing.T) {
 				s := c.leader(home).store()
 				both.Go(func() {
 					time.Sleep(delay * time.Duration(home))
-					if s.Update(t.Context(), home, func(tx Tx) error {
+					if s.Update(t.Context(), home, func(tx kv.Tx) error {
 						if tx.Get(key(1-home, "went")) != nil {
 							return syscall.EEXIST
 						}
@@ -116,9 +117,9 @@ func TestACommitLeavesNoRecordsBehindEvenIfItsCoordinatorDies(t *testing.T) {
 		c.must(c.leader(0).store().Update(t.Context(), 0, putEverywhere))
 		c.crash(c.leader(0))
 		for p := range paddock.Partition(3) {
-			c.expect(key(p, "n"), string(CounterValue(1)))
+			c.expect(key(p, "n"), string(kv.CounterValue(1)))
 			c.eventually(fmt.Sprint("partition ", p, " was tidy"), func() bool {
-				left, _, err := c.leader(p).store().leader(p).loadRange(Range{ownKey(p, decidedTable), ownKey(p, preparedTable+1)}, 1)
+				left, _, err := c.leader(p).store().leader(p).loadRange(kv.Range{From: ownKey(p, decidedTable), To: ownKey(p, preparedTable+1)}, 1)
 				return err == nil && len(left) == 0
 			})
 		}
@@ -137,7 +138,7 @@ func TestASnapshotHasEveryCommitThatCameBeforeItAndNoneAfter(t *testing.T) {
 		c.must(home.Update(t.Context(), 0, putEverywhere))
 		c.put(key(1, "later"), "v")
 		iter := snapshot.Iterate(table(1))
-		if !iter.Next() || iter.Key() != key(1, "n") || Counter(iter.Value()) != 1 || iter.Next() {
+		if !iter.Next() || iter.Key() != key(1, "n") || kv.Counter(iter.Value()) != 1 || iter.Next() {
 			t.Error("the snapshot is not of one moment")
 		}
 		c.must(iter.Close())
@@ -164,8 +165,8 @@ func TestAPartitionWithoutAMajorityStopsOnlyThoseWhoNeedIt(t *testing.T) {
 		s, a, b := c.leader(whole[0]).store(), key(whole[0], "k"), key(whole[1], "k")
 		done, ctx := make(chan error), within(t, 5*time.Second)
 		go func() {
-			done <- s.Update(ctx, whole[0], func(tx Tx) error {
-				for _, k := range []Key{a, b, key(0, "k")} {
+			done <- s.Update(ctx, whole[0], func(tx kv.Tx) error {
+				for _, k := range []kv.Key{a, b, key(0, "k")} {
 					tx.Put(k, []byte("stuck"))
 				}
 				return nil
@@ -173,7 +174,7 @@ func TestAPartitionWithoutAMajorityStopsOnlyThoseWhoNeedIt(t *testing.T) {
 		}()
 		for range 20 {
 			time.Sleep(200 * time.Millisecond)
-			c.must(s.Update(within(t, 50*time.Millisecond), whole[0], func(tx Tx) error { tx.Put(a, []byte("a")); return put(b, "b")(tx) }))
+			c.must(s.Update(within(t, 50*time.Millisecond), whole[0], func(tx kv.Tx) error { tx.Put(a, []byte("a")); return put(b, "b")(tx) }))
 		}
 		if err := <-done; !paddock.Transient(err) {
 			t.Errorf("a transaction that needed partition 0 gave %v", err)

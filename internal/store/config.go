@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -56,9 +57,9 @@ type Config struct {
 	Busy func(paddock.Partition) bool
 
 	// Salvaged, if not nil, makes changes to a partition in the same step as its salvage. It can reach no other.
-	Salvaged func(Tx, paddock.Partition, Leap)
+	Salvaged func(kv.Tx, paddock.Partition, kv.Leap)
 
-	Gate    Gate                  // may be nil
+	Gate    kv.Gate               // may be nil
 	Log     *slog.Logger          // may be nil
 	Metrics prometheus.Registerer // may be nil
 }

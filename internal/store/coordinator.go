@@ -8,6 +8,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
@@ -39,7 +40,7 @@ type attempt struct {
 	settled chan struct{}
 }
 
-func (id txID) key(p paddock.Partition, table byte) Key {
+func (id txID) key(p paddock.Partition, table byte) kv.Key {
 	rest, _ := binary.Append(nil, binary.BigEndian, id)
 	return ownKey(p, table, rest...)
 }
@@ -186,7 +187,7 @@ func encode(record msgp.Marshaler) []byte {
 
 // eachRecord visits every record of one of the store's tables that are keyed by txID, but for the stranded.
 func eachRecord[R any](l *leader, table byte, visit func(txID, *R)) error {
-	for rest := Prefix(ownKey(l.term.Partition, table)); rest.From < rest.To; {
+	for rest := kv.Prefix(ownKey(l.term.Partition, table)); rest.From < rest.To; {
 		pairs, end, err := l.loadRange(rest, 1024)
 		if err != nil {
 			return err

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 func TestAnUpdateThatMissesItsDeadlineAtTheGateDoesNothingAndKeepsItsPlace(t *testing.T) {
 	t.Parallel()
-	for name, k := range map[string]Key{"at home": key(0, "k"), "in another": key(1, "k")} {
+	for name, k := range map[string]kv.Key{"at home": key(0, "k"), "in another": key(1, "k")} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 3, 2, func(t *testing.T, c *cluster) {
 				c.config.Gate = &busyGate{key: k}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 func TestANearlyFullServerTakesASnapshotOnlyIfThatShrinksItsState(t *testing.T) {
@@ -20,7 +22,7 @@ func TestANearlyFullServerTakesASnapshotOnlyIfThatShrinksItsState(t *testing.T) 
 		c.put(key(0, "gone"), string(noise))
 		time.Sleep(time.Second)
 		c.stop(behind)
-		c.update(0, func(tx Tx) error { tx.Delete(key(0, "gone")); return nil })
+		c.update(0, func(tx kv.Tx) error { tx.Delete(key(0, "gone")); return nil })
 		fill(c, 0, bytes)
 		time.Sleep(time.Second)
 		behind.usage.Store(&vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: 3 << 20})
@@ -29,7 +31,7 @@ func TestANearlyFullServerTakesASnapshotOnlyIfThatShrinksItsState(t *testing.T) 
 		if behind.count("snapshots") != 0 {
 			t.Error("it took a snapshot that is larger than what it had")
 		}
-		c.update(0, func(tx Tx) error {
+		c.update(0, func(tx kv.Tx) error {
 			for i := range bytes >> 14 {
 				tx.Delete(key(0, fmt.Sprint("filler", i)))
 			}
@@ -69,7 +71,7 @@ func TestAServerWithNoRoomForTwoStatesDropsItsOldOneButOnlyBesideAllOtherVoters(
 		time.Sleep(5 * time.Second)
 		c.stop(behind)
 		for i := range rows / 2 {
-			c.update(0, func(tx Tx) error { tx.Delete(key(0, i)); return nil })
+			c.update(0, func(tx kv.Tx) error { tx.Delete(key(0, i)); return nil })
 		}
 		fill(c, 0, 512<<10) // so that the logs lose their beginnings
 		time.Sleep(5 * time.Second)

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // The gate may take seconds, and what a transaction has read is often stale by then. If it
@@ -24,7 +26,7 @@ type pass struct {
 }
 
 // A passID is the first and the last key that a part changes, by which its next attempt is recognized. A mistake costs only a wait.
-type passID struct{ first, last Key }
+type passID struct{ first, last kv.Key }
 
 func (p *part) passID() passID {
 	if len(p.Changes) == 0 {
@@ -39,7 +41,7 @@ func (l *leader) enterGate(ctx context.Context, p *part, origin uint64) (entered
 	if gate == nil || len(p.Changes) == 0 {
 		return pass{leave: func() {}}, nil
 	}
-	keys := make([]Key, len(p.Changes))
+	keys := make([]kv.Key, len(p.Changes))
 	for i := range keys {
 		keys[i] = p.Changes[i].Key
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // recallTime is how long a busyGate takes to get its key back.
@@ -15,11 +16,11 @@ const recallTime = 2500 * time.Millisecond
 
 // A busyGate has a key that mounts are granted again whenever no change to it is in the gate.
 type busyGate struct {
-	key    Key
+	key    kv.Key
 	inside atomic.Int32
 }
 
-func (g *busyGate) Enter(_ context.Context, _ paddock.Partition, keys []Key, _ uint64) (func(), error) {
+func (g *busyGate) Enter(_ context.Context, _ paddock.Partition, keys []kv.Key, _ uint64) (func(), error) {
 	if !slices.Contains(keys, g.key) {
 		return func() {}, nil
 	}
@@ -31,7 +32,7 @@ func (g *busyGate) Enter(_ context.Context, _ paddock.Partition, keys []Key, _ u
 
 func TestAChangeToABusyKeyWaitsForOneRecall(t *testing.T) {
 	t.Parallel()
-	for name, changed := range map[string][]Key{
+	for name, changed := range map[string][]kv.Key{
 		"at home":              {key(0, "k")},
 		"in another":           {key(1, "k")},
 		"in one of two others": {key(1, "k"), key(2, "k")},
@@ -46,7 +47,7 @@ func TestAChangeToABusyKeyWaitsForOneRecall(t *testing.T) {
 					s.Update(ctx, 0, put(key(0, "read"), name))
 					time.Sleep(100 * time.Millisecond)
 				})()
-				c.must(s.Update(within(t, recallTime+time.Second), 0, func(tx Tx) error {
+				c.must(s.Update(within(t, recallTime+time.Second), 0, func(tx kv.Tx) error {
 					tx.Get(key(0, "read"))
 					for _, k := range changed {
 						tx.Put(k, []byte("new"))
@@ -67,7 +68,7 @@ func TestAChangeThatIsNotTriedAgainLeavesTheGate(t *testing.T) {
 		gate := &busyGate{key: key(0, "k")}
 		c.config.Gate = gate
 		c.boot()
-		c.update(0, func(tx Tx) error {
+		c.update(0, func(tx kv.Tx) error {
 			if tx.Get(key(0, "read")) == nil {
 				c.put(key(0, "read"), "spoiled")
 				tx.Put(gate.key, []byte("new"))

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -358,14 +359,14 @@ func within(t *testing.T, limit time.Duration) context.Context {
 	return ctx
 }
 
-func key(p paddock.Partition, name any) Key {
-	return Key([]byte{byte(p >> 8), byte(p), 'k'}) + Key(fmt.Sprint(name))
+func key(p paddock.Partition, name any) kv.Key {
+	return kv.Key([]byte{byte(p >> 8), byte(p), 'k'}) + kv.Key(fmt.Sprint(name))
 }
 
-func table(p paddock.Partition) Range { return Prefix(key(p, "")) }
+func table(p paddock.Partition) kv.Range { return kv.Prefix(key(p, "")) }
 
 // update runs fn, which must be safe to repeat, on any running server until it succeeds.
-func (c *cluster) update(home paddock.Partition, fn func(Tx) error) {
+func (c *cluster) update(home paddock.Partition, fn func(kv.Tx) error) {
 	c.t.Helper()
 	turn := 0
 	c.eventually("a transaction succeeded", func() bool {
@@ -379,19 +380,19 @@ func (c *cluster) update(home paddock.Partition, fn func(Tx) error) {
 	})
 }
 
-func (c *cluster) put(k Key, value string) {
+func (c *cluster) put(k kv.Key, value string) {
 	c.t.Helper()
 	c.update(k.Partition(), put(k, value))
 }
 
-func put(k Key, value string) func(Tx) error {
-	return func(tx Tx) error { tx.Put(k, []byte(value)); return nil }
+func put(k kv.Key, value string) func(kv.Tx) error {
+	return func(tx kv.Tx) error { tx.Put(k, []byte(value)); return nil }
 }
 
-func (c *cluster) expect(k Key, want string) {
+func (c *cluster) expect(k kv.Key, want string) {
 	c.t.Helper()
 	var got []byte
-	c.update(k.Partition(), func(tx Tx) error { got = tx.Get(k); return nil })
+	c.update(k.Partition(), func(tx kv.Tx) error { got = tx.Get(k); return nil })
 	if string(got) != want {
 		c.t.Fatalf("%q is %q, want %q", k, got, want)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
@@ -234,9 +235,9 @@ func (l *leader) write(changes []change, own host.Writes) (*host.Entry, error) {
 
 // resolve turns changes into the values that they leave, so that followers have nothing to read.
 func (l *leader) resolve(resolved []pair, changes []change) []pair {
-	var index map[Key]int // of each key's last value, plus one, if there are too many to search
+	var index map[kv.Key]int // of each key's last value, plus one, if there are too many to search
 	if len(changes) > searchedChanges {
-		index = map[Key]int{}
+		index = map[kv.Key]int{}
 	}
 	for i := range changes {
 		c, at := &changes[i], len(resolved)
@@ -247,7 +248,7 @@ func (l *leader) resolve(resolved []pair, changes []change) []pair {
 				v, _ := l.window.peek(c.Key)
 				at, resolved = len(resolved), append(resolved, pair{c.Key, v.value})
 			}
-			resolved[at].Value = c.applyTo(Counter(resolved[at].Value))
+			resolved[at].Value = c.applyTo(kv.Counter(resolved[at].Value))
 		}
 		if index != nil {
 			index[c.Key] = at + 1
@@ -256,7 +257,7 @@ func (l *leader) resolve(resolved []pair, changes []change) []pair {
 	return resolved
 }
 
-func lastIndex(pairs []pair, index map[Key]int, k Key) int {
+func lastIndex(pairs []pair, index map[kv.Key]int, k kv.Key) int {
 	if index != nil {
 		return index[k] - 1
 	}
@@ -277,13 +278,13 @@ func (c *change) newValue() []byte {
 
 func (c *change) applyTo(counter int64) []byte {
 	if c.overrules(counter) {
-		return CounterValue(c.Number)
+		return kv.CounterValue(c.Number)
 	} else if c.Op == opMax {
-		return CounterValue(max(counter, c.Number))
+		return kv.CounterValue(max(counter, c.Number))
 	} else if counter+c.Number == 0 {
 		return nil
 	}
-	return CounterValue(counter + c.Number)
+	return kv.CounterValue(counter + c.Number)
 }
 
 // ageWindow keeps the writes that are not yet applied, and those that a ticket's reads will be checked against.

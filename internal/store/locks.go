@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
@@ -45,7 +46,7 @@ type holder struct {
 	released chan struct{}
 	// timer makes claims lapse, or sends a prepared part to ask its outcome.
 	timer  *time.Timer
-	points []Key
+	points []kv.Key
 
 	// For claims.
 	ticket ticket
@@ -72,7 +73,7 @@ type rangeLock struct {
 
 // A lockTable is usually empty, and then costs a transaction nothing.
 type lockTable struct {
-	points map[Key][]lock
+	points map[kv.Key][]lock
 	ranges []rangeLock
 }
 
@@ -86,7 +87,7 @@ func (t *lockTable) add(h *holder, span read, m mode) {
 		}
 	} else if !slices.Contains(t.points[span.From], l) {
 		if t.points == nil {
-			t.points = map[Key][]lock{}
+			t.points = map[kv.Key][]lock{}
 		}
 		t.points[span.From], h.points = append(t.points[span.From], l), append(h.points, span.From)
 	}

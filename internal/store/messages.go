@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
@@ -11,7 +12,7 @@ import (
 //msgp:vartuple part read change ticket txID decision pair readRequest readReply partRequest commitRequest verdict outcome ServerChange
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace host.Seq with:uint64
-//msgp:replace Key with:string
+//msgp:replace kv.Key with:string
 
 // What one metadata server asks of a partition's leader, for a transaction that it runs or coordinates.
 var (
@@ -36,7 +37,7 @@ type part struct {
 
 // A read compares that a key, or the range up to To if that is set, has not been written since the entry At.
 type read struct {
-	From, To Key
+	From, To kv.Key
 	At       host.Seq
 }
 
@@ -49,7 +50,7 @@ const (
 )
 
 type change struct {
-	Key    Key
+	Key    kv.Key
 	Op     op
 	Value  []byte
 	Number int64
@@ -72,7 +73,7 @@ type decision struct{ Others []paddock.Partition }
 
 type readRequest struct {
 	Partition paddock.Partition
-	From, To  Key
+	From, To  kv.Key
 	Limit     int
 	Ticket    ticket
 	// KeysOnly lets a scan leave out the values.
@@ -87,7 +88,7 @@ type readReply struct {
 }
 
 type pair struct {
-	Key   Key
+	Key   kv.Key
 	Value []byte
 }
 

@@ -4,6 +4,7 @@ package store
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -211,7 +212,7 @@ func (z *change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Key")
 				return
 			}
-			z.Key = Key(zb0002)
+			z.Key = kv.Key(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -627,7 +628,7 @@ func (z *pair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Key")
 				return
 			}
-			z.Key = Key(zb0002)
+			z.Key = kv.Key(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -683,11 +684,11 @@ func (z *part) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reads)))
 	for za0001 := range z.Reads {
-		o, err = z.Reads[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Reads", za0001)
-			return
-		}
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, string(z.Reads[za0001].From))
+		o = msgp.AppendString(o, string(z.Reads[za0001].To))
+		o = msgp.AppendUint64(o, uint64(z.Reads[za0001].At))
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0002 := range z.Changes {
@@ -745,29 +746,75 @@ func (z *part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Reads = make([]read, zb0003)
 		}
 		for za0001 := range z.Reads {
-			bts, err = z.Reads[za0001].UnmarshalMsg(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reads", za0001)
 				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 string
+					zb0005, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reads", za0001, "From")
+						return
+					}
+					z.Reads[za0001].From = kv.Key(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0006 string
+					zb0006, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reads", za0001, "To")
+						return
+					}
+					z.Reads[za0001].To = kv.Key(zb0006)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0007 uint64
+					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reads", za0001, "At")
+						return
+					}
+					z.Reads[za0001].At = host.Seq(zb0007)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changes")
 			return
 		}
-		if zb0004 > z2c18a699limitArrays {
+		if zb0008 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Changes) >= int(zb0004) {
-			z.Changes = (z.Changes)[:zb0004]
+		if cap(z.Changes) >= int(zb0008) {
+			z.Changes = (z.Changes)[:zb0008]
 		} else {
-			z.Changes = make([]change, zb0004)
+			z.Changes = make([]change, zb0008)
 		}
 		for za0002 := range z.Changes {
 			bts, err = z.Changes[za0002].UnmarshalMsg(bts)
@@ -795,7 +842,7 @@ func (z *part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *part) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Reads {
-		s += z.Reads[za0001].Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(string(z.Reads[za0001].From)) + msgp.StringPrefixSize + len(string(z.Reads[za0001].To)) + msgp.Uint64Size
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Changes {
@@ -977,7 +1024,7 @@ func (z *read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From")
 				return
 			}
-			z.From = Key(zb0002)
+			z.From = kv.Key(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -989,7 +1036,7 @@ func (z *read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "To")
 				return
 			}
-			z.To = Key(zb0003)
+			z.To = kv.Key(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1030,11 +1077,11 @@ func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Term)
-	o, err = z.Read.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Read")
-		return
-	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, string(z.Read.From))
+	o = msgp.AppendString(o, string(z.Read.To))
+	o = msgp.AppendUint64(o, uint64(z.Read.At))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pairs)))
 	for za0001 := range z.Pairs {
 		// array header, size 2
@@ -1062,74 +1109,120 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Read.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Read")
 			return
 		}
+		for zb0002 > 0 {
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Read", "From")
+					return
+				}
+				z.Read.From = kv.Key(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0004 string
+				zb0004, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Read", "To")
+					return
+				}
+				z.Read.To = kv.Key(zb0004)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Read", "At")
+					return
+				}
+				z.Read.At = host.Seq(zb0005)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Pairs")
 			return
 		}
-		if zb0002 > z2c18a699limitArrays {
+		if zb0006 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Pairs) >= int(zb0002) {
-			z.Pairs = (z.Pairs)[:zb0002]
+		if cap(z.Pairs) >= int(zb0006) {
+			z.Pairs = (z.Pairs)[:zb0006]
 		} else {
-			z.Pairs = make([]pair, zb0002)
+			z.Pairs = make([]pair, zb0006)
 		}
 		for za0001 := range z.Pairs {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pairs", za0001)
 				return
 			}
-			for zb0003 > 0 {
+			for zb0007 > 0 {
 				{
-					var zb0004 string
-					zb0004, bts, err = msgp.ReadStringBytes(bts)
+					var zb0008 string
+					zb0008, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Pairs", za0001, "Key")
 						return
 					}
-					z.Pairs[za0001].Key = Key(zb0004)
+					z.Pairs[za0001].Key = kv.Key(zb0008)
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadBytesHeader(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadBytesHeader(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Pairs", za0001, "Value")
 					return
 				}
-				if zb0005 > z2c18a699limitArrays {
+				if zb0009 > z2c18a699limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if z.Pairs[za0001].Value == nil || uint32(cap(z.Pairs[za0001].Value)) < zb0005 {
-					z.Pairs[za0001].Value = make([]byte, zb0005)
+				if z.Pairs[za0001].Value == nil || uint32(cap(z.Pairs[za0001].Value)) < zb0009 {
+					z.Pairs[za0001].Value = make([]byte, zb0009)
 				} else {
-					z.Pairs[za0001].Value = z.Pairs[za0001].Value[:zb0005]
+					z.Pairs[za0001].Value = z.Pairs[za0001].Value[:zb0009]
 				}
-				if uint32(len(bts)) < zb0005 {
+				if uint32(len(bts)) < zb0009 {
 					err = msgp.ErrShortBytes
 					return
 				}
-				copy(z.Pairs[za0001].Value, bts[:zb0005])
-				bts = bts[zb0005:]
-				if zb0003--; zb0003 == 0 {
+				copy(z.Pairs[za0001].Value, bts[:zb0009])
+				bts = bts[zb0009:]
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1155,7 +1248,7 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Read.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(string(z.Read.From)) + msgp.StringPrefixSize + len(string(z.Read.To)) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Pairs {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Pairs[za0001].Key)) + msgp.BytesPrefixSize + len(z.Pairs[za0001].Value)
 	}
@@ -1207,7 +1300,7 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From")
 				return
 			}
-			z.From = Key(zb0003)
+			z.From = kv.Key(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1219,7 +1312,7 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "To")
 				return
 			}
-			z.To = Key(zb0004)
+			z.To = kv.Key(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/store/host"
@@ -85,7 +86,7 @@ func (l *leader) serveRelease(_ context.Context, request *partRequest) (*wire.Em
 }
 
 // get returns k's value as of the entry at, or of a later one.
-func (l *leader) get(ctx context.Context, k Key, place ticket) (value []byte, at host.Seq, err error) {
+func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte, at host.Seq, err error) {
 	if err := l.lockToRead(ctx, read{From: k}, place); err != nil {
 		return nil, 0, err
 	}
@@ -115,7 +116,7 @@ func (l *leader) unapplied(span read, at host.Seq) []change {
 	return l.window.between(span, at)
 }
 
-func (l *leader) load(k Key) ([]byte, error) {
+func (l *leader) load(k kv.Key) ([]byte, error) {
 	d := l.term.Disk
 	if err := d.Hold(); err != nil {
 		return nil, err
@@ -135,11 +136,11 @@ func (l *leader) readFailure(err error) error {
 }
 
 // loadRange returns the first pairs of r, and where it stopped.
-func (l *leader) loadRange(r Range, limit int) (pairs []pair, end Key, _ error) {
+func (l *leader) loadRange(r kv.Range, limit int) (pairs []pair, end kv.Key, _ error) {
 	return l.loadRows(r, limit, false)
 }
 
-func (l *leader) loadRows(r Range, limit int, keysOnly bool) (pairs []pair, end Key, _ error) {
+func (l *leader) loadRows(r kv.Range, limit int, keysOnly bool) (pairs []pair, end kv.Key, _ error) {
 	d := l.term.Disk
 	if err := d.Hold(); err != nil {
 		return nil, "", err
@@ -151,7 +152,7 @@ func (l *leader) loadRows(r Range, limit int, keysOnly bool) (pairs []pair, end 
 	}
 	end = r.To
 	for size, more := 0, iter.First(); more; more = iter.Next() {
-		p := pair{Key: Key(iter.Key())}
+		p := pair{Key: kv.Key(iter.Key())}
 		if !keysOnly {
 			p.Value = bytes.Clone(iter.Value())
 		}
@@ -179,8 +180,8 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 	reply.Read.At = l.term.Committed()
 	unapplied := l.unapplied(reply.Read, reply.Read.At)
 	l.mu.Unlock()
-	reply.Pairs, reply.Read.To, err = l.loadRows(Range{request.From, request.To}, request.Limit, request.KeysOnly)
-	reply.Pairs = overlay(reply.Pairs, unapplied, Range{request.From, reply.Read.To})
+	reply.Pairs, reply.Read.To, err = l.loadRows(kv.Range{From: request.From, To: request.To}, request.Limit, request.KeysOnly)
+	reply.Pairs = overlay(reply.Pairs, unapplied, kv.Range{From: request.From, To: reply.Read.To})
 	return reply, err
 }
 
@@ -195,7 +196,7 @@ func (l *leader) validate(ctx context.Context, p *part) error {
 	if blocked {
 		return l.lose(ctx, o)
 	}
-	if ctx.Value(clockKey{}) != nil {
+	if kv.TrustsClocks(ctx) {
 		return l.term.ConfirmByClock(ctx)
 	}
 	return l.term.Confirm(ctx)

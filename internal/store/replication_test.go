@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 )
 
@@ -38,7 +39,7 @@ func TestALostLeaderIsReplacedWithinASecond(t *testing.T) {
 				c.put(key(0, "k"), "before")
 				old := c.leader(0)
 				lose(c, old)
-				c.must(c.except(old)[0].store().Update(within(t, time.Second), 0, func(tx Tx) error {
+				c.must(c.except(old)[0].store().Update(within(t, time.Second), 0, func(tx kv.Tx) error {
 					return put(key(0, "k"), string(tx.Get(key(0, "k")))+" and after")(tx)
 				}))
 				c.expect(key(0, "k"), "before and after")
@@ -55,7 +56,7 @@ func TestALeaderThatIsCutOffConfirmsNothing(t *testing.T) {
 		c.net.Isolate(old.name)
 		wrote, ctx := make(chan error), within(t, 5*time.Second)
 		go func() { wrote <- old.store().Update(ctx, 0, put(key(0, "k"), "v")) }()
-		if err := old.store().View(ctx, 0, func(tx Tx) error { tx.Get(key(0, "k")); return nil }); !errors.Is(err, paddock.ErrNotLeader) {
+		if err := old.store().View(ctx, 0, func(tx kv.Tx) error { tx.Get(key(0, "k")); return nil }); !errors.Is(err, paddock.ErrNotLeader) {
 			t.Errorf("a read gave %v", err)
 		}
 		if err := <-wrote; !errors.Is(err, paddock.ErrUnavailable) || ctx.Err() != nil {
@@ -118,7 +119,7 @@ func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
 		old, stall := c.leader(0), make(chan struct{})
 		defer close(stall)
 		old.onSync.Store(new(func() error { <-stall; return nil }))
-		c.must(old.store().View(within(t, 10*time.Millisecond), 0, func(Tx) error { return nil }))
+		c.must(old.store().View(within(t, 10*time.Millisecond), 0, func(kv.Tx) error { return nil }))
 		old.store().Update(within(t, 2*time.Second), 0, put(key(0, "k"), "v"))
 		if c.leader(0) == old {
 			t.Error("it still leads")
@@ -197,8 +198,8 @@ func TestAFailedSyncOfTheWitnessLedgerStopsTheServerToo(t *testing.T) {
 func (c *cluster) expectOnlyFrom(s *server, p paddock.Partition, bytes int) {
 	c.t.Helper()
 	c.eventually(s.name+" led", func() bool { return s.store().Leads(p) })
-	var pairs []Pair
-	c.must(s.store().View(c.t.Context(), p, func(tx Tx) error { pairs = tx.Scan(Prefix(key(p, "filler")), bytes); return nil }))
+	var pairs []kv.Pair
+	c.must(s.store().View(c.t.Context(), p, func(tx kv.Tx) error { pairs = tx.Scan(kv.Prefix(key(p, "filler")), bytes); return nil }))
 	if len(pairs) != bytes>>14 {
 		c.t.Errorf("%s has %d values, want %d", s.name, len(pairs), bytes>>14)
 	}
@@ -212,7 +213,7 @@ func TestAReplicaThatTheLogHasLeftBehindGetsASnapshotThatSurvivesCrashes(t *test
 		behind := c.servers[0]
 		c.put(key(0, "gone"), "v")
 		c.stop(behind)
-		c.update(0, func(tx Tx) error { tx.Delete(key(0, "gone")); return nil })
+		c.update(0, func(tx kv.Tx) error { tx.Delete(key(0, "gone")); return nil })
 		fill(c, 0, bytes)
 		time.Sleep(time.Second)
 		for _, victim := range []*server{behind, c.leader(0)} {
@@ -366,7 +367,7 @@ func TestServersAreAddedDrainedAndRemovedUnderLoad(t *testing.T) {
 		c.start(c.servers[3:]...)
 		c.awaitHealth()
 		var n int64
-		c.update(1, func(tx Tx) error { n = Counter(tx.Get(key(1, "n"))); return nil })
+		c.update(1, func(tx kv.Tx) error { n = kv.Counter(tx.Get(key(1, "n"))); return nil })
 		if n < confirmed.Load() || n > tried.Load() || n == 0 {
 			t.Errorf("counted %d, of %d confirmed and %d tried", n, confirmed.Load(), tried.Load())
 		}
@@ -397,7 +398,7 @@ func TestOneNearlyFullDiskStopsItsPartitionsGrowing(t *testing.T) {
 		full := c.except(leader)[0]
 		full.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20})
 		c.eventually("growth was refused", func() bool { return errors.Is(leader.store().Room(0), syscall.ENOSPC) })
-		c.update(0, func(tx Tx) error { tx.Delete(key(0, "k")); return nil })
+		c.update(0, func(tx kv.Tx) error { tx.Delete(key(0, "k")); return nil })
 		full.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29})
 		c.eventually("growth was allowed", func() bool { return leader.store().Room(0) == nil })
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
@@ -19,9 +20,6 @@ const (
 	// leastLeap is all that a counter gains if the clock of the salvaging server is far behind.
 	leastLeap = 1 << 24
 )
-
-// A Leap takes a counter of a salvaged partition beyond every number that the lost history can have given out.
-type Leap func(counter int64) int64
 
 // salvaged lets Config.Salvaged add to the batch that makes a partition's copy the only one.
 func (s *Store) salvaged(p paddock.Partition, batch *pebble.Batch, term uint64) error {
@@ -45,34 +43,34 @@ type batchTx struct {
 	err   error
 }
 
-func (t *batchTx) Get(k Key) []byte {
+func (t *batchTx) Get(k kv.Key) []byte {
 	value, err := disk.Get(t.batch, []byte(k))
 	t.Fail(err)
 	return value
 }
 
-func (t *batchTx) Scan(r Range, limit int) (pairs []Pair) {
+func (t *batchTx) Scan(r kv.Range, limit int) (pairs []kv.Pair) {
 	iter, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(r.From), UpperBound: []byte(r.To)})
 	if err != nil {
 		t.Fail(err)
 		return nil
 	}
 	for iter.First(); iter.Valid() && len(pairs) < limit; iter.Next() {
-		pairs = append(pairs, Pair{Key(iter.Key()), bytes.Clone(iter.Value())})
+		pairs = append(pairs, kv.Pair{Key: kv.Key(iter.Key()), Value: bytes.Clone(iter.Value())})
 	}
 	t.Fail(iter.Close())
 	return pairs
 }
 
-func (t *batchTx) Put(k Key, value []byte)  { t.Fail(t.batch.Set([]byte(k), value, nil)) }
-func (t *batchTx) Delete(k Key)             { t.Fail(t.batch.Delete([]byte(k), nil)) }
-func (t *batchTx) Add(k Key, delta int64)   { t.count(change{Key: k, Op: opAdd, Number: delta}) }
-func (t *batchTx) Max(k Key, value int64)   { t.count(change{Key: k, Op: opMax, Number: value}) }
-func (t *batchTx) MaxTime(k Key, now int64) { t.count(maxTime(k, now)) }
-func (t *batchTx) Fail(err error)           { t.err = cmp.Or(t.err, err) }
+func (t *batchTx) Put(k kv.Key, value []byte)  { t.Fail(t.batch.Set([]byte(k), value, nil)) }
+func (t *batchTx) Delete(k kv.Key)             { t.Fail(t.batch.Delete([]byte(k), nil)) }
+func (t *batchTx) Add(k kv.Key, delta int64)   { t.count(change{Key: k, Op: opAdd, Number: delta}) }
+func (t *batchTx) Max(k kv.Key, value int64)   { t.count(change{Key: k, Op: opMax, Number: value}) }
+func (t *batchTx) MaxTime(k kv.Key, now int64) { t.count(maxTime(k, now)) }
+func (t *batchTx) Fail(err error)              { t.err = cmp.Or(t.err, err) }
 
 func (t *batchTx) count(c change) {
-	if value := c.applyTo(Counter(t.Get(c.Key))); value != nil {
+	if value := c.applyTo(kv.Counter(t.Get(c.Key))); value != nil {
 		t.Put(c.Key, value)
 	} else {
 		t.Delete(c.Key)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -126,7 +127,7 @@ func TestTwoSalvagesOfOneBackupLeapToDifferentNumbers(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		counter := key(0, "counter")
-		c.config.Salvaged = func(tx Tx, _ paddock.Partition, leap Leap) { tx.Max(counter, leap(Counter(tx.Get(counter)))) }
+		c.config.Salvaged = func(tx kv.Tx, _ paddock.Partition, leap kv.Leap) { tx.Max(counter, leap(kv.Counter(tx.Get(counter)))) }
 		c.boot()
 		c.put(key(0, "k"), "v")
 		time.Sleep(time.Second)
@@ -141,7 +142,7 @@ func TestTwoSalvagesOfOneBackupLeapToDifferentNumbers(t *testing.T) {
 			c.must(c.salvage(last))
 			c.awaitHealth()
 			var now int64
-			c.update(0, func(tx Tx) error { now = Counter(tx.Get(counter)); return nil })
+			c.update(0, func(tx kv.Tx) error { now = kv.Counter(tx.Get(counter)); return nil })
 			if now < before+1<<20 || now >= 1<<53 {
 				t.Fatalf("the counter leapt to %d, after %d", now, before)
 			}

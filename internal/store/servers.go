@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
@@ -62,7 +63,7 @@ func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*ho
 		return err
 	}
 	var next *host.Roster
-	err = s.Update(context.WithValue(ctx, leaderKey{}, l), paddock.Control, func(tx Tx) error {
+	err = s.Update(context.WithValue(ctx, leaderKey{}, l), paddock.Control, func(tx kv.Tx) error {
 		stored, err := s.storedRoster(tx)
 		if err != nil {
 			return err
@@ -87,7 +88,7 @@ func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*ho
 	return err
 }
 
-func (s *Store) storedRoster(tx Tx) (*host.Roster, error) {
+func (s *Store) storedRoster(tx kv.Tx) (*host.Roster, error) {
 	value := tx.Get(rosterKey)
 	if value == nil {
 		return s.founding, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
@@ -95,7 +96,7 @@ func (l *leader) trySnapshot(ctx context.Context, place ticket) (*Snapshot, erro
 }
 
 // Get returns k's value, or nil if it is absent.
-func (s *Snapshot) Get(k Key) ([]byte, error) { return disk.Get(s.view, []byte(k)) }
+func (s *Snapshot) Get(k kv.Key) ([]byte, error) { return disk.Get(s.view, []byte(k)) }
 
 // Close releases the snapshot. Its iterators must be closed first.
 func (s *Snapshot) Close() error {
@@ -107,7 +108,7 @@ func (s *Snapshot) Close() error {
 }
 
 // Iterate returns an iterator that stands before the first pair of r.
-func (s *Snapshot) Iterate(r Range) *Iterator {
+func (s *Snapshot) Iterate(r kv.Range) *Iterator {
 	iter, err := s.view.NewIter(&pebble.IterOptions{LowerBound: []byte(r.From), UpperBound: []byte(r.To)})
 	return &Iterator{iter: iter, err: err}
 }
@@ -133,13 +134,13 @@ func (it *Iterator) Next() bool {
 }
 
 // Seek moves to the first pair at or after k, and reports whether there is one.
-func (it *Iterator) Seek(k Key) bool {
+func (it *Iterator) Seek(k kv.Key) bool {
 	it.started = true
 	return it.err == nil && it.iter.SeekGE([]byte(k))
 }
 
 // Key returns the present key.
-func (it *Iterator) Key() Key { return Key(it.iter.Key()) }
+func (it *Iterator) Key() kv.Key { return kv.Key(it.iter.Key()) }
 
 // Value returns the present value, which lasts until the iterator moves.
 func (it *Iterator) Value() []byte { return it.iter.Value() }

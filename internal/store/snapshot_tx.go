@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // ErrBeyondSnapshot means that a SnapshotTx was asked for another partition's key, or to change something.
@@ -20,14 +21,14 @@ var ErrBeyondSnapshot = errors.New("a snapshot can only read its own partition")
 type SnapshotTx struct {
 	snapshot  *Snapshot
 	partition paddock.Partition
-	iterators map[Key]*pebble.Iterator
+	iterators map[kv.Key]*pebble.Iterator
 	bounds    []byte
 	err       error
 }
 
 // Tx returns a transaction on the snapshot, which must be of p. What it reads counts only if Err is then nil.
 func (s *Snapshot) Tx(p paddock.Partition) *SnapshotTx {
-	return &SnapshotTx{snapshot: s, partition: p, iterators: map[Key]*pebble.Iterator{}}
+	return &SnapshotTx{snapshot: s, partition: p, iterators: map[kv.Key]*pebble.Iterator{}}
 }
 
 // Err returns what doomed the transaction, if anything did.
@@ -37,18 +38,20 @@ func (t *SnapshotTx) Err() error { return t.err }
 func (t *SnapshotTx) Reset() { t.err = nil }
 
 // Get implements Tx.
-func (t *SnapshotTx) Get(k Key) (value []byte) {
-	t.walk(Range{k, k + "\x00"}, 1, func(iter *pebble.Iterator) { value = bytes.Clone(iter.Value()) })
+func (t *SnapshotTx) Get(k kv.Key) (value []byte) {
+	t.walk(kv.Range{From: k, To: k + "\x00"}, 1, func(iter *pebble.Iterator) { value = bytes.Clone(iter.Value()) })
 	return value
 }
 
 // Scan implements Tx.
-func (t *SnapshotTx) Scan(r Range, limit int) (pairs []Pair) {
-	t.walk(r, limit, func(iter *pebble.Iterator) { pairs = append(pairs, Pair{Key(iter.Key()), bytes.Clone(iter.Value())}) })
+func (t *SnapshotTx) Scan(r kv.Range, limit int) (pairs []kv.Pair) {
+	t.walk(r, limit, func(iter *pebble.Iterator) {
+		pairs = append(pairs, kv.Pair{Key: kv.Key(iter.Key()), Value: bytes.Clone(iter.Value())})
+	})
 	return pairs
 }
 
-func (t *SnapshotTx) walk(r Range, limit int, visit func(*pebble.Iterator)) {
+func (t *SnapshotTx) walk(r kv.Range, limit int, visit func(*pebble.Iterator)) {
 	iter := t.iteratorFor(r.From)
 	if iter == nil || limit <= 0 || r.From >= r.To {
 		return
@@ -65,7 +68,7 @@ func (t *SnapshotTx) walk(r Range, limit int, visit func(*pebble.Iterator)) {
 	t.Fail(iter.Error())
 }
 
-func (t *SnapshotTx) iteratorFor(k Key) *pebble.Iterator {
+func (t *SnapshotTx) iteratorFor(k kv.Key) *pebble.Iterator {
 	if k.Partition() != t.partition {
 		t.Fail(ErrBeyondSnapshot)
 	}
@@ -87,19 +90,19 @@ func (t *SnapshotTx) iteratorFor(k Key) *pebble.Iterator {
 }
 
 // Put dooms the transaction.
-func (t *SnapshotTx) Put(Key, []byte) { t.Fail(ErrBeyondSnapshot) }
+func (t *SnapshotTx) Put(kv.Key, []byte) { t.Fail(ErrBeyondSnapshot) }
 
 // Delete dooms the transaction.
-func (t *SnapshotTx) Delete(Key) { t.Fail(ErrBeyondSnapshot) }
+func (t *SnapshotTx) Delete(kv.Key) { t.Fail(ErrBeyondSnapshot) }
 
 // Add dooms the transaction.
-func (t *SnapshotTx) Add(Key, int64) { t.Fail(ErrBeyondSnapshot) }
+func (t *SnapshotTx) Add(kv.Key, int64) { t.Fail(ErrBeyondSnapshot) }
 
 // Max dooms the transaction.
-func (t *SnapshotTx) Max(Key, int64) { t.Fail(ErrBeyondSnapshot) }
+func (t *SnapshotTx) Max(kv.Key, int64) { t.Fail(ErrBeyondSnapshot) }
 
 // MaxTime dooms the transaction.
-func (t *SnapshotTx) MaxTime(Key, int64) { t.Fail(ErrBeyondSnapshot) }
+func (t *SnapshotTx) MaxTime(kv.Key, int64) { t.Fail(ErrBeyondSnapshot) }
 
 // Fail implements Tx.
 func (t *SnapshotTx) Fail(err error) {

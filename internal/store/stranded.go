@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // No crash leaves a transaction that cannot be finished, but a bug could: a row that does
@@ -14,13 +15,13 @@ import (
 // for it, and leaves it for the checker. To stop instead would stop every replica in turn.
 
 // Transactions returns the ranges of p's prepared parts and of its decisions.
-func Transactions(p paddock.Partition) []Range {
-	return []Range{Prefix(ownKey(p, preparedTable)), Prefix(ownKey(p, decidedTable))}
+func Transactions(p paddock.Partition) []kv.Range {
+	return []kv.Range{kv.Prefix(ownKey(p, preparedTable)), kv.Prefix(ownKey(p, decidedTable))}
 }
 
 // WhyStranded says why no leader will ever finish a row of Transactions, or returns nil if one will.
 // A stranded row may be deleted once no partition has a part that is undecided.
-func WhyStranded(k Key, value []byte, partitions int) error {
+func WhyStranded(k kv.Key, value []byte, partitions int) error {
 	id, err := idIn(k)
 	if err != nil {
 		return err
@@ -42,7 +43,7 @@ func WhyStranded(k Key, value []byte, partitions int) error {
 	return nil
 }
 
-func idIn(k Key) (id txID, _ error) {
+func idIn(k kv.Key) (id txID, _ error) {
 	rest := []byte(k[tableAt+1:])
 	if n, err := binary.Decode(rest, binary.BigEndian, &id); err != nil || n != len(rest) {
 		return id, errors.New("its key names no transaction")

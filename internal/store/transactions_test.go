@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // everywhere runs a test on a transaction's home leader, and on a server that must ask it for everything.
@@ -49,11 +50,11 @@ func TestReadsSeeTheTransactionsOwnPutsAndDeletes(t *testing.T) {
 		for _, name := range []string{"a", "b", "c", "e"} {
 			c.put(key(0, name), "old")
 		}
-		c.must(s.Update(t.Context(), 0, func(tx Tx) error {
+		c.must(s.Update(t.Context(), 0, func(tx kv.Tx) error {
 			tx.Delete(key(0, "a"))
 			tx.Delete(key(0, "b"))
 			tx.Put(key(0, "d"), []byte("new"))
-			want := []Pair{{key(0, "c"), []byte("old")}, {key(0, "d"), []byte("new")}}
+			want := []kv.Pair{{Key: key(0, "c"), Value: []byte("old")}, {Key: key(0, "d"), Value: []byte("new")}}
 			if got := tx.Scan(table(0), 2); fmt.Sprint(got) != fmt.Sprint(want) {
 				t.Errorf("scanned %q, want %q", got, want)
 			}
@@ -72,20 +73,20 @@ func TestAScanPassesItsOwnDeletesInFewReads(t *testing.T) {
 	t.Parallel()
 	const deleted = 1000
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
-		row := func(i int) Key { return key(0, fmt.Sprintf("%04d", i)) }
-		c.update(0, func(tx Tx) error {
+		row := func(i int) kv.Key { return key(0, fmt.Sprintf("%04d", i)) }
+		c.update(0, func(tx kv.Tx) error {
 			for i := range 2 * deleted {
 				tx.Put(row(i), []byte("old"))
 			}
 			return nil
 		})
 		time.Sleep(time.Second) // until they are applied
-		c.must(s.Update(t.Context(), 0, func(running Tx) error {
+		c.must(s.Update(t.Context(), 0, func(running kv.Tx) error {
 			for i := range deleted {
 				running.Put(row(i+1), []byte("new"))
 				running.Delete(row(i))
 			}
-			want := []Pair{{row(deleted), []byte("new")}, {row(deleted + 1), []byte("old")}}
+			want := []kv.Pair{{Key: row(deleted), Value: []byte("new")}, {Key: row(deleted + 1), Value: []byte("old")}}
 			if got := running.Scan(table(0), 2); fmt.Sprint(got) != fmt.Sprint(want) {
 				t.Errorf("scanned %q, want %q", got, want)
 			}
@@ -101,8 +102,8 @@ func TestAKeyIsAbsentWhicheverServerDeletedIt(t *testing.T) {
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
 		k := key(0, "doomed")
 		c.put(k, "here")
-		c.must(s.Update(t.Context(), 0, func(tx Tx) error { tx.Delete(k); return nil }))
-		c.update(0, func(tx Tx) error {
+		c.must(s.Update(t.Context(), 0, func(tx kv.Tx) error { tx.Delete(k); return nil }))
+		c.update(0, func(tx kv.Tx) error {
 			if value := tx.Get(k); value != nil {
 				t.Errorf("the deleted key reads as %q", value)
 			}
@@ -115,7 +116,7 @@ func TestChangesToOneCounterTakeEffectInOrder(t *testing.T) {
 	t.Parallel()
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
 		for p := range paddock.Partition(3) {
-			c.must(s.Update(t.Context(), 0, func(tx Tx) error {
+			c.must(s.Update(t.Context(), 0, func(tx kv.Tx) error {
 				for i := range int(p/2) * searchedChanges {
 					tx.Add(key(p, i), 1)
 				}
@@ -123,14 +124,14 @@ func TestChangesToOneCounterTakeEffectInOrder(t *testing.T) {
 				tx.Add(key(p, "raised"), 1)
 				tx.Max(key(p, "raised"), 3)
 				tx.Add(key(p, "reset"), 5)
-				tx.Put(key(p, "reset"), CounterValue(10))
+				tx.Put(key(p, "reset"), kv.CounterValue(10))
 				tx.Add(key(p, "reset"), 1)
 				tx.Add(key(p, "undone"), 1)
 				tx.Add(key(p, "undone"), -1)
 				return nil
 			}))
-			c.expect(key(p, "raised"), string(CounterValue(8)))
-			c.expect(key(p, "reset"), string(CounterValue(11)))
+			c.expect(key(p, "raised"), string(kv.CounterValue(8)))
+			c.expect(key(p, "reset"), string(kv.CounterValue(11)))
 			c.expect(key(p, "undone"), "")
 		}
 	})
@@ -144,7 +145,7 @@ func TestTheLargestTransactionReachesTheFollowers(t *testing.T) {
 		for p := range paddock.Partition(2) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			c.must(s.Update(ctx, 0, func(tx Tx) error {
+			c.must(s.Update(ctx, 0, func(tx kv.Tx) error {
 				for i := range values {
 					tx.Put(key(p, i), []byte(value))
 				}
@@ -158,13 +159,13 @@ func TestTheLargestTransactionReachesTheFollowers(t *testing.T) {
 func TestAFailedOrOversizedTransactionChangesNothing(t *testing.T) {
 	t.Parallel()
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
-		for want, fn := range map[error]func(Tx) error{
-			syscall.ENOENT: func(Tx) error { return syscall.ENOENT },
-			syscall.EEXIST: func(tx Tx) error { tx.Fail(syscall.EEXIST); return nil },
-			syscall.E2BIG:  func(tx Tx) error { tx.Put(key(0, "big"), make([]byte, maxChangeBytes)); return nil },
-			syscall.EINVAL: func(tx Tx) error { tx.Get(key(3, "nowhere")); return nil },
+		for want, fn := range map[error]func(kv.Tx) error{
+			syscall.ENOENT: func(kv.Tx) error { return syscall.ENOENT },
+			syscall.EEXIST: func(tx kv.Tx) error { tx.Fail(syscall.EEXIST); return nil },
+			syscall.E2BIG:  func(tx kv.Tx) error { tx.Put(key(0, "big"), make([]byte, maxChangeBytes)); return nil },
+			syscall.EINVAL: func(tx kv.Tx) error { tx.Get(key(3, "nowhere")); return nil },
 		} {
-			if err := s.Update(t.Context(), 0, func(tx Tx) error { tx.Put(key(0, "k"), []byte("v")); return fn(tx) }); !errors.Is(err, want) {
+			if err := s.Update(t.Context(), 0, func(tx kv.Tx) error { tx.Put(key(0, "k"), []byte("v")); return fn(tx) }); !errors.Is(err, want) {
 				t.Errorf("got %v, want %v", err, want)
 			}
 		}
@@ -177,13 +178,13 @@ func TestAFailedOrOversizedTransactionChangesNothing(t *testing.T) {
 
 func TestAFunctionRunsAgainIfWhatItReadHasChanged(t *testing.T) {
 	t.Parallel()
-	reads := map[string]func(Tx, paddock.Partition) bool{
-		"an absent key":  func(tx Tx, p paddock.Partition) bool { return tx.Get(key(p, "k")) != nil },
-		"an empty range": func(tx Tx, p paddock.Partition) bool { return len(tx.Scan(table(p), 1)) > 0 },
+	reads := map[string]func(kv.Tx, paddock.Partition) bool{
+		"an absent key":  func(tx kv.Tx, p paddock.Partition) bool { return tx.Get(key(p, "k")) != nil },
+		"an empty range": func(tx kv.Tx, p paddock.Partition) bool { return len(tx.Scan(table(p), 1)) > 0 },
 	}
-	endings := map[string]func(Tx) error{
-		"succeeds": func(Tx) error { return nil },
-		"fails":    func(Tx) error { return syscall.ENOENT },
+	endings := map[string]func(kv.Tx) error{
+		"succeeds": func(kv.Tx) error { return nil },
+		"fails":    func(kv.Tx) error { return syscall.ENOENT },
 		"writes":   put(ownKey(0, 'z'), "v"),
 	}
 	everywhere(t, func(t *testing.T, c *cluster, s *Store) {
@@ -191,7 +192,7 @@ func TestAFunctionRunsAgainIfWhatItReadHasChanged(t *testing.T) {
 			for what, read := range reads {
 				for how, end := range endings {
 					found, runs := false, 0
-					s.Update(t.Context(), 0, func(tx Tx) error {
+					s.Update(t.Context(), 0, func(tx kv.Tx) error {
 						if found, runs = read(tx, p), runs+1; runs == 1 {
 							c.put(key(p, "k"), "v")
 						}
@@ -200,7 +201,7 @@ func TestAFunctionRunsAgainIfWhatItReadHasChanged(t *testing.T) {
 					if !found {
 						t.Errorf("a function that read %s in partition %d and %s was not run again", what, p, how)
 					}
-					c.update(p, func(tx Tx) error { tx.Delete(key(p, "k")); return nil })
+					c.update(p, func(tx kv.Tx) error { tx.Delete(key(p, "k")); return nil })
 				}
 			}
 		}
@@ -213,7 +214,7 @@ func TestAReadThatIsOlderThanTheWindowIsMadeAgain(t *testing.T) {
 		c.boot()
 		var seen []byte
 		runs := 0
-		c.update(0, func(tx Tx) error {
+		c.update(0, func(tx kv.Tx) error {
 			if seen, runs = tx.Get(key(0, "k")), runs+1; runs == 1 {
 				c.put(key(0, "k"), "v")
 				fill(c, 0, 1<<20)
@@ -243,7 +244,7 @@ func TestCountersNeverConflictAndManyChangesShareAnEntry(t *testing.T) {
 			home := paddock.Partition(i % 2)
 			s := c.leader(home).store()
 			running.Go(func() {
-				if err := s.Update(t.Context(), home, func(tx Tx) error {
+				if err := s.Update(t.Context(), home, func(tx kv.Tx) error {
 					tx.Get(key(0, "directory"))
 					tx.Add(key(0, "count"), 1)
 					tx.Put(key(0, i), []byte("entry"))
@@ -254,7 +255,7 @@ func TestCountersNeverConflictAndManyChangesShareAnEntry(t *testing.T) {
 			})
 		}
 		running.Wait()
-		c.expect(key(0, "count"), string(CounterValue(2*each)))
+		c.expect(key(0, "count"), string(kv.CounterValue(2*each)))
 		if n := c.leader(0).count("conflicts") + c.leader(1).count("conflicts"); n > 0 {
 			t.Errorf("%v conflicts", n)
 		}
@@ -270,21 +271,21 @@ func TestASlowTransactionIsNotStarvedByQuickOnes(t *testing.T) {
 		quick := []*Store{c.leader(0).store(), c.leader(1).store(), c.leader(2).store()}
 		defer hammer(6, func(ctx context.Context, name string) {
 			home := paddock.Partition(name[0]-'0') % 3
-			quick[home].Update(ctx, home, func(tx Tx) error {
+			quick[home].Update(ctx, home, func(tx kv.Tx) error {
 				tx.Get(key(2, "directory"))
 				tx.Add(key(0, "count"), 1)
 				tx.Add(key(2, "count"), 1)
 				return nil
 			})
 		})()
-		look := func(tx Tx) error {
+		look := func(tx kv.Tx) error {
 			tx.Scan(table(0), 10)
 			tx.Get(key(2, "count"))
 			time.Sleep(20 * time.Millisecond)
 			return nil
 		}
 		c.must(s.View(within(t, time.Second), 0, look))
-		c.must(s.Update(within(t, time.Second), 0, func(tx Tx) error { tx.Put(key(1, "sum"), []byte("v")); return look(tx) }))
+		c.must(s.Update(within(t, time.Second), 0, func(tx kv.Tx) error { tx.Put(key(1, "sum"), []byte("v")); return look(tx) }))
 		c.must(s.Update(within(t, time.Second), 0, put(key(2, "directory"), "blindly")))
 		snapshot, err := quick[2].Snapshot(within(t, time.Second), 2)
 		c.must(err)
@@ -300,7 +301,7 @@ func TestAClaimOnWhatIsOnlyReadHoldsUpNoOtherReader(t *testing.T) {
 		_, _, err := holder.leader(1).get(within(t, time.Second), key(1, "directory"), holder.newTicket())
 		c.must(err)
 		attempts := 0
-		c.must(c.leader(0).store().Update(within(t, 10*time.Second), 0, func(tx Tx) error {
+		c.must(c.leader(0).store().Update(within(t, 10*time.Second), 0, func(tx kv.Tx) error {
 			attempts++
 			tx.Get(key(1, "directory"))
 			tx.Put(key(1, "entry"), []byte("v"))
@@ -321,15 +322,15 @@ func TestPreparedReadsStarveNeitherAWriterNorASnapshot(t *testing.T) {
 		home, other := c.leader(0).store(), c.leader(1).store()
 		defer hammer(16, func(ctx context.Context, name string) {
 			time.Sleep(time.Duration(name[len(name)-1]-'0') * time.Millisecond)
-			home.Update(ctx, 0, func(tx Tx) error {
+			home.Update(ctx, 0, func(tx kv.Tx) error {
 				tx.Get(key(1, "directory"))
 				tx.Add(key(0, "count"), 1)
 				return nil
 			})
 		})()
 		for range 5 {
-			c.must(other.Update(within(t, 2*time.Second), 1, func(tx Tx) error {
-				tx.Put(key(1, "directory"), CounterValue(Counter(tx.Get(key(1, "directory")))+1))
+			c.must(other.Update(within(t, 2*time.Second), 1, func(tx kv.Tx) error {
+				tx.Put(key(1, "directory"), kv.CounterValue(kv.Counter(tx.Get(key(1, "directory")))+1))
 				return nil
 			}))
 			time.Sleep(200 * time.Millisecond)
@@ -350,10 +351,10 @@ func TestTransactionsThatCrossInOppositeDirectionsAllFinish(t *testing.T) {
 			home := paddock.Partition(i % 3)
 			s, ctx := c.leader(home).store(), within(t, 10*time.Second)
 			running.Go(func() {
-				if err := s.Update(ctx, home, func(tx Tx) error {
+				if err := s.Update(ctx, home, func(tx kv.Tx) error {
 					for p := range paddock.Partition(3) {
 						k := key((home+p)%3, "n")
-						tx.Put(k, CounterValue(Counter(tx.Get(k))+1))
+						tx.Put(k, kv.CounterValue(kv.Counter(tx.Get(k))+1))
 					}
 					return nil
 				}); err != nil {
@@ -363,20 +364,20 @@ func TestTransactionsThatCrossInOppositeDirectionsAllFinish(t *testing.T) {
 		}
 		running.Wait()
 		for p := range paddock.Partition(3) {
-			c.expect(key(p, "n"), string(CounterValue(count)))
+			c.expect(key(p, "n"), string(kv.CounterValue(count)))
 		}
 	})
 }
 
 // A heldGate stops changes to one key until it is opened.
 type heldGate struct {
-	key    Key
+	key    kv.Key
 	open   chan struct{}
 	inside atomic.Int32
 }
 
-func (g *heldGate) Enter(ctx context.Context, p paddock.Partition, keys []Key, origin uint64) (func(), error) {
-	if slices.ContainsFunc(keys, func(k Key) bool { return k.Partition() != p }) {
+func (g *heldGate) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (func(), error) {
+	if slices.ContainsFunc(keys, func(k kv.Key) bool { return k.Partition() != p }) {
 		return nil, errors.New("the gate was shown another partition's key")
 	}
 	if origin == 7 && slices.Contains(keys, g.key) {
@@ -395,7 +396,7 @@ func TestATransactionThatWaitsAtAGateHoldsNothing(t *testing.T) {
 			c.boot()
 			s, done := c.leader(0).store(), make(chan error)
 			go func() {
-				done <- s.Update(WithOrigin(t.Context(), 7), 0, func(tx Tx) error {
+				done <- s.Update(WithOrigin(t.Context(), 7), 0, func(tx kv.Tx) error {
 					for p := range paddock.Partition(3) {
 						tx.Put(key(p, "k"), []byte("late"))
 					}
@@ -451,10 +452,10 @@ func TestTwoTransactionsThatRefuseEachOtherSoonTakeTurns(t *testing.T) {
 			s, ctx := c.leader(home).store(), within(t, 10*time.Second)
 			running.Go(func() {
 				attempts := 0
-				err := s.Update(ctx, home, func(tx Tx) error {
+				err := s.Update(ctx, home, func(tx kv.Tx) error {
 					attempts++
 					for p := range paddock.Partition(2) {
-						tx.Put(key(p, "n"), CounterValue(Counter(tx.Get(key(p, "n")))+1))
+						tx.Put(key(p, "n"), kv.CounterValue(kv.Counter(tx.Get(key(p, "n")))+1))
 					}
 					return nil
 				})

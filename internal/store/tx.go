@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -34,7 +35,7 @@ type tx struct {
 	parts       []part
 	changeBytes int
 	// puts is the latest put of each key, once there are too many to search.
-	puts map[Key][]byte
+	puts map[kv.Key][]byte
 	// broken is why a read failed, and failure what Fail was given.
 	broken, failure error
 
@@ -64,7 +65,7 @@ func (t *tx) close() {
 }
 
 // partOf returns nil if the transaction is doomed.
-func (t *tx) partOf(k Key) *part {
+func (t *tx) partOf(k kv.Key) *part {
 	p := k.Partition()
 	if t.broken != nil || t.failure != nil {
 		return nil
@@ -84,7 +85,7 @@ func (t *tx) partOf(k Key) *part {
 	return &t.parts[len(t.parts)-1]
 }
 
-func (t *tx) Get(k Key) []byte {
+func (t *tx) Get(k kv.Key) []byte {
 	p := t.partOf(k)
 	if p == nil {
 		return nil
@@ -103,9 +104,9 @@ func (t *tx) Get(k Key) []byte {
 	return nil
 }
 
-func (t *tx) ownPut(p *part, k Key) (value []byte, own bool) {
+func (t *tx) ownPut(p *part, k kv.Key) (value []byte, own bool) {
 	if t.puts == nil && len(p.Changes) > searchedChanges {
-		t.puts = map[Key][]byte{}
+		t.puts = map[kv.Key][]byte{}
 		for _, p := range t.parts {
 			for _, c := range p.Changes {
 				t.index(c)
@@ -155,11 +156,11 @@ func (t *tx) record(p *part, term uint64, r read, err error) {
 	p.Term, p.Reads = term, append(p.Reads, r)
 }
 
-func (t *tx) Scan(r Range, limit int) []Pair { return t.scan(r, limit, false) }
+func (t *tx) Scan(r kv.Range, limit int) []kv.Pair { return t.scan(r, limit, false) }
 
-func (t *tx) ScanKeys(r Range, limit int) []Key { return keysIn(t.scan(r, limit, true)) }
+func (t *tx) ScanKeys(r kv.Range, limit int) []kv.Key { return kv.KeysIn(t.scan(r, limit, true)) }
 
-func (t *tx) scan(r Range, limit int, keysOnly bool) (pairs []Pair) {
+func (t *tx) scan(r kv.Range, limit int, keysOnly bool) (pairs []kv.Pair) {
 	if r.From >= r.To {
 		return nil
 	}
@@ -174,10 +175,10 @@ func (t *tx) scan(r Range, limit int, keysOnly bool) (pairs []Pair) {
 		if reply == nil {
 			return nil
 		}
-		visible := overlay(reply.Pairs, p.Changes, Range{r.From, reply.Read.To})
+		visible := overlay(reply.Pairs, p.Changes, kv.Range{From: r.From, To: reply.Read.To})
 		pairs = slices.Grow(pairs, len(visible))
 		for _, stored := range visible {
-			pairs = append(pairs, Pair(stored))
+			pairs = append(pairs, kv.Pair(stored))
 		}
 		r.From, hidden = reply.Read.To, hidden+max(len(reply.Pairs)-len(visible), 0)
 	}
@@ -185,7 +186,7 @@ func (t *tx) scan(r Range, limit int, keysOnly bool) (pairs []Pair) {
 }
 
 // overlay returns the stored pairs of a range as some puts and deletes leave them.
-func overlay(pairs []pair, changes []change, r Range) []pair {
+func overlay(pairs []pair, changes []change, r kv.Range) []pair {
 	var puts []pair
 	for i := range changes {
 		if c := &changes[i]; c.Op == opPut && r.Contains(c.Key) {
@@ -211,18 +212,18 @@ func overlay(pairs []pair, changes []change, r Range) []pair {
 	return append(merged, pairs...)
 }
 
-func (t *tx) Put(k Key, value []byte) {
+func (t *tx) Put(k kv.Key, value []byte) {
 	if len(value) == 0 {
 		t.Fail(errors.New("a value must not be empty"))
 	}
 	t.change(change{Key: k, Value: bytes.Clone(value)})
 }
 
-func (t *tx) Delete(k Key)           { t.change(change{Key: k}) }
-func (t *tx) Add(k Key, delta int64) { t.change(change{Key: k, Op: opAdd, Number: delta}) }
-func (t *tx) Max(k Key, value int64) { t.change(change{Key: k, Op: opMax, Number: value}) }
+func (t *tx) Delete(k kv.Key)           { t.change(change{Key: k}) }
+func (t *tx) Add(k kv.Key, delta int64) { t.change(change{Key: k, Op: opAdd, Number: delta}) }
+func (t *tx) Max(k kv.Key, value int64) { t.change(change{Key: k, Op: opMax, Number: value}) }
 
-func (t *tx) MaxTime(k Key, now int64) { t.change(maxTime(k, now)) }
+func (t *tx) MaxTime(k kv.Key, now int64) { t.change(maxTime(k, now)) }
 
 func (t *tx) change(c change) {
 	p := t.partOf(c.Key)

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // putUnapplied commits the changes at a moment when the state will not take them in before time moves on.
-func putUnapplied(c *cluster, fn func(Tx) error) *leader {
+func putUnapplied(c *cluster, fn func(kv.Tx) error) *leader {
 	l := c.leader(0).store().leader(0)
 	c.must(l.term.CatchUp(c.t.Context()))
 	c.must(l.store.Update(c.t.Context(), 0, fn))
@@ -25,14 +27,14 @@ func TestScansAndSnapshotsSeeWhatIsConfirmedButNotYetApplied(t *testing.T) {
 		for _, name := range []string{"a", "b", "d", "e"} {
 			c.put(key(0, name), "old")
 		}
-		l := putUnapplied(c, func(tx Tx) error {
+		l := putUnapplied(c, func(tx kv.Tx) error {
 			tx.Delete(key(0, "a"))
 			tx.Put(key(0, "b"), []byte("B"))
 			tx.Put(key(0, "c"), []byte("C"))
 			return nil
 		})
 		var values string
-		c.must(l.store.View(t.Context(), 0, func(tx Tx) error {
+		c.must(l.store.View(t.Context(), 0, func(tx kv.Tx) error {
 			values = ""
 			for _, pair := range tx.Scan(table(0), 3) {
 				values += fmt.Sprintf("%s ", pair.Value)

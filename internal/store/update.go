@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // patientAttempts is how often a transaction that prepares nothing loses before it takes a ticket.
@@ -22,16 +23,16 @@ var (
 )
 
 // Update implements DB.
-func (s *Store) Update(ctx context.Context, home paddock.Partition, fn func(Tx) error) error {
+func (s *Store) Update(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
 	return s.run(ctx, home, fn, true)
 }
 
 // View implements DB.
-func (s *Store) View(ctx context.Context, home paddock.Partition, fn func(Tx) error) error {
+func (s *Store) View(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
 	return s.run(ctx, home, fn, false)
 }
 
-func (s *Store) run(ctx context.Context, home paddock.Partition, fn func(Tx) error, mayChange bool) error {
+func (s *Store) run(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error, mayChange bool) error {
 	if err := s.check(home); err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func (s *Store) check(p paddock.Partition) error {
 
 func (s *Store) newTicket() ticket { return ticket{time.Now().UnixNano(), s.nonce.Add(1)} }
 
-func (t *tx) attempt(fn func(Tx) error, mayChange bool) error {
+func (t *tx) attempt(fn func(kv.Tx) error, mayChange bool) error {
 	t.reset()
 	result := fn(t)
 	switch {

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
@@ -24,11 +25,11 @@ type window struct {
 }
 
 type generation struct {
-	values map[Key]version
+	values map[kv.Key]version
 	// writes is in the order of their entries.
 	writes []write
 	// stems has the last write to the keys that begin alike, counting from 1.
-	stems map[Key]int
+	stems map[kv.Key]int
 	bytes int
 }
 
@@ -43,7 +44,7 @@ type version struct {
 }
 
 type write struct {
-	key Key
+	key kv.Key
 	version
 	// previous is the generation's write before it to the same stem, counting from 1.
 	previous int
@@ -52,15 +53,15 @@ type write struct {
 // versionOverhead is roughly what remembering a key costs, besides the key and its value.
 const versionOverhead = 160
 
-func (w *window) remember(k Key, v version) {
+func (w *window) remember(k kv.Key, v version) {
 	if w.young.values == nil {
-		w.young.values, w.young.stems = map[Key]version{}, map[Key]int{}
+		w.young.values, w.young.stems = map[kv.Key]version{}, map[kv.Key]int{}
 	}
 	w.young.values[k] = v
 	w.young.bytes += len(k) + len(v.value) + versionOverhead
 }
 
-func (w *window) peek(k Key) (version, bool) {
+func (w *window) peek(k kv.Key) (version, bool) {
 	if v, ok := w.young.values[k]; ok {
 		return v, true
 	}
@@ -69,7 +70,7 @@ func (w *window) peek(k Key) (version, bool) {
 }
 
 // lookup is peek for a key that is in use, and should stay.
-func (w *window) lookup(k Key) (version, bool) {
+func (w *window) lookup(k kv.Key) (version, bool) {
 	v, ok := w.young.values[k]
 	if !ok {
 		if v, ok = w.old.values[k]; ok {
@@ -80,13 +81,13 @@ func (w *window) lookup(k Key) (version, bool) {
 }
 
 // fill caches a value that was read from the disk no earlier than the entry at, unless it may since have been written.
-func (w *window) fill(k Key, value []byte, at host.Seq) {
+func (w *window) fill(k kv.Key, value []byte, at host.Seq) {
 	if _, known := w.peek(k); !known && at >= w.floor {
 		w.remember(k, version{value: value})
 	}
 }
 
-func (w *window) write(k Key, value []byte, seq host.Seq) {
+func (w *window) write(k kv.Key, value []byte, seq host.Seq) {
 	w.remember(k, version{value, seq})
 	g := &w.young
 	g.writes = append(g.writes, write{k, version{value, seq}, g.stems[stemOf(k)]})
@@ -163,11 +164,11 @@ func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 }
 
 // stem returns the stem of the first key that r reads, and whether all the others have it too.
-func (r read) stem() (_ Key, shared bool) {
+func (r read) stem() (_ kv.Key, shared bool) {
 	stem := stemOf(r.From)
-	return stem, r.To == "" || len(stem) == stemBytes && r.To <= Prefix(stem).To
+	return stem, r.To == "" || len(stem) == stemBytes && r.To <= kv.Prefix(stem).To
 }
 
-func stemOf(k Key) Key { return k[:min(len(k), stemBytes)] }
+func stemOf(k kv.Key) kv.Key { return k[:min(len(k), stemBytes)] }
 
-func (r read) covers(k Key) bool { return k == r.From || r.From < k && k < r.To }
+func (r read) covers(k kv.Key) bool { return k == r.From || r.From < k && k < r.To }

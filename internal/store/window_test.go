@@ -5,17 +5,18 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	key := func() Key {
+	key := func() kv.Key {
 		k := []byte("\x00\x01tabcdef")
 		for range random.IntN(5) { // so that keys end before, at and after the end of a stem
 			k = append(k, "\x00\x01\xff"[random.IntN(3)])
 		}
-		return Key(k)
+		return kv.Key(k)
 	}
 	var w window
 	var all []write
@@ -28,7 +29,7 @@ func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 	}
 	for range 5000 {
 		r := read{From: key(), At: w.floor + host.Seq(random.IntN(200))}
-		r.To = []Key{"", key(), Prefix(r.From).To, Prefix(stemOf(r.From)).To}[random.IntN(4)]
+		r.To = []kv.Key{"", key(), kv.Prefix(r.From).To, kv.Prefix(stemOf(r.From)).To}[random.IntN(4)]
 		through := r.At + host.Seq(random.IntN(200))
 		var got, want []host.Seq
 		for written := range w.since(r, through) {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // maxKeys bounds the cache. A watch that would pass it starts afresh.
@@ -39,12 +39,12 @@ type Cache struct {
 	unsaid   []*watch // had lapsed, and were waiting out their loans, when the cache was closed
 	keys     int
 	sighted  []uint32 // see sightings.go
-	recalled func(store.Key) (heeded bool)
+	recalled func(kv.Key) (heeded bool)
 }
 
 // New returns an empty cache. It sends nothing until a key is wanted.
 func New(router *route.Router) *Cache {
-	c := &Cache{router: router, seed: maphash.MakeSeed(), watches: map[paddock.Partition]*watch{}, recalled: func(store.Key) bool { return true }}
+	c := &Cache{router: router, seed: maphash.MakeSeed(), watches: map[paddock.Partition]*watch{}, recalled: func(kv.Key) bool { return true }}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -52,7 +52,7 @@ func New(router *route.Router) *Cache {
 // OnRecall names a function that must have returned for each recalled key before the recall is confirmed.
 // It reports false if the borrower knows nothing of the key. That may be because
 // the key is still on its way there, and it is then called again once Slack has passed.
-func (c *Cache) OnRecall(recalled func(store.Key) (heeded bool)) {
+func (c *Cache) OnRecall(recalled func(kv.Key) (heeded bool)) {
 	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -94,7 +94,7 @@ func (c *Cache) Read(rule func(*Tx)) (hit bool) {
 	return tx.err == nil
 }
 
-// A Tx is a store.Tx that can only get cached keys.
+// A Tx is a kv.Tx that can only get cached keys.
 type Tx struct {
 	cache *Cache
 	now   time.Time
@@ -107,8 +107,8 @@ type Tx struct {
 
 var _ schema.Keeper = (*Tx)(nil)
 
-// Get implements store.Tx.
-func (tx *Tx) Get(k store.Key) []byte {
+// Get implements kv.Tx.
+func (tx *Tx) Get(k kv.Key) []byte {
 	w := tx.cache.watches[k.Partition()]
 	if w == nil || !w.open(tx.now) {
 		tx.Fail(errMiss)
@@ -131,23 +131,23 @@ func (tx *Tx) Get(k store.Key) []byte {
 // Kept implements schema.Keeper. Only rules that read may be run on a cache.
 func (tx *Tx) Kept() *any { return &tx.read[len(tx.read)-1].record }
 
-// Fail implements store.Tx.
+// Fail implements kv.Tx.
 func (tx *Tx) Fail(err error) { tx.err = err }
 
-// Scan implements store.Tx. Ranges are not cached.
-func (tx *Tx) Scan(store.Range, int) []store.Pair { tx.Fail(errMiss); return nil }
+// Scan implements kv.Tx. Ranges are not cached.
+func (tx *Tx) Scan(kv.Range, int) []kv.Pair { tx.Fail(errMiss); return nil }
 
-// Put implements store.Tx. Like every change, it needs a server.
-func (tx *Tx) Put(store.Key, []byte) { tx.Fail(errMiss) }
+// Put implements kv.Tx. Like every change, it needs a server.
+func (tx *Tx) Put(kv.Key, []byte) { tx.Fail(errMiss) }
 
-// Delete implements store.Tx.
-func (tx *Tx) Delete(store.Key) { tx.Fail(errMiss) }
+// Delete implements kv.Tx.
+func (tx *Tx) Delete(kv.Key) { tx.Fail(errMiss) }
 
-// Add implements store.Tx.
-func (tx *Tx) Add(store.Key, int64) { tx.Fail(errMiss) }
+// Add implements kv.Tx.
+func (tx *Tx) Add(kv.Key, int64) { tx.Fail(errMiss) }
 
-// Max implements store.Tx.
-func (tx *Tx) Max(store.Key, int64) { tx.Fail(errMiss) }
+// Max implements kv.Tx.
+func (tx *Tx) Max(kv.Key, int64) { tx.Fail(errMiss) }
 
-// MaxTime implements store.Tx.
-func (tx *Tx) MaxTime(store.Key, int64) { tx.Fail(errMiss) }
+// MaxTime implements kv.Tx.
+func (tx *Tx) MaxTime(kv.Key, int64) { tx.Fail(errMiss) }

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/lab/storetest"
 	"github.com/paddockfs/paddock/internal/meta/grant"
@@ -53,7 +54,7 @@ func onFarm(t *testing.T, test func(*farm)) {
 }
 
 // Enter makes the farm the store's gate, so that the grantor can be replaced.
-func (f *farm) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, origin uint64) (func(), error) {
+func (f *farm) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (func(), error) {
 	return f.grantor.Enter(ctx, p, keys, origin)
 }
 
@@ -83,9 +84,9 @@ func cached(c *cache.Cache) (value string, hit bool) {
 	return value, hit
 }
 
-func (f *farm) put(k store.Key, value string) (took time.Duration) {
+func (f *farm) put(k kv.Key, value string) (took time.Duration) {
 	start := time.Now()
-	err := f.store.Update(f.Context(), 0, func(tx store.Tx) error { tx.Put(k, []byte(value)); return nil })
+	err := f.store.Update(f.Context(), 0, func(tx kv.Tx) error { tx.Put(k, []byte(value)); return nil })
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -201,7 +202,7 @@ func TestRecallThatOvertakesAnAnswerIsMadeAgain(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		c := f.mount("a")
 		var believed atomic.Bool
-		c.OnRecall(func(store.Key) bool { return believed.Swap(false) })
+		c.OnRecall(func(kv.Key) bool { return believed.Swap(false) })
 		c.Read(func(tx *cache.Tx) { tx.Lasts(input) })
 		time.AfterFunc(cache.Slack/2, func() { believed.Store(true) })
 		f.replace(c)
@@ -214,7 +215,7 @@ func TestRecallThatOvertakesAnAnswerIsMadeAgain(t *testing.T) {
 func TestRecallDoesNotWaitForABorrowerThatHasLongForgotten(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		c := f.mount("a")
-		c.OnRecall(func(store.Key) bool { return false })
+		c.OnRecall(func(kv.Key) bool { return false })
 		c.Read(func(tx *cache.Tx) { tx.Lasts(input) })
 		time.Sleep(cache.Slack)
 		f.wantPrompt("the change", f.replace(c))
@@ -239,8 +240,8 @@ func TestClosedCacheDelaysNothingAndLeavesNoMarks(t *testing.T) {
 		f.wantPrompt("the change", f.replace())
 		time.Sleep(window)
 		synctest.Wait()
-		var marks []store.Pair
-		err := f.store.View(f.Context(), 0, func(tx store.Tx) error {
+		var marks []kv.Pair
+		err := f.store.View(f.Context(), 0, func(tx kv.Tx) error {
 			marks = append(tx.Scan(schema.GrantMarks.In(0), 10), tx.Scan(schema.WatchMarks.In(0), 10)...)
 			return nil
 		})

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -23,12 +23,12 @@ const someKeys paddock.Inode = 0
 // A fetch is a call that is under way. The cache's lock guards it.
 type fetch struct {
 	// overtaken has the keys that were recalled meanwhile. The reply may have their old values.
-	overtaken map[store.Key]struct{}
+	overtaken map[kv.Key]struct{}
 	over      chan struct{}
 }
 
 // Want fetches the key in the background, if it is not here. See grant.Wanted for evenIfNew.
-func (c *Cache) Want(k store.Key, evenIfNew bool) {
+func (c *Cache) Want(k kv.Key, evenIfNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if w := c.watchOn(k.Partition()); w != nil && w.items[k] == nil && len(w.wanted) < maxWanted {
@@ -94,7 +94,7 @@ func (w *watch) nextKeys() *grant.FetchRequest {
 
 // beginFetch needs the lock.
 func (w *watch) beginFetch(of paddock.Inode) {
-	w.fetches[of] = &fetch{overtaken: map[store.Key]struct{}{}, over: make(chan struct{})}
+	w.fetches[of] = &fetch{overtaken: map[kv.Key]struct{}{}, over: make(chan struct{})}
 }
 
 // endFetch calls keep, under the lock, unless the fetch failed or the watch is over.
@@ -111,7 +111,7 @@ func (w *watch) endFetch(of paddock.Inode, err error, keep func(*fetch)) {
 
 // keep returns the key's item, and whether it is new. It returns nil if a recall came first, or there is no room.
 func (w *watch) keep(f *fetch, granted grant.Granted) (it *item, isNew bool) {
-	k := store.Key(granted.Key)
+	k := kv.Key(granted.Key)
 	if _, recalled := f.overtaken[k]; recalled {
 		return nil, false
 	}

@@ -3,7 +3,7 @@ package cache
 import (
 	"time"
 
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -31,7 +31,7 @@ type item struct {
 }
 
 // Lasts returns how long a borrower that heeds recalls may keep the key.
-func (tx *Tx) Lasts(k store.Key) time.Duration {
+func (tx *Tx) Lasts(k kv.Key) time.Duration {
 	if tx.Get(k); tx.err != nil {
 		return 0
 	}
@@ -42,12 +42,12 @@ func (tx *Tx) Lasts(k store.Key) time.Duration {
 func (tx *Tx) longestLoan() time.Duration { return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan) }
 
 // takeBack returns once no borrower that heeds recalls can be using the dropped items. It reports false if the cache is closed first.
-func (c *Cache) takeBack(dropped map[store.Key]*item) bool {
+func (c *Cache) takeBack(dropped map[kv.Key]*item) bool {
 	c.mu.Lock()
 	recalled := c.recalled
 	c.mu.Unlock()
 	var until time.Time
-	var unheeded []store.Key
+	var unheeded []kv.Key
 	for k, it := range dropped {
 		// A large shelf would hold up other recalls, and most of it was lent long ago or never.
 		if it.shelf != nil && time.Since(it.arrivesBy) > maxLoan+Slack {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // A shelf is given back once nothing has been read from it for shelfLife, or for crowdedShelfLife
@@ -19,7 +19,7 @@ const maxFetches = 64
 
 // A shelf is the keys that came with a grant.ShelfKey, and must go with it.
 type shelf struct {
-	keys map[store.Key]struct{}
+	keys map[kv.Key]struct{}
 	used time.Time
 }
 
@@ -63,7 +63,7 @@ func (w *watch) fetchShelf(request *grant.ShelfRequest) {
 }
 
 // find returns k's value and the item that vouches for it, which is nil if there is none.
-func (w *watch) find(k store.Key, now time.Time) (it *item, value []byte) {
+func (w *watch) find(k kv.Key, now time.Time) (it *item, value []byte) {
 	if it = w.items[k]; it != nil {
 		value = it.value
 	} else if it = w.completing(k); it == nil {
@@ -76,7 +76,7 @@ func (w *watch) find(k store.Key, now time.Time) (it *item, value []byte) {
 }
 
 // completing returns the item which says that all the entries beside k are here, or nil.
-func (w *watch) completing(k store.Key) *item {
+func (w *watch) completing(k kv.Key) *item {
 	if schema.TableOf(k) == schema.Entries {
 		if it := w.items[grant.CompleteKey(k)]; it != nil && it.complete {
 			return it
@@ -90,7 +90,7 @@ func (w *watch) keepShelf(f *fetch, dir paddock.Inode, reply *grant.FetchReply) 
 	own, inode := grant.ShelfKey(dir), schema.InodeKey(dir)
 	stands := false
 	for _, granted := range reply.Granted {
-		if k := store.Key(granted.Key); k == own || k == inode {
+		if k := kv.Key(granted.Key); k == own || k == inode {
 			it, _ := w.keep(f, granted)
 			stands = stands || k == own && it != nil
 		}
@@ -99,7 +99,7 @@ func (w *watch) keepShelf(f *fetch, dir paddock.Inode, reply *grant.FetchReply) 
 		return
 	}
 	if w.shelves[own] == nil {
-		w.shelves[own] = &shelf{keys: map[store.Key]struct{}{}}
+		w.shelves[own] = &shelf{keys: map[kv.Key]struct{}{}}
 	}
 	s, complete := w.shelves[own], reply.Complete
 	s.used = time.Now()
@@ -107,7 +107,7 @@ func (w *watch) keepShelf(f *fetch, dir paddock.Inode, reply *grant.FetchReply) 
 		it, isNew := w.keep(f, granted)
 		complete = complete && it != nil
 		if isNew {
-			it.shelf, s.keys[store.Key(granted.Key)] = s, struct{}{}
+			it.shelf, s.keys[kv.Key(granted.Key)] = s, struct{}{}
 		}
 	}
 	if k := grant.CompleteKey(own); complete {
@@ -118,7 +118,7 @@ func (w *watch) keepShelf(f *fetch, dir paddock.Inode, reply *grant.FetchReply) 
 // withShelved adds to recalled keys those that must go with them.
 func (w *watch) withShelved(recalled []string) []string {
 	for _, k := range recalled {
-		if s := w.shelves[store.Key(k)]; s != nil {
+		if s := w.shelves[kv.Key(k)]; s != nil {
 			for shelved := range s.keys {
 				recalled = append(recalled, string(shelved))
 			}

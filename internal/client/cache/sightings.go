@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 // Repeats notes that a server had to be asked about k, and reports whether it gave
 // the same answer last time. A key that is asked for only once, or that keeps
 // changing, costs more to cache than it saves.
-func (c *Cache) Repeats(k store.Key, answer uint64) bool {
+func (c *Cache) Repeats(k kv.Key, answer uint64) bool {
 	if c == nil {
 		return false
 	}
@@ -35,7 +35,7 @@ func (c *Cache) Repeats(k store.Key, answer uint64) bool {
 }
 
 // WasSteady reports, once, whether k had been here for a while when it was last recalled.
-func (c *Cache) WasSteady(k store.Key) bool {
+func (c *Cache) WasSteady(k kv.Key) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	slot, sign := c.steadySlot(k)
@@ -47,12 +47,12 @@ func (c *Cache) WasSteady(k store.Key) bool {
 }
 
 // noteSteady needs the lock.
-func (c *Cache) noteSteady(k store.Key) {
+func (c *Cache) noteSteady(k kv.Key) {
 	slot, sign := c.steadySlot(k)
 	*slot = sign
 }
 
-func (c *Cache) steadySlot(k store.Key) (slot *uint32, sign uint32) {
+func (c *Cache) steadySlot(k kv.Key) (slot *uint32, sign uint32) {
 	hash := maphash.String(c.seed, string(k))
 	return c.slot(^hash), uint32(hash>>32) | 1
 }

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -30,13 +30,13 @@ type watch struct {
 	cancel    context.CancelFunc
 	wake      wait.Bell // keys are wanted
 
-	items  map[store.Key]*item
+	items  map[kv.Key]*item
 	closes time.Time // of the window
 	used   time.Time
 	full   bool
 
-	shelves map[store.Key]*shelf
-	wanted  map[store.Key]grant.Wanted
+	shelves map[kv.Key]*shelf
+	wanted  map[kv.Key]grant.Wanted
 	// begun is closed once the server knows the watch, and keys can be fetched.
 	begun chan struct{}
 	// The fetches that are under way, by the directory whose shelf they are for, or under someKeys.
@@ -49,8 +49,8 @@ func newWatch(c *Cache, p paddock.Partition) *watch {
 	rand.Read(id[:])
 	ctx, cancel := context.WithCancel(c.ctx)
 	return &watch{cache: c, ctx: ctx, cancel: cancel, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
-		items: map[store.Key]*item{}, used: time.Now(), shelves: map[store.Key]*shelf{},
-		wanted: map[store.Key]grant.Wanted{}, begun: make(chan struct{}), fetches: map[paddock.Inode]*fetch{}}
+		items: map[kv.Key]*item{}, used: time.Now(), shelves: map[kv.Key]*shelf{},
+		wanted: map[kv.Key]grant.Wanted{}, begun: make(chan struct{}), fetches: map[paddock.Inode]*fetch{}}
 }
 
 // open reports whether the window is. It asks the wall clock too, because the
@@ -103,21 +103,21 @@ func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
 // heed drops what the reply recalls and extends the window, in one step. If the window
 // closed before the reply came, changes may have gone ahead unannounced, so it stays closed.
 // What goes with a recalled shelf is added to the reply's recalls.
-func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (dropped map[store.Key]*item, keep bool) {
+func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (dropped map[kv.Key]*item, keep bool) {
 	c := w.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	dropped = map[store.Key]*item{}
+	dropped = map[kv.Key]*item{}
 	now := time.Now()
 	for _, k := range reply.Recalled {
-		if it := w.items[store.Key(k)]; it != nil && now.Sub(it.granted) > steadyAfter {
-			c.noteSteady(store.Key(k))
+		if it := w.items[kv.Key(k)]; it != nil && now.Sub(it.granted) > steadyAfter {
+			c.noteSteady(kv.Key(k))
 		}
 	}
 	reply.Recalled = w.withShelved(reply.Recalled)
 	for _, k := range reply.Recalled {
-		if it := w.drop(store.Key(k)); it != nil {
-			dropped[store.Key(k)] = it
+		if it := w.drop(kv.Key(k)); it != nil {
+			dropped[kv.Key(k)] = it
 		}
 	}
 	if !first && !w.open(now) {
@@ -127,7 +127,7 @@ func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (droppe
 	return dropped, !w.full && now.Sub(w.used) < maxIdle
 }
 
-func (w *watch) drop(k store.Key) *item {
+func (w *watch) drop(k kv.Key) *item {
 	for _, f := range w.fetches {
 		f.overtaken[k] = struct{}{}
 	}

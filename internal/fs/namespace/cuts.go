@@ -4,7 +4,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A truncation or a punch may drop more extents than one transaction can. It takes effect in its first step
@@ -16,7 +16,7 @@ import (
 const afterOwnChange = 2
 
 // narrowCut takes one step, and removes the Cut after the last.
-func (n node) narrowCut(tx store.Tx) {
+func (n node) narrowCut(tx kv.Tx) {
 	cut, budget := *n.Cut, extentsPerStep
 	if n.Cut = nil; cut.Shortens {
 		n.shorten(tx, cut.From)
@@ -26,7 +26,7 @@ func (n node) narrowCut(tx store.Tx) {
 }
 
 // shorten sets the size that readers see. It also lengthens.
-func (n node) shorten(tx store.Tx, size uint64) {
+func (n node) shorten(tx kv.Tx, size uint64) {
 	if !n.resize(tx, size) {
 		n.Cut = &schema.Cut{From: size, To: maxFileBytes, Shortens: true}
 	}
@@ -57,7 +57,7 @@ func (c *Call) resumeCut(n node) (*api.Attr, error) {
 }
 
 // NarrowCut takes one step of a Cut that its own call may have left, and reports whether the file is rid of it.
-func NarrowCut(tx store.Tx, id paddock.Inode) (done bool) {
+func NarrowCut(tx kv.Tx, id paddock.Inode) (done bool) {
 	n, err := loadFile(tx, id)
 	if err != nil || n.Cut == nil {
 		return true

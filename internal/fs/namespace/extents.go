@@ -4,14 +4,14 @@ import (
 	"iter"
 
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // extentsPerStep bounds the extents that one transaction drops to shorten a file or punch a hole.
 const extentsPerStep = 512
 
 // scanExtents returns the first extents that hold bytes between from and to, limit at most.
-func (n node) scanExtents(tx store.Tx, from, to uint64, limit int) []schema.Row[schema.Extent] {
+func (n node) scanExtents(tx kv.Tx, from, to uint64, limit int) []schema.Row[schema.Extent] {
 	if to = min(to, n.Size); n.Allocated == 0 || from >= to {
 		return nil
 	}
@@ -26,7 +26,7 @@ func (n node) scanExtents(tx store.Tx, from, to uint64, limit int) []schema.Row[
 }
 
 // extents yields every extent that holds bytes between from and to. The loop may change those that it has been given.
-func (n node) extents(tx store.Tx, from, to uint64) iter.Seq[*schema.Extent] {
+func (n node) extents(tx kv.Tx, from, to uint64) iter.Seq[*schema.Extent] {
 	return func(yield func(*schema.Extent) bool) {
 		for page := 2; ; page = min(4*page, extentsPerStep) {
 			rows := n.scanExtents(tx, from, to, page)
@@ -42,12 +42,12 @@ func (n node) extents(tx store.Tx, from, to uint64) iter.Seq[*schema.Extent] {
 	}
 }
 
-func (n node) putExtent(tx store.Tx, e *schema.Extent) {
+func (n node) putExtent(tx kv.Tx, e *schema.Extent) {
 	schema.Put(tx, schema.ExtentKey(n.id, e.End()), e)
 }
 
 // insert maps a whole piece into a hole in the file, and makes the file its owner.
-func (n node) insert(tx store.Tx, start uint64, piece *schema.Piece) {
+func (n node) insert(tx kv.Tx, start uint64, piece *schema.Piece) {
 	p, length := n.id.Partition(), piece.Length
 	n.putExtent(tx, &schema.Extent{Start: start, Length: length, Piece: *piece})
 	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), &schema.Owner{Inode: n.id, Start: start, Length: length, Live: length})
@@ -58,7 +58,7 @@ func (n node) insert(tx store.Tx, start uint64, piece *schema.Piece) {
 
 // punch makes a hole that starts at from, and returns where it ends: at to, unless
 // the budget runs out first. Each extent that it cuts takes one from the budget.
-func (n node) punch(tx store.Tx, from, to uint64, budget *int) uint64 {
+func (n node) punch(tx kv.Tx, from, to uint64, budget *int) uint64 {
 	for e := range n.extents(tx, from, to) {
 		if *budget == 0 {
 			return max(from, e.Start)
@@ -70,7 +70,7 @@ func (n node) punch(tx store.Tx, from, to uint64, budget *int) uint64 {
 }
 
 // cut takes the bytes between from and to out of e, which holds some of them.
-func (n node) cut(tx store.Tx, e *schema.Extent, from, to uint64) {
+func (n node) cut(tx kv.Tx, e *schema.Extent, from, to uint64) {
 	from, to = max(from, e.Start), min(to, e.End())
 	if e.Start < from {
 		n.putExtent(tx, &schema.Extent{Start: e.Start, Skip: e.Skip, Length: uint32(from - e.Start), Piece: e.Piece})
@@ -86,7 +86,7 @@ func (n node) cut(tx store.Tx, e *schema.Extent, from, to uint64) {
 
 // release notes that length fewer bytes of e's piece are in use. A piece that the reverse
 // map does not give to this place in this file is damage, and not this file's to discard.
-func (n node) release(tx store.Tx, e *schema.Extent, length uint32) {
+func (n node) release(tx kv.Tx, e *schema.Extent, length uint32) {
 	piece := &e.Piece
 	key := schema.OwnerKey(n.id.Partition(), piece.Arena, piece.Offset)
 	owner := schema.Get[schema.Owner](tx, key)
@@ -107,7 +107,7 @@ func (n node) release(tx store.Tx, e *schema.Extent, length uint32) {
 }
 
 // used returns how much of the piece that was put at start the file still has, and whether it looked at every extent there.
-func (n node) used(tx store.Tx, start uint64, piece *schema.Piece) (length uint32, all bool) {
+func (n node) used(tx kv.Tx, start uint64, piece *schema.Piece) (length uint32, all bool) {
 	budget := extentsPerStep
 	for e := range n.extents(tx, start, start+uint64(piece.Length)) {
 		if budget--; budget < 0 {
@@ -121,7 +121,7 @@ func (n node) used(tx store.Tx, start uint64, piece *schema.Piece) (length uint3
 }
 
 // bury replaces the piece's Owner with a Dead. Unless it is certain that no extent has the piece, a sweep will find out.
-func (n node) bury(tx store.Tx, piece *schema.Piece, certain bool) {
+func (n node) bury(tx kv.Tx, piece *schema.Piece, certain bool) {
 	p := n.id.Partition()
 	key, dead := schema.DeadKey(p, piece.Arena, piece.Offset), &schema.Dead{Length: piece.Length}
 	if certain {
@@ -133,7 +133,7 @@ func (n node) bury(tx store.Tx, piece *schema.Piece, certain bool) {
 
 // resize takes one step towards the size, and reports whether it got there. A
 // step drops extents from the end, so the file is always a prefix of what it was.
-func (n node) resize(tx store.Tx, size uint64) bool {
+func (n node) resize(tx kv.Tx, size uint64) bool {
 	end := size
 	rows := n.scanExtents(tx, end, n.Size, extentsPerStep+1)
 	for len(rows) > extentsPerStep {

@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A file is one file of a tree. Its pieces have no bytes: what a file offset
@@ -59,7 +59,7 @@ func (f *file) read() []uint64 {
 		}
 	}
 	var record *schema.Inode
-	f.update(func(tx store.Tx) { record = schema.Get[schema.Inode](tx, schema.InodeKey(f.id)) })
+	f.update(func(tx kv.Tx) { record = schema.Get[schema.Inode](tx, schema.InodeKey(f.id)) })
 	if record.Cut != nil { // the counts include what it hides
 		if want := min(record.Allocated, attr.Size); attr.Allocated != want {
 			f.Fatalf("%d bytes are reported as allocated, want %d", attr.Allocated, want)
@@ -83,7 +83,7 @@ func (f *file) read() []uint64 {
 		owned += int64(owner.Length)
 	}
 	var counted int64
-	f.update(func(tx store.Tx) { counted = schema.OwnedBytes.Read(tx, f.id.Partition()) })
+	f.update(func(tx kv.Tx) { counted = schema.OwnedBytes.Read(tx, f.id.Partition()) })
 	if dead := len(f.table(schema.DeadPieces)); len(owners) != len(live) || len(owners)+dead != f.pieces {
 		f.Fatalf("%d pieces, %d in use, but %d owned and %d dead", f.pieces, len(live), len(owners), dead)
 	}
@@ -220,7 +220,7 @@ func TestALongCutThatAnEarlierReleaseForgetsBeginsAgain(t *testing.T) {
 					return
 				}
 				forgotten = true
-				f.update(func(tx store.Tx) { // as a server of that release rewrites the record
+				f.update(func(tx kv.Tx) { // as a server of that release rewrites the record
 					n, _ := load(tx, f.id)
 					schema.Put(tx, schema.InodeKey(f.id), &schema.Inode{Mode: n.Mode, Size: n.Size, Version: n.Version, Allocated: n.Allocated, Links: n.Links})
 				})
@@ -332,7 +332,7 @@ func TestAFileThatIsPartlyFreedIsGoneAndNotShorter(t *testing.T) {
 	}
 	f.must(f.publish(writes...))
 	f.must(f.remove("d/f"))
-	f.update(func(tx store.Tx) { Free(tx, f.id) })
+	f.update(func(tx kv.Tx) { Free(tx, f.id) })
 	if len(f.table(schema.Extents)) == 0 {
 		t.Fatal("one step freed it all")
 	}
@@ -384,11 +384,11 @@ func TestRelocateMovesWhatIsLeftOfAPiece(t *testing.T) {
 	f.must(f.publish(original, over))
 	version := f.stat(f.id).Version
 	relocate := func(epoch paddock.Epoch, moved api.Write) error {
-		return f.db.Update(t.Context(), f.id.Partition(), func(tx store.Tx) error {
+		return f.db.Update(t.Context(), f.id.Partition(), func(tx kv.Tx) error {
 			return Relocate(tx, f.id.Partition(), 1, original.Piece.Offset, epoch, &moved)
 		})
 	}
-	f.update(func(tx store.Tx) {
+	f.update(func(tx kv.Tx) {
 		schema.Put(tx, schema.StandingKey(f.id.Partition(), 1), &schema.Standing{Fenced: true})
 		schema.Put(tx, schema.StandingKey(f.id.Partition(), 2), &schema.Standing{SealedThrough: moved.Token})
 	})
@@ -424,12 +424,12 @@ func TestRelocateShowsNothingThatACutHides(t *testing.T) {
 	f := newFile(t)
 	original, moved := f.store(0, 5), f.store(0, 5)
 	f.must(f.publish(original))
-	f.update(func(tx store.Tx) {
+	f.update(func(tx kv.Tx) {
 		n, _ := load(tx, f.id)
 		n.Cut = &schema.Cut{From: 0, To: 3} // a step leaves a hole to start where an extent does
 		n.save(tx)
 	})
-	f.must(f.db.Update(t.Context(), f.id.Partition(), func(tx store.Tx) error {
+	f.must(f.db.Update(t.Context(), f.id.Partition(), func(tx kv.Tx) error {
 		return Relocate(tx, f.id.Partition(), 1, original.Piece.Offset, 1, &moved)
 	}))
 	want := []uint64{0, 0, 0, moved.Piece.Offset + 3, moved.Piece.Offset + 4}
@@ -437,6 +437,6 @@ func TestRelocateShowsNothingThatACutHides(t *testing.T) {
 		if got := f.read(); !slices.Equal(got, want) {
 			t.Errorf("%s the cut's last step the file holds %v, want %v", when, got, want)
 		}
-		f.update(func(tx store.Tx) { NarrowCut(tx, f.id) })
+		f.update(func(tx kv.Tx) { NarrowCut(tx, f.id) })
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/storetest"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const partitions = 3
@@ -20,7 +20,7 @@ const partitions = 3
 // A tree is a filesystem in a real store. Calls on it are root's, and each takes a nanosecond.
 type tree struct {
 	*testing.T
-	db            store.DB
+	db            kv.DB
 	clock, serial atomic.Int64
 }
 
@@ -28,7 +28,7 @@ func newTree(t *testing.T, paths ...string) *tree {
 	t.Parallel()
 	tr := &tree{T: t, db: storetest.Start(t, partitions)}
 	tr.serial.Store(1)
-	tr.update(func(tx store.Tx) { Format(tx, api.Caller{}, 0) })
+	tr.update(func(tx kv.Tx) { Format(tx, api.Caller{}, 0) })
 	for _, p := range paths {
 		tr.must(tr.create(p))
 	}
@@ -49,9 +49,9 @@ func (tr *tree) expect(what string, got, want error) {
 	}
 }
 
-func (tr *tree) update(fn func(store.Tx)) {
+func (tr *tree) update(fn func(kv.Tx)) {
 	tr.Helper()
-	tr.must(tr.db.Update(tr.Context(), paddock.Control, func(tx store.Tx) error { fn(tx); return nil }))
+	tr.must(tr.db.Update(tr.Context(), paddock.Control, func(tx kv.Tx) error { fn(tx); return nil }))
 }
 
 // run takes a rule through all its steps.
@@ -64,7 +64,7 @@ func runSteps[Request, Reply any](tr *tree, rule func(*Call, *Request) (Reply, e
 	for cursor := uint64(0); ; {
 		var call Call
 		var verdict error
-		err := tr.db.Update(tr.Context(), paddock.Control, func(tx store.Tx) error {
+		err := tr.db.Update(tr.Context(), paddock.Control, func(tx kv.Tx) error {
 			call = Call{Tx: &spy{Tx: tx}, Now: tr.clock.Add(1), Cursor: cursor}
 			if reply, verdict = rule(&call, &request); verdict == ErrUnfinished {
 				return nil
@@ -144,7 +144,7 @@ func (tr *tree) renaming(from, to string, flags uint32) api.RenameRequest {
 
 func (tr *tree) free(id paddock.Inode) {
 	for done := false; !done; {
-		tr.update(func(tx store.Tx) { done = Free(tx, id) })
+		tr.update(func(tx kv.Tx) { done = Free(tx, id) })
 	}
 }
 
@@ -167,8 +167,8 @@ func (tr *tree) paths(dir, parent paddock.Inode, prefix string) (paths []string)
 
 func (tr *tree) String() string { return strings.Join(tr.paths(paddock.Root, paddock.Root, ""), " ") }
 
-func (tr *tree) table(table schema.Table) (pairs []store.Pair) {
-	tr.update(func(tx store.Tx) {
+func (tr *tree) table(table schema.Table) (pairs []kv.Pair) {
+	tr.update(func(tx kv.Tx) {
 		pairs = nil
 		for p := range paddock.Partition(partitions) {
 			pairs = append(pairs, tx.Scan(table.In(p), 1<<20)...)
@@ -179,25 +179,25 @@ func (tr *tree) table(table schema.Table) (pairs []store.Pair) {
 
 // A spy notes what a rule reads and writes.
 type spy struct {
-	store.Tx
-	read, written []store.Key
+	kv.Tx
+	read, written []kv.Key
 	scans         int
 }
 
-func (s *spy) Get(k store.Key) []byte { s.read = append(s.read, k); return s.Tx.Get(k) }
-func (s *spy) Scan(r store.Range, limit int) []store.Pair {
+func (s *spy) Get(k kv.Key) []byte { s.read = append(s.read, k); return s.Tx.Get(k) }
+func (s *spy) Scan(r kv.Range, limit int) []kv.Pair {
 	s.scans++
 	return s.Tx.Scan(r, limit)
 }
-func (s *spy) Put(k store.Key, v []byte) { s.written = append(s.written, k); s.Tx.Put(k, v) }
-func (s *spy) Delete(k store.Key)        { s.written = append(s.written, k); s.Tx.Delete(k) }
-func (s *spy) Add(k store.Key, n int64)  { s.written = append(s.written, k); s.Tx.Add(k, n) }
-func (s *spy) Max(k store.Key, n int64)  { s.written = append(s.written, k); s.Tx.Max(k, n) }
+func (s *spy) Put(k kv.Key, v []byte) { s.written = append(s.written, k); s.Tx.Put(k, v) }
+func (s *spy) Delete(k kv.Key)        { s.written = append(s.written, k); s.Tx.Delete(k) }
+func (s *spy) Add(k kv.Key, n int64)  { s.written = append(s.written, k); s.Tx.Add(k, n) }
+func (s *spy) Max(k kv.Key, n int64)  { s.written = append(s.written, k); s.Tx.Max(k, n) }
 
 // watch runs fn as one transaction, and returns what it did.
 func (tr *tree) watch(fn func(*Call) error) (s *spy) {
 	tr.Helper()
-	tr.must(tr.db.Update(tr.Context(), paddock.Control, func(tx store.Tx) error {
+	tr.must(tr.db.Update(tr.Context(), paddock.Control, func(tx kv.Tx) error {
 		s = &spy{Tx: tx}
 		return fn(&Call{Tx: s, Now: tr.clock.Add(1)})
 	}))

@@ -7,8 +7,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // maxLocks bounds the record that holds all of an inode's locks.
@@ -47,14 +47,14 @@ func (c *Call) SetLock(r *api.SetLockRequest) (*wire.Empty, error) {
 	return &wire.Empty{}, saveLocks(c.Tx, r.Inode, held)
 }
 
-func locksOn(tx store.Tx, id paddock.Inode) []schema.Lock {
+func locksOn(tx kv.Tx, id paddock.Inode) []schema.Lock {
 	if locks := schema.Get[schema.Locks](tx, schema.LocksKey(id)); locks != nil {
 		return locks.Held
 	}
 	return nil
 }
 
-func saveLocks(tx store.Tx, id paddock.Inode, held []schema.Lock) error {
+func saveLocks(tx kv.Tx, id paddock.Inode, held []schema.Lock) error {
 	switch {
 	case len(held) > maxLocks:
 		return syscall.ENOLCK
@@ -67,7 +67,7 @@ func saveLocks(tx store.Tx, id paddock.Inode, held []schema.Lock) error {
 }
 
 // clearWay drops the void locks that conflict with wanted, or returns one that still counts.
-func clearWay(tx store.Tx, held []schema.Lock, wanted schema.Lock) (kept []schema.Lock, obstacle *schema.Lock) {
+func clearWay(tx kv.Tx, held []schema.Lock, wanted schema.Lock) (kept []schema.Lock, obstacle *schema.Lock) {
 	for _, lock := range held {
 		conflicts := lock.Flock == wanted.Flock && !sameOwner(lock, wanted) && overlap(lock, wanted) && (lock.Exclusive || wanted.Exclusive)
 		if !conflicts {
@@ -81,7 +81,7 @@ func clearWay(tx store.Tx, held []schema.Lock, wanted schema.Lock) (kept []schem
 
 // withoutVoid drops the locks of fenced epochs, which nobody will ever unlock.
 // The file's own partition hears of a fence first, so live epochs cost no look at another.
-func withoutVoid(tx store.Tx, home paddock.Partition, held []schema.Lock) []schema.Lock {
+func withoutVoid(tx kv.Tx, home paddock.Partition, held []schema.Lock) []schema.Lock {
 	void := map[paddock.Epoch]bool{}
 	return slices.DeleteFunc(held, func(lock schema.Lock) bool {
 		if _, known := void[lock.Epoch]; !known {
@@ -93,7 +93,7 @@ func withoutVoid(tx store.Tx, home paddock.Partition, held []schema.Lock) []sche
 
 // fenceRecorded asks the control partition. The fence in the file's own partition
 // is not enough, because a lock may guard files in any other.
-func fenceRecorded(tx store.Tx, epoch paddock.Epoch) bool {
+func fenceRecorded(tx kv.Tx, epoch paddock.Epoch) bool {
 	record := schema.GetEpoch(tx, epoch)
 	return record == nil || record.State == schema.Fenced
 }

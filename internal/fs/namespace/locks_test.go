@@ -8,11 +8,11 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 func (tr *tree) setEpoch(e paddock.Epoch, state schema.EpochState) {
-	tr.update(func(tx store.Tx) { schema.Put(tx, schema.EpochKey(e), &schema.Epoch{State: state}) })
+	tr.update(func(tx kv.Tx) { schema.Put(tx, schema.EpochKey(e), &schema.Epoch{State: state}) })
 }
 
 func (tr *tree) setLock(lock schema.Lock, unlock bool) error {
@@ -82,7 +82,7 @@ func TestSharedLocksGoWithTheirEpoch(t *testing.T) {
 	}
 	tr.setEpoch(1, schema.Fencing)
 	tr.setEpoch(2, schema.Live)
-	tr.update(func(tx store.Tx) {
+	tr.update(func(tx kv.Tx) {
 		schema.Put(tx, schema.LocksKey(paddock.Root), &schema.Locks{Held: dead})
 		schema.Put(tx, schema.StandingKey(paddock.Root.Partition(), 1), &schema.Standing{Fenced: true})
 	})
@@ -92,7 +92,7 @@ func TestSharedLocksGoWithTheirEpoch(t *testing.T) {
 	}
 	tr.setEpoch(1, schema.Fenced)
 	tr.must(tr.setLock(wanted, false))
-	tr.update(func(tx store.Tx) {
+	tr.update(func(tx kv.Tx) {
 		if held := locksOn(tx, paddock.Root); len(held) != 1 {
 			t.Errorf("%d locks are left", len(held))
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 func TestRename(t *testing.T) {
@@ -117,7 +117,7 @@ func TestCallsOnDifferentNamesInOneDirectoryDoNotConflict(t *testing.T) {
 			t.Errorf("call %d scans", i)
 		}
 		for j, writer := range calls {
-			if i != j && slices.ContainsFunc(reader.read, func(k store.Key) bool { return slices.Contains(writer.written, k) }) {
+			if i != j && slices.ContainsFunc(reader.read, func(k kv.Key) bool { return slices.Contains(writer.written, k) }) {
 				t.Errorf("call %d reads %q, and call %d writes %q", i, reader.read, j, writer.written)
 			}
 		}
@@ -188,7 +188,7 @@ func TestAReplacedFileOpensUntilItIsClosedToOpens(t *testing.T) {
 	tr.expect("open", try(tr, (*Call).Open, old), nil)
 	tr.expect("link", try(tr, (*Call).Link, api.LinkRequest{Dir: paddock.Root, Name: "back", Inode: old.Inode}), syscall.ESTALE)
 
-	tr.update(func(tx store.Tx) { tx.Max(schema.ClosedThrough.Key(paddock.Control), tr.clock.Load()) })
+	tr.update(func(tx kv.Tx) { tx.Max(schema.ClosedThrough.Key(paddock.Control), tr.clock.Load()) })
 	tr.expect("open once closed", try(tr, (*Call).Open, old), syscall.ESTALE)
 	old.Held = true
 	tr.expect("open by a mount that holds it", try(tr, (*Call).Open, old), nil)
@@ -236,7 +236,7 @@ func TestFreeingLeavesNothingBehind(t *testing.T) {
 func TestAListingHasEachNameThatStaysExactlyOnce(t *testing.T) {
 	tr := newTree(t)
 	var stay, listed []string
-	tr.update(func(tx store.Tx) {
+	tr.update(func(tx kv.Tx) {
 		stay = nil
 		for i := range 3 * entriesPerReply {
 			stay = append(stay, fmt.Sprintf("%04d", i))

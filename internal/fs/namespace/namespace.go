@@ -31,7 +31,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -51,7 +51,7 @@ var ErrUnfinished = errors.New("more steps remain")
 
 // A Call is one attempt at one request. Its methods are the rules.
 type Call struct {
-	Tx     store.Tx
+	Tx     kv.Tx
 	Caller api.Caller
 	// Squashed says that the call came with a credential that may not act as root.
 	Squashed bool
@@ -64,7 +64,7 @@ type Call struct {
 }
 
 // Format makes the root, if there is none.
-func Format(tx store.Tx, owner api.Caller, now int64) {
+func Format(tx kv.Tx, owner api.Caller, now int64) {
 	if tx.Get(schema.InodeKey(paddock.Root)) != nil {
 		return
 	}
@@ -87,7 +87,7 @@ type node struct {
 }
 
 // load takes a file that is partly freed for gone. A mount that was fenced may still have it open.
-func load(tx store.Tx, id paddock.Inode) (node, error) {
+func load(tx kv.Tx, id paddock.Inode) (node, error) {
 	record := schema.Get[schema.Inode](tx, schema.InodeKey(id))
 	if record == nil || record.Freeing && len(record.Links) == 0 {
 		return node{}, syscall.ESTALE
@@ -95,7 +95,7 @@ func load(tx store.Tx, id paddock.Inode) (node, error) {
 	return node{id, record}, nil
 }
 
-func loadDir(tx store.Tx, id paddock.Inode) (node, error) {
+func loadDir(tx kv.Tx, id paddock.Inode) (node, error) {
 	dir, err := load(tx, id)
 	if err == nil && !dir.IsDir() {
 		err = syscall.ENOTDIR
@@ -103,7 +103,7 @@ func loadDir(tx store.Tx, id paddock.Inode) (node, error) {
 	return dir, err
 }
 
-func loadFile(tx store.Tx, id paddock.Inode) (node, error) {
+func loadFile(tx kv.Tx, id paddock.Inode) (node, error) {
 	file, err := load(tx, id)
 	switch {
 	case err != nil || file.kind() == syscall.S_IFREG:
@@ -114,7 +114,7 @@ func loadFile(tx store.Tx, id paddock.Inode) (node, error) {
 	return file, syscall.EINVAL
 }
 
-func (n node) save(tx store.Tx) {
+func (n node) save(tx kv.Tx) {
 	n.SizeCopy = n.Size + 1
 	schema.Put(tx, schema.InodeKey(n.id), n.Inode)
 }
@@ -144,14 +144,14 @@ func (n node) attrValue() api.Attr {
 }
 
 // stat is attr with what a directory keeps outside its record.
-func (n node) stat(tx store.Tx) *api.Attr {
+func (n node) stat(tx kv.Tx) *api.Attr {
 	a := n.attr()
 	if !n.IsDir() {
 		return a
 	}
-	a.Links += uint32(store.Counter(tx.Get(schema.SubdirectoriesKey(n.id))))
+	a.Links += uint32(kv.Counter(tx.Get(schema.SubdirectoriesKey(n.id))))
 	if changed := tx.Get(schema.ChangeTimeKey(n.id)); changed != nil {
-		a.Mtime = store.Counter(changed)
+		a.Mtime = kv.Counter(changed)
 		a.Ctime = max(a.Ctime, a.Mtime)
 	}
 	return a

@@ -7,7 +7,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A place is a name in a directory, whether or not anything has that name.
@@ -80,7 +80,7 @@ func (c *Call) checkEmpty(n node) error {
 
 // hasEntries compares the whole range of entries, so a create that commits first
 // spoils an rmdir. One that commits later finds the directory unlinked.
-func (n node) hasEntries(tx store.Tx) bool {
+func (n node) hasEntries(tx kv.Tx) bool {
 	return n.IsDir() && len(tx.Scan(schema.Entries.Of(n.id), 1)) > 0
 }
 
@@ -118,7 +118,7 @@ func (c *Call) stamp(dir node) {
 	key := schema.ChangeTimeKey(dir.id)
 	c.Tx.MaxTime(key, c.Now-1)
 	c.Tx.Add(key, 1)
-	if store.IsFuture(dir.Ctime, c.Now) { // or stat would go on showing that
+	if kv.IsFuture(dir.Ctime, c.Now) { // or stat would go on showing that
 		dir.Ctime = c.Now
 		dir.save(c.Tx)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // How much one reply carries.
@@ -68,7 +68,7 @@ func (c *Call) Open(r *api.OpenRequest) (*api.ExtentsReply, error) {
 // closedToOpens reports whether an unlinked inode may be on its way to being
 // freed. Until then it opens, because a look-up may have found it just before it
 // was replaced, and a replacement must never look like a gap.
-func closedToOpens(tx store.Tx, id paddock.Inode) bool {
+func closedToOpens(tx kv.Tx, id paddock.Inode) bool {
 	listed := schema.Get[schema.Unlinked](tx, schema.UnlinkedKey(id))
 	return listed == nil || listed.Time <= schema.ClosedThrough.Read(tx, id.Partition())
 }
@@ -85,7 +85,7 @@ func (c *Call) Extents(r *api.ExtentsRequest) (*api.ExtentsReply, error) {
 	return n.extentsReply(c.Tx, r.From), nil
 }
 
-func (n node) extentsReply(tx store.Tx, offset uint64) *api.ExtentsReply {
+func (n node) extentsReply(tx kv.Tx, offset uint64) *api.ExtentsReply {
 	from, to := n.visibleSpan(offset)
 	reply := &api.ExtentsReply{Attr: *n.stat(tx), Through: max(offset, to)}
 	rows := n.scanExtents(tx, from, to, extentsPerReply)
@@ -100,7 +100,7 @@ func (n node) extentsReply(tx store.Tx, offset uint64) *api.ExtentsReply {
 }
 
 // wideReply answers a request that has an end.
-func (n node) wideReply(tx store.Tx, r *api.ExtentsRequest) *api.ExtentsReply {
+func (n node) wideReply(tx kv.Tx, r *api.ExtentsRequest) *api.ExtentsReply {
 	from, to := n.visibleSpan(r.From)
 	to = min(to, r.To)
 	reply := &api.ExtentsReply{Attr: *n.stat(tx), Through: max(r.From, to)}

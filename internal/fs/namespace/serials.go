@@ -6,7 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Inode serials keep up with the clock, which runs faster than a partition can make files. If every server
@@ -23,7 +23,7 @@ const (
 )
 
 // ReserveSerials sets aside count inode serials in p, and returns the first.
-func ReserveSerials(tx store.Tx, p paddock.Partition, count int64) uint64 {
+func ReserveSerials(tx kv.Tx, p paddock.Partition, count int64) uint64 {
 	last := max(schema.LastSerial.Read(tx, p), int64(paddock.Root.Serial()), serialAt(time.Now())+headStart(p))
 	schema.LastSerial.Set(tx, p, last+count)
 	return uint64(last + 1)
@@ -34,7 +34,7 @@ func ReserveSerials(tx store.Tx, p paddock.Partition, count int64) uint64 {
 func headStart(p paddock.Partition) int64 { return int64(bits.Reverse32(uint32(p))) }
 
 // LeapSerials skips every serial that p can have given out in a history that it has lost.
-func LeapSerials(tx store.Tx, p paddock.Partition) { ReserveSerials(tx, p, salvagedSerials) }
+func LeapSerials(tx kv.Tx, p paddock.Partition) { ReserveSerials(tx, p, salvagedSerials) }
 
 func serialAt(now time.Time) int64 {
 	seconds := now.Unix() - serialOrigin

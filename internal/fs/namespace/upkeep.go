@@ -7,13 +7,13 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Free takes one bounded step in freeing an inode that is listed as Unlinked, and
 // reports whether it is off the list. The caller must know that nobody has it open.
 // An inode that has names, or entries, is listed by mistake and is not freed.
-func Free(tx store.Tx, id paddock.Inode) (done bool) {
+func Free(tx kv.Tx, id paddock.Inode) (done bool) {
 	n := node{id, schema.Get[schema.Inode](tx, schema.InodeKey(id))}
 	if n.Inode != nil && n.unlinked() && !n.hasEntries(tx) {
 		if !n.resize(tx, 0) {
@@ -27,7 +27,7 @@ func Free(tx store.Tx, id paddock.Inode) (done bool) {
 	return true
 }
 
-func (n node) erase(tx store.Tx) {
+func (n node) erase(tx kv.Tx) {
 	if n.IsDir() {
 		tx.Delete(schema.ChangeTimeKey(n.id))
 	}
@@ -44,7 +44,7 @@ func (n node) erase(tx store.Tx) {
 // Relocate makes the extents of the piece at offset in arena refer to a copy of
 // it, which the epoch has stored, and marks the original dead. The file does not
 // change. It fails with ENOENT if p no longer uses the piece.
-func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint64, epoch paddock.Epoch, moved *api.Write) error {
+func Relocate(tx kv.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint64, epoch paddock.Epoch, moved *api.Write) error {
 	if err := checkUpkeepPiece(tx, p, epoch, moved); err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func Relocate(tx store.Tx, p paddock.Partition, arena paddock.ArenaID, offset ui
 }
 
 // pieceAt returns the piece at a place, as the first of its owner's extents has it, or nil.
-func (n node) pieceAt(tx store.Tx, owner *schema.Owner, arena paddock.ArenaID, offset uint64) *schema.Piece {
+func (n node) pieceAt(tx kv.Tx, owner *schema.Owner, arena paddock.ArenaID, offset uint64) *schema.Piece {
 	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
 		if e.Piece.Arena == arena && e.Piece.Offset == offset {
 			return &e.Piece
@@ -93,7 +93,7 @@ func isCopyOf(original, moved *schema.Piece) bool {
 }
 
 // checkUpkeepPiece refuses a piece that the epoch can no longer publish in p.
-func checkUpkeepPiece(tx store.Tx, p paddock.Partition, epoch paddock.Epoch, w *api.Write) error {
+func checkUpkeepPiece(tx kv.Tx, p paddock.Partition, epoch paddock.Epoch, w *api.Write) error {
 	standing := StandingOf(tx, p, epoch)
 	if standing.Fenced {
 		return paddock.ErrFenced
@@ -103,7 +103,7 @@ func checkUpkeepPiece(tx store.Tx, p paddock.Partition, epoch paddock.Epoch, w *
 }
 
 // repoint makes the extents of one piece refer to another, and returns their length.
-func (n node) repoint(tx store.Tx, owner *schema.Owner, from, to *schema.Piece) (length uint32) {
+func (n node) repoint(tx kv.Tx, owner *schema.Owner, from, to *schema.Piece) (length uint32) {
 	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
 		if e.Piece.Equal(from) {
 			e.Piece = *to
@@ -115,7 +115,7 @@ func (n node) repoint(tx store.Tx, owner *schema.Owner, from, to *schema.Piece) 
 }
 
 // StandingOf returns what p holds against the epoch.
-func StandingOf(tx store.Tx, p paddock.Partition, epoch paddock.Epoch) schema.Standing {
+func StandingOf(tx kv.Tx, p paddock.Partition, epoch paddock.Epoch) schema.Standing {
 	if standing := schema.Get[schema.Standing](tx, schema.StandingKey(p, epoch)); standing != nil {
 		return *standing
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -102,9 +102,9 @@ func (c *Call) findXattr(id paddock.Inode, name string, want uint32) (node, *sch
 	return n, schema.Get[schema.Xattr](c.Tx, schema.XattrKey(id, name)), nil
 }
 
-func (n node) xattrKeys(tx store.Tx) []store.Key {
+func (n node) xattrKeys(tx kv.Tx) []kv.Key {
 	if n.Xattrs == 0 {
 		return nil
 	}
-	return store.ScanKeys(tx, schema.Xattrs.Of(n.id), maxXattrs)
+	return kv.ScanKeys(tx, schema.Xattrs.Of(n.id), maxXattrs)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // format is the first byte of every record.
@@ -98,7 +98,7 @@ func Decoded[T any](value []byte) *T {
 }
 
 // Put stores r under k.
-func Put(tx store.Tx, k store.Key, r Record) { tx.Put(k, Encode(r)) }
+func Put(tx kv.Tx, k kv.Key, r Record) { tx.Put(k, Encode(r)) }
 
 // A Keeper is a transaction whose records nobody changes, so that each need be decoded only once.
 type Keeper interface {
@@ -107,7 +107,7 @@ type Keeper interface {
 }
 
 // Get returns the record under k, or nil. One that does not decode dooms the transaction.
-func Get[T any](tx store.Tx, k store.Key) *T {
+func Get[T any](tx kv.Tx, k kv.Key) *T {
 	value := tx.Get(k)
 	if value == nil {
 		return nil
@@ -127,12 +127,12 @@ func Get[T any](tx store.Tx, k store.Key) *T {
 
 // A Row is a record with its key.
 type Row[T any] struct {
-	Key    store.Key
+	Key    kv.Key
 	Record *T
 }
 
 // Scan returns the first records of r, limit at most. One that does not decode dooms the transaction.
-func Scan[T any](tx store.Tx, r store.Range, limit int) []Row[T] {
+func Scan[T any](tx kv.Tx, r kv.Range, limit int) []Row[T] {
 	pairs := tx.Scan(r, limit)
 	rows := make([]Row[T], len(pairs))
 	for i, pair := range pairs {
@@ -143,7 +143,7 @@ func Scan[T any](tx store.Tx, r store.Range, limit int) []Row[T] {
 	return rows
 }
 
-func decodeIn[T any](tx store.Tx, k store.Key, value []byte) *T {
+func decodeIn[T any](tx kv.Tx, k kv.Key, value []byte) *T {
 	record := new(T)
 	if err := Decode(value, any(record).(Record)); err != nil {
 		tx.Fail(fmt.Errorf("key %q: %w", k, err))
@@ -153,26 +153,26 @@ func decodeIn[T any](tx store.Tx, k store.Key, value []byte) *T {
 }
 
 // Read returns the counter's value in p.
-func (c Counter) Read(tx store.Tx, p paddock.Partition) int64 { return store.Counter(tx.Get(c.Key(p))) }
+func (c Counter) Read(tx kv.Tx, p paddock.Partition) int64 { return kv.Counter(tx.Get(c.Key(p))) }
 
 // Next raises the counter in p by n, and returns its new value.
-func (c Counter) Next(tx store.Tx, p paddock.Partition, n int64) int64 {
+func (c Counter) Next(tx kv.Tx, p paddock.Partition, n int64) int64 {
 	next := c.Read(tx, p) + n
-	tx.Put(c.Key(p), store.CounterValue(next))
+	tx.Put(c.Key(p), kv.CounterValue(next))
 	return next
 }
 
 // Set gives the counter in p a value.
-func (c Counter) Set(tx store.Tx, p paddock.Partition, value int64) {
-	tx.Put(c.Key(p), store.CounterValue(value))
+func (c Counter) Set(tx kv.Tx, p paddock.Partition, value int64) {
+	tx.Put(c.Key(p), kv.CounterValue(value))
 }
 
 // NextUnused is Next for a counter of the control partition that numbers the rows of the tables.
 // It also passes every number that they have, so a counter that was damaged gives out none twice.
-func (c Counter) NextUnused(tx store.Tx, tables ...Table) int64 {
+func (c Counter) NextUnused(tx kv.Tx, tables ...Table) int64 {
 	last := c.Read(tx, paddock.Control)
 	for _, table := range tables {
-		store.ScanAll(tx, table.Between(paddock.Control, uint64(last)+1, MaxNumber), func(k store.Key, _ []byte) {
+		kv.ScanAll(tx, table.Between(paddock.Control, uint64(last)+1, MaxNumber), func(k kv.Key, _ []byte) {
 			last = max(last, int64(Number[uint64](k, 0)))
 		})
 	}

@@ -2,7 +2,7 @@ package schema
 
 import (
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Most records that do not decode fail whoever reads them, until fsck has been run. But fsck
@@ -15,7 +15,7 @@ func EpochIn(value []byte) *Epoch {
 }
 
 // GetEpoch returns the epoch's record as EpochIn has it, or nil if there is none.
-func GetEpoch(tx store.Tx, e paddock.Epoch) *Epoch { return EpochIn(tx.Get(EpochKey(e))) }
+func GetEpoch(tx kv.Tx, e paddock.Epoch) *Epoch { return EpochIn(tx.Get(EpochKey(e))) }
 
 // BlockServerIn decodes a BlockServer. A damaged one has no address, and so is down until it starts again.
 func BlockServerIn(value []byte) *BlockServer { return decodeOr(value, BlockServer{Owed: true}) }

@@ -37,7 +37,7 @@ import (
 	"math"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A Table is the keys of one kind.
@@ -73,25 +73,25 @@ const (
 
 const fieldsStart = 3
 
-func (t Table) key(p paddock.Partition, name string, numbers ...uint64) store.Key {
+func (t Table) key(p paddock.Partition, name string, numbers ...uint64) kv.Key {
 	k := append(make([]byte, 0, 96), byte(p>>8), byte(p), byte(t))
 	for _, n := range numbers {
 		k = binary.BigEndian.AppendUint64(k, n)
 	}
-	return store.Key(append(k, name...))
+	return kv.Key(append(k, name...))
 }
 
 // In returns the whole table in p.
-func (t Table) In(p paddock.Partition) store.Range { return store.Prefix(t.key(p, "")) }
+func (t Table) In(p paddock.Partition) kv.Range { return kv.Prefix(t.key(p, "")) }
 
 // Of returns the keys of the table that belong to the inode.
-func (t Table) Of(i paddock.Inode) store.Range {
-	return store.Prefix(t.key(i.Partition(), "", uint64(i)))
+func (t Table) Of(i paddock.Inode) kv.Range {
+	return kv.Prefix(t.key(i.Partition(), "", uint64(i)))
 }
 
 // Between returns the keys of the table in p whose first number is at least from and less than to.
 // Zero and math.MaxUint64 stand for the ends of the table, so that no key is left out.
-func (t Table) Between(p paddock.Partition, from, to uint64) store.Range {
+func (t Table) Between(p paddock.Partition, from, to uint64) kv.Range {
 	r := t.In(p)
 	if from > 0 {
 		r.From = t.key(p, "", from)
@@ -103,10 +103,10 @@ func (t Table) Between(p paddock.Partition, from, to uint64) store.Range {
 }
 
 // TableOf returns the table that k belongs to.
-func TableOf(k store.Key) Table { return Table(k[2]) }
+func TableOf(k kv.Key) Table { return Table(k[2]) }
 
 // Number returns the key's nth number, counting from 0, or 0 if the key is too short.
-func Number[T ~uint64](k store.Key, n int) T {
+func Number[T ~uint64](k kv.Key, n int) T {
 	start := fieldsStart + 8*n
 	if len(k) < start+8 {
 		return 0
@@ -115,88 +115,88 @@ func Number[T ~uint64](k store.Key, n int) T {
 }
 
 // Name returns the name that follows the inode in an entry's or an attribute's key.
-func Name(k store.Key) string { return string(k[min(len(k), fieldsStart+8):]) }
+func Name(k kv.Key) string { return string(k[min(len(k), fieldsStart+8):]) }
 
 // InodeKey names an Inode.
-func InodeKey(i paddock.Inode) store.Key { return Inodes.key(i.Partition(), "", uint64(i)) }
+func InodeKey(i paddock.Inode) kv.Key { return Inodes.key(i.Partition(), "", uint64(i)) }
 
 // EntryKey names an Entry.
-func EntryKey(dir paddock.Inode, name string) store.Key {
+func EntryKey(dir paddock.Inode, name string) kv.Key {
 	return Entries.key(dir.Partition(), name, uint64(dir))
 }
 
 // ChangeTimeKey names the time at which dir's entries last changed. It is kept
 // apart from the Inode, which every create compares, so that creates do not conflict.
-func ChangeTimeKey(dir paddock.Inode) store.Key {
+func ChangeTimeKey(dir paddock.Inode) kv.Key {
 	return ChangeTimes.key(dir.Partition(), "", uint64(dir))
 }
 
 // SubdirectoriesKey names the count of dir's subdirectories.
-func SubdirectoriesKey(dir paddock.Inode) store.Key {
+func SubdirectoriesKey(dir paddock.Inode) kv.Key {
 	return Subdirectories.key(dir.Partition(), "", uint64(dir))
 }
 
 // ExtentKey names an Extent by where it ends, so that a forward scan finds the one that covers an offset.
-func ExtentKey(i paddock.Inode, end uint64) store.Key {
+func ExtentKey(i paddock.Inode, end uint64) kv.Key {
 	return Extents.key(i.Partition(), "", uint64(i), end)
 }
 
 // ExtentsFrom returns the extents that hold bytes at or beyond offset.
-func ExtentsFrom(i paddock.Inode, offset uint64) store.Range {
+func ExtentsFrom(i paddock.Inode, offset uint64) kv.Range {
 	return Extents.Of(i).After(ExtentKey(i, offset))
 }
 
 // XattrKey names an Xattr.
-func XattrKey(i paddock.Inode, name string) store.Key {
+func XattrKey(i paddock.Inode, name string) kv.Key {
 	return Xattrs.key(i.Partition(), name, uint64(i))
 }
 
 // LocksKey names an inode's Locks.
-func LocksKey(i paddock.Inode) store.Key { return FileLocks.key(i.Partition(), "", uint64(i)) }
+func LocksKey(i paddock.Inode) kv.Key { return FileLocks.key(i.Partition(), "", uint64(i)) }
 
 // UnlinkedKey names an Unlinked.
-func UnlinkedKey(i paddock.Inode) store.Key {
+func UnlinkedKey(i paddock.Inode) kv.Key {
 	return UnlinkedInodes.key(i.Partition(), "", uint64(i))
 }
 
 // OwnerKey names the Owner of a piece, in the partition of the inode that owns it.
-func OwnerKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) store.Key {
+func OwnerKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) kv.Key {
 	return Owners.key(p, "", uint64(arena), offset)
 }
 
 // OwnersIn returns p's share of the arena's reverse map.
-func OwnersIn(p paddock.Partition, arena paddock.ArenaID) store.Range {
-	return store.Prefix(Owners.key(p, "", uint64(arena)))
+func OwnersIn(p paddock.Partition, arena paddock.ArenaID) kv.Range {
+	return kv.Prefix(Owners.key(p, "", uint64(arena)))
 }
 
 // DeadKey names a Dead.
-func DeadKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) store.Key {
+func DeadKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) kv.Key {
 	return DeadPieces.key(p, "", uint64(arena), offset)
 }
 
 // StandingKey names the epoch's Standing in p.
-func StandingKey(p paddock.Partition, e paddock.Epoch) store.Key {
+func StandingKey(p paddock.Partition, e paddock.Epoch) kv.Key {
 	return Standings.key(p, "", uint64(e))
 }
 
 // ReceiptKey names a Receipt.
-func ReceiptKey(p paddock.Partition, e paddock.Epoch, slot uint16) store.Key {
+func ReceiptKey(p paddock.Partition, e paddock.Epoch, slot uint16) kv.Key {
 	return Receipts.key(p, "", uint64(e), uint64(slot))
 }
 
 // ReceiptsOf returns all of the epoch's receipts in p.
-func ReceiptsOf(p paddock.Partition, e paddock.Epoch) store.Range {
-	return store.Prefix(Receipts.key(p, "", uint64(e)))
+func ReceiptsOf(p paddock.Partition, e paddock.Epoch) kv.Range {
+	return kv.Prefix(Receipts.key(p, "", uint64(e)))
 }
 
 // GrantMarkKey names the mark of a key that mounts may have cached.
-func GrantMarkKey(k store.Key) store.Key { return GrantMarks.key(k.Partition(), string(k[2:])) }
+func GrantMarkKey(k kv.Key) kv.Key { return GrantMarks.key(k.Partition(), string(k[2:])) }
 
 // Marked is the inverse of GrantMarkKey.
-func Marked(mark store.Key) store.Key { return mark[:2] + mark[fieldsStart:] }
+func Marked(mark kv.Key) kv.Key { return mark[:2] + mark[fieldsStart:] }
 
 // WatchMarkKey names the mark of a watch.
-func WatchMarkKey(p paddock.Partition, watch uint64) store.Key { return WatchMarks.key(p, "", watch) }
+func WatchMarkKey(p paddock.Partition, watch uint64) kv.Key { return WatchMarks.key(p, "", watch) }
 
 // A Counter is a named number.
 type Counter string
@@ -234,81 +234,81 @@ const (
 )
 
 // Key names the counter in p.
-func (c Counter) Key(p paddock.Partition) store.Key { return Counters.key(p, string(c)) }
+func (c Counter) Key(p paddock.Partition) kv.Key { return Counters.key(p, string(c)) }
 
 // doubts are the counters that mark files which a repair has changed, and has yet to report.
 const doubts Counter = "doubt "
 
 // DoubtKey names the counter in p that has the number of such a file.
-func DoubtKey(p paddock.Partition, i paddock.Inode) store.Key {
-	return doubts.Key(p) + store.Key(binary.BigEndian.AppendUint64(nil, uint64(i)))
+func DoubtKey(p paddock.Partition, i paddock.Inode) kv.Key {
+	return doubts.Key(p) + kv.Key(binary.BigEndian.AppendUint64(nil, uint64(i)))
 }
 
 // DoubtsIn returns all of those in p.
-func DoubtsIn(p paddock.Partition) store.Range { return store.Prefix(doubts.Key(p)) }
+func DoubtsIn(p paddock.Partition) kv.Range { return kv.Prefix(doubts.Key(p)) }
 
 // compactions are the counters of the control partition that say when compaction last moved pieces from one arena to another.
 const compactions Counter = "compacted "
 
 // CompactionKey names one of them.
-func CompactionKey(from, to paddock.ArenaID) store.Key {
-	return CompactionsFrom(from).From + store.Key(binary.BigEndian.AppendUint64(nil, uint64(to)))
+func CompactionKey(from, to paddock.ArenaID) kv.Key {
+	return CompactionsFrom(from).From + kv.Key(binary.BigEndian.AppendUint64(nil, uint64(to)))
 }
 
 // CompactedTo returns the second arena of a CompactionKey.
-func CompactedTo(k store.Key) paddock.ArenaID {
+func CompactedTo(k kv.Key) paddock.ArenaID {
 	return paddock.ArenaID(binary.BigEndian.Uint64([]byte(k[len(k)-8:])))
 }
 
 // CompactionsFrom returns those of the moves out of an arena.
-func CompactionsFrom(a paddock.ArenaID) store.Range {
-	return store.Prefix(Compactions().From + store.Key(binary.BigEndian.AppendUint64(nil, uint64(a))))
+func CompactionsFrom(a paddock.ArenaID) kv.Range {
+	return kv.Prefix(Compactions().From + kv.Key(binary.BigEndian.AppendUint64(nil, uint64(a))))
 }
 
 // Compactions returns them all.
-func Compactions() store.Range { return store.Prefix(compactions.Key(paddock.Control)) }
+func Compactions() kv.Range { return kv.Prefix(compactions.Key(paddock.Control)) }
 
 // EpochKey names an Epoch.
-func EpochKey(e paddock.Epoch) store.Key { return Epochs.key(paddock.Control, "", uint64(e)) }
+func EpochKey(e paddock.Epoch) kv.Key { return Epochs.key(paddock.Control, "", uint64(e)) }
 
 // LatestEpochKey names the latest epoch that the holder of a credential took under a name.
-func LatestEpochKey(holder, name string) store.Key {
+func LatestEpochKey(holder, name string) kv.Key {
 	return LatestEpochs.key(paddock.Control, holder+"\x00"+name)
 }
 
 const fencedNames Counter = "fenced/"
 
 // FencedNameKey names the time at which an administrator last fenced a mount of that name, under any credential.
-func FencedNameKey(name string) store.Key { return (fencedNames + Counter(name)).Key(paddock.Control) }
+func FencedNameKey(name string) kv.Key { return (fencedNames + Counter(name)).Key(paddock.Control) }
 
 // FencedNames returns all of those.
-func FencedNames() store.Range { return store.Prefix(fencedNames.Key(paddock.Control)) }
+func FencedNames() kv.Range { return kv.Prefix(fencedNames.Key(paddock.Control)) }
 
 // ArenaKey names an Arena.
-func ArenaKey(a paddock.ArenaID) store.Key { return Arenas.key(paddock.Control, "", uint64(a)) }
+func ArenaKey(a paddock.ArenaID) kv.Key { return Arenas.key(paddock.Control, "", uint64(a)) }
 
 // TenureKey names a Tenure.
-func TenureKey(e paddock.Epoch, t paddock.Token) store.Key {
+func TenureKey(e paddock.Epoch, t paddock.Token) kv.Key {
 	return Tenures.key(paddock.Control, "", uint64(e), uint64(t))
 }
 
 // TenuresOf returns the epoch's tenures, in the order of their tokens.
-func TenuresOf(e paddock.Epoch) store.Range {
-	return store.Prefix(Tenures.key(paddock.Control, "", uint64(e)))
+func TenuresOf(e paddock.Epoch) kv.Range {
+	return kv.Prefix(Tenures.key(paddock.Control, "", uint64(e)))
 }
 
 // SpareKey names the mark on an arena that has no owner and room for another.
-func SpareKey(a paddock.ArenaID) store.Key { return Spares.key(paddock.Control, "", uint64(a)) }
+func SpareKey(a paddock.ArenaID) kv.Key { return Spares.key(paddock.Control, "", uint64(a)) }
 
 // BlockServerName returns the name in a BlockServer's key.
-func BlockServerName(k store.Key) string { return string(k[fieldsStart:]) }
+func BlockServerName(k kv.Key) string { return string(k[fieldsStart:]) }
 
 // BlockServerKey names a BlockServer.
-func BlockServerKey(name string) store.Key { return BlockServers.key(paddock.Control, name) }
+func BlockServerKey(name string) kv.Key { return BlockServers.key(paddock.Control, name) }
 
 // ScrubKey names the Scrub.
-func ScrubKey() store.Key { return Scrubs.key(paddock.Control, "") }
+func ScrubKey() kv.Key { return Scrubs.key(paddock.Control, "") }
 
 // SweepKey names the request to sweep an arena. Whoever may have left orphans in
 // it adds one, so that a sweep that is already under way cannot clear the request.
-func SweepKey(a paddock.ArenaID) store.Key { return Sweeps.key(paddock.Control, "", uint64(a)) }
+func SweepKey(a paddock.ArenaID) kv.Key { return Sweeps.key(paddock.Control, "", uint64(a)) }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -62,9 +62,9 @@ func (p *Piece) Covering(start, end uint64) (part Piece, ok bool) {
 }
 
 // SignedDead returns the record to store under k for a piece that is known to be unused.
-func SignedDead(k store.Key, length uint32) *Dead {
+func SignedDead(k kv.Key, length uint32) *Dead {
 	return &Dead{Length: length, Signature: 1<<31 | crc32.Checksum(binary.BigEndian.AppendUint32([]byte(k), length), castagnoli)}
 }
 
 // IsSigned reports whether SignedDead made the record, for that key.
-func (d *Dead) IsSigned(k store.Key) bool { return *d == *SignedDead(k, d.Length) }
+func (d *Dead) IsSigned(k kv.Key) bool { return *d == *SignedDead(k, d.Length) }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/check"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func TestANewerBackupFindsItsFilesAfterAnOlderHasBeenRestored(t *testing.T) {
@@ -45,7 +45,7 @@ func TestRepairNamesAFileWhoseSalvagedInodeIsOlderThanOneOfItsNames(t *testing.T
 		c.Must(m.WriteFile("draft", []byte("first half")))
 		inode := c.inodeOf(m, "draft")
 		c.unmountAll()
-		c.Tamper(inode.Partition(), func(tx store.Tx) {
+		c.Tamper(inode.Partition(), func(tx kv.Tx) {
 			// What is left of a rename if only its target's partition remembers it.
 			record := schema.Get[schema.Inode](tx, schema.InodeKey(inode))
 			tx.Put(schema.EntryKey(record.Links[0].Dir, "frame"), tx.Get(schema.EntryKey(record.Links[0].Dir, "draft")))

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta"
 	"github.com/paddockfs/paddock/internal/store"
 	storedisk "github.com/paddockfs/paddock/internal/store/disk"
@@ -101,7 +102,7 @@ func (m *MetaServer) Damage(suffix string) bool {
 
 // Forget deletes rows from the state of a server that is down, and from no other replica.
 // They must have been flushed, or the log would bring them back.
-func (m *MetaServer) Forget(keys ...store.Key) {
+func (m *MetaServer) Forget(keys ...kv.Key) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	d, err := storedisk.Open(storedisk.Config{FS: m.disk, Dir: "store", MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler)})

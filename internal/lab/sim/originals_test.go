@@ -9,10 +9,10 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // backUpBlockServers copies their disks. Restore stops every server, and starts them again in turn, with those copies or any later ones.
@@ -45,8 +45,8 @@ func (c *Cluster) repack() {
 }
 
 func (c *Cluster) retireSpares() {
-	c.Tamper(paddock.Control, func(tx store.Tx) {
-		store.ScanAll(tx, schema.Spares.In(paddock.Control), func(k store.Key, _ []byte) {
+	c.Tamper(paddock.Control, func(tx kv.Tx) {
+		kv.ScanAll(tx, schema.Spares.In(paddock.Control), func(k kv.Key, _ []byte) {
 			id := schema.Number[paddock.ArenaID](k, 0)
 			record := schema.Get[schema.Arena](tx, schema.ArenaKey(id))
 			tx.Delete(k)
@@ -103,7 +103,7 @@ func TestAnOriginalThatIsStillListedAsDeadIsKeptWhileItsCopyIsMissing(t *testing
 		c.repack()
 		time.Sleep(10 * time.Second)
 		restore()
-		c.Tamper(inode.Partition(), func(tx store.Tx) {
+		c.Tamper(inode.Partition(), func(tx kv.Tx) {
 			k := schema.DeadKey(inode.Partition(), original.Arena, original.Offset)
 			schema.Put(tx, k, schema.SignedDead(k, original.Length))
 		})

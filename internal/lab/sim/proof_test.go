@@ -12,11 +12,11 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func patternOf(name string) []byte { return contentOf(name)[100:132] }
@@ -326,7 +326,7 @@ func TestCopyThatLosesAPieceAfterItsMergeIsRefilledBeforeAnotherIsDropped(t *tes
 func (c *Cluster) changeOwner(m *Mount, name string, change func(*schema.Owner)) {
 	p := c.inodeOf(m, name).Partition()
 	key := schema.OwnerKey(p, c.arenaOf(m, name), 0)
-	c.Tamper(p, func(tx store.Tx) {
+	c.Tamper(p, func(tx kv.Tx) {
 		owner := schema.Get[schema.Owner](tx, key)
 		change(owner)
 		schema.Put(tx, key, owner)
@@ -373,7 +373,7 @@ func TestArenaThatListsTooFewServersIsGivenItsCopies(t *testing.T) {
 				key := schema.ArenaKey(c.arenaOf(a, "frame"))
 				c.Must(a.Unmount())
 				time.Sleep(5 * time.Second) // for the arena to be taken back
-				c.Tamper(paddock.Control, func(tx store.Tx) {
+				c.Tamper(paddock.Control, func(tx kv.Tx) {
 					record := schema.Get[schema.Arena](tx, key)
 					record.Copies = list(record.Copies)
 					schema.Put(tx, key, record)

@@ -16,11 +16,11 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // statusOf returns what "paddock status" says of a block server, unless it has been forgotten.
@@ -176,7 +176,7 @@ func TestSoundCopyIsNotDroppedForARottenOneThatAnEarlierMoveLeftBehind(t *testin
 		c.awaitRebuild(a, "frame", rotten)
 		c.Must(c.setState(rotten.Name, schema.Active))
 		// The order is stored by hand, because it is refused while the other server is down.
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			record := schema.BlockServerIn(tx.Get(schema.BlockServerKey(sound.Name)))
 			record.State, record.Orders = schema.Draining, record.Orders+1
 			schema.Put(tx, schema.BlockServerKey(sound.Name), record)
@@ -406,7 +406,7 @@ func TestArenaThatAnEarlierVersionStoredIsDropped(t *testing.T) {
 		key := schema.ArenaKey(c.arenaOf(a, "frame"))
 		c.Must(a.Unmount())
 		time.Sleep(5 * time.Second) // for the arena to be taken back
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			const fieldsBeforeMissed = 6
 			value := tx.Get(key)
 			_, fields, _ := msgp.ReadArrayHeaderBytes(value[1:])
@@ -419,7 +419,7 @@ func TestArenaThatAnEarlierVersionStoredIsDropped(t *testing.T) {
 		c.expect(b, "frame")
 		c.Must(b.Unlink("frame"))
 		c.Await("its record is gone", time.Minute, func() (gone bool) {
-			c.Tamper(paddock.Control, func(tx store.Tx) { gone = tx.Get(key) == nil })
+			c.Tamper(paddock.Control, func(tx kv.Tx) { gone = tx.Get(key) == nil })
 			return gone
 		})
 	})

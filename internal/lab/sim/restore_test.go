@@ -10,9 +10,9 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // backUpAllBut takes a cold copy of every server but one. Restore puts the copies back, and leaves that one down.
@@ -43,7 +43,7 @@ func (c *Cluster) backUpAllBut(leftOut *BlockServer) (restore func() (restartLef
 
 func (c *Cluster) holderOf(id paddock.ArenaID) *BlockServer {
 	var record *schema.Arena
-	c.Tamper(paddock.Control, func(tx store.Tx) { record = schema.Get[schema.Arena](tx, schema.ArenaKey(id)) })
+	c.Tamper(paddock.Control, func(tx kv.Tx) { record = schema.Get[schema.Arena](tx, schema.ArenaKey(id)) })
 	return c.Blocks[slices.Index(Names(c.Blocks), record.Copies[0])]
 }
 

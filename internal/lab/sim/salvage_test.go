@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
@@ -45,14 +46,14 @@ func (c *Cluster) extentOf(m *Mount, name string) (inode paddock.Inode, piece sc
 	c.Helper()
 	attr, err := m.Client().Lookup(c.ctx, root, paddock.Root, name)
 	c.Must(err)
-	c.Tamper(attr.Inode.Partition(), func(tx store.Tx) {
+	c.Tamper(attr.Inode.Partition(), func(tx kv.Tx) {
 		piece = schema.Scan[schema.Extent](tx, schema.Extents.Of(attr.Inode), 1)[0].Record.Piece
 	})
 	return attr.Inode, piece
 }
 
 func (c *Cluster) controlCounter(counter schema.Counter) (value int64) {
-	c.Tamper(paddock.Control, func(tx store.Tx) { value = counter.Read(tx, paddock.Control) })
+	c.Tamper(paddock.Control, func(tx kv.Tx) { value = counter.Read(tx, paddock.Control) })
 	return value
 }
 
@@ -130,7 +131,7 @@ func TestAServerDropsACopyThatItWasGivenInTheHistoryThatASalvageLoses(t *testing
 		c.unmountAll()
 		salvage := c.backUpMetadata()
 		copies := func() (names []string) {
-			c.Tamper(paddock.Control, func(tx store.Tx) { names = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+			c.Tamper(paddock.Control, func(tx kv.Tx) { names = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
 			return names
 		}
 		first := copies()[0]
@@ -188,14 +189,14 @@ func TestCountersThatWereDamagedGiveOutNoEpochOrArenaTwice(t *testing.T) {
 		m := c.Mounts[0]
 		c.Must(m.WriteFile("old", []byte("old")))
 		_, old := c.extentOf(m, "old")
-		c.Tamper(paddock.Control, func(tx store.Tx) { tx.Delete(schema.LastArena.Key(paddock.Control)) })
+		c.Tamper(paddock.Control, func(tx kv.Tx) { tx.Delete(schema.LastArena.Key(paddock.Control)) })
 		c.Must(c.Mounts[1].WriteFile("new", []byte("new")))
 		if _, piece := c.extentOf(m, "new"); piece.Arena == old.Arena {
 			t.Fatalf("arena %d was made twice", old.Arena)
 		}
 		c.unmountAll()
 		last := c.controlCounter(schema.LastEpoch)
-		c.Tamper(paddock.Control, func(tx store.Tx) { tx.Delete(schema.LastEpoch.Key(paddock.Control)) })
+		c.Tamper(paddock.Control, func(tx kv.Tx) { tx.Delete(schema.LastEpoch.Key(paddock.Control)) })
 		c.remountAll()
 		if e := m.Client().Epoch(); int64(e) <= last {
 			t.Fatalf("epoch %d follows %d", e, last)
@@ -217,7 +218,7 @@ func TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort(t *testing.T) {
 		small.SetCapacity(small.Allocated() + 24<<20)
 		defer c.Metas[2].Kill()()
 		c.unmountAll()
-		c.Tamper(paddock.Control, func(tx store.Tx) { // a small arena that is retired is worth compacting
+		c.Tamper(paddock.Control, func(tx kv.Tx) { // a small arena that is retired is worth compacting
 			record := schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena))
 			record.Owner = 0
 			arena.Retire(tx, piece.Arena, record)
@@ -240,7 +241,7 @@ func TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown(t *testing.T)
 		time.Sleep(time.Second)
 		restart := survivor.Kill()
 		c.unmountAll()
-		c.Tamper(paddock.Control, func(tx store.Tx) { // a small arena that is retired is worth compacting
+		c.Tamper(paddock.Control, func(tx kv.Tx) { // a small arena that is retired is worth compacting
 			record := schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena))
 			record.Owner = 0
 			arena.Retire(tx, piece.Arena, record)
@@ -378,7 +379,7 @@ func TestNoServerHasCaughtUpAfterASalvageUntilMovedCopiesAreBack(t *testing.T) {
 		c.unmountAll()
 		salvage := c.backUpMetadata()
 		var holders []string
-		c.Tamper(paddock.Control, func(tx store.Tx) { holders = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+		c.Tamper(paddock.Control, func(tx kv.Tx) { holders = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
 		for _, name := range holders {
 			c.Must(c.setState(name, schema.Draining))
 			c.Await("the copy has moved", time.Minute, func() bool { return !c.holdsBytes(name) })
@@ -426,7 +427,7 @@ func TestAServerThatIsDownSinceASalvageIsForgottenOnlyByForce(t *testing.T) {
 		away := c.Blocks[2]
 		defer away.Kill()()
 		isKnown := func() (known bool) {
-			c.Tamper(paddock.Control, func(tx store.Tx) { known = tx.Get(schema.BlockServerKey(away.Name)) != nil })
+			c.Tamper(paddock.Control, func(tx kv.Tx) { known = tx.Get(schema.BlockServerKey(away.Name)) != nil })
 			return known
 		}
 		c.Must(c.setState(away.Name, schema.Removing))
@@ -468,7 +469,7 @@ func TestASweepAfterASalvageSparesMovedPiecesThatNoListedCopyHolds(t *testing.T)
 		_, err := reclaim.Repack(c.ctx, c.router)
 		c.Must(err)
 		var listed []string
-		c.Tamper(paddock.Control, func(tx store.Tx) { listed = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+		c.Tamper(paddock.Control, func(tx kv.Tx) { listed = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
 		for _, name := range listed {
 			c.Must(c.setState(name, schema.Draining))
 			c.Await("the copy has moved", time.Minute, func() bool { return !c.holdsBytes(name) })
@@ -500,7 +501,7 @@ func TestAServerThatIsRemovedAfterASalvageIsKeptUntilTheRepair(t *testing.T) {
 		time.Sleep(time.Minute) // for every block server to register again
 		leaving := c.Blocks[2].Name
 		isKnown := func() (known bool) {
-			c.Tamper(paddock.Control, func(tx store.Tx) { known = tx.Get(schema.BlockServerKey(leaving)) != nil })
+			c.Tamper(paddock.Control, func(tx kv.Tx) { known = tx.Get(schema.BlockServerKey(leaving)) != nil })
 			return known
 		}
 		c.Must(c.setState(leaving, schema.Removing))
@@ -541,7 +542,7 @@ func TestNoServerIsDrainedWhileItHoldsAnArenaThatHasLostItsRecord(t *testing.T) 
 		c.unmountAll()
 		time.Sleep(5 * time.Second)
 		var holder string
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			holder = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies[0]
 			arena.Delete(tx, piece.Arena)
 		})
@@ -568,7 +569,7 @@ func TestWritesFollowASalvageThatLosesTheTokensOfAFastClock(t *testing.T) {
 		m := c.Mounts[0]
 		c.unmountAll()
 		salvage := c.backUpMetadata()
-		c.Tamper(paddock.Control, func(tx store.Tx) { schema.LastToken.Set(tx, paddock.Control, time.Now().Add(time.Hour).Unix()<<20) })
+		c.Tamper(paddock.Control, func(tx kv.Tx) { schema.LastToken.Set(tx, paddock.Control, time.Now().Add(time.Hour).Unix()<<20) })
 		c.remountAll()
 		for i, mount := range c.Mounts {
 			c.Must(mount.WriteFile(fmt.Sprint("lost", i), []byte("lost")))
@@ -594,7 +595,7 @@ func TestRepairFreesAForgottenArenaThoughItsSweepIsDue(t *testing.T) {
 		salvage()
 		stopAsking := c.Watch(func(a Answer) {
 			if a.Method == "block.List" {
-				c.Tamper(paddock.Control, func(tx store.Tx) { tx.Add(schema.SweepKey(piece.Arena), 1) })
+				c.Tamper(paddock.Control, func(tx kv.Tx) { tx.Add(schema.SweepKey(piece.Arena), 1) })
 			}
 		})
 		_, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: true})

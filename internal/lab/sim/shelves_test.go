@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -129,7 +129,7 @@ func TestEntryThatIsPutBackWithoutAStampIsSeen(t *testing.T) {
 		c.stock(a, 1)
 		dir, file := c.inodeOf(a, "lib"), c.inodeOf(a, book(0))
 		browse(b, "lib/x", "lib/y")
-		c.Tamper(dir.Partition(), func(tx store.Tx) {
+		c.Tamper(dir.Partition(), func(tx kv.Tx) {
 			schema.Put(tx, schema.EntryKey(dir, "found"), &schema.Entry{Inode: file, Type: syscall.S_IFREG})
 		})
 		_, err := b.Stat("lib/found")
@@ -263,11 +263,11 @@ func TestLookUpOfADirectoryWhoseInodeIsLostFails(t *testing.T) {
 		time.Sleep(time.Minute)
 		browse(b, "lib/file")
 		var record []byte
-		c.Tamper(sub.Partition(), func(tx store.Tx) {
+		c.Tamper(sub.Partition(), func(tx kv.Tx) {
 			record = bytes.Clone(tx.Get(schema.InodeKey(sub)))
 			tx.Delete(schema.InodeKey(sub))
 		})
-		defer c.Tamper(sub.Partition(), func(tx store.Tx) { tx.Put(schema.InodeKey(sub), record) })
+		defer c.Tamper(sub.Partition(), func(tx kv.Tx) { tx.Put(schema.InodeKey(sub), record) })
 		c.Must(a.Chmod("lib", 0o775))
 		var fetches atomic.Int64
 		defer c.Watch(func(a Answer) {

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // emptyDiskBytes is what a block server's label and the first megabyte of its journal take.
@@ -18,10 +18,10 @@ const emptyDiskBytes = 1<<20 + 64<<10
 func (c *Cluster) Admin() (*route.Router, *wire.Pool) { return c.router, c.pool }
 
 // Tamper runs a transaction behind the back of every rule, as only a bug could.
-func (c *Cluster) Tamper(home paddock.Partition, change func(store.Tx)) {
+func (c *Cluster) Tamper(home paddock.Partition, change func(kv.Tx)) {
 	c.Helper()
 	c.Await(fmt.Sprint("partition ", home, " has a leader"), time.Minute, func() bool {
-		err := c.Leader(home).store.Load().Update(c.ctx, home, func(tx store.Tx) error {
+		err := c.Leader(home).store.Load().Update(c.ctx, home, func(tx kv.Tx) error {
 			change(tx)
 			return nil
 		})

@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 var errWritesWouldStop = fmt.Errorf("start or add a block server first: %w", syscall.EINVAL)
@@ -51,7 +51,7 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 		m.doubted = m.doubted || !scanned
 		status.Servers = append(status.Servers, m.status())
 	}
-	err := t.view(ctx, func(tx store.Tx) error {
+	err := t.view(ctx, func(tx kv.Tx) error {
 		status.Salvaged = WentBack(tx, paddock.Control)
 		return nil
 	})
@@ -98,7 +98,7 @@ func (t *term) setState(ctx context.Context, request *SetStateRequest) (_ *wire.
 }
 
 func (t *term) storeState(ctx context.Context, request *SetStateRequest) error {
-	return t.update(ctx, func(tx store.Tx) error {
+	return t.update(ctx, func(tx kv.Tx) error {
 		record := getServer(tx, request.Name)
 		if record == nil {
 			return fmt.Errorf("there is no block server named %s: %w", request.Name, syscall.ENOENT)
@@ -120,7 +120,7 @@ func (t *term) storeState(ctx context.Context, request *SetStateRequest) error {
 
 // mayRetire fails if too few failure domains would be left without the server.
 // One that is down or out of service already takes no writes, so it may go even while others are down.
-func (t *term) mayRetire(tx store.Tx, name string) error {
+func (t *term) mayRetire(tx kv.Tx, name string) error {
 	left := map[string]schema.BlockServer{}
 	for _, row := range tx.Scan(schema.BlockServers.In(paddock.Control), math.MaxInt32) {
 		left[schema.BlockServerName(row.Key)] = *schema.BlockServerIn(row.Value)

@@ -7,10 +7,10 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func TestAReadOnlyCredentialIsLentNoArena(t *testing.T) {
@@ -30,7 +30,7 @@ func TestAnEpochWithVeryManyTenuresWaitsForAnother(t *testing.T) {
 	inFarm(t, 2, 2, func(f *farm) {
 		greedy, modest := f.mount("mount1"), f.mount("mount2")
 		first := greedy.take()
-		f.expect(f.store.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+		f.expect(f.store.Update(f.Context(), paddock.Control, func(tx kv.Tx) error {
 			for i := range paddock.Token(2047) {
 				schema.Put(tx, schema.TenureKey(greedy.Epoch(), first.Token+1000+i), &schema.Tenure{Arena: first.Arena})
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // errPutOff says that an arena is left for the next pass, which is no failure.
@@ -189,7 +189,7 @@ func (p *pass) keepForRepair(m member) error {
 }
 
 func (p *pass) forget(m member) error {
-	err := p.update(p.ctx, func(tx store.Tx) error {
+	err := p.update(p.ctx, func(tx kv.Tx) error {
 		// The scan proves nothing if the server has been active at any time since.
 		if record := getServer(tx, m.name); record != nil && record.Orders == m.record.Orders {
 			tx.Delete(schema.BlockServerKey(m.name))

@@ -8,7 +8,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // claimedBeyond reports whether a piece that was published, and is not yet discarded, reaches past end.
@@ -20,9 +20,9 @@ func (t *term) claimedBeyond(id paddock.ArenaID, end uint64) (bool, error) {
 	claimed := make([]bool, t.Store.Partitions())
 	err := errors.Join(inParallel(claimed, func(i int, _ bool) error {
 		p := paddock.Partition(i)
-		owners := store.Range{From: schema.OwnerKey(p, id, from), To: schema.OwnerKey(p, id, block.ArenaBytes)}
-		deaths := store.Range{From: schema.DeadKey(p, id, from), To: schema.DeadKey(p, id, block.ArenaBytes)}
-		return t.Store.View(t.ctx, p, func(tx store.Tx) error {
+		owners := kv.Range{From: schema.OwnerKey(p, id, from), To: schema.OwnerKey(p, id, block.ArenaBytes)}
+		deaths := kv.Range{From: schema.DeadKey(p, id, from), To: schema.DeadKey(p, id, block.ArenaBytes)}
+		return t.Store.View(t.ctx, p, func(tx kv.Tx) error {
 			var owner schema.Owner
 			var dead schema.Dead
 			claimed[p] = anyReaches(tx, owners, end, &owner, &owner.Length) || anyReaches(tx, deaths, end, &dead, &dead.Length)
@@ -33,8 +33,8 @@ func (t *term) claimedBeyond(id paddock.ArenaID, end uint64) (bool, error) {
 }
 
 // anyReaches decodes each row into record, of which length is a field. A damaged row might reach anywhere.
-func anyReaches(tx store.Tx, rows store.Range, end uint64, record schema.Record, length *uint32) bool {
-	return slices.ContainsFunc(tx.Scan(rows, math.MaxInt32), func(row store.Pair) bool {
+func anyReaches(tx kv.Tx, rows kv.Range, end uint64, record schema.Record, length *uint32) bool {
+	return slices.ContainsFunc(tx.Scan(rows, math.MaxInt32), func(row kv.Pair) bool {
 		return schema.Decode(row.Value, record) != nil || schema.Number[uint64](row.Key, 1)+uint64(*length) > end
 	})
 }

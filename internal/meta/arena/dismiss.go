@@ -9,7 +9,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // dismiss drops a copy that the record does not list. It first offers it to the listed
@@ -41,7 +41,7 @@ const lostVersions = 1 << 16
 // leapVersion follows a refusal to drop a copy. If the record has gone back in time, the
 // server remembers being listed by a later version of it, and would otherwise refuse for good.
 func (p *pass) leapVersion(id paddock.ArenaID, version uint64) error {
-	_, err := p.relist(id, version, func(_ store.Tx, record *schema.Arena) error {
+	_, err := p.relist(id, version, func(_ kv.Tx, record *schema.Arena) error {
 		record.Version += lostVersions
 		return nil
 	})

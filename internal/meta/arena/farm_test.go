@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/memdisk"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/lease"
@@ -185,7 +186,7 @@ func (f *farm) awaitHealth() {
 }
 
 func (f *farm) record(id paddock.ArenaID) (record *schema.Arena) {
-	f.expect(f.store.View(f.Context(), paddock.Control, func(tx store.Tx) error {
+	f.expect(f.store.View(f.Context(), paddock.Control, func(tx kv.Tx) error {
 		record = schema.Get[schema.Arena](tx, schema.ArenaKey(id))
 		return nil
 	}), nil)

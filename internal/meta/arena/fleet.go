@@ -12,9 +12,9 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -100,7 +100,7 @@ func (t *term) reload(ctx context.Context) error {
 // changeServer applies fn to a server's stored record, if there is one. It
 // outlasts the pass that calls it, whose successor must begin by knowing the outcome.
 func (t *term) changeServer(name string, fn func(*schema.BlockServer)) error {
-	err := t.update(t.ctx, func(tx store.Tx) error {
+	err := t.update(t.ctx, func(tx kv.Tx) error {
 		if record := getServer(tx, name); record != nil {
 			fn(record)
 			schema.Put(tx, schema.BlockServerKey(name), record)
@@ -117,7 +117,7 @@ func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*w
 	if err := t.refuseNamesake(ctx, request); err != nil {
 		return nil, err
 	}
-	err := t.update(ctx, func(tx store.Tx) error {
+	err := t.update(ctx, func(tx kv.Tx) error {
 		record := getServer(tx, request.Name)
 		if record == nil {
 			record = &schema.BlockServer{Disk: request.Disk, Owed: true}

@@ -13,9 +13,9 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/memdisk"
 	"github.com/paddockfs/paddock/internal/meta/arena"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func (f *farm) setState(name string, state schema.ServerState) error {
@@ -353,7 +353,7 @@ func TestOneDamagedRecordStopsNoOtherArenasRebuild(t *testing.T) {
 		m.write(m.take("block3"), noise(20_000))
 		sound := f.record(damaged.Arena)
 		put := func(value []byte) {
-			f.expect(f.store.Update(f.Context(), paddock.Control, func(tx store.Tx) error {
+			f.expect(f.store.Update(f.Context(), paddock.Control, func(tx kv.Tx) error {
 				tx.Put(schema.ArenaKey(damaged.Arena), value)
 				return nil
 			}), nil)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A Layout says where some arenas were at one moment. Reading one fails on no damaged record, so the checker can use it.
@@ -18,9 +18,9 @@ type Layout struct {
 }
 
 // ReadLayout reads the arenas' records, and those of all block servers.
-func ReadLayout(tx store.Tx, ids ...paddock.ArenaID) Layout {
+func ReadLayout(tx kv.Tx, ids ...paddock.ArenaID) Layout {
 	l := Layout{make(map[paddock.ArenaID]*schema.Arena, len(ids)), map[string]string{}}
-	store.ScanAll(tx, schema.BlockServers.In(paddock.Control), func(k store.Key, value []byte) {
+	kv.ScanAll(tx, schema.BlockServers.In(paddock.Control), func(k kv.Key, value []byte) {
 		if server := schema.Decoded[schema.BlockServer](value); server != nil {
 			l.Addrs[schema.BlockServerName(k)] = server.Addr
 		}

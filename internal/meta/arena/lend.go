@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -84,8 +84,8 @@ func (t *term) mayBorrow(ctx context.Context, e paddock.Epoch) error {
 	if wire.PeerOf(ctx).ReadOnly {
 		return syscall.EROFS
 	}
-	var tenures []store.Pair
-	err := t.view(ctx, func(tx store.Tx) error {
+	var tenures []kv.Pair
+	err := t.view(ctx, func(tx kv.Tx) error {
 		tenures = tx.Scan(schema.TenuresOf(e), maxTenures)
 		return nil
 	})
@@ -136,7 +136,7 @@ func (t *term) lendLoop() {
 		if len(orders) == 0 {
 			return
 		}
-		err := t.update(t.ctx, func(tx store.Tx) error {
+		err := t.update(t.ctx, func(tx kv.Tx) error {
 			for _, o := range orders {
 				o.err = lend(tx, o)
 			}
@@ -191,7 +191,7 @@ func (s site) floor() (floor paddock.Token) {
 }
 
 // lend changes nothing if it fails.
-func lend(tx store.Tx, o *order) error {
+func lend(tx kv.Tx, o *order) error {
 	if epoch := schema.GetEpoch(tx, o.epoch); epoch == nil || epoch.State != schema.Live {
 		return fmt.Errorf("epoch %d: %w", o.epoch, paddock.ErrFenced)
 	}
@@ -208,7 +208,7 @@ func lend(tx store.Tx, o *order) error {
 }
 
 // occupy takes the site's spare. If it has none, or that has since been moved or deleted, it makes a new arena.
-func occupy(tx store.Tx, s site) (paddock.ArenaID, *schema.Arena) {
+func occupy(tx kv.Tx, s site) (paddock.ArenaID, *schema.Arena) {
 	if s.arena != 0 && tx.Get(schema.SpareKey(s.arena)) != nil {
 		if record := getArena(tx, s.arena); record != nil && slices.Equal(record.Copies, s.names()) {
 			tx.Delete(schema.SpareKey(s.arena))
@@ -219,7 +219,7 @@ func occupy(tx store.Tx, s site) (paddock.ArenaID, *schema.Arena) {
 }
 
 // allActive is compared by whatever lists a server in an arena, so that none is added behind a drain's scan.
-func allActive(tx store.Tx, names ...string) bool {
+func allActive(tx kv.Tx, names ...string) bool {
 	return !slices.ContainsFunc(names, func(name string) bool {
 		server := getServer(tx, name)
 		return server == nil || server.State != schema.Active

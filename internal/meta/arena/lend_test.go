@@ -12,9 +12,9 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/memdisk"
 	"github.com/paddockfs/paddock/internal/meta/arena"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func (f *farm) awaitNoOwner(id paddock.ArenaID) *schema.Arena {
@@ -120,7 +120,7 @@ func TestASealIsInEveryPartitionAndSparesLaterTenures(t *testing.T) {
 		tenures := m.fill(3)
 		m.seal(tenures[1])
 		m.seal(tenures[0])
-		f.expect(f.store.View(f.Context(), paddock.Control, func(tx store.Tx) error {
+		f.expect(f.store.View(f.Context(), paddock.Control, func(tx kv.Tx) error {
 			for p := range paddock.Partition(partitions) {
 				if s := schema.Get[schema.Standing](tx, schema.StandingKey(p, m.Epoch())); s == nil || s.SealedThrough != tenures[1].Token {
 					return fmt.Errorf("partition %d has %+v", p, s)
@@ -141,7 +141,7 @@ func TestDeletedSparesAreNeitherLentNorWaitedFor(t *testing.T) {
 		m.seal(tenures[99])
 		for _, tenure := range tenures {
 			f.awaitNoOwner(tenure.Arena)
-			f.expect(f.store.Update(f.Context(), paddock.Control, func(tx store.Tx) error { arena.Delete(tx, tenure.Arena); return nil }), nil)
+			f.expect(f.store.Update(f.Context(), paddock.Control, func(tx kv.Tx) error { arena.Delete(tx, tenure.Arena); return nil }), nil)
 		}
 		if next := m.take(); next.Arena <= tenures[99].Arena {
 			f.Fatalf("got %+v", next)

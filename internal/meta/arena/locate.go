@@ -11,8 +11,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -33,7 +33,7 @@ type tenureID struct {
 	token paddock.Token
 }
 
-func addrsOf(tx store.Tx, names []string) (addrs []string) {
+func addrsOf(tx kv.Tx, names []string) (addrs []string) {
 	for _, name := range names {
 		if server := getServer(tx, name); server != nil {
 			addrs = append(addrs, server.Addr)
@@ -47,7 +47,7 @@ func (m *Manager) readArenas(ctx context.Context, ids ...paddock.ArenaID) ([]*sc
 	const together = 64
 	records := make([]*schema.Arena, len(ids))
 	for first := 0; first < len(ids); first += together {
-		err := m.view(ctx, func(tx store.Tx) error {
+		err := m.view(ctx, func(tx kv.Tx) error {
 			for i := first; i < min(first+together, len(ids)); i++ {
 				records[i] = getArena(tx, ids[i])
 			}
@@ -62,14 +62,14 @@ func (m *Manager) readArenas(ctx context.Context, ids ...paddock.ArenaID) ([]*sc
 
 // readArena returns nil if the arena has no record.
 func (m *Manager) readArena(ctx context.Context, id paddock.ArenaID) (record *schema.Arena, err error) {
-	err = m.view(ctx, func(tx store.Tx) error { record = getArena(tx, id); return nil })
+	err = m.view(ctx, func(tx kv.Tx) error { record = getArena(tx, id); return nil })
 	return record, err
 }
 
 // placementOf reads where the arena is now, and remembers it as a hint.
 func (m *Manager) placementOf(ctx context.Context, id paddock.ArenaID) (*api.Placement, error) {
 	placement := &api.Placement{Arena: id}
-	err := m.view(ctx, func(tx store.Tx) error {
+	err := m.view(ctx, func(tx kv.Tx) error {
 		record := getArena(tx, id)
 		if record == nil {
 			return fmt.Errorf("arena %d: %w", id, paddock.ErrGone)
@@ -127,7 +127,7 @@ func (m *Manager) CheckWrite(ctx context.Context, e paddock.Epoch, w api.Write) 
 	id := tenureID{e, w.Token}
 	tenure, ok := m.tenures.Peek(id)
 	if !ok {
-		err := m.view(ctx, func(tx store.Tx) (err error) {
+		err := m.view(ctx, func(tx kv.Tx) (err error) {
 			tenure, err = findTenure(tx, id)
 			return err
 		})
@@ -142,7 +142,7 @@ func (m *Manager) CheckWrite(ctx context.Context, e paddock.Epoch, w api.Write) 
 	return nil
 }
 
-func findTenure(tx store.Tx, id tenureID) (schema.Tenure, error) {
+func findTenure(tx kv.Tx, id tenureID) (schema.Tenure, error) {
 	if tenure := schema.Get[schema.Tenure](tx, schema.TenureKey(id.epoch, id.token)); tenure != nil {
 		return *tenure, nil
 	}

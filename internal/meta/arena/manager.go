@@ -26,6 +26,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -164,28 +165,28 @@ func (t *term) spawn(fn func()) {
 	}
 }
 
-func (m *Manager) view(ctx context.Context, fn func(store.Tx) error) error {
+func (m *Manager) view(ctx context.Context, fn func(kv.Tx) error) error {
 	return m.Store.View(ctx, paddock.Control, fn)
 }
 
-func (m *Manager) update(ctx context.Context, fn func(store.Tx) error) error {
+func (m *Manager) update(ctx context.Context, fn func(kv.Tx) error) error {
 	return m.Store.Update(ctx, paddock.Control, fn)
 }
 
-func (m *Manager) scan(ctx context.Context, table schema.Table, visit func(store.Key, []byte)) error {
-	return store.ViewAll(ctx, m.Store, table.In(paddock.Control), visit)
+func (m *Manager) scan(ctx context.Context, table schema.Table, visit func(kv.Key, []byte)) error {
+	return kv.ViewAll(ctx, m.Store, table.In(paddock.Control), visit)
 }
 
-func getArena(tx store.Tx, id paddock.ArenaID) *schema.Arena {
+func getArena(tx kv.Tx, id paddock.ArenaID) *schema.Arena {
 	return schema.Get[schema.Arena](tx, schema.ArenaKey(id))
 }
 
-func getServer(tx store.Tx, name string) *schema.BlockServer {
+func getServer(tx kv.Tx, name string) *schema.BlockServer {
 	return schema.BlockServerIn(tx.Get(schema.BlockServerKey(name)))
 }
 
 // Delete removes the record of an arena that has no owner and nothing that a file refers to.
-func Delete(tx store.Tx, id paddock.ArenaID) {
+func Delete(tx kv.Tx, id paddock.ArenaID) {
 	tx.Delete(schema.ArenaKey(id))
 	tx.Delete(schema.SpareKey(id))
 }

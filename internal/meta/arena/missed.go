@@ -8,7 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A rebuild cannot wait for a lost server, and a merge cannot tell whether its source is
@@ -81,7 +81,7 @@ func (p *pass) makeUpFor(missed member, id paddock.ArenaID, record *schema.Arena
 
 // amend changes the arena's record, only if its copies are still those of the given version.
 func (p *pass) amend(id paddock.ArenaID, version uint64, change func(*schema.Arena)) error {
-	return p.update(p.ctx, func(tx store.Tx) error {
+	return p.update(p.ctx, func(tx kv.Tx) error {
 		record := getArena(tx, id)
 		if record == nil {
 			return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // mergeTimeout frees the healer from a server that hangs. A merge that is cut short keeps what it has copied.
@@ -83,7 +83,7 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 	if len(chosen) == 0 {
 		return nil, errNoRoom
 	}
-	return p.relist(id, record.Version, func(tx store.Tx, record *schema.Arena) error {
+	return p.relist(id, record.Version, func(tx kv.Tx, record *schema.Arena) error {
 		if !allActive(tx, chosen[0].name) {
 			return errStale
 		}
@@ -106,7 +106,7 @@ func (p *pass) finishMove(id paddock.ArenaID, record *schema.Arena) (*schema.Are
 		return nil, err
 	}
 	old := p.member(unlisted)
-	record, err := p.relist(id, record.Version, func(_ store.Tx, record *schema.Arena) error {
+	record, err := p.relist(id, record.Version, func(_ kv.Tx, record *schema.Arena) error {
 		record.Copies, record.Leaving = without(record.Copies, unlisted), ""
 		record.Unproved = without(withAll(record.Unproved, []string{joining.name}), unlisted)
 		if old.record.State != schema.Abandoned {
@@ -156,9 +156,9 @@ func (p *pass) sources(copies []string, leaving string) (addrs, missed []string,
 }
 
 // relist changes the arena's copies, if they are still those of the given version. It returns nil if the arena is gone.
-func (p *pass) relist(id paddock.ArenaID, version uint64, change func(store.Tx, *schema.Arena) error) (record *schema.Arena, err error) {
+func (p *pass) relist(id paddock.ArenaID, version uint64, change func(kv.Tx, *schema.Arena) error) (record *schema.Arena, err error) {
 	// The end of the pass must not hide the outcome, or a copy could be unlisted and never dismissed.
-	err = p.update(p.term.ctx, func(tx store.Tx) error {
+	err = p.update(p.term.ctx, func(tx kv.Tx) error {
 		if record = getArena(tx, id); record == nil {
 			return nil
 		}
@@ -195,7 +195,7 @@ func (p *pass) merge(into member, request *block.MergeRequest) error {
 }
 
 func (p *pass) requestSweep(id paddock.ArenaID) error {
-	return p.update(p.term.ctx, func(tx store.Tx) error {
+	return p.update(p.term.ctx, func(tx kv.Tx) error {
 		tx.Add(schema.SweepKey(id), 1)
 		return nil
 	})
@@ -204,7 +204,7 @@ func (p *pass) requestSweep(id paddock.ArenaID) error {
 // sweepIfGone follows a merge, which may have brought back a copy of an arena that was dropped meanwhile.
 // If the arena has yet to be made, the copy is from a history that was lost, and its number is skipped.
 func (p *pass) sweepIfGone(id paddock.ArenaID) error {
-	return p.update(p.term.ctx, func(tx store.Tx) error {
+	return p.update(p.term.ctx, func(tx kv.Tx) error {
 		if getArena(tx, id) == nil {
 			skipThrough(tx, int64(min(id, schema.MaxNumber)))
 			tx.Add(schema.SweepKey(id), 1)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A task is an arena that a pass has to see to.
@@ -28,7 +28,7 @@ func (p *pass) plan() error {
 			}
 		}
 	}
-	err := p.view(p.ctx, func(tx store.Tx) error {
+	err := p.view(p.ctx, func(tx kv.Tx) error {
 		p.salvaged = schema.Salvaged.Read(tx, paddock.Control) != 0
 		return nil
 	})
@@ -36,7 +36,7 @@ func (p *pass) plan() error {
 		return err
 	}
 	scanBegan, atRisk := time.Now(), 0
-	err = p.scan(p.ctx, schema.Arenas, func(k store.Key, value []byte) {
+	err = p.scan(p.ctx, schema.Arenas, func(k kv.Key, value []byte) {
 		id, record := schema.Number[paddock.ArenaID](k, 0), schema.Decoded[schema.Arena](value)
 		if record == nil && p.planDamaged(id) || record != nil && p.planArena(id, record, fleet) {
 			atRisk++

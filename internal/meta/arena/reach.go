@@ -8,8 +8,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -73,7 +73,7 @@ func (m *Manager) reach(ctx context.Context, _ *wire.Empty) (*Reach, error) {
 
 func (m *Manager) readServers(ctx context.Context) (map[string]schema.BlockServer, error) {
 	records := map[string]schema.BlockServer{}
-	err := m.scan(ctx, schema.BlockServers, func(k store.Key, value []byte) {
+	err := m.scan(ctx, schema.BlockServers, func(k kv.Key, value []byte) {
 		records[schema.BlockServerName(k)] = *schema.BlockServerIn(value)
 	})
 	return records, err

@@ -8,6 +8,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -19,7 +20,7 @@ const (
 )
 
 // WentBack reports whether p has gone back in time, and has not been repaired since.
-func WentBack(tx store.Tx, p paddock.Partition) bool {
+func WentBack(tx kv.Tx, p paddock.Partition) bool {
 	return schema.Salvaged.Read(tx, p) != 0 || schema.Salvaged.Read(tx, paddock.Control) == everyPartition
 }
 
@@ -34,7 +35,7 @@ func NoteRollback(ctx context.Context, s *store.Store, said *block.Description, 
 	if rollback == 0 {
 		return nil
 	}
-	err := s.Update(ctx, paddock.Control, func(tx store.Tx) error {
+	err := s.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		if isNews = rollback > uint64(schema.LastRollback.Read(tx, paddock.Control)); isNews {
 			schema.LastRollback.Set(tx, paddock.Control, int64(rollback))
 			schema.Salvaged.Set(tx, paddock.Control, everyPartition)

@@ -10,8 +10,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -38,8 +38,8 @@ type tenure struct {
 }
 
 // tenuresOf returns the epoch's tenures up to a token.
-func tenuresOf(tx store.Tx, e paddock.Epoch, through paddock.Token) (tenures []tenure) {
-	rows := store.Range{From: schema.TenureKey(e, 0), To: schema.TenureKey(e, through) + "\x00"}
+func tenuresOf(tx kv.Tx, e paddock.Epoch, through paddock.Token) (tenures []tenure) {
+	rows := kv.Range{From: schema.TenureKey(e, 0), To: schema.TenureKey(e, through) + "\x00"}
 	for _, row := range schema.Scan[schema.Tenure](tx, rows, math.MaxInt32) {
 		lent := tenure{tenureID: tenureID{e, schema.Number[paddock.Token](row.Key, 1)}, Tenure: *row.Record}
 		if lent.arena = getArena(tx, lent.Arena); lent.arena != nil {
@@ -72,7 +72,7 @@ func (m *Manager) closeTenure(ctx context.Context, lent tenure) (block.CloseRepl
 // trying those, and hands the arenas on once the fence is recorded.
 func (m *Manager) Fence(ctx context.Context, e paddock.Epoch) {
 	var tenures []tenure
-	for m.view(ctx, func(tx store.Tx) error { tenures = tenuresOf(tx, e, everyToken); return nil }) != nil {
+	for m.view(ctx, func(tx kv.Tx) error { tenures = tenuresOf(tx, e, everyToken); return nil }) != nil {
 		if !wait.For(ctx, retryPause) {
 			return
 		}
@@ -92,7 +92,7 @@ func (t *term) seal(ctx context.Context, request *api.SealRequest) (*wire.Empty,
 		return nil, err
 	}
 	install := func(p paddock.Partition) error {
-		return t.Store.Update(ctx, p, func(tx store.Tx) error {
+		return t.Store.Update(ctx, p, func(tx kv.Tx) error {
 			key := schema.StandingKey(p, request.Epoch)
 			if standing := schema.Get[schema.Standing](tx, key); standing == nil || !standing.Fenced && standing.SealedThrough < request.Through {
 				schema.Put(tx, key, &schema.Standing{SealedThrough: request.Through})
@@ -138,7 +138,7 @@ func (t *term) keepSettling(e paddock.Epoch) bool {
 
 func (t *term) settleOnce(e paddock.Epoch) error {
 	var tenures []tenure
-	err := t.view(t.ctx, func(tx store.Tx) error {
+	err := t.view(t.ctx, func(tx kv.Tx) error {
 		through, err := settledThrough(tx, e)
 		tenures = tenuresOf(tx, e, through)
 		return err
@@ -150,7 +150,7 @@ func (t *term) settleOnce(e paddock.Epoch) error {
 }
 
 // settledThrough returns the greatest token under which no partition lets the epoch publish.
-func settledThrough(tx store.Tx, e paddock.Epoch) (paddock.Token, error) {
+func settledThrough(tx kv.Tx, e paddock.Epoch) (paddock.Token, error) {
 	epoch := schema.GetEpoch(tx, e)
 	standing := schema.Get[schema.Standing](tx, schema.StandingKey(paddock.Control, e))
 	switch {
@@ -179,7 +179,7 @@ func (t *term) endTenure(lent tenure) error {
 		return err
 	}
 	handedOn := false
-	err = t.update(t.ctx, func(tx store.Tx) error {
+	err = t.update(t.ctx, func(tx kv.Tx) error {
 		handedOn = false
 		tx.Delete(schema.TenureKey(lent.epoch, lent.token))
 		record := getArena(tx, lent.Arena)
@@ -192,7 +192,7 @@ func (t *term) endTenure(lent tenure) error {
 		record.Owner = 0
 		if handedOn = closed.Uninterrupted && !claimed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
 			record.Sealed = next
-			tx.Put(schema.SpareKey(lent.Arena), store.CounterValue(1))
+			tx.Put(schema.SpareKey(lent.Arena), kv.CounterValue(1))
 			tx.Add(schema.SweepKey(lent.Arena), 1)
 		} else {
 			Retire(tx, lent.Arena, record)
@@ -207,7 +207,7 @@ func (t *term) endTenure(lent tenure) error {
 }
 
 // Retire sees that an arena with no owner never has another. The caller stores the record.
-func Retire(tx store.Tx, id paddock.ArenaID, record *schema.Arena) {
+func Retire(tx kv.Tx, id paddock.ArenaID, record *schema.Arena) {
 	record.Sealed = block.ArenaBytes
 	tx.Delete(schema.SpareKey(id))
 	tx.Add(schema.SweepKey(id), 1)
@@ -228,7 +228,7 @@ func (t *term) reviewLoop() {
 
 func (t *term) reviewTenures() error {
 	var last paddock.Epoch
-	return t.scan(t.ctx, schema.Tenures, func(k store.Key, _ []byte) {
+	return t.scan(t.ctx, schema.Tenures, func(k kv.Key, _ []byte) {
 		if e := schema.Number[paddock.Epoch](k, 0); e != last {
 			last = e
 			t.settle(e)
@@ -238,7 +238,7 @@ func (t *term) reviewTenures() error {
 
 func (t *term) reviewSpares() error {
 	var ids []paddock.ArenaID
-	err := t.scan(t.ctx, schema.Spares, func(k store.Key, _ []byte) {
+	err := t.scan(t.ctx, schema.Spares, func(k kv.Key, _ []byte) {
 		ids = append(ids, schema.Number[paddock.ArenaID](k, 0))
 	})
 	if err != nil {

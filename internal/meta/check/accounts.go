@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -67,7 +68,7 @@ func (e *examiner) lastEpochInUse(ctx context.Context, p paddock.Partition) (las
 		return 0, nil
 	}
 	var counted uint64
-	err := e.store.View(ctx, p, func(tx store.Tx) error {
+	err := e.store.View(ctx, p, func(tx kv.Tx) error {
 		counted = uint64(max(schema.LastEpoch.Read(tx, p), 0))
 		return nil
 	})
@@ -76,7 +77,7 @@ func (e *examiner) lastEpochInUse(ctx context.Context, p paddock.Partition) (las
 			if err != nil {
 				return 0, err
 			}
-			err = store.ViewAll(ctx, e.store, table.Between(other, counted+1, schema.MaxNumber), func(k store.Key, _ []byte) {
+			err = kv.ViewAll(ctx, e.store, table.Between(other, counted+1, schema.MaxNumber), func(k kv.Key, _ []byte) {
 				last = max(last, schema.Number[paddock.Epoch](k, 0))
 			})
 		}
@@ -85,7 +86,7 @@ func (e *examiner) lastEpochInUse(ctx context.Context, p paddock.Partition) (las
 }
 
 // total sums the weights of the rows in r, and returns the number in the last key.
-func total(snapshot *store.Snapshot, r store.Range, weigh func([]byte) int64) (sum int64, last uint64, err error) {
+func total(snapshot *store.Snapshot, r kv.Range, weigh func([]byte) int64) (sum int64, last uint64, err error) {
 	rows := snapshot.Iterate(r)
 	for rows.Next() {
 		sum, last = sum+weigh(rows.Value()), schema.Number[uint64](rows.Key(), 0)
@@ -103,10 +104,10 @@ func (x *examination) accounts(ctx context.Context) error {
 }
 
 // account makes a fault of the discrepancy in the counter under k, if the counter has not moved since.
-func (q *inquiry) account(k store.Key, wrong []discrepancy) {
+func (q *inquiry) account(k kv.Key, wrong []discrepancy) {
 	for _, d := range wrong {
-		if d.counter.Key(k.Partition()) == k && store.Counter(q.tx.Get(k)) == d.stored {
-			q.find(WrongAccount, func() { q.tx.Put(k, store.CounterValue(d.want)) }, "")
+		if d.counter.Key(k.Partition()) == k && kv.Counter(q.tx.Get(k)) == d.stored {
+			q.find(WrongAccount, func() { q.tx.Put(k, kv.CounterValue(d.want)) }, "")
 		}
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // arenas compares a few arenas' records, all partitions' reverse maps of them, and their copies.
@@ -50,7 +50,7 @@ func (x *examination) arenas(ctx context.Context) error {
 
 // nextArenas reads the slice's records, and so decides where it ends.
 func (x *examination) nextArenas(ctx context.Context) (l arena.Layout, sweeping map[paddock.ArenaID]bool, err error) {
-	err = x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err = x.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		l, sweeping, x.reply.Next = arena.ReadLayout(tx), map[paddock.ArenaID]bool{}, x.To
 		for i, row := range tx.Scan(schema.Arenas.Between(paddock.Control, x.From, x.To), x.Limit+1) {
 			if id := arenaOf(row.Key); i == x.Limit && uint64(id) > x.From {
@@ -113,16 +113,16 @@ func (a *arenaSurvey) missing() []block.Range {
 }
 
 // eachOwner calls judge with the key of every Owner, in any partition, whose piece meets the ranges.
-func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges []block.Range, judge func(context.Context, store.Key) error) error {
+func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges []block.Range, judge func(context.Context, kv.Key) error) error {
 	if len(ranges) == 0 {
 		return nil
 	}
 	suspected := reclaim.Joined(ranges)
-	var keys []store.Key
+	var keys []kv.Key
 	taken := map[bool]int{} // by whether they are known to be lost, or those would hide the rest for ever
 	for p := range paddock.Partition(x.store.Partitions()) {
 		rest := suspected
-		err := store.ViewAll(ctx, x.store, schema.OwnersIn(p, id), func(k store.Key, value []byte) {
+		err := kv.ViewAll(ctx, x.store, schema.OwnersIn(p, id), func(k kv.Key, value []byte) {
 			piece, ok := reclaim.RangeOf(k, value)
 			for ok && len(rest) > 0 && rest[0].To <= piece.From {
 				rest = rest[1:]
@@ -142,7 +142,7 @@ func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges 
 }
 
 // judgeOverlap needs no second look: no offset is ever given out twice, so overlapping pieces are wrong whenever each was seen.
-func (x *examination) judgeOverlap(ctx context.Context, k store.Key) error {
+func (x *examination) judgeOverlap(ctx context.Context, k kv.Key) error {
 	s, err := x.sight(ctx, k)
 	if s != nil && err == nil {
 		x.report(s.finding(DoubleOwned, "overlap another piece"))
@@ -164,7 +164,7 @@ func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
 		return nil
 	}
 	var findings []Finding
-	err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err := x.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		q := x.inquire(tx)
 		// The copies say nothing of an arena that has changed hands since they were asked.
 		if now := schema.Decoded[schema.Arena](tx.Get(schema.ArenaKey(a.id))); now == nil && record == nil || now != nil && record != nil && now.Token == record.Token && now.Owner == record.Owner {
@@ -182,7 +182,7 @@ func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
 
 // arena is the rule that an arena in use has a record, and that unless it is lent it is
 // sealed beyond its last byte. The caller has seen that the holders have bytes, and some beyond the seal if it has no owner.
-func (q *inquiry) arena(k store.Key, holders []string) {
+func (q *inquiry) arena(k kv.Key, holders []string) {
 	id, record := arenaOf(k), schema.Decoded[schema.Arena](q.tx.Get(k))
 	retire := func() {
 		record.Owner = 0

@@ -10,16 +10,16 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // blockPatience bounds one call to a block server, which may read much.
 const blockPatience = time.Minute
 
 func (e *examiner) layoutOf(ctx context.Context, ids ...paddock.ArenaID) (l arena.Layout, err error) {
-	err = e.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err = e.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		l = arena.ReadLayout(tx, ids...)
 		return nil
 	})
@@ -71,7 +71,7 @@ func (x *examination) healingDuring(ctx context.Context, l arena.Layout, servers
 
 // caughtUpBoots returns the present run of each server that is on record as having caught up in it.
 func (x *examination) caughtUpBoots(ctx context.Context, l arena.Layout, servers []string) (boots map[string]uint64, offline bool, err error) {
-	err = x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err = x.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		boots, offline = map[string]uint64{}, schema.Checker.Read(tx, paddock.Control) != 0
 		for _, server := range servers {
 			if record := schema.Decoded[schema.BlockServer](tx.Get(schema.BlockServerKey(server))); record != nil && !offline {

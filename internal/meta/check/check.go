@@ -33,6 +33,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -112,7 +113,7 @@ func (e *examiner) refuseOddReplica(ctx context.Context, p paddock.Partition) er
 }
 
 // busiestArenas returns the arena numbers from before a salvage's leap, or those from after it if they are more.
-func busiestArenas(tx store.Tx, p paddock.Partition) (first, last int64) {
+func busiestArenas(tx kv.Tx, p paddock.Partition) (first, last int64) {
 	first, last = schema.SkippedThrough.Read(tx, p), schema.LastArena.Read(tx, p)
 	if before := schema.SkippedAfter.Read(tx, p); before > last-first && before <= math.MaxInt32 {
 		return 0, before
@@ -175,7 +176,7 @@ func (x *examination) report(findings ...Finding) {
 // judge puts a suspect to its rule, in a transaction.
 func (x *examination) judge(ctx context.Context, subject Subject) error {
 	var findings []Finding
-	err := x.store.View(ctx, subject.partition(), func(tx store.Tx) error {
+	err := x.store.View(ctx, subject.partition(), func(tx kv.Tx) error {
 		q := x.inquire(tx)
 		q.apply(subject)
 		findings = q.findings()

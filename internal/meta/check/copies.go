@@ -9,8 +9,8 @@ import (
 
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // A sighting is a piece in use, as one transaction saw it.
@@ -24,8 +24,8 @@ type sighting struct {
 	hidden bool
 }
 
-func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err error) {
-	err = e.store.View(ctx, k.Partition(), func(tx store.Tx) error {
+func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error) {
+	err = e.store.View(ctx, k.Partition(), func(tx kv.Tx) error {
 		s = nil
 		q := e.inquire(tx)
 		if h, ok := q.holdingUnder(k); ok {
@@ -37,7 +37,7 @@ func (e *examiner) sight(ctx context.Context, k store.Key) (s *sighting, err err
 }
 
 // isHidden reports whether a truncation or a punch has taken all of the piece from its file, and has only to drop the extents.
-func (q *inquiry) isHidden(k store.Key, owner *schema.Owner) bool {
+func (q *inquiry) isHidden(k kv.Key, owner *schema.Owner) bool {
 	file := schema.Decoded[schema.Inode](q.tx.Get(schema.InodeKey(owner.Inode)))
 	if file == nil || file.Cut == nil {
 		return false
@@ -56,7 +56,7 @@ func (s *sighting) finding(kind Kind, format string, args ...any) Finding {
 // judgeCopies is the rule that every copy of the piece whose Owner is under k matches
 // its checksums. A piece that dies is never used again, so one that is in use both
 // before and after the block servers answer was in use while they did.
-func (x *examination) judgeCopies(ctx context.Context, k store.Key) error {
+func (x *examination) judgeCopies(ctx context.Context, k kv.Key) error {
 	before, err := x.sight(ctx, k)
 	if before == nil || err != nil {
 		return err

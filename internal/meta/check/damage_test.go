@@ -14,9 +14,9 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 	"github.com/paddockfs/paddock/internal/meta/check"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // A damage is something to plant, what it must be found as, and what becomes of the one path that it may cost.
@@ -416,7 +416,7 @@ func TestAStaleFindingRepairsNothing(t *testing.T) {
 		entry := get[schema.Entry](f, key)
 		f.remove(key)
 		report := f.fsck(check.Options{Repair: true, Found: func(*check.Finding) {
-			f.Tamper(key.Partition(), func(tx store.Tx) { schema.Put(tx, key, entry) })
+			f.Tamper(key.Partition(), func(tx kv.Tx) { schema.Put(tx, key, entry) })
 		}})
 		if report.Kinds[check.Unreachable] != 1 {
 			t.Fatalf("found:%s", findingsOf(report))

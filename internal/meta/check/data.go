@@ -9,7 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -101,7 +101,7 @@ func (x *examination) verify(ctx context.Context, pieces []schema.Piece) error {
 	if err != nil {
 		return err
 	}
-	var suspects []store.Key
+	var suspects []kv.Key
 	for i, v := range x.verdicts(ctx, l, pieces) {
 		if len(v.unsound) > 0 || pieces[i].Arena == schema.LostArena {
 			suspects = append(suspects, schema.OwnerKey(x.Partition, pieces[i].Arena, pieces[i].Offset))

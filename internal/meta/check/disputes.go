@@ -11,8 +11,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // When an extent and the reverse map disagree, either may be the damaged one. These rules ask the other
@@ -43,7 +43,7 @@ func (q *inquiry) strayExtent(n *node) bool {
 
 // disputedExtent finds that the bytes which the Owner under k counts, and its extents lack, are mapped by
 // extents that the reverse map does not know.
-func (q *inquiry) disputedExtent(k store.Key, owner *schema.Owner, extents []schema.Extent) bool {
+func (q *inquiry) disputedExtent(k kv.Key, owner *schema.Owner, extents []schema.Extent) bool {
 	mapped := (&node{extents: extents}).allocated()
 	if _, sane := reclaim.RangeOf(k, schema.Encode(owner)); !sane || mapped >= uint64(owner.Live) || owner.Inode.Partition() != k.Partition() {
 		return false
@@ -85,12 +85,12 @@ func (q *inquiry) disputedExtent(k store.Key, owner *schema.Owner, extents []sch
 }
 
 // pieceUnder returns what an Owner knows of its piece, which is all but the checksums.
-func pieceUnder(k store.Key, owner *schema.Owner) schema.Piece {
+func pieceUnder(k kv.Key, owner *schema.Owner) schema.Piece {
 	return schema.Piece{Arena: arenaOf(k), Offset: schema.Number[uint64](k, 1), Length: owner.Length}
 }
 
 // salvagedSums returns the checksums of the Owner's piece as it was just read. If it could not be, the piece is marked lost.
-func (q *inquiry) salvagedSums(k store.Key, owner *schema.Owner) []uint32 {
+func (q *inquiry) salvagedSums(k kv.Key, owner *schema.Owner) []uint32 {
 	if sums := q.salvage.Piece.Sums; sums != nil {
 		return sums
 	}
@@ -110,7 +110,7 @@ func (q *inquiry) isInUse(piece *schema.Piece) bool {
 }
 
 // strayOwner is an Owner that no extent bears out. Its bytes may be all that is left of a file, so they are set aside.
-func (q *inquiry) strayOwner(k store.Key, value []byte) {
+func (q *inquiry) strayOwner(k kv.Key, value []byte) {
 	f := q.find(StrayOwner, func() { q.tx.Delete(k) }, "no extent uses the piece at %d in arena %d", schema.Number[uint64](k, 1), arenaOf(k))
 	if _, sane := reclaim.RangeOf(k, value); !sane {
 		return
@@ -126,7 +126,7 @@ func (q *inquiry) strayOwner(k store.Key, value []byte) {
 }
 
 // setAside gives the piece to a new file. That has no entry, so a later repair moves it to lost+found.
-func (q *inquiry) setAside(k store.Key, was *schema.Owner, piece schema.Piece) {
+func (q *inquiry) setAside(k kv.Key, was *schema.Owner, piece schema.Piece) {
 	p, size, now := k.Partition(), uint64(piece.Length), time.Now().UnixNano()
 	id := q.freshInode(p)
 	name := fmt.Sprintf("bytes-of-%d-at-%d", was.Inode, was.Start)
@@ -209,7 +209,7 @@ func (e *examiner) isDisputed(ctx context.Context, id paddock.Inode) (disputed b
 	}
 	defer snapshot.Close()
 	view := snapshot.Tx(id.Partition())
-	q, own := e.inquire(view), map[store.Key]bool{}
+	q, own := e.inquire(view), map[kv.Key]bool{}
 	for _, h := range q.loadNode(id).holdings(nil) {
 		own[ownerKey(id, h.piece)] = true
 	}

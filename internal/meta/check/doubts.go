@@ -5,8 +5,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // A cure leaves a file consistent even if it may have left it with the wrong bytes, so no later check could tell.
@@ -17,7 +17,7 @@ const doubtsPerPage = 256
 func (q *inquiry) noteDoubt(home paddock.Partition, f *fault) {
 	// The reverse map remembers lost data.
 	if f.Inode != 0 && (f.risky || f.Loss && f.Subject.Rule != pieceRule) {
-		q.tx.Put(schema.DoubtKey(home, f.Inode), store.CounterValue(int64(f.Inode)))
+		q.tx.Put(schema.DoubtKey(home, f.Inode), kv.CounterValue(int64(f.Inode)))
 	}
 }
 
@@ -27,15 +27,15 @@ func (e *examiner) doubts(ctx context.Context, request *doubtsRequest) (*doubtsR
 		return nil, paddock.ErrNotLeader
 	}
 	rest := schema.DoubtsIn(p)
-	if after := store.Key(request.After); after > rest.From {
+	if after := kv.Key(request.After); after > rest.From {
 		rest = rest.After(after)
 	}
-	return reply, e.store.Update(ctx, p, func(tx store.Tx) error {
+	return reply, e.store.Update(ctx, p, func(tx kv.Tx) error {
 		*reply = doubtsReply{}
 		q := e.inquire(tx)
 		for _, row := range tx.Scan(rest, doubtsPerPage) {
 			reply.Last = string(row.Key)
-			if id := paddock.Inode(store.Counter(row.Value)); request.Checker != 0 {
+			if id := paddock.Inode(kv.Counter(row.Value)); request.Checker != 0 {
 				tx.Delete(row.Key)
 			} else if q.inode(id) != nil {
 				reply.Files = append(reply.Files, Finding{Inode: id, Path: q.path(id)})

@@ -9,8 +9,8 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func (n *node) allocated() (total uint64) {
@@ -91,7 +91,7 @@ func (q *inquiry) lostPiece(p paddock.Partition, length uint32) schema.Piece {
 	return schema.Piece{Arena: schema.LostArena, Offset: offset, Length: length, Sums: make([]uint32, schema.SumCount(int(length)))}
 }
 
-func ownerKey(id paddock.Inode, piece *schema.Piece) store.Key {
+func ownerKey(id paddock.Inode, piece *schema.Piece) kv.Key {
 	return schema.OwnerKey(id.Partition(), piece.Arena, piece.Offset)
 }
 
@@ -156,14 +156,14 @@ func (q *inquiry) holding(h holding) {
 }
 
 // extentsOf returns the extents that bear out what the Owner under k says.
-func (q *inquiry) extentsOf(k store.Key, owner *schema.Owner) (extents []schema.Extent) {
+func (q *inquiry) extentsOf(k kv.Key, owner *schema.Owner) (extents []schema.Extent) {
 	if owner.Inode.Partition() != k.Partition() || owner.Start+uint64(owner.Length)+1 <= owner.Start {
 		return nil
 	}
 	h := holding{&schema.Piece{Arena: arenaOf(k), Offset: schema.Number[uint64](k, 1)}, *owner}
 	within := schema.ExtentsFrom(owner.Inode, owner.Start)
 	within.To = schema.ExtentKey(owner.Inode, owner.Start+uint64(owner.Length)+1)
-	store.ScanAll(q.tx, within, func(k store.Key, value []byte) {
+	kv.ScanAll(q.tx, within, func(k kv.Key, value []byte) {
 		if e := (schema.Extent{}); decodeExtent(k, value, &e) && h.has(&e) {
 			extents = append(extents, e)
 		}
@@ -191,7 +191,7 @@ func (q *inquiry) repoint(h holding) {
 
 // owner is the rule that some extent bears out each row of the reverse map.
 // If the extents bear out more or less than it says, the holding rule corrects it.
-func (q *inquiry) owner(k store.Key, value []byte) {
+func (q *inquiry) owner(k kv.Key, value []byte) {
 	if value == nil {
 		return
 	}
@@ -209,7 +209,7 @@ func (q *inquiry) owner(k store.Key, value []byte) {
 }
 
 // missingExtent finds that the file has lost extents of the piece, if both the Owner and the inode count bytes that no extent maps.
-func (q *inquiry) missingExtent(k store.Key, owner *schema.Owner, extents []schema.Extent) bool {
+func (q *inquiry) missingExtent(k kv.Key, owner *schema.Owner, extents []schema.Extent) bool {
 	mapped := (&node{extents: extents}).allocated()
 	if _, sane := reclaim.RangeOf(k, schema.Encode(owner)); !sane || mapped >= uint64(owner.Live) || owner.Inode.Partition() != k.Partition() {
 		return false
@@ -238,7 +238,7 @@ func (q *inquiry) missingExtent(k store.Key, owner *schema.Owner, extents []sche
 
 // piece makes a fault of a finding about a piece's copies, if its file still uses that piece.
 func (q *inquiry) piece(finding *Finding) {
-	k := store.Key(finding.Subject.Key)
+	k := kv.Key(finding.Subject.Key)
 	h, ok := q.holdingUnder(k)
 	if !ok || !h.piece.Equal(&finding.Piece) {
 		return
@@ -254,7 +254,7 @@ func (q *inquiry) piece(finding *Finding) {
 	}})
 }
 
-func (q *inquiry) holdingUnder(k store.Key) (_ holding, ok bool) {
+func (q *inquiry) holdingUnder(k kv.Key) (_ holding, ok bool) {
 	if owner := schema.Decoded[schema.Owner](q.tx.Get(k)); owner != nil {
 		if extents := q.extentsOf(k, owner); len(extents) > 0 {
 			return holding{&extents[0].Piece, *owner}, true

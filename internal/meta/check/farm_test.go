@@ -18,11 +18,11 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // A farm is a simulated cluster with a small tree that has one of everything.
@@ -170,10 +170,10 @@ func (f *farm) pathsNow() map[paddock.Inode]string {
 }
 
 // rows returns every row of the tables, in all partitions.
-func (f *farm) rows(tables ...schema.Table) (rows []store.Pair) {
+func (f *farm) rows(tables ...schema.Table) (rows []kv.Pair) {
 	for p := range paddock.Partition(f.Shape.Partitions) {
-		var found []store.Pair
-		f.Tamper(p, func(tx store.Tx) {
+		var found []kv.Pair
+		f.Tamper(p, func(tx kv.Tx) {
 			found = nil
 			for _, table := range tables {
 				found = append(found, tx.Scan(table.In(p), 1000)...)
@@ -186,53 +186,53 @@ func (f *farm) rows(tables ...schema.Table) (rows []store.Pair) {
 
 var fileTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.Xattrs, schema.Owners}
 
-func (f *farm) put(k store.Key, record schema.Record) { f.putBytes(k, schema.Encode(record)) }
+func (f *farm) put(k kv.Key, record schema.Record) { f.putBytes(k, schema.Encode(record)) }
 
-func (f *farm) putBytes(k store.Key, value []byte) {
-	f.Tamper(k.Partition(), func(tx store.Tx) { tx.Put(k, value) })
+func (f *farm) putBytes(k kv.Key, value []byte) {
+	f.Tamper(k.Partition(), func(tx kv.Tx) { tx.Put(k, value) })
 }
 
-func (f *farm) remove(keys ...store.Key) {
+func (f *farm) remove(keys ...kv.Key) {
 	for _, k := range keys {
-		f.Tamper(k.Partition(), func(tx store.Tx) { tx.Delete(k) })
+		f.Tamper(k.Partition(), func(tx kv.Tx) { tx.Delete(k) })
 	}
 }
 
-func (f *farm) add(k store.Key, delta int64) {
-	f.Tamper(k.Partition(), func(tx store.Tx) { tx.Add(k, delta) })
+func (f *farm) add(k kv.Key, delta int64) {
+	f.Tamper(k.Partition(), func(tx kv.Tx) { tx.Add(k, delta) })
 }
 
-func get[T any](f *farm, k store.Key) (record *T) {
-	f.Tamper(k.Partition(), func(tx store.Tx) { record = schema.Get[T](tx, k) })
+func get[T any](f *farm, k kv.Key) (record *T) {
+	f.Tamper(k.Partition(), func(tx kv.Tx) { record = schema.Get[T](tx, k) })
 	return record
 }
 
-func edit[T any](f *farm, k store.Key, change func(*T)) {
+func edit[T any](f *farm, k kv.Key, change func(*T)) {
 	record := get[T](f, k)
 	change(record)
 	f.put(k, any(record).(schema.Record))
 }
 
-func (f *farm) inodeKey(name string) store.Key { return schema.InodeKey(f.inodes[name]) }
+func (f *farm) inodeKey(name string) kv.Key { return schema.InodeKey(f.inodes[name]) }
 
 func (f *farm) link(name string) schema.Link {
 	return schema.Link{Dir: f.inodes[strings.TrimPrefix(path.Dir(name), ".")], Name: path.Base(name)}
 }
 
-func (f *farm) entryKey(name string) store.Key {
+func (f *farm) entryKey(name string) kv.Key {
 	return schema.EntryKey(f.link(name).Dir, path.Base(name))
 }
 
 // extent returns the file's first.
 func (f *farm) extent(name string) (row schema.Row[schema.Extent]) {
 	id := f.inodes[name]
-	f.Tamper(id.Partition(), func(tx store.Tx) { row = schema.Scan[schema.Extent](tx, schema.Extents.Of(id), 1)[0] })
+	f.Tamper(id.Partition(), func(tx kv.Tx) { row = schema.Scan[schema.Extent](tx, schema.Extents.Of(id), 1)[0] })
 	return row
 }
 
 func (f *farm) piece(name string) schema.Piece { return f.extent(name).Record.Piece }
 
-func (f *farm) ownerKey(name string) store.Key {
+func (f *farm) ownerKey(name string) kv.Key {
 	piece := f.piece(name)
 	return schema.OwnerKey(f.inodes[name].Partition(), piece.Arena, piece.Offset)
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // kinds describes each Kind. The scrubber mends the safe ones: those whose repair
@@ -69,4 +69,4 @@ func (f *Finding) String() string {
 	return fmt.Sprintf("%s: %q: %s", f.Kind, f.Path, f.Detail)
 }
 
-func (s Subject) partition() paddock.Partition { return store.Key(s.Key).Partition() }
+func (s Subject) partition() paddock.Partition { return kv.Key(s.Key).Partition() }

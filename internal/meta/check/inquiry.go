@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A fault is a finding together with its cure.
@@ -22,7 +22,7 @@ type fault struct {
 // are findings. Under Update, mending one of them is a repair that commits only
 // if everything that the rule read, which is all its evidence, still holds.
 type inquiry struct {
-	tx         store.Tx
+	tx         kv.Tx
 	partitions int
 	subject    Subject
 	faults     []*fault
@@ -30,14 +30,14 @@ type inquiry struct {
 	salvage Salvage
 }
 
-func (e *examiner) inquire(tx store.Tx) *inquiry {
+func (e *examiner) inquire(tx kv.Tx) *inquiry {
 	return &inquiry{tx: tx, partitions: e.store.Partitions()}
 }
 
 // apply runs the subject's rule.
 func (q *inquiry) apply(subject Subject) {
 	q.subject = subject
-	switch k := store.Key(subject.Key); subject.Rule {
+	switch k := kv.Key(subject.Key); subject.Rule {
 	case recordRule:
 		q.record(k, q.tx.Get(k))
 	case contentsRule:

@@ -7,10 +7,10 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // judgeSpace is the rule that whatever a copy holds is owned, or on its way to being freed.
@@ -87,7 +87,7 @@ func (x *examination) judgeListed(ctx context.Context, server string, copies []b
 }
 
 // isToBeSwept passes over a request to sweep an arena of a history that was lost, since that sweep will free nothing.
-func isToBeSwept(tx store.Tx, id paddock.ArenaID) bool {
+func isToBeSwept(tx kv.Tx, id paddock.ArenaID) bool {
 	return tx.Get(schema.SweepKey(id)) != nil && (arena.WasMade(tx, id) || tx.Get(schema.ArenaKey(id)) != nil)
 }
 
@@ -111,7 +111,7 @@ func (x *examination) stillUnswept(ctx context.Context, l arena.Layout, server s
 	healing, err := x.healingDuring(ctx, l, []string{server}, func() error {
 		// A piece that died while one of its copies was away has left a request to sweep, and so has catching up.
 		var sweeping bool
-		err := x.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+		err := x.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 			sweeping = isToBeSwept(tx, id)
 			return nil
 		})
@@ -134,8 +134,8 @@ func (x *examination) stillUnswept(ctx context.Context, l arena.Layout, server s
 
 // free has the arena swept. The sweep gathers its own evidence, so a stale finding frees nothing.
 func (e *examiner) free(ctx context.Context, request *mendRequest) (*mendReply, error) {
-	id := arenaOf(store.Key(request.Finding.Subject.Key))
-	err := e.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+	id := arenaOf(kv.Key(request.Finding.Subject.Key))
+	err := e.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		if err := mayMend(tx, paddock.Control, request); err != nil || request.Checker == 0 {
 			return err
 		}

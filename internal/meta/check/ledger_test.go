@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/check"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 var ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Counters, schema.Epochs,
@@ -15,12 +15,12 @@ var ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Re
 
 // The server is restarted on the damage, since what it has in memory could hide it.
 func TestAnyRowOfTheLedgerCanBeGarbledAndCostsNoFile(t *testing.T) {
-	var rows []store.Pair
+	var rows []kv.Pair
 	withFarm(t, 1, func(f *farm) {
 		f.unmount()
 		rows = f.rows(ledgerTables...)
 	})
-	keys := []store.Key{schema.DeadKey(1, 1, 200<<20), schema.TenureKey(1, 1), schema.SweepKey(1), schema.ScrubKey()}
+	keys := []kv.Key{schema.DeadKey(1, 1, 200<<20), schema.TenureKey(1, 1), schema.SweepKey(1), schema.ScrubKey()}
 	for _, row := range rows {
 		keys = append(keys, row.Key)
 	}

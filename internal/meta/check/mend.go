@@ -10,12 +10,12 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // mend repairs one finding, if it still holds.
 func (e *examiner) mend(ctx context.Context, request *mendRequest) (*mendReply, error) {
-	f, k := &request.Finding, store.Key(request.Finding.Subject.Key)
+	f, k := &request.Finding, kv.Key(request.Finding.Subject.Key)
 	switch {
 	case int(f.Kind) >= len(kinds) || len(k) < 3 || int(k.Partition()) >= e.store.Partitions():
 		return nil, fmt.Errorf("malformed finding: %w", syscall.EINVAL)
@@ -48,7 +48,7 @@ func (e *examiner) mend(ctx context.Context, request *mendRequest) (*mendReply, 
 func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*inquiry)) (*mendReply, error) {
 	wanted, home := &request.Finding, request.Finding.Subject.partition()
 	reply := &mendReply{}
-	err := e.store.Update(ctx, home, func(tx store.Tx) error {
+	err := e.store.Update(ctx, home, func(tx kv.Tx) error {
 		*reply = mendReply{}
 		if err := mayMend(tx, home, request); err != nil {
 			return err
@@ -78,7 +78,7 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 }
 
 // mayMend fences a checker as a mount is fenced, and keeps the scrubber out of a checker's way.
-func mayMend(tx store.Tx, home paddock.Partition, request *mendRequest) error {
+func mayMend(tx kv.Tx, home paddock.Partition, request *mendRequest) error {
 	if request.Checker == 0 {
 		if schema.Checker.Read(tx, paddock.Control) != 0 {
 			return paddock.ErrOffline

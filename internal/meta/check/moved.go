@@ -7,11 +7,11 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // After a salvage, a piece that seems lost may only have been moved in the history that is gone.
@@ -106,7 +106,7 @@ func (e *examiner) release(ctx context.Context, request *releaseRequest) (*wire.
 	if !e.store.Leads(p) {
 		return nil, paddock.ErrNotLeader
 	}
-	return nil, e.store.Update(ctx, p, func(tx store.Tx) error {
+	return nil, e.store.Update(ctx, p, func(tx kv.Tx) error {
 		tx.Delete(schema.Salvaged.Key(p))
 		return mayMend(tx, p, &mendRequest{Checker: request.Checker})
 	})

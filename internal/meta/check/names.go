@@ -10,8 +10,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 	maxDepth = 4096
 )
 
-func entryKey(link schema.Link) store.Key { return schema.EntryKey(link.Dir, link.Name) }
+func entryKey(link schema.Link) kv.Key { return schema.EntryKey(link.Dir, link.Name) }
 
 // halfFreed reports whether the file was deleted and has begun to lose its bytes. It must not get a name again.
 func halfFreed(record *schema.Inode) bool {
@@ -28,7 +28,7 @@ func halfFreed(record *schema.Inode) bool {
 }
 
 // entry is the rule that an entry lies in a directory, and names an inode that links back to it.
-func (q *inquiry) entry(k store.Key, value []byte, inDirectory bool) {
+func (q *inquiry) entry(k kv.Key, value []byte, inDirectory bool) {
 	if value == nil {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A node is what the tables that are keyed by inode say of one inode. A scan fills
@@ -20,13 +20,13 @@ type node struct {
 	listed            bool // as unlinked
 
 	extents    []schema.Extent // the sound ones, in the order of their ends
-	badExtents []store.Key
+	badExtents []kv.Key
 	// Entries are only counted, since a directory may have millions.
 	entries, subdirectories int64
 	storedSubdirectories    int64
 	xattrs                  uint32
 	// trimmings are the rows that are of no use without the inode.
-	trimmings []store.Key
+	trimmings []kv.Key
 }
 
 func (n *node) reset(id paddock.Inode) {
@@ -37,7 +37,7 @@ func (n *node) reset(id paddock.Inode) {
 func (n *node) isDir() bool { return n.recorded && n.record.IsDir() }
 
 // absorb takes in a row whose key is well formed. It returns the Entry, if the row is a sound one.
-func (n *node) absorb(k store.Key, value []byte) (entry schema.Entry) {
+func (n *node) absorb(k kv.Key, value []byte) (entry schema.Entry) {
 	switch table := schema.TableOf(k); table {
 	case schema.Inodes:
 		n.recorded = schema.Decode(value, &n.record) == nil
@@ -56,7 +56,7 @@ func (n *node) absorb(k store.Key, value []byte) (entry schema.Entry) {
 		n.trimmings = append(n.trimmings, k)
 		switch table {
 		case schema.Subdirectories:
-			n.storedSubdirectories = store.Counter(value)
+			n.storedSubdirectories = kv.Counter(value)
 		case schema.Xattrs:
 			n.xattrs++
 		case schema.UnlinkedInodes:
@@ -74,7 +74,7 @@ func decodeEntry(value []byte) (entry schema.Entry) {
 	return entry
 }
 
-func decodeExtent(k store.Key, value []byte, e *schema.Extent) bool {
+func decodeExtent(k kv.Key, value []byte, e *schema.Extent) bool {
 	return schema.Decode(value, e) == nil &&
 		e.Start < e.End() && e.End() == schema.Number[uint64](k, 1) &&
 		uint64(e.Skip) <= e.Start && uint64(e.Skip)+uint64(e.Length) <= uint64(e.Piece.Length) &&
@@ -85,7 +85,7 @@ func decodeExtent(k store.Key, value []byte, e *schema.Extent) bool {
 func (q *inquiry) loadNode(id paddock.Inode) *node {
 	n := &node{id: id}
 	for _, table := range nodeTables {
-		store.ScanAll(q.tx, table.Of(id), func(k store.Key, value []byte) {
+		kv.ScanAll(q.tx, table.Of(id), func(k kv.Key, value []byte) {
 			if wellFormed(k) {
 				n.absorb(k, value)
 			}

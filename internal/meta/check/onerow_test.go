@@ -14,8 +14,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/check"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // withMoreFiles adds what makes a wrong row hard to see: files of one size in two partitions,
@@ -215,7 +215,7 @@ func (f *farm) strikeOne(random *rand.Rand, table schema.Table) {
 		if table == schema.BlockServers {
 			break // fsck would rightly wait for a server of that name
 		}
-		k, value = store.Key(flipped([]byte(k), max(3, len(k)-10))), row.Value
+		k, value = kv.Key(flipped([]byte(k), max(3, len(k)-10))), row.Value
 	}
 	f.Logf("%q was %q; %q is now %q", row.Key, row.Value, k, value)
 	if value == nil {

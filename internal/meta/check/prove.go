@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // batchesAtOnce is how many a proof reads. It is few, because mounts are using the same disks.
@@ -22,7 +22,7 @@ const batchesAtOnce = 4
 func (r *Rescuer) Prove(ctx context.Context, proof arena.Proof) error {
 	// A proof that fails is tried again every few seconds until an operator acts, so it begins where it failed.
 	if k, failed := r.unsound.Get(proof.Arena); failed && proof.Retry {
-		if _, err := r.provePieces(ctx, proof, []store.Key{k}); err != nil {
+		if _, err := r.provePieces(ctx, proof, []kv.Key{k}); err != nil {
 			return err
 		}
 	}
@@ -105,7 +105,7 @@ func (r *Rescuer) writtenUnderTenure(ctx context.Context, proof arena.Proof) (wr
 }
 
 // provePieces mends the pieces under the keys, and returns their ranges. It does so with ErrUnmendable too.
-func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []store.Key) (ranges []block.Range, unsound error) {
+func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []kv.Key) (ranges []block.Range, unsound error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
 	holdings, err := r.holdingsUnder(ctx, owners)

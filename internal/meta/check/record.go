@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -20,7 +21,7 @@ type form struct {
 
 func decodes[T any](value []byte) bool { return schema.Decoded[T](value) != nil }
 
-func isCounter(value []byte) bool { return len(value) == len(store.CounterValue(0)) }
+func isCounter(value []byte) bool { return len(value) == len(kv.CounterValue(0)) }
 
 var forms = [256]form{
 	schema.Inodes:         {1, false, nil},
@@ -54,12 +55,12 @@ var (
 		schema.Epochs, schema.LatestEpochs, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs}
 )
 
-func inodeOf(k store.Key) paddock.Inode { return schema.Number[paddock.Inode](k, 0) }
+func inodeOf(k kv.Key) paddock.Inode { return schema.Number[paddock.Inode](k, 0) }
 
-func arenaOf(k store.Key) paddock.ArenaID { return schema.Number[paddock.ArenaID](k, 0) }
+func arenaOf(k kv.Key) paddock.ArenaID { return schema.Number[paddock.ArenaID](k, 0) }
 
 // wellFormed reports whether the key could have been made by package schema.
-func wellFormed(k store.Key) bool {
+func wellFormed(k kv.Key) bool {
 	table := schema.TableOf(k)
 	rest := len(k) - len(schema.ScrubKey()) - 8*forms[table].numbers
 	if rest < 0 || (rest > 0) != forms[table].named {
@@ -79,7 +80,7 @@ func wellFormed(k store.Key) bool {
 }
 
 // record is the rule that a row makes sense by itself, and that a dead piece has no Owner.
-func (q *inquiry) record(k store.Key, value []byte) {
+func (q *inquiry) record(k kv.Key, value []byte) {
 	table := schema.TableOf(k)
 	switch {
 	case value == nil:
@@ -96,7 +97,7 @@ func (q *inquiry) record(k store.Key, value []byte) {
 
 // replace removes a row that does not decode, unless its absence would mean something
 // worse. Later rules make good what can be: an arena's record, a count, a leak.
-func (q *inquiry) replace(k store.Key) {
+func (q *inquiry) replace(k kv.Key) {
 	switch schema.TableOf(k) {
 	case schema.Standings:
 		schema.Put(q.tx, k, &schema.Standing{Fenced: true})
@@ -108,7 +109,7 @@ func (q *inquiry) replace(k store.Key) {
 }
 
 // fence is the rule that a fenced epoch is refused in a partition. The key is that of its Standing there.
-func (q *inquiry) fence(k store.Key) {
+func (q *inquiry) fence(k kv.Key) {
 	epoch := schema.Number[paddock.Epoch](k, 0)
 	if standing := schema.Decoded[schema.Standing](q.tx.Get(k)); standing != nil && standing.Fenced {
 		return
@@ -121,7 +122,7 @@ func (q *inquiry) fence(k store.Key) {
 
 // transaction is the rule that the store can finish a transaction that it has begun. One that it cannot is given up,
 // and whatever it did in other partitions is then for the other rules to square.
-func (q *inquiry) transaction(k store.Key, value []byte) {
+func (q *inquiry) transaction(k kv.Key, value []byte) {
 	if why := store.WhyStranded(k, value, q.partitions); value != nil && why != nil {
 		q.find(UnfinishedTransaction, func() { q.tx.Delete(k) }, "partition %d cannot finish %q: %v", k.Partition(), k, why)
 	}

@@ -9,9 +9,9 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 	"github.com/paddockfs/paddock/internal/meta/check"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // withOddReplica has one server of three forget a file, while all are down. The test starts them.
@@ -20,7 +20,7 @@ func withOddReplica(t *testing.T, odd int, test func(f *farm, start []func())) {
 	shape.Meta, shape.Replicas, shape.Mounts, shape.NoCache, shape.LogLevel = 3, 3, 1, true, slog.LevelError+1
 	withFarmOf(t, shape, func(f *farm) {
 		remount := f.unmount()
-		rows := []store.Key{f.ownerKey("top"), f.extent("top").Key, f.entryKey("top"), f.inodeKey("top")}
+		rows := []kv.Key{f.ownerKey("top"), f.extent("top").Key, f.entryKey("top"), f.inodeKey("top")}
 		makeRoom := f.Metas[odd].Fill() // which makes it flush
 		time.Sleep(5 * time.Second)
 		makeRoom()

@@ -7,7 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // errFound ends a search, so that it does not wait for a partition that is down.
@@ -24,7 +24,7 @@ func (r *Rescuer) Published(ctx context.Context, part schema.Piece) (bool, error
 	var found atomic.Bool
 	err := each(ctx, partitions, func(ctx context.Context, p paddock.Partition) error {
 		var here bool
-		err := r.store.View(ctx, p, func(tx store.Tx) error {
+		err := r.store.View(ctx, p, func(tx kv.Tx) error {
 			here = r.inquire(tx).published(p, &part)
 			return nil
 		})

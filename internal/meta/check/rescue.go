@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -23,12 +24,12 @@ import (
 type Rescuer struct {
 	examiner
 	// unsound has the Owner's key of the piece on which each arena's last proof failed.
-	unsound *lru.Cache[paddock.ArenaID, store.Key]
+	unsound *lru.Cache[paddock.ArenaID, kv.Key]
 }
 
 // NewRescuer returns a rescuer.
 func NewRescuer(s *store.Store, pool *wire.Pool) *Rescuer {
-	unsound, _ := lru.New[paddock.ArenaID, store.Key](1 << 16) // fails only for a size below 1
+	unsound, _ := lru.New[paddock.ArenaID, kv.Key](1 << 16) // fails only for a size below 1
 	return &Rescuer{examiner{store: s, pool: pool}, unsound}
 }
 
@@ -88,12 +89,12 @@ const (
 )
 
 // ownersIn returns the keys of the arena's pieces, in batches that each lie in one partition.
-func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][]store.Key, err error) {
+func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][]kv.Key, err error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience) // a partition may have no leader
 	defer cancel()
 	for p := range paddock.Partition(r.store.Partitions()) {
 		var own batcher
-		err := store.ViewAll(ctx, r.store, schema.OwnersIn(p, id), own.add)
+		err := kv.ViewAll(ctx, r.store, schema.OwnersIn(p, id), own.add)
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("partition %d: %w", p, arena.ErrSilentPartition)
 		} else if err != nil {
@@ -106,11 +107,11 @@ func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][
 
 // A batcher cuts a run of Owners into batches.
 type batcher struct {
-	batches   [][]store.Key
+	batches   [][]kv.Key
 	lastBytes uint64
 }
 
-func (b *batcher) add(k store.Key, value []byte) {
+func (b *batcher) add(k kv.Key, value []byte) {
 	last := len(b.batches) - 1
 	if last < 0 || len(b.batches[last]) >= tinyPiecesPerRescue || len(b.batches[last]) >= piecesPerRescue && b.lastBytes >= tinyBatchBytes {
 		b.batches, b.lastBytes, last = append(b.batches, nil), 0, last+1
@@ -124,7 +125,7 @@ func (b *batcher) add(k store.Key, value []byte) {
 // A flaw is a part of a piece that no copy could give to one that lacks it.
 type flaw struct {
 	// owner is the key of the piece's Owner.
-	owner store.Key
+	owner kv.Key
 	part  schema.Piece
 	// held says that the copy has other bytes there, or cannot read them.
 	held bool
@@ -192,8 +193,8 @@ func (r *Rescuer) hasNothingBetter(ctx context.Context, addr string, part schema
 	return len(fetched.Unreadable) == 0 && !slices.Equal(schema.Sums(fetched.Data), part.Sums), nil
 }
 
-func (r *Rescuer) holdingsUnder(ctx context.Context, owners []store.Key) (holdings []holding, err error) {
-	err = r.store.View(ctx, owners[0].Partition(), func(tx store.Tx) error {
+func (r *Rescuer) holdingsUnder(ctx context.Context, owners []kv.Key) (holdings []holding, err error) {
+	err = r.store.View(ctx, owners[0].Partition(), func(tx kv.Tx) error {
 		holdings = nil
 		for _, k := range owners {
 			if h, ok := r.inquire(tx).holdingUnder(k); ok {
@@ -206,8 +207,8 @@ func (r *Rescuer) holdingsUnder(ctx context.Context, owners []store.Key) (holdin
 }
 
 // noteFound takes back the mark of a piece that was given up for lost, so that later proofs do not excuse it.
-func (r *Rescuer) noteFound(ctx context.Context, k store.Key) error {
-	return r.store.Update(ctx, k.Partition(), func(tx store.Tx) error {
+func (r *Rescuer) noteFound(ctx context.Context, k kv.Key) error {
+	return r.store.Update(ctx, k.Partition(), func(tx kv.Tx) error {
 		if owner := schema.Decoded[schema.Owner](tx.Get(k)); owner != nil && owner.Lost {
 			owner.Lost = false
 			schema.Put(tx, k, owner)

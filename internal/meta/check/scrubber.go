@@ -17,6 +17,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -68,8 +69,8 @@ func newScrubber(config Config) *scrubber {
 }
 
 // change alters the stored state, and returns it. State that does not decode is begun afresh.
-func (s *scrubber) change(ctx context.Context, alter func(store.Tx, *schema.Scrub)) (state *schema.Scrub, err error) {
-	err = s.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+func (s *scrubber) change(ctx context.Context, alter func(kv.Tx, *schema.Scrub)) (state *schema.Scrub, err error) {
+	err = s.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		stored := tx.Get(schema.ScrubKey())
 		if state = schema.Decoded[schema.Scrub](stored); state == nil {
 			state = &schema.Scrub{}
@@ -90,7 +91,7 @@ func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.
 	if request.Rate != nil && *request.Rate < 0 {
 		return nil, fmt.Errorf("the rate is negative: %w", syscall.EINVAL)
 	}
-	state, err := s.change(ctx, func(_ store.Tx, state *schema.Scrub) {
+	state, err := s.change(ctx, func(_ kv.Tx, state *schema.Scrub) {
 		if request.Paused != nil {
 			state.Paused = *request.Paused
 		}
@@ -127,7 +128,7 @@ func (s scrubber) run(term context.Context) {
 // work scrubs for about savePause, if it is time to, and says how long to wait.
 func (s *scrubber) work(ctx context.Context, termBegan time.Time) (rest time.Duration, err error) {
 	var offline bool
-	state, err := s.change(ctx, func(tx store.Tx, _ *schema.Scrub) { offline = schema.Checker.Read(tx, paddock.Control) != 0 })
+	state, err := s.change(ctx, func(tx kv.Tx, _ *schema.Scrub) { offline = schema.Checker.Read(tx, paddock.Control) != 0 })
 	switch {
 	case err != nil:
 		return 0, err
@@ -160,7 +161,7 @@ func (s *scrubber) save(ctx context.Context, state *schema.Scrub, lostBefore int
 		lost = state.Last.LostPieces
 	}
 	allSound := ended && shares == 1 && lost == 0 && !state.Last.Partial
-	_, err := s.change(ctx, func(_ store.Tx, stored *schema.Scrub) {
+	_, err := s.change(ctx, func(_ kv.Tx, stored *schema.Scrub) {
 		state.Paused, state.Rate = stored.Paused, stored.Rate
 		state.FoundLoss = lost > lostBefore || stored.FoundLoss && !allSound
 		*stored = *state

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -64,7 +65,7 @@ func (x *examination) sift(ctx context.Context) error {
 // finishCut takes the steps that a truncation or a punch has left, which would otherwise wait for the file's next write.
 func (x *examination) finishCut(ctx context.Context, id paddock.Inode) (err error) {
 	for done := false; !done && err == nil; {
-		err = x.store.Update(ctx, x.Partition, func(tx store.Tx) error {
+		err = x.store.Update(ctx, x.Partition, func(tx kv.Tx) error {
 			if err := mayMend(tx, x.Partition, &mendRequest{}); err != nil {
 				return err
 			}
@@ -75,10 +76,10 @@ func (x *examination) finishCut(ctx context.Context, id paddock.Inode) (err erro
 	return err
 }
 
-func (s *sieve) suspect(r rule, k store.Key) { s.suspects = append(s.suspects, Subject{r, string(k)}) }
+func (s *sieve) suspect(r rule, k kv.Key) { s.suspects = append(s.suspects, Subject{r, string(k)}) }
 
 // try applies a rule to the snapshot. A rule that needs another partition clears nothing.
-func (s *sieve) try(r rule, k store.Key, apply func(*inquiry)) {
+func (s *sieve) try(r rule, k kv.Key, apply func(*inquiry)) {
 	s.view.Reset()
 	q := s.inquire(s.view)
 	if apply(q); len(q.faults) > 0 || s.view.Err() != nil {
@@ -98,7 +99,7 @@ func (s *sieve) full(ctx context.Context, next uint64) bool {
 // A column is one table's rows, in a merge by inode.
 type column struct {
 	rows *store.Iterator
-	key  store.Key     // empty at the end
+	key  kv.Key        // empty at the end
 	id   paddock.Inode // of key
 }
 
@@ -143,7 +144,7 @@ func (s *sieve) nodes(ctx context.Context) (err error) {
 	}
 }
 
-func (s *sieve) row(n *node, k store.Key, value []byte) {
+func (s *sieve) row(n *node, k kv.Key, value []byte) {
 	entry := n.absorb(k, value)
 	switch table := schema.TableOf(k); {
 	case table == schema.Entries:
@@ -237,7 +238,7 @@ func (s *sieve) ledger(ctx context.Context) error {
 	return err
 }
 
-func (s *sieve) tryRows(in store.Range, r rule, apply func(*inquiry, store.Key, []byte)) error {
+func (s *sieve) tryRows(in kv.Range, r rule, apply func(*inquiry, kv.Key, []byte)) error {
 	rows := s.snapshot.Iterate(in)
 	for rows.Next() {
 		k, value := rows.Key(), rows.Value()
@@ -248,7 +249,7 @@ func (s *sieve) tryRows(in store.Range, r rule, apply func(*inquiry, store.Key, 
 
 // fencedEpochs reads a page to a transaction, because mounts may be joining all the while.
 func (e *examiner) fencedEpochs(ctx context.Context) (fenced []paddock.Epoch, err error) {
-	err = store.ViewAll(ctx, e.store, schema.Epochs.In(paddock.Control), func(k store.Key, value []byte) {
+	err = kv.ViewAll(ctx, e.store, schema.Epochs.In(paddock.Control), func(k kv.Key, value []byte) {
 		if record := schema.Decoded[schema.Epoch](value); record != nil && record.State == schema.Fenced {
 			fenced = append(fenced, schema.Number[paddock.Epoch](k, 0))
 		}
@@ -284,7 +285,7 @@ func (e *examiner) parent(ctx context.Context, dir paddock.Inode) (parent paddoc
 	if int(dir.Partition()) >= e.store.Partitions() {
 		return 0, nil
 	}
-	err = e.store.View(ctx, dir.Partition(), func(tx store.Tx) error {
+	err = e.store.View(ctx, dir.Partition(), func(tx kv.Tx) error {
 		parent = 0
 		if record := e.inquire(tx).inode(dir); record != nil && len(record.Links) > 0 {
 			parent = record.Links[0].Dir

@@ -7,6 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -14,8 +15,8 @@ import (
 // The store's tables of transactions that span partitions.
 const prepared, decided = 0, 1
 
-func transactionKey(table int, in, home paddock.Partition) store.Key {
-	return store.Transactions(in)[table].From + store.Key(binary.BigEndian.AppendUint16(nil, uint16(home))) + "termserialnumber"
+func transactionKey(table int, in, home paddock.Partition) kv.Key {
+	return store.Transactions(in)[table].From + kv.Key(binary.BigEndian.AppendUint16(nil, uint16(home))) + "termserialnumber"
 }
 
 // leaveTransaction stores a row about a transaction from home, and restarts the server, which then comes upon it.
@@ -26,7 +27,7 @@ func (f *farm) leaveTransaction(table int, in, home paddock.Partition, value []b
 }
 
 // removalOf encodes a prepared part that would delete k.
-func removalOf(k store.Key) []byte {
+func removalOf(k kv.Key) []byte {
 	const put = 0
 	part, _ := msgp.AppendIntf(nil, []any{uint16(k.Partition()), uint64(0), []any{}, []any{[]any{string(k), uint8(put), []byte{}, 0}}})
 	return part

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // maxKeyBytes is more than an entry with the longest name needs.
@@ -24,21 +24,21 @@ func (l *ledger) fetch(ctx context.Context, r *FetchRequest) (*FetchReply, error
 }
 
 // A lending is the keys of one fetch. Those that have yet to be marked have their loans.
-type lending map[store.Key]*loan
+type lending map[kv.Key]*loan
 
-func (lent lending) add(k store.Key, loan *loan) {
+func (lent lending) add(k kv.Key, loan *loan) {
 	if lent[k] = loan; loan.marked {
 		lent[k] = nil
 	}
 }
 
 // read marks the keys and returns their values. If isComplete is not nil, it is asked in the same transaction.
-func (l *ledger) read(lent lending, isComplete func(store.Tx) bool) (*FetchReply, error) {
+func (l *ledger) read(lent lending, isComplete func(kv.Tx) bool) (*FetchReply, error) {
 	reply := &FetchReply{}
 	if len(lent) == 0 {
 		return reply, nil
 	}
-	err := l.db.Update(store.TrustingClocks(l.ctx), l.partition, func(tx store.Tx) error {
+	err := l.db.Update(kv.TrustingClocks(l.ctx), l.partition, func(tx kv.Tx) error {
 		reply.Granted = make([]Granted, 0, len(lent))
 		for k, unmarked := range lent {
 			if reply.Granted = append(reply.Granted, Granted{Key: string(k), Value: tx.Get(k)}); unmarked != nil {
@@ -72,14 +72,14 @@ func (l *ledger) lend(ctx context.Context, r *FetchRequest) lending {
 	l.changed.age(time.Now(), settleTime)
 	lent := lending{}
 	for _, wanted := range r.Keys {
-		if k := store.Key(wanted.Key); l.lendable(k) && (wanted.EvenIfNew || !l.changed.has(k)) {
+		if k := kv.Key(wanted.Key); l.lendable(k) && (wanted.EvenIfNew || !l.changed.has(k)) {
 			l.hold(w, k, lent)
 		}
 	}
 	return lent
 }
 
-func (l *ledger) hold(w *watch, k store.Key, lent lending) *loan {
+func (l *ledger) hold(w *watch, k kv.Key, lent lending) *loan {
 	loan := l.loanOf(k)
 	if loan.holders == nil {
 		loan.holders = map[*watch]uint64{}
@@ -92,14 +92,14 @@ func (l *ledger) hold(w *watch, k store.Key, lent lending) *loan {
 	return loan
 }
 
-func (l *ledger) loanOf(k store.Key) *loan {
+func (l *ledger) loanOf(k kv.Key) *loan {
 	if l.loans[k] == nil {
 		l.loans[k] = &loan{}
 	}
 	return l.loans[k]
 }
 
-func (l *ledger) lendable(k store.Key) bool {
+func (l *ledger) lendable(k kv.Key) bool {
 	if len(k) < 3 || len(k) > maxKeyBytes || k.Partition() != l.partition || !Cacheable(k) || l.changing[k] > 0 || l.holdings >= maxHoldings {
 		return false
 	}

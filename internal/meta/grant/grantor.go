@@ -9,8 +9,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 // maxWindow is the longest window that any leader gives, whatever its lease.
@@ -20,7 +20,7 @@ const maxWindow = 4 * time.Second
 func Window(lease time.Duration) time.Duration { return min(maxWindow, lease*3/4) }
 
 // Cacheable reports whether k is of a table that mounts may cache.
-func Cacheable(k store.Key) bool {
+func Cacheable(k kv.Key) bool {
 	switch schema.TableOf(k) {
 	case schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories:
 		return true
@@ -62,7 +62,7 @@ func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
 }
 
 // Lead keeps p's grants until ctx ends. Run it for each term of leadership, since no cacheable key changes without it.
-func (g *Grantor) Lead(ctx context.Context, db store.DB, p paddock.Partition) {
+func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 	l := newLedger(ctx, db, p, g.window)
 	for l.inherit() != nil {
 		if !l.pause() {
@@ -114,8 +114,8 @@ func (g *Grantor) IsWaiting(p paddock.Partition) bool {
 	return false
 }
 
-// Enter implements store.Gate. It returns once no mount can still use the keys.
-func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, _ uint64) (leave func(), err error) {
+// Enter implements kv.Gate. It returns once no mount can still use the keys.
+func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, _ uint64) (leave func(), err error) {
 	cacheable := spoiledBy(keys)
 	if len(cacheable) == 0 {
 		return func() {}, nil
@@ -136,8 +136,8 @@ func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []store.K
 }
 
 // spoiledBy returns the cacheable keys that a change spoils. A repair changes entries without stamping their directory.
-func spoiledBy(changed []store.Key) []store.Key {
-	spoiled := make([]store.Key, 0, len(changed)+1)
+func spoiledBy(changed []kv.Key) []kv.Key {
+	spoiled := make([]kv.Key, 0, len(changed)+1)
 	for _, k := range changed {
 		if Cacheable(k) {
 			spoiled = append(spoiled, k)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -29,7 +29,7 @@ const (
 // whose loan does, or is inherited.
 type ledger struct {
 	ctx       context.Context // ends with the term
-	db        store.DB
+	db        kv.DB
 	partition paddock.Partition
 	window    time.Duration
 	id        uint64 // tells this leader's recalls from another's
@@ -37,15 +37,15 @@ type ledger struct {
 
 	mu       sync.Mutex
 	watches  map[WatchID]*watch
-	loans    map[store.Key]*loan
-	holdings int               // the holders of all loans
-	changing map[store.Key]int // keys that have passed the gate, or wait at it
+	loans    map[kv.Key]*loan
+	holdings int            // the holders of all loans
+	changing map[kv.Key]int // keys that have passed the gate, or wait at it
 	changed  recentKeys
 	restless recentKeys // see distrust
 	// heirlooms counts the watches that were inherited and still stand.
 	heirlooms int
 	// Marks that may be removed: of keys that had no holder when last seen, and of watches that are over.
-	returned map[store.Key]struct{}
+	returned map[kv.Key]struct{}
 	ended    []WatchID
 	// confirmed is a time at which no later leader had been elected.
 	confirmed time.Time
@@ -65,9 +65,9 @@ type loan struct {
 	unmarking    bool
 }
 
-func newLedger(ctx context.Context, db store.DB, p paddock.Partition, window time.Duration) *ledger {
+func newLedger(ctx context.Context, db kv.DB, p paddock.Partition, window time.Duration) *ledger {
 	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(),
-		watches: map[WatchID]*watch{}, loans: map[store.Key]*loan{}, changing: map[store.Key]int{}, returned: map[store.Key]struct{}{}}
+		watches: map[WatchID]*watch{}, loans: map[kv.Key]*loan{}, changing: map[kv.Key]int{}, returned: map[kv.Key]struct{}{}}
 }
 
 func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }
@@ -76,7 +76,7 @@ func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }
 // from a moment at which they still led, so it closes within maxWindow from now.
 // Their lease, and so their window, may have been longer than ours.
 func (l *ledger) inherit() error {
-	err := l.eachMark(schema.WatchMarks, func(mark store.Pair) {
+	err := l.eachMark(schema.WatchMarks, func(mark kv.Pair) {
 		id := schema.Number[WatchID](mark.Key, 0)
 		l.watches[id] = newWatch(id, string(mark.Value), time.Now().Add(maxWindow))
 		l.watches[id].inherited = true
@@ -85,17 +85,17 @@ func (l *ledger) inherit() error {
 		return err
 	}
 	l.heirlooms = len(l.watches)
-	return l.eachMark(schema.GrantMarks, func(mark store.Pair) {
+	return l.eachMark(schema.GrantMarks, func(mark kv.Pair) {
 		k := schema.Marked(mark.Key)
 		l.loans[k] = &loan{marked: true, inherited: l.heirlooms > 0}
 		l.returned[k] = struct{}{}
 	})
 }
 
-func (l *ledger) eachMark(table schema.Table, visit func(store.Pair)) error {
+func (l *ledger) eachMark(table schema.Table, visit func(kv.Pair)) error {
 	for rest := table.In(l.partition); ; {
-		var marks []store.Pair
-		err := l.db.View(l.ctx, l.partition, func(tx store.Tx) error {
+		var marks []kv.Pair
+		err := l.db.View(l.ctx, l.partition, func(tx kv.Tx) error {
 			marks = tx.Scan(rest, marksPerStep)
 			return nil
 		})
@@ -118,7 +118,7 @@ func (l *ledger) tidy() {
 	if len(keys)+len(watches) == 0 {
 		return
 	}
-	unmark := func(tx store.Tx) error {
+	unmark := func(tx kv.Tx) error {
 		for _, k := range keys {
 			tx.Delete(schema.GrantMarkKey(k))
 		}
@@ -142,7 +142,7 @@ func (l *ledger) tidy() {
 	}
 }
 
-func (l *ledger) findStaleMarks() (keys []store.Key, watches []WatchID) {
+func (l *ledger) findStaleMarks() (keys []kv.Key, watches []WatchID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -184,20 +184,20 @@ func (l *ledger) makeRoom() {
 
 // recentKeys remembers keys for between one and two periods.
 type recentKeys struct {
-	young, old map[store.Key]struct{}
+	young, old map[kv.Key]struct{}
 	since      time.Time
 }
 
 func (r *recentKeys) age(now time.Time, period time.Duration) {
 	if age := now.Sub(r.since); age > period {
-		r.young, r.old, r.since = make(map[store.Key]struct{}, len(r.young)), r.young, now
+		r.young, r.old, r.since = make(map[kv.Key]struct{}, len(r.young)), r.young, now
 		if age > 2*period {
 			r.old = nil
 		}
 	}
 }
 
-func (r *recentKeys) has(k store.Key) bool {
+func (r *recentKeys) has(k kv.Key) bool {
 	_, young := r.young[k]
 	_, old := r.old[k]
 	return young || old

@@ -6,12 +6,12 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // enter stops new grants of the keys until leave, and recalls those that are out.
-func (l *ledger) enter(ctx context.Context, keys []store.Key) (leave func(), err error) {
+func (l *ledger) enter(ctx context.Context, keys []kv.Key) (leave func(), err error) {
 	leave = func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -39,7 +39,7 @@ func (l *ledger) enter(ctx context.Context, keys []store.Key) (leave func(), err
 }
 
 // recall tells every possible holder of the keys, and returns how far each must get.
-func (l *ledger) recall(keys []store.Key) (owed map[*watch]uint64) {
+func (l *ledger) recall(keys []kv.Key) (owed map[*watch]uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.changed.age(time.Now(), settleTime)
@@ -94,7 +94,7 @@ func (l *ledger) await(ctx context.Context, w *watch, recalls uint64) error {
 }
 
 // settle notes that the keys have been recalled from everybody, and says until when they linger.
-func (l *ledger) settle(keys []store.Key) (until time.Time) {
+func (l *ledger) settle(keys []kv.Key) (until time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, k := range keys {

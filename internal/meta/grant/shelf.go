@@ -8,7 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 const (
@@ -30,15 +30,15 @@ const (
 type shelf struct {
 	dir     paddock.Inode
 	loan    *loan // of its own key
-	keys    map[store.Key]struct{}
+	keys    map[kv.Key]struct{}
 	changes int
 }
 
 // ShelfKey stands for a directory's shelf. No entry has an empty name.
-func ShelfKey(dir paddock.Inode) store.Key { return schema.EntryKey(dir, "") }
+func ShelfKey(dir paddock.Inode) kv.Key { return schema.EntryKey(dir, "") }
 
 // CompleteKey returns the key whose grant may say that a shelf has all the entries of that one's directory.
-func CompleteKey(entry store.Key) store.Key {
+func CompleteKey(entry kv.Key) kv.Key {
 	return schema.ChangeTimeKey(schema.Number[paddock.Inode](entry, 0))
 }
 
@@ -50,7 +50,7 @@ func (l *ledger) fetchShelf(ctx context.Context, r *ShelfRequest) (*FetchReply, 
 	}
 	var found survey
 	if l.isStill(r.Dir) {
-		err := l.db.View(store.TrustingClocks(l.ctx), l.partition, func(tx store.Tx) error {
+		err := l.db.View(kv.TrustingClocks(l.ctx), l.partition, func(tx kv.Tx) error {
 			found = surveyFor(tx, r)
 			return nil
 		})
@@ -62,8 +62,8 @@ func (l *ledger) fetchShelf(ctx context.Context, r *ShelfRequest) (*FetchReply, 
 	if _, claimed := lent[CompleteKey(ShelfKey(r.Dir))]; !claimed {
 		return l.read(lent, nil)
 	}
-	return l.read(lent, func(tx store.Tx) bool {
-		return !slices.ContainsFunc(tx.Scan(schema.Entries.Of(r.Dir), r.Most+1), func(entry store.Pair) bool {
+	return l.read(lent, func(tx kv.Tx) bool {
+		return !slices.ContainsFunc(tx.Scan(schema.Entries.Of(r.Dir), r.Most+1), func(entry kv.Pair) bool {
 			_, isLent := lent[entry.Key]
 			return !isLent
 		})
@@ -82,12 +82,12 @@ func (l *ledger) isStill(dir paddock.Inode) bool {
 
 // A survey is the keys that a request is for.
 type survey struct {
-	keys []store.Key
+	keys []kv.Key
 	// complete says that they include every entry, and that the request asks to be told so.
 	complete bool
 }
 
-func surveyFor(tx store.Tx, r *ShelfRequest) (found survey) {
+func surveyFor(tx kv.Tx, r *ShelfRequest) (found survey) {
 	if r.StillFor > 0 && time.Since(lastChange(tx, r.Dir)) < r.StillFor {
 		return found
 	}
@@ -99,7 +99,7 @@ func surveyFor(tx store.Tx, r *ShelfRequest) (found survey) {
 	case r.From == "":
 		return found
 	default:
-		rows = schema.Scan[schema.Entry](tx, store.Range{From: schema.EntryKey(r.Dir, r.From), To: all.To}, r.Most)
+		rows = schema.Scan[schema.Entry](tx, kv.Range{From: schema.EntryKey(r.Dir, r.From), To: all.To}, r.Most)
 	}
 	for _, row := range rows {
 		found.keys = append(found.keys, row.Key)
@@ -110,8 +110,8 @@ func surveyFor(tx store.Tx, r *ShelfRequest) (found survey) {
 	return found
 }
 
-func lastChange(tx store.Tx, dir paddock.Inode) time.Time {
-	changed := store.Counter(tx.Get(schema.ChangeTimeKey(dir)))
+func lastChange(tx kv.Tx, dir paddock.Inode) time.Time {
+	changed := kv.Counter(tx.Get(schema.ChangeTimeKey(dir)))
 	if record := schema.Get[schema.Inode](tx, schema.InodeKey(dir)); record != nil {
 		changed = max(changed, record.Ctime)
 	}
@@ -135,7 +135,7 @@ func (l *ledger) shelve(ctx context.Context, r *ShelfRequest, found survey) lend
 	}
 	loan := l.hold(w, own, lent)
 	if loan.heads == nil {
-		loan.heads = &shelf{dir: r.Dir, loan: loan, keys: map[store.Key]struct{}{}}
+		loan.heads = &shelf{dir: r.Dir, loan: loan, keys: map[kv.Key]struct{}{}}
 	}
 	l.put(loan.heads, found.keys, lent)
 	if found.complete && l.lendable(CompleteKey(own)) {
@@ -145,7 +145,7 @@ func (l *ledger) shelve(ctx context.Context, r *ShelfRequest, found survey) lend
 }
 
 // put puts on the shelf those keys that are fit to be cached. A file with names in two directories stays on the shelf of the first.
-func (l *ledger) put(s *shelf, keys []store.Key, lent lending) {
+func (l *ledger) put(s *shelf, keys []kv.Key, lent lending) {
 	for _, k := range keys {
 		if !l.lendable(k) || l.changed.has(k) {
 			continue
@@ -159,7 +159,7 @@ func (l *ledger) put(s *shelf, keys []store.Key, lent lending) {
 
 // recallShelved tells the holders of a shelf that one of its keys is to change. If that keeps happening,
 // it has them give up the rest too, but nobody waits for that.
-func (l *ledger) recallShelved(s *shelf, k store.Key, owed map[*watch]uint64) {
+func (l *ledger) recallShelved(s *shelf, k kv.Key, owed map[*watch]uint64) {
 	for w := range s.loan.holders {
 		owed[w] = w.recall(k)
 	}
@@ -173,13 +173,13 @@ func (l *ledger) recallShelved(s *shelf, k store.Key, owed map[*watch]uint64) {
 }
 
 // distrust keeps the directory with this ChangeTime key off the shelves.
-func (l *ledger) distrust(k store.Key) {
+func (l *ledger) distrust(k kv.Key) {
 	l.restless.age(time.Now(), restlessTime)
 	l.restless.young[k] = struct{}{}
 }
 
 // unshelve is for a key that no holder of its shelf has any more.
-func (l *ledger) unshelve(k store.Key) {
+func (l *ledger) unshelve(k kv.Key) {
 	if loan := l.loans[k]; loan.on != nil {
 		delete(loan.on.keys, k)
 		loan.on, l.returned[k] = nil, struct{}{}

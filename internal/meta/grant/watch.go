@@ -7,8 +7,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -28,10 +28,10 @@ type watch struct {
 	heard     time.Time // when this leader last had a poll
 	inherited bool
 	over      bool
-	held      map[store.Key]struct{}
+	held      map[kv.Key]struct{}
 
 	// pending has the recalls after the first done. The first sent have been in a reply.
-	pending    []store.Key
+	pending    []kv.Key
 	done, sent uint64
 	// owed is how many recalls there had been when the window was last extended.
 	owed     uint64
@@ -40,13 +40,13 @@ type watch struct {
 }
 
 func newWatch(id WatchID, holder string, closes time.Time) *watch {
-	return &watch{id: id, holder: holder, closes: closes, held: map[store.Key]struct{}{}}
+	return &watch{id: id, holder: holder, closes: closes, held: map[kv.Key]struct{}{}}
 }
 
 // recalls returns how many there have been.
 func (w *watch) recalls() uint64 { return w.done + uint64(len(w.pending)) }
 
-func (w *watch) recall(k store.Key) (recalls uint64) {
+func (w *watch) recall(k kv.Key) (recalls uint64) {
 	w.pending = append(w.pending, k)
 	w.news.fire()
 	return w.recalls()
@@ -82,7 +82,7 @@ func (l *ledger) end(w *watch) {
 	}
 }
 
-func (l *ledger) takeBack(w *watch, k store.Key) {
+func (l *ledger) takeBack(w *watch, k kv.Key) {
 	delete(w.held, k)
 	loan := l.loans[k]
 	l.holdings--
@@ -143,7 +143,7 @@ func (l *ledger) begin(ctx context.Context, id WatchID) error {
 	if !usable {
 		return nil // and the reply says that it has lapsed
 	}
-	return l.db.Update(l.ctx, l.partition, func(tx store.Tx) error {
+	return l.db.Update(l.ctx, l.partition, func(tx kv.Tx) error {
 		tx.Put(schema.WatchMarkKey(l.partition, uint64(id)), []byte(holder))
 		return nil
 	})
@@ -158,7 +158,7 @@ func (l *ledger) finish(ctx context.Context, id WatchID) error {
 	}
 	l.mu.Unlock()
 	holder, mark := wire.PeerOf(ctx).Name, schema.WatchMarkKey(l.partition, uint64(id))
-	return l.db.Update(l.ctx, l.partition, func(tx store.Tx) error {
+	return l.db.Update(l.ctx, l.partition, func(tx kv.Tx) error {
 		if string(tx.Get(mark)) == holder {
 			tx.Delete(mark)
 		}
@@ -179,14 +179,14 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 		return nil
 	}
 	for _, lingerer := range r.Lingering {
-		if loan := l.loans[store.Key(lingerer.Key)]; loan != nil {
+		if loan := l.loans[kv.Key(lingerer.Key)]; loan != nil {
 			until := time.Now().Add(min(lingerer.For, l.window) * (100 + driftPercent) / 100)
 			loan.lingersUntil = later(loan.lingersUntil, until)
 		}
 	}
 	for _, k := range r.Unwanted {
 		if len(w.pending) < maxRecallsPerReply && len(k) <= maxKeyBytes {
-			w.recall(store.Key(k))
+			w.recall(kv.Key(k))
 		}
 	}
 	if r.Done.Leader != l.id {
@@ -223,7 +223,7 @@ func (l *ledger) confirm() error {
 	if fresh {
 		return nil
 	}
-	if err := l.db.View(l.ctx, l.partition, func(store.Tx) error { return nil }); err != nil {
+	if err := l.db.View(l.ctx, l.partition, func(kv.Tx) error { return nil }); err != nil {
 		return err
 	}
 	l.mu.Lock()

@@ -9,13 +9,13 @@ import (
 	"unsafe"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // deposed is the store of a leader whose peers have elected another.
-type deposed struct{ store.DB }
+type deposed struct{ kv.DB }
 
-func (deposed) View(context.Context, paddock.Partition, func(store.Tx) error) error {
+func (deposed) View(context.Context, paddock.Partition, func(kv.Tx) error) error {
 	return paddock.ErrNotLeader
 }
 
@@ -36,9 +36,9 @@ func TestLeaderThatWasSuspendedAsksItsPeersBeforeItExtendsAWindow(t *testing.T) 
 }
 
 // leading is the store of a leader that nobody has replaced.
-type leading struct{ store.DB }
+type leading struct{ kv.DB }
 
-func (leading) View(context.Context, paddock.Partition, func(store.Tx) error) error { return nil }
+func (leading) View(context.Context, paddock.Partition, func(kv.Tx) error) error { return nil }
 
 func TestAHolderMustConfirmAllItsRecallsWithinAWindow(t *testing.T) {
 	const window = 4 * time.Second
@@ -75,7 +75,7 @@ func TestAChangeWaitsForAKeyThatAnOldMountsKernelStillHas(t *testing.T) {
 				l.acknowledge(t.Context(), &PollRequest{Watch: w.id, Done: reply.Position, Lingering: []Lingerer{{"key", lingers}}})
 			}()
 			began := time.Now()
-			_, err := l.enter(t.Context(), []store.Key{"key"})
+			_, err := l.enter(t.Context(), []kv.Key{"key"})
 			if took := time.Since(began); err != nil || took < want || took > want+window/4 {
 				t.Errorf("for a key that lingers for %v, the change took %v: %v", lingers, took, err)
 			}

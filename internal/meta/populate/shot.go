@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -59,14 +60,14 @@ func Serve(server *wire.Server, s *store.Store) {
 		}
 		// The numbers are set aside first, so that the large transactions read nothing that another writes.
 		var first uint64
-		err := s.Update(ctx, p, func(tx store.Tx) error {
+		err := s.Update(ctx, p, func(tx kv.Tx) error {
 			first = namespace.ReserveSerials(tx, p, directoriesPerShot+filesPerShot)
 			return s.Room(p)
 		})
 		if err != nil {
 			return nil, err
 		}
-		return nil, s.Update(ctx, p, func(tx store.Tx) error {
+		return nil, s.Update(ctx, p, func(tx kv.Tx) error {
 			g := gardener{plantRequest: request, tx: tx, next: paddock.MakeInode(p, first), offset: request.Offset, now: time.Now().UnixNano()}
 			return g.plant()
 		})
@@ -76,7 +77,7 @@ func Serve(server *wire.Server, s *store.Store) {
 // A gardener writes the rows that mkdir, create and publish would have, without reading what they read.
 type gardener struct {
 	*plantRequest
-	tx       store.Tx
+	tx       kv.Tx
 	next     paddock.Inode
 	offset   uint64
 	now      int64
@@ -148,7 +149,7 @@ func (g *gardener) directory(parent paddock.Inode, name string, below [][]string
 	for _, child := range below[0] {
 		g.directory(id, child, below[1:])
 	}
-	g.tx.Put(schema.SubdirectoriesKey(id), store.CounterValue(int64(len(below[0]))))
+	g.tx.Put(schema.SubdirectoriesKey(id), kv.CounterValue(int64(len(below[0]))))
 }
 
 func (g *gardener) file(dir paddock.Inode, name string) {

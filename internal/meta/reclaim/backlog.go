@@ -9,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -28,7 +29,7 @@ const (
 // its term begins, and from then on overhears the keys that pass the store's Gate.
 // What it overhears is a hint: the row is read before anything is done about it.
 type Lookout struct {
-	next store.Gate
+	next kv.Gate
 
 	mu       sync.Mutex
 	backlogs map[list]*backlog
@@ -40,22 +41,22 @@ type list struct {
 }
 
 // NewLookout returns a Gate for the store, which passes every change on to next, if there is one.
-func NewLookout(next store.Gate) *Lookout { return &Lookout{next: next, backlogs: map[list]*backlog{}} }
+func NewLookout(next kv.Gate) *Lookout { return &Lookout{next: next, backlogs: map[list]*backlog{}} }
 
 // striking labels transactions that only remove rows from the table, which is no news. No epoch has such a number.
 func striking(ctx context.Context, table schema.Table) context.Context {
 	return store.WithOrigin(ctx, ^uint64(table))
 }
 
-// Enter implements store.Gate.
-func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []store.Key, origin uint64) (leave func(), err error) {
+// Enter implements kv.Gate.
+func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (leave func(), err error) {
 	leave = func() {}
 	if l.next != nil {
 		if leave, err = l.next.Enter(ctx, p, keys, origin); err != nil {
 			return nil, err
 		}
 	}
-	var news []store.Key
+	var news []kv.Key
 	for _, k := range keys {
 		switch table := schema.TableOf(k); table {
 		case schema.UnlinkedInodes, schema.DeadPieces, schema.Sweeps:
@@ -74,7 +75,7 @@ func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []store.K
 	}, nil
 }
 
-func (l *Lookout) note(p paddock.Partition, keys []store.Key) {
+func (l *Lookout) note(p paddock.Partition, keys []kv.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, k := range keys {
@@ -86,7 +87,7 @@ func (l *Lookout) note(p paddock.Partition, keys []store.Key) {
 
 // follow returns the backlog of a table, for one term of leadership.
 func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
-	b := &backlog{store: s, rows: table.In(p), keys: map[store.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
+	b := &backlog{store: s, rows: table.In(p), keys: map[kv.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.backlogs[list{p, table}] = b
@@ -103,19 +104,19 @@ func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partiti
 // A backlog is the keys of one table that may have work waiting under them.
 type backlog struct {
 	store   *store.Store
-	rows    store.Range
+	rows    kv.Range
 	stirred wait.Bell
 
 	// Only the taker uses these.
-	unscanned store.Range // what is left of the scan under way
+	unscanned kv.Range // what is left of the scan under way
 	scannedAt time.Time
 
 	mu      sync.Mutex
-	keys    map[store.Key]struct{}
+	keys    map[kv.Key]struct{}
 	unheard bool // the table may have rows that are not in keys
 }
 
-func (b *backlog) add(keys ...store.Key) {
+func (b *backlog) add(keys ...kv.Key) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, k := range keys {
@@ -130,7 +131,7 @@ func (b *backlog) add(keys ...store.Key) {
 
 // drain hands the backlog to work, a round at a time, until ctx ends. Every key
 // of a round was heard of at least a pause ago. Work adds back those that it leaves.
-func (b *backlog) drain(ctx context.Context, pause time.Duration, work func([]store.Key)) {
+func (b *backlog) drain(ctx context.Context, pause time.Duration, work func([]kv.Key)) {
 	for ctx.Err() == nil {
 		keys, more := b.take(ctx)
 		if len(keys) > 0 || more {
@@ -148,10 +149,10 @@ func (b *backlog) drain(ctx context.Context, pause time.Duration, work func([]st
 }
 
 // take empties the backlog, and adds a page of the scan if one is under way or due.
-func (b *backlog) take(ctx context.Context) (keys []store.Key, scanning bool) {
+func (b *backlog) take(ctx context.Context) (keys []kv.Key, scanning bool) {
 	b.mu.Lock()
 	taken := b.keys
-	b.keys = map[store.Key]struct{}{}
+	b.keys = map[kv.Key]struct{}{}
 	if b.unscanned.From == "" && (b.unheard || time.Since(b.scannedAt) >= rescanEvery) {
 		b.unscanned, b.unheard, b.scannedAt = b.rows, false, time.Now()
 	}
@@ -163,16 +164,16 @@ func (b *backlog) take(ctx context.Context) (keys []store.Key, scanning bool) {
 }
 
 // scan moves the scan on by a page. After a failure it stays where it was.
-func (b *backlog) scan(ctx context.Context, into map[store.Key]struct{}) {
+func (b *backlog) scan(ctx context.Context, into map[kv.Key]struct{}) {
 	snapshot, err := b.store.Snapshot(ctx, b.rows.From.Partition())
 	if err != nil {
 		return
 	}
 	defer snapshot.Close()
-	rows, rest := snapshot.Iterate(b.unscanned), store.Range{}
+	rows, rest := snapshot.Iterate(b.unscanned), kv.Range{}
 	for n := 0; rows.Next(); n++ {
 		if n == maxBacklog {
-			rest = store.Range{From: rows.Key(), To: b.rows.To}
+			rest = kv.Range{From: rows.Key(), To: b.rows.To}
 			break
 		}
 		into[rows.Key()] = struct{}{}

@@ -8,13 +8,13 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 func TestAnUnlinkedFileKeepsItsGraceAfterTheClockHasGoneBack(t *testing.T) {
 	run(t, func(c *sim.Cluster, a, b *sim.Mount) {
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			schema.ClosedThrough.Set(tx, paddock.Control, time.Now().Add(time.Hour).UnixNano())
 		})
 		c.Must(a.WriteFile("first", contents(1, 100)))

@@ -16,11 +16,11 @@ import (
 	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -135,7 +135,7 @@ type compactor struct {
 	writer     *data.Writer
 	movedBytes uint64
 	// recorded is the key of the last compaction that it has stored.
-	recorded store.Key
+	recorded kv.Key
 }
 
 // compact empties the arenas, under a new epoch that ends any other of the same name.
@@ -197,11 +197,11 @@ func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaI
 
 // moveShare moves those of p's pieces that begin in a stretch of the arena.
 func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.ArenaID, stretch block.Range, p paddock.Partition) error {
-	rest := store.Range{From: schema.OwnerKey(p, id, stretch.From), To: schema.OwnerKey(p, id, stretch.To)}
+	rest := kv.Range{From: schema.OwnerKey(p, id, stretch.From), To: schema.OwnerKey(p, id, stretch.To)}
 	for {
 		c.awaitReplicas(ctx, l, id)
-		var rows []store.Pair
-		err := c.store.View(ctx, p, func(tx store.Tx) error {
+		var rows []kv.Pair
+		err := c.store.View(ctx, p, func(tx kv.Tx) error {
 			rows = tx.Scan(rest, piecesPerMove)
 			return nil
 		})
@@ -246,7 +246,7 @@ func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddoc
 
 // oneLoad returns as many of the pieces as fit in one write with their notes, and how many rows that used.
 // A piece that is too long for a note goes alone.
-func oneLoad(rows []store.Pair) (pieces []block.Range, used int) {
+func oneLoad(rows []kv.Pair) (pieces []block.Range, used int) {
 	var total uint64
 	for _, row := range rows {
 		if piece, ok := RangeOf(row.Key, row.Value); ok {
@@ -359,7 +359,7 @@ func (r *reclaimer) relocate(ctx context.Context, request *relocateRequest) (*wi
 	if !r.store.Leads(p) {
 		return nil, paddock.ErrNotLeader
 	}
-	return nil, r.store.Update(ctx, p, func(tx store.Tx) error {
+	return nil, r.store.Update(ctx, p, func(tx kv.Tx) error {
 		for _, m := range request.Moves {
 			err := namespace.Relocate(tx, p, request.Arena, m.From, request.Epoch, &m.To)
 			if err != nil && !errors.Is(err, syscall.ENOENT) {

@@ -9,9 +9,9 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 // forwardDead has p's dead pieces discarded, for as long as this server leads it.
 func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.DeadPieces)
-	b.drain(term, deadPause, func(keys []store.Key) {
-		spread(term, keys, piecesPerBatch, deadPause/2, func(batch []store.Key) {
+	b.drain(term, deadPause, func(keys []kv.Key) {
+		spread(term, keys, piecesPerBatch, deadPause/2, func(batch []kv.Key) {
 			left, err := r.forward(term, p, batch)
 			if err != nil {
 				r.trouble(term, "discard dead pieces", err)
@@ -36,7 +36,7 @@ func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 }
 
 // forward returns the keys that must wait for a later round.
-func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []store.Key) (left []store.Key, err error) {
+func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []kv.Key) (left []kv.Key, err error) {
 	dead, err := r.readDead(ctx, p, keys)
 	if err == nil && len(dead.signed) > 0 {
 		_, err = route.Call(ctx, r.store.Router(), paddock.Control, discardDead, &dead.request)
@@ -49,7 +49,7 @@ func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []sto
 		return left, err
 	}
 	// A piece dies once, so nothing can have replaced these rows, and the transaction need compare nothing.
-	return left, r.store.Update(striking(ctx, schema.DeadPieces), p, func(tx store.Tx) error {
+	return left, r.store.Update(striking(ctx, schema.DeadPieces), p, func(tx kv.Tx) error {
 		for _, k := range slices.Concat(dead.signed, swept) {
 			tx.Delete(k)
 		}
@@ -60,11 +60,11 @@ func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []sto
 // deadRows are a batch of Dead rows. The request discards the pieces of those that are signed.
 type deadRows struct {
 	request          block.DiscardRequest
-	signed, unsigned []store.Key
+	signed, unsigned []kv.Key
 }
 
 // readDead leaves for the checker any row that does not decode, or whose piece still has an Owner.
-func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []store.Key) (*deadRows, error) {
+func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []kv.Key) (*deadRows, error) {
 	snapshot, err := r.store.Snapshot(ctx, p)
 	if err != nil {
 		return nil, err
@@ -93,12 +93,12 @@ func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []st
 
 // leaveToSweeps asks for sweeps in place of rows whose word cannot be taken, since a sweep gathers
 // its own evidence. It passes over what a writer has yet to seal, so those rows are left until then.
-func (r *reclaimer) leaveToSweeps(ctx context.Context, keys []store.Key) (swept, left []store.Key, err error) {
+func (r *reclaimer) leaveToSweeps(ctx context.Context, keys []kv.Key) (swept, left []kv.Key, err error) {
 	if len(keys) == 0 {
 		return nil, nil, nil
 	}
 	var arenas []paddock.ArenaID
-	err = r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err = r.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		swept, left, arenas = nil, nil, nil
 		for _, k := range keys {
 			id := schema.Number[paddock.ArenaID](k, 0)
@@ -161,7 +161,7 @@ func (r *reclaimer) requestSweeps(ctx context.Context, arenas []paddock.ArenaID)
 	if len(arenas) == 0 {
 		return nil
 	}
-	return r.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+	return r.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		for _, id := range arenas {
 			tx.Add(schema.SweepKey(id), 1)
 		}

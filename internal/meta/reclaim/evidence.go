@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -59,7 +60,7 @@ func (r *reclaimer) confirmSeal(ctx context.Context, id paddock.ArenaID, record 
 	if record.Owner == 0 {
 		return nil
 	}
-	return r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+	return r.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		tenure := schema.Decoded[schema.Tenure](tx.Get(schema.TenureKey(record.Owner, record.Token)))
 		if tenure != nil && tenure.Start < record.Sealed {
 			return fmt.Errorf("arena %d is sealed beyond where its writer began: %w", id, paddock.ErrCorrupt)
@@ -88,7 +89,7 @@ func (r *reclaimer) confirmUnused(ctx context.Context, p paddock.Partition, id p
 
 // listUsed ends a page only between files, because a change to a file can move an extent to an earlier key.
 func (r *reclaimer) listUsed(ctx context.Context, request *usedRequest) (*usedReply, error) {
-	from := store.Key(request.From)
+	from := kv.Key(request.From)
 	if len(from) < 3 || schema.TableOf(from) != schema.Extents {
 		return nil, fmt.Errorf("malformed range of extents: %w", syscall.EINVAL)
 	}
@@ -104,7 +105,7 @@ func (r *reclaimer) listUsed(ctx context.Context, request *usedRequest) (*usedRe
 	if err := refuseIfSalvaged(snapshot, from.Partition()); err != nil {
 		return nil, err
 	}
-	page, rows := &usedReply{}, snapshot.Iterate(store.Range{From: from, To: schema.Extents.In(from.Partition()).To})
+	page, rows := &usedReply{}, snapshot.Iterate(kv.Range{From: from, To: schema.Extents.In(from.Partition()).To})
 	var e schema.Extent
 	var last paddock.Inode
 	for n := 0; rows.Next(); n++ {

@@ -8,11 +8,11 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
-func firstOwner(tx store.Tx) (store.Key, *schema.Owner) {
+func firstOwner(tx kv.Tx) (kv.Key, *schema.Owner) {
 	row := schema.Scan[schema.Owner](tx, schema.Owners.In(paddock.Control), 1)[0]
 	return row.Key, row.Record
 }
@@ -26,26 +26,26 @@ func expectStored(c *sim.Cluster, bytes int) {
 }
 
 func TestOneWrongRowFreesNothingThatAFileHas(t *testing.T) {
-	deadKey := func(owner store.Key, p paddock.Partition, skip uint64) store.Key {
+	deadKey := func(owner kv.Key, p paddock.Partition, skip uint64) kv.Key {
 		return schema.DeadKey(p, schema.Number[paddock.ArenaID](owner, 0), schema.Number[uint64](owner, 1)+skip)
 	}
-	for name, damage := range map[string]func(store.Tx, store.Key, *schema.Owner){
-		"missing owner": func(tx store.Tx, k store.Key, _ *schema.Owner) { tx.Delete(k) },
-		"short owner": func(tx store.Tx, k store.Key, owner *schema.Owner) {
+	for name, damage := range map[string]func(kv.Tx, kv.Key, *schema.Owner){
+		"missing owner": func(tx kv.Tx, k kv.Key, _ *schema.Owner) { tx.Delete(k) },
+		"short owner": func(tx kv.Tx, k kv.Key, owner *schema.Owner) {
 			owner.Length = 10
 			schema.Put(tx, k, owner)
 		},
-		"dead bytes inside a piece": func(tx store.Tx, k store.Key, _ *schema.Owner) {
+		"dead bytes inside a piece": func(tx kv.Tx, k kv.Key, _ *schema.Owner) {
 			schema.Put(tx, deadKey(k, paddock.Control, 100), &schema.Dead{Length: 100})
 		},
-		"dead bytes in another partition": func(tx store.Tx, k store.Key, owner *schema.Owner) {
+		"dead bytes in another partition": func(tx kv.Tx, k kv.Key, owner *schema.Owner) {
 			schema.Put(tx, deadKey(k, 1, 0), &schema.Dead{Length: owner.Length})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(c *sim.Cluster, writer, reader *sim.Mount) {
 				c.Must(writer.WriteFile("published", contents(1, 5000)))
-				c.Tamper(paddock.Control, func(tx store.Tx) {
+				c.Tamper(paddock.Control, func(tx kv.Tx) {
 					k, owner := firstOwner(tx)
 					damage(tx, k, owner)
 				})
@@ -63,7 +63,7 @@ func TestACountThatIsTooLowCondemnsNoPiece(t *testing.T) {
 	run(t, func(c *sim.Cluster, writer, reader *sim.Mount) {
 		want := contents(1, 5000)
 		c.Must(writer.WriteFile("published", want))
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			k, owner := firstOwner(tx)
 			owner.Live = 1
 			schema.Put(tx, k, owner)
@@ -82,7 +82,7 @@ func TestASealThatIsTooHighCostsALiveWriterNothing(t *testing.T) {
 	run(t, func(c *sim.Cluster, writer, reader *sim.Mount) {
 		want := contents(1, schema.MaxPieceBytes+1)
 		file := strand(c, writer, "draft", want)
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			for _, row := range schema.Scan[schema.Arena](tx, schema.Arenas.In(paddock.Control), 100) {
 				row.Record.Sealed = block.ArenaBytes
 				schema.Put(tx, row.Key, row.Record)
@@ -99,7 +99,7 @@ func TestASealThatIsTooHighCostsALiveWriterNothing(t *testing.T) {
 func TestTheBytesOfAnUnsignedDeadRowComeBack(t *testing.T) {
 	run(t, func(c *sim.Cluster, writer, _ *sim.Mount) {
 		c.Must(writer.WriteFile("published", contents(1, 5000)))
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			k, owner := firstOwner(tx)
 			tx.Delete(k)
 			tx.Delete(schema.ExtentKey(owner.Inode, 5000))

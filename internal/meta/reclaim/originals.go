@@ -10,9 +10,9 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -34,7 +34,7 @@ func (c *compactor) recordCompaction(ctx context.Context, from, to paddock.Arena
 	if k == c.recorded {
 		return nil
 	}
-	err := c.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+	err := c.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		tx.Max(k, time.Now().UnixNano())
 		return nil
 	})
@@ -45,16 +45,16 @@ func (c *compactor) recordCompaction(ctx context.Context, from, to paddock.Arena
 }
 
 func (r *reclaimer) forgetOldCompactions(term context.Context) {
-	isOld := func(value []byte) bool { return time.Since(time.Unix(0, store.Counter(value))) > compactionMemory }
+	isOld := func(value []byte) bool { return time.Since(time.Unix(0, kv.Counter(value))) > compactionMemory }
 	for wait.For(term, forgetPause) {
-		var old []store.Key
-		err := store.ViewAll(term, r.store, schema.Compactions(), func(k store.Key, value []byte) {
+		var old []kv.Key
+		err := kv.ViewAll(term, r.store, schema.Compactions(), func(k kv.Key, value []byte) {
 			if isOld(value) {
 				old = append(old, k)
 			}
 		})
 		for ; err == nil && len(old) > 0; old = old[min(len(old), rowsPerForget):] {
-			err = r.store.Update(term, paddock.Control, func(tx store.Tx) error {
+			err = r.store.Update(term, paddock.Control, func(tx kv.Tx) error {
 				for _, k := range old[:min(len(old), rowsPerForget)] {
 					if isOld(tx.Get(k)) {
 						tx.Delete(k)
@@ -109,10 +109,10 @@ func (r *reclaimer) readDestinations(ctx context.Context, ids ...paddock.ArenaID
 }
 
 // reachedFrom follows any number of moves.
-func reachedFrom(view store.Tx, id paddock.ArenaID) []paddock.ArenaID {
+func reachedFrom(view kv.Tx, id paddock.ArenaID) []paddock.ArenaID {
 	reached := map[paddock.ArenaID]bool{}
 	for next := []paddock.ArenaID{id}; len(next) > 0; next = next[1:] {
-		store.ScanAll(view, schema.CompactionsFrom(next[0]), func(k store.Key, _ []byte) {
+		kv.ScanAll(view, schema.CompactionsFrom(next[0]), func(k kv.Key, _ []byte) {
 			if to := schema.CompactedTo(k); !reached[to] {
 				reached[to], next = true, append(next, to)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -70,7 +71,7 @@ func gatherPieces(ctx context.Context, router *route.Router, partitions int, tab
 }
 
 func (r *reclaimer) listPieces(ctx context.Context, request *piecesRequest) (*piecesReply, error) {
-	wanted := store.Range{From: store.Key(request.From), To: store.Key(request.To)}
+	wanted := kv.Range{From: kv.Key(request.From), To: kv.Key(request.To)}
 	if len(wanted.From) < 3 || wanted.To < wanted.From {
 		return nil, fmt.Errorf("malformed range of pieces: %w", syscall.EINVAL)
 	}
@@ -97,7 +98,7 @@ func (r *reclaimer) listPieces(ctx context.Context, request *piecesRequest) (*pi
 	return page, rows.Close()
 }
 
-func isSigned(k store.Key, value []byte) bool {
+func isSigned(k kv.Key, value []byte) bool {
 	dead := schema.Decoded[schema.Dead](value)
 	return dead != nil && dead.IsSigned(k)
 }
@@ -107,7 +108,7 @@ func isMoved(value []byte) bool {
 	return owner != nil && owner.Origins != "" && !owner.Lost
 }
 
-func (page *piecesReply) add(k store.Key, value []byte) {
+func (page *piecesReply) add(k kv.Key, value []byte) {
 	id := schema.Number[paddock.ArenaID](k, 0)
 	if len(page.Arenas) == 0 || page.Arenas[len(page.Arenas)-1].Arena != id {
 		page.Arenas = append(page.Arenas, ArenaPieces{Arena: id})
@@ -121,7 +122,7 @@ func (page *piecesReply) add(k store.Key, value []byte) {
 }
 
 // RangeOf returns the bytes that an Owner or a Dead stands for, unless the row makes no sense.
-func RangeOf(k store.Key, value []byte) (_ block.Range, ok bool) {
+func RangeOf(k kv.Key, value []byte) (_ block.Range, ok bool) {
 	var length uint32
 	if schema.TableOf(k) == schema.DeadPieces {
 		var dead schema.Dead

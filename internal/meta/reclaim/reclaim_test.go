@@ -19,12 +19,12 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/bubble"
 	"github.com/paddockfs/paddock/internal/lab/history"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -67,7 +67,7 @@ func expectFile(c *sim.Cluster, m *sim.Mount, name string, want []byte) {
 func notesAfter(c *sim.Cluster, length int) (total int) {
 	for p := range paddock.Partition(c.Shape.Partitions) {
 		var rows []schema.Row[schema.Extent]
-		c.Tamper(p, func(tx store.Tx) { rows = schema.Scan[schema.Extent](tx, schema.Extents.In(p), math.MaxInt32) })
+		c.Tamper(p, func(tx kv.Tx) { rows = schema.Scan[schema.Extent](tx, schema.Extents.In(p), math.MaxInt32) })
 		for _, row := range rows {
 			total += int(row.Record.Piece.Length) - length
 		}
@@ -158,8 +158,8 @@ func TestADeadWritersOrphansComeBackAndALiveOnesDoNot(t *testing.T) {
 func TestASweepThatCannotReadTheWholeReverseMapFreesNothing(t *testing.T) {
 	run(t, func(c *sim.Cluster, dead, reader *sim.Mount) {
 		c.Must(dead.WriteFile("published", contents(1, 5000)))
-		var owner store.Pair
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		var owner kv.Pair
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			owner = tx.Scan(schema.Owners.In(paddock.Control), 1)[0]
 			tx.Put(owner.Key, []byte("garbage"))
 		})
@@ -175,7 +175,7 @@ func TestASlowSweepDoesNotClearALaterRequest(t *testing.T) {
 		c.Must(a.Unmount())
 		time.Sleep(promptly)
 		var id paddock.ArenaID
-		ask := func(tx store.Tx) {
+		ask := func(tx kv.Tx) {
 			id = schema.Number[paddock.ArenaID](tx.Scan(schema.Owners.In(paddock.Control), 1)[0].Key, 0)
 			tx.Add(schema.SweepKey(id), 1)
 		}
@@ -190,7 +190,7 @@ func TestASlowSweepDoesNotClearALaterRequest(t *testing.T) {
 		router, _ := c.Admin()
 		_, err := route.Call(c.Context(), router, paddock.Control, reclaim.Sweep, &reclaim.SweepRequest{Arena: id})
 		c.Must(err)
-		c.Tamper(paddock.Control, func(tx store.Tx) {
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
 			if tx.Get(schema.SweepKey(id)) == nil {
 				t.Error("the second request is gone, though no sweep has begun since it was made")
 			}

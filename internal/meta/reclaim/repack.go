@@ -7,8 +7,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const arenasPerRepack = 16
@@ -57,7 +57,7 @@ func (r *reclaimer) newestArenas(ctx context.Context, through paddock.ArenaID) (
 }
 
 // newestArena returns the last arena up to the given one, or zero. It bisects, since a salvage leaves a vast gap in the numbers.
-func newestArena(view store.Tx, through paddock.ArenaID) paddock.ArenaID {
+func newestArena(view kv.Tx, through paddock.ArenaID) paddock.ArenaID {
 	return paddock.ArenaID(sort.Search(int(through), func(after int) bool {
 		return len(view.Scan(schema.Arenas.Between(paddock.Control, uint64(after)+1, uint64(through)+1), 1)) == 0
 	}))

@@ -16,9 +16,9 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -33,10 +33,10 @@ const (
 func (r *reclaimer) sweepOnRequest(term context.Context) {
 	b := r.lookout.follow(term, r.store, paddock.Control, schema.Sweeps)
 	var mu sync.Mutex
-	failedAt := map[store.Key]time.Time{}
-	b.drain(term, sweepPause, func(keys []store.Key) {
-		maps.DeleteFunc(failedAt, func(_ store.Key, at time.Time) bool { return time.Since(at) > sweepRetry })
-		due := slices.DeleteFunc(keys, func(k store.Key) bool {
+	failedAt := map[kv.Key]time.Time{}
+	b.drain(term, sweepPause, func(keys []kv.Key) {
+		maps.DeleteFunc(failedAt, func(_ kv.Key, at time.Time) bool { return time.Since(at) > sweepRetry })
+		due := slices.DeleteFunc(keys, func(k kv.Key) bool {
 			_, failed := failedAt[k]
 			if failed {
 				b.add(k)
@@ -63,9 +63,9 @@ func (r *reclaimer) sweepOnRequest(term context.Context) {
 
 // answerRequest sweeps, and then removes the request under k unless it has been made again meanwhile. Nothing else
 // removes one. If two sweeps could, the slower might take a new request for the one that both had read.
-func (r *reclaimer) answerRequest(ctx context.Context, k store.Key) error {
+func (r *reclaimer) answerRequest(ctx context.Context, k kv.Key) error {
 	var asked []byte
-	err := r.store.View(ctx, paddock.Control, func(tx store.Tx) error {
+	err := r.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
 		asked = tx.Get(k)
 		return nil
 	})
@@ -75,7 +75,7 @@ func (r *reclaimer) answerRequest(ctx context.Context, k store.Key) error {
 	if err != nil {
 		return err
 	}
-	return r.store.Update(striking(ctx, schema.Sweeps), paddock.Control, func(tx store.Tx) error {
+	return r.store.Update(striking(ctx, schema.Sweeps), paddock.Control, func(tx kv.Tx) error {
 		if asked != nil && bytes.Equal(asked, tx.Get(k)) {
 			tx.Delete(k)
 		}
@@ -203,7 +203,7 @@ func (r *reclaimer) drop(ctx context.Context, l arena.Layout, id paddock.ArenaID
 	if swept != nil {
 		holders = swept.Copies
 	}
-	err = r.store.Update(ctx, paddock.Control, func(tx store.Tx) error {
+	err = r.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		if swept == nil {
 			gone = wasDeleted(tx, id)
 		} else if gone = swept.Owner == 0 && isUnchanged(tx, id, swept); gone {
@@ -228,13 +228,13 @@ func (r *reclaimer) drop(ctx context.Context, l arena.Layout, id paddock.ArenaID
 }
 
 // isUnchanged does not compare the stored bytes, which lack any field that was added since they were written.
-func isUnchanged(tx store.Tx, id paddock.ArenaID, record *schema.Arena) bool {
+func isUnchanged(tx kv.Tx, id paddock.ArenaID, record *schema.Arena) bool {
 	now := schema.Get[schema.Arena](tx, schema.ArenaKey(id))
 	return now != nil && bytes.Equal(schema.Encode(now), schema.Encode(record))
 }
 
 // wasDeleted tells an arena that was deleted from one whose record is merely lost.
-func wasDeleted(tx store.Tx, id paddock.ArenaID) bool {
+func wasDeleted(tx kv.Tx, id paddock.ArenaID) bool {
 	if tx.Get(schema.ArenaKey(id)) != nil || !arena.WasMade(tx, id) {
 		return false
 	}

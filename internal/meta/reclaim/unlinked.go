@@ -11,8 +11,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -44,7 +44,7 @@ func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 	rounds.SetLimit(roundsAtOnce)
 	defer rounds.Wait()
 	turn, lastBegan := make(chan struct{}, 1), time.Now()
-	b.drain(term, roundPause, func(keys []store.Key) {
+	b.drain(term, roundPause, func(keys []kv.Key) {
 		over := min(time.Since(lastBegan)/2, maxSpread)
 		lastBegan = time.Now()
 		rounds.Go(func() error {
@@ -58,7 +58,7 @@ func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 }
 
 // awaitUnheld returns the inodes that nobody has open, or ever will. It puts the others back for a later round.
-func (r *reclaimer) awaitUnheld(ctx context.Context, p paddock.Partition, b *backlog, keys []store.Key) []unlinked {
+func (r *reclaimer) awaitUnheld(ctx context.Context, p paddock.Partition, b *backlog, keys []kv.Key) []unlinked {
 	if !wait.For(ctx, openGrace-roundPause) {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (r *reclaimer) awaitUnheld(ctx context.Context, p paddock.Partition, b *bac
 // closeAndCount finds out which of the inodes are still open. The order is what
 // makes the answer final: an inode is seen to be unlinked, then closed to new
 // opens, and only then is every mount asked. Times only name what was seen.
-func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys []store.Key) (listed []unlinked, open map[paddock.Inode]bool, err error) {
+func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys []kv.Key) (listed []unlinked, open map[paddock.Inode]bool, err error) {
 	if listed, err = r.readUnlinked(ctx, p, keys); err != nil || len(listed) == 0 {
 		return nil, nil, err
 	}
@@ -88,7 +88,7 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 	for _, u := range listed {
 		latest = max(latest, u.time)
 	}
-	err = r.store.Update(ctx, p, func(tx store.Tx) error {
+	err = r.store.Update(ctx, p, func(tx kv.Tx) error {
 		closeThrough(tx, p, latest, time.Now().UnixNano())
 		return nil
 	})
@@ -108,7 +108,7 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 
 // closeThrough never reopens an inode, since another round may be about to free it. If the
 // clock has gone back, later unlinks are dated ahead instead, or they would have no grace.
-func closeThrough(tx store.Tx, p paddock.Partition, through, now int64) {
+func closeThrough(tx kv.Tx, p paddock.Partition, through, now int64) {
 	through = max(through, schema.ClosedThrough.Read(tx, p))
 	tx.Max(schema.ClosedThrough.Key(p), through)
 	if ahead := through - now; ahead > schema.ClosedAhead.Read(tx, p) {
@@ -116,7 +116,7 @@ func closeThrough(tx store.Tx, p paddock.Partition, through, now int64) {
 	}
 }
 
-func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys []store.Key) (listed []unlinked, err error) {
+func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys []kv.Key) (listed []unlinked, err error) {
 	snapshot, err := r.store.Snapshot(ctx, p)
 	if err != nil {
 		return nil, err
@@ -133,10 +133,10 @@ func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys 
 }
 
 // free frees the inodes in one transaction, and returns the keys of those that need another round.
-func (r *reclaimer) free(ctx context.Context, p paddock.Partition, batch []unlinked) (left []store.Key) {
+func (r *reclaimer) free(ctx context.Context, p paddock.Partition, batch []unlinked) (left []kv.Key) {
 	for len(batch) > 0 {
 		var unfinished []unlinked
-		err := r.store.Update(striking(ctx, schema.UnlinkedInodes), p, func(tx store.Tx) error {
+		err := r.store.Update(striking(ctx, schema.UnlinkedInodes), p, func(tx kv.Tx) error {
 			unfinished = freeSome(tx, batch)
 			return nil
 		})
@@ -162,7 +162,7 @@ func (r *reclaimer) free(ctx context.Context, p paddock.Partition, batch []unlin
 }
 
 // freeSome stops at the first inode that is too big for one step, and returns it and those after it.
-func freeSome(tx store.Tx, batch []unlinked) (unfinished []unlinked) {
+func freeSome(tx kv.Tx, batch []unlinked) (unfinished []unlinked) {
 	for i, u := range batch {
 		// A row with another time was listed after the census began.
 		if row := schema.Get[schema.Unlinked](tx, schema.UnlinkedKey(u.inode)); row == nil || row.Time != u.time {

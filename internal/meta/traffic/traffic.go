@@ -18,8 +18,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -141,7 +141,7 @@ func classify(request any) (call Mount, dir paddock.Inode) {
 }
 
 // ServePaths answers Paths.
-func ServePaths(server *wire.Server, db store.DB) {
+func ServePaths(server *wire.Server, db kv.DB) {
 	Paths.Handle(server, func(ctx context.Context, request *PathsRequest) (*PathsReply, error) {
 		reply := &PathsReply{}
 		for _, inode := range request.Inodes {
@@ -156,11 +156,11 @@ func ServePaths(server *wire.Server, db store.DB) {
 }
 
 // pathOf follows each inode's first link upwards. The steps need not hold at one moment.
-func pathOf(ctx context.Context, db store.DB, inode paddock.Inode) (path string, err error) {
+func pathOf(ctx context.Context, db kv.DB, inode paddock.Inode) (path string, err error) {
 	for depth := 0; inode != paddock.Root; depth++ {
 		var record *schema.Inode
 		if int(inode.Partition()) < db.Partitions() && depth < maxDepth {
-			err = db.View(ctx, inode.Partition(), func(tx store.Tx) error {
+			err = db.View(ctx, inode.Partition(), func(tx kv.Tx) error {
 				record = schema.Get[schema.Inode](tx, schema.InodeKey(inode))
 				return nil
 			})

@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"context"
@@ -30,7 +30,7 @@ type Gate interface {
 	// Enter returns once the keys may change. The store calls leave when reads can
 	// no longer see their old values without waiting, or the change is known to have failed.
 	// It may do so a few seconds later, to keep the keys for another attempt (gate.go).
-	// Origin is whatever WithOrigin put in the context of the Update.
+	// Origin is whatever store.WithOrigin put in the context of the Update.
 	Enter(ctx context.Context, p paddock.Partition, keys []Key, origin uint64) (leave func(), err error)
 }
 
@@ -43,14 +43,5 @@ func TrustingClocks(ctx context.Context) context.Context {
 	return context.WithValue(ctx, clockKey{}, true)
 }
 
-type originKey struct{}
-
-// WithOrigin labels the transactions that are run under the returned context, for the Gate.
-func WithOrigin(ctx context.Context, origin uint64) context.Context {
-	return context.WithValue(ctx, originKey{}, origin)
-}
-
-func originOf(ctx context.Context) uint64 {
-	origin, _ := ctx.Value(originKey{}).(uint64)
-	return origin
-}
+// TrustsClocks reports whether ctx came from TrustingClocks.
+func TrustsClocks(ctx context.Context) bool { return ctx.Value(clockKey{}) != nil }

@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"context"
@@ -24,10 +24,11 @@ func ScanKeys(tx Tx, r Range, limit int) []Key {
 	if scanner, ok := tx.(KeyScanner); ok {
 		return scanner.ScanKeys(r, limit)
 	}
-	return keysIn(tx.Scan(r, limit))
+	return KeysIn(tx.Scan(r, limit))
 }
 
-func keysIn(rows []Pair) (keys []Key) {
+// KeysIn returns the keys of rows.
+func KeysIn(rows []Pair) (keys []Key) {
 	for _, row := range rows {
 		keys = append(keys, row.Key)
 	}

@@ -1,0 +1,30 @@
+package kv
+
+// A Tx is a transaction being put together. Every read becomes one of its
+// compares, and nothing changes unless they all still hold when it commits.
+// Reads see the transaction's own puts and deletes.
+//
+// A read that fails returns nothing and dooms the transaction: whatever its
+// function then returns is ignored. Rules therefore need no error checks on
+// reads, and must act on what they read only after Update or View returns nil.
+type Tx interface {
+	// Get returns k's value, or nil if it is absent. The value must not be changed.
+	Get(k Key) []byte
+	// Scan returns the first pairs of r in order, limit at most. It compares the
+	// part of r that it covered, so an empty result compares that r is empty.
+	Scan(r Range, limit int) []Pair
+
+	// Put sets k's value, which must not be empty.
+	Put(k Key, value []byte)
+	Delete(k Key)
+	// Add and Max change a counter without reading it, so they conflict with no
+	// other Add or Max, and Get does not see them. An absent counter is zero, and Add
+	// deletes one that reaches zero. Changes to one key take effect in the order made.
+	Add(k Key, delta int64)
+	Max(k Key, value int64)
+	// MaxTime is Max for a Unix time in nanoseconds. It also replaces one that lies in the future, as a clock that was fast leaves it.
+	MaxTime(k Key, now int64)
+
+	// Fail dooms the transaction with err.
+	Fail(err error)
+}
