@@ -46,13 +46,13 @@ func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 
 func TestEveryExpectedFailureIsRunAndIsAKnownIssue(t *testing.T) {
 	names, _ := casesToRun(t)
-	readme := readText(t, "README.md")
+	issues := readText(t, "docs/known-issues.md")
 	for _, name := range regexp.MustCompile(`(?m)^[^#\n].*`).FindAllString(readText(t, "cases/expected-failures"), -1) {
 		if !slices.Contains(names, name) {
 			t.Errorf("%s is expected to fail, but is not run", name)
 		}
-		if !strings.Contains(readme, "`"+name+"`") {
-			t.Errorf("%s is expected to fail, but the README does not name it", name)
+		if !strings.Contains(issues, "`"+name+"`") {
+			t.Errorf("%s is expected to fail, but docs/known-issues.md does not name it", name)
 		}
 	}
 }
