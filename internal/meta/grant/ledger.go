@@ -59,10 +59,8 @@ type loan struct {
 	on, heads *shelf
 	// inherited says that any watch that began under an earlier leader may hold the key too.
 	inherited bool
-	// lingersUntil is when the kernels of those who gave the key back are done with it.
-	lingersUntil time.Time
-	marked       bool
-	unmarking    bool
+	marked    bool
+	unmarking bool
 }
 
 func newLedger(ctx context.Context, db kv.DB, p paddock.Partition, window time.Duration) *ledger {
@@ -152,9 +150,6 @@ func (l *ledger) findStaleMarks() (keys []kv.Key, watches []WatchID) {
 	l.makeRoom()
 	for k := range l.returned {
 		loan := l.loans[k]
-		if loan != nil && now.Before(loan.lingersUntil) {
-			continue
-		}
 		if delete(l.returned, k); loan != nil && len(loan.holders) == 0 && loan.on == nil && !loan.inherited {
 			loan.unmarking = true
 			if keys = append(keys, k); len(keys) == marksPerStep {

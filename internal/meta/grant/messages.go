@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple PollRequest PollReply Position Lingerer FetchRequest Wanted ShelfRequest FetchReply Granted
+//msgp:vartuple PollRequest PollReply Position FetchRequest Wanted ShelfRequest FetchReply Granted
 
 // These calls go to the leader of the request's partition. All are safe to repeat.
 var (
@@ -51,16 +51,8 @@ type PollRequest struct {
 	Stage     Stage
 	// Done is that of the last reply whose recalls have all taken effect.
 	Done Position
-	// Lingering lists the exceptions. Only mounts of earlier releases, which lent names to their kernels, send any.
-	Lingering []Lingerer
 	// Unwanted asks for keys to be recalled. Simply handing them back could cross with a fetch of them.
 	Unwanted []string
-}
-
-// A Lingerer is a recalled key that the mount's kernel may use for a while yet.
-type Lingerer struct {
-	Key string
-	For time.Duration
 }
 
 // A PollReply has keys to drop.

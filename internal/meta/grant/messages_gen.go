@@ -325,59 +325,6 @@ func (z *Granted) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Lingerer) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Key)
-	o = msgp.AppendDuration(o, z.For)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Lingerer) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Key, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.For, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "For")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Lingerer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -504,8 +451,8 @@ func (z *PollReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -517,16 +464,9 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Done.Leader)
 	o = msgp.AppendUint64(o, z.Done.Recalls)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lingering)))
-	for za0001 := range z.Lingering {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Lingering[za0001].Key)
-		o = msgp.AppendDuration(o, z.Lingering[za0001].For)
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unwanted)))
-	for za0002 := range z.Unwanted {
-		o = msgp.AppendString(o, z.Unwanted[za0002])
+	for za0001 := range z.Unwanted {
+		o = msgp.AppendString(o, z.Unwanted[za0001])
 	}
 	return
 }
@@ -609,73 +549,22 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Lingering")
+			err = msgp.WrapError(err, "Unwanted")
 			return
 		}
 		if zb0005 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Lingering) >= int(zb0005) {
-			z.Lingering = (z.Lingering)[:zb0005]
+		if cap(z.Unwanted) >= int(zb0005) {
+			z.Unwanted = (z.Unwanted)[:zb0005]
 		} else {
-			z.Lingering = make([]Lingerer, zb0005)
+			z.Unwanted = make([]string, zb0005)
 		}
-		for za0001 := range z.Lingering {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0001 := range z.Unwanted {
+			z.Unwanted[za0001], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lingering", za0001)
-				return
-			}
-			for zb0006 > 0 {
-				z.Lingering[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lingering", za0001, "Key")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Lingering[za0001].For, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lingering", za0001, "For")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unwanted")
-			return
-		}
-		if zb0007 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Unwanted) >= int(zb0007) {
-			z.Unwanted = (z.Unwanted)[:zb0007]
-		} else {
-			z.Unwanted = make([]string, zb0007)
-		}
-		for za0002 := range z.Unwanted {
-			z.Unwanted[za0002], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unwanted", za0002)
+				err = msgp.WrapError(err, "Unwanted", za0001)
 				return
 			}
 		}
@@ -697,12 +586,8 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PollRequest) Msgsize() (s int) {
 	s = 1 + z.Partition.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Lingering {
-		s += 1 + msgp.StringPrefixSize + len(z.Lingering[za0001].Key) + msgp.DurationSize
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Unwanted {
-		s += msgp.StringPrefixSize + len(z.Unwanted[za0002])
+	for za0001 := range z.Unwanted {
+		s += msgp.StringPrefixSize + len(z.Unwanted[za0001])
 	}
 	return
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // enter stops new grants of the keys until leave, and recalls those that are out.
@@ -31,10 +30,7 @@ func (l *ledger) enter(ctx context.Context, keys []kv.Key) (leave func(), err er
 			return nil, err
 		}
 	}
-	if !wait.Until(ctx, l.settle(keys)) {
-		leave()
-		return nil, ctx.Err()
-	}
+	l.settle(keys)
 	return leave, nil
 }
 
@@ -93,16 +89,15 @@ func (l *ledger) await(ctx context.Context, w *watch, recalls uint64) error {
 	}
 }
 
-// settle notes that the keys have been recalled from everybody, and says until when they linger.
-func (l *ledger) settle(keys []kv.Key) (until time.Time) {
+// settle notes that the keys have been recalled from everybody.
+func (l *ledger) settle(keys []kv.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, k := range keys {
 		if loan := l.loans[k]; loan != nil {
-			loan.inherited, until = false, later(until, loan.lingersUntil)
+			loan.inherited = false
 			l.unshelve(k)
 			l.returned[k] = struct{}{}
 		}
 	}
-	return until
 }

@@ -178,12 +178,6 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 	if w.heard = time.Now(); r.Stage == Begin {
 		return nil
 	}
-	for _, lingerer := range r.Lingering {
-		if loan := l.loans[kv.Key(lingerer.Key)]; loan != nil {
-			until := time.Now().Add(min(lingerer.For, l.window) * (100 + driftPercent) / 100)
-			loan.lingersUntil = later(loan.lingersUntil, until)
-		}
-	}
 	for _, k := range r.Unwanted {
 		if len(w.pending) < maxRecallsPerReply && len(k) <= maxKeyBytes {
 			w.recall(kv.Key(k))

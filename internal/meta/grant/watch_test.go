@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // deposed is the store of a leader whose peers have elected another.
@@ -64,20 +65,23 @@ func TestAHolderMustConfirmAllItsRecallsWithinAWindow(t *testing.T) {
 	}
 }
 
-func TestAChangeWaitsForAKeyThatAnOldMountsKernelStillHas(t *testing.T) {
+func TestAChangeWaitsUntilItsRecallIsConfirmedOrTheWatchLapses(t *testing.T) {
 	const window = 4 * time.Second
-	for lingers, want := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Hour: window} {
+	for delay, want := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Hour: window} {
 		synctest.Test(t, func(t *testing.T) {
 			l, w := newLedger(t.Context(), leading{}, 0, window), newWatch(1, "", time.Now().Add(window))
 			l.watches[w.id], l.loans["key"] = w, &loan{holders: map[*watch]uint64{w: 0}}
 			go func() {
+				synctest.Wait() // a poll that came before the recall would not be told of it
 				reply, _ := l.poll(t.Context(), &PollRequest{Watch: w.id})
-				l.acknowledge(t.Context(), &PollRequest{Watch: w.id, Done: reply.Position, Lingering: []Lingerer{{"key", lingers}}})
+				if wait.For(t.Context(), delay) {
+					l.acknowledge(t.Context(), &PollRequest{Watch: w.id, Done: reply.Position})
+				}
 			}()
 			began := time.Now()
 			_, err := l.enter(t.Context(), []kv.Key{"key"})
-			if took := time.Since(began); err != nil || took < want || took > want+window/4 {
-				t.Errorf("for a key that lingers for %v, the change took %v: %v", lingers, took, err)
+			if took := time.Since(began); err != nil || took != want {
+				t.Errorf("with a holder that takes %v, the change took %v: %v", delay, took, err)
 			}
 		})
 	}
