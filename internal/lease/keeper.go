@@ -53,6 +53,10 @@ func NewKeeper(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg}
 	k.recorded = promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "paddock_fences_total", Help: "Fences that this server has recorded."}, []string{"reason"})
+	// Prometheus sees no increase in a series that begins with its first event.
+	for _, reason := range []string{reasonExpired, reasonLeft, reasonReplaced, reasonRequested, reasonSalvaged} {
+		k.recorded.WithLabelValues(reason)
+	}
 	handle(k, api.Join, (*term).join)
 	api.Renew.Handle(k.Server, k.renewOrRelay)
 	handle(k, api.RenewFor, (*term).renew)
