@@ -117,6 +117,8 @@ type Attr struct {
 	Target  string // of a symbolic link
 	// EmptiedAt is the Version that the last truncation to nothing made, if that is known.
 	EmptiedAt uint64
+	// Writer has the exclusive delegation, unless it is 0 or has been fenced.
+	Writer paddock.Epoch
 }
 
 // IsDir reports whether the inode is a directory.
@@ -199,6 +201,8 @@ type MakeRequest struct {
 	Target     string
 	// OrFind returns the existing node in place of EEXIST, as open(2) needs without O_EXCL.
 	OrFind bool
+	// Acquire asks for the exclusive delegation of a regular file that is made.
+	Acquire bool
 }
 
 // A MakeReply describes the node.
@@ -265,6 +269,8 @@ type SetAttrRequest struct {
 	Mode, UID, GID uint32
 	Size           uint64
 	Atime, Mtime   int64
+	// Acquire, beside SetSize, asks for the exclusive delegation. The reply's Writer says whether it came.
+	Acquire bool
 }
 
 // MaxWrites bounds one publication. It is more than the longest write(2) needs.
@@ -283,6 +289,8 @@ type PublishRequest struct {
 	OrIfExtents []schema.Extent
 	// OrIfNotEmptied lets the writes go ahead at a later version too, unless the file has been truncated to nothing since.
 	OrIfNotEmptied bool
+	// Release gives back the exclusive delegation with the writes.
+	Release bool
 }
 
 // NoExtents, alone in OrIfExtents, stands for a hole. A server that does not know that goes by IfVersion.

@@ -94,6 +94,8 @@ type Client struct {
 	writeBuffers *buffers
 	squashRoot   atomic.Bool
 	oldCalls     atomic.Pointer[oldCalls]
+	// recallDelegation is what OnDelegationRecall was given.
+	recallDelegation atomic.Pointer[func(paddock.Inode, bool)]
 
 	// Reading ahead has memory of its own, so that it never holds up a writer.
 	aheadRoom *semaphore.Weighted

@@ -55,7 +55,7 @@ func (d *draft) commitOnce(author Caller, request api.PublishRequest) (*api.Attr
 	if err := d.beginCommit(current, &request); err != nil {
 		return nil, err
 	}
-	attr, err := changeUnder(ctx, c, d.life, author, d.file.inode.Partition(), api.Publish, &request)
+	attr, err := d.sendPublish(ctx, author, request)
 	close(current.returned)
 	if ctx.Err() == nil {
 		return attr, err

@@ -116,7 +116,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	}
 	c.habits.wrote(dir)
 	defer c.files.creating(dir.Partition())()
-	reply, err := changeUnder(ctx, c, under, who, dir.Partition(), api.Make, &api.MakeRequest{
+	reply, err := c.sendCreate(ctx, under, who, &api.MakeRequest{
 		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0})
 	if err != nil {
 		return nil, 0, err
@@ -131,6 +131,9 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	}
 	f := c.files.hold(c, reply.Attr.Inode)
 	f.see(&reply.Attr)
+	if Wants(flags)&access.Write == 0 {
+		under.delegations.ReturnUnlent(f.inode)
+	}
 	return newHandle(f, under, who, flags), 0, nil
 }
 
@@ -244,7 +247,7 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	c := h.file.client
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
-	return c.seen(changeUnder(ctx, c, h.draft.life, who, h.Inode().Partition(), api.SetAttr, &request))
+	return c.sendSetAttr(ctx, h.draft.life, who, request)
 }
 
 // Sync is fsync(2). It publishes every write to the file, through any handle of this mount, that has returned.
@@ -289,6 +292,9 @@ func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
 	if h.draft == nil {
 		return nil
 	}
+	if h.file.dirty() {
+		h.draft.life.delegations.ReturnUnlent(h.Inode())
+	}
 	err := h.draft.flush(ctx)
 	if err == nil {
 		return nil
@@ -312,6 +318,9 @@ func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
 	h.releaseLocks()
+	if h.draft != nil {
+		h.draft.life.delegations.ReturnUnlent(h.Inode())
+	}
 	h.file.unmap(h)
 	if h.draft == nil || !h.draft.dropHandle() {
 		c.files.release(h.file)

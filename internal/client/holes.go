@@ -16,8 +16,10 @@ func (h *Handle) Allocate(ctx context.Context, who Caller, mode uint32, offset, 
 	if err := h.Publish(ctx); err != nil {
 		return err
 	}
-	c, request := h.file.client, &api.AllocateRequest{Inode: h.Inode(), Mode: mode, Offset: offset, Length: length}
-	_, err := c.seen(changeUnder(ctx, c, h.draft.life, who, h.Inode().Partition(), api.Allocate, request))
+	c, request := h.file.client, api.AllocateRequest{Inode: h.Inode(), Mode: mode, Offset: offset, Length: length}
+	_, err := c.seen(c.changeBytes(ctx, h.draft.life, h.Inode(), func() (*api.Attr, error) {
+		return changeUnder(ctx, c, h.draft.life, who, h.Inode().Partition(), api.Allocate, new(request))
+	}))
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/client/delegation"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/witness"
@@ -34,8 +35,9 @@ var errHeld = fmt.Errorf("the mount is held until it rejoins: %w: %w", paddock.E
 // Between two lives the client is held. It reads, and refuses every change, because the
 // tasks of its node may have been given to another. Only Rejoin ends that.
 type life struct {
-	lease  *lease.Lease
-	writer *data.Writer
+	lease       *lease.Lease
+	writer      *data.Writer
+	delegations *delegation.Holder
 	// holders counts the lockers for which the servers may have a lock.
 	holders *atomic.Int64
 	// rejoins is served once the life has ended, until there is a next, which closes followed.
@@ -78,7 +80,8 @@ func (c *Client) join(ctx context.Context, follows *lease.Lease, pardon api.Pard
 	}
 	c.squashRoot.Store(l.SquashesRoot())
 	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log), holders: holders,
-		rejoins: make(chan rejoinRequest), followed: make(chan struct{})}, nil
+		delegations: delegation.NewHolder(l.Context(), delegate{c, l}, api.DelegationsGoodFor(l.Length())),
+		rejoins:     make(chan rejoinRequest), followed: make(chan struct{})}, nil
 }
 
 // stayJoined goes from one life to the next, until the client stops.
@@ -95,7 +98,10 @@ func (c *Client) stayJoined(current *life) {
 			f.dropDraft(current.ended())
 		}
 		c.lockers.noteFence()
-		current = c.hold(current)
+		current.delegations.End()
+		next := c.hold(current)
+		current.delegations.Close()
+		current = next
 	}
 }
 

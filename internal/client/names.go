@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -100,7 +101,11 @@ func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 			return api.Attr{}, err
 		}
 	}
-	return c.seen(change(ctx, c, who, request.Inode.Partition(), api.SetAttr, &request))
+	under, err := c.live(ctx)
+	if err = cmp.Or(err, c.mayChange(who)); err != nil {
+		return api.Attr{}, err
+	}
+	return c.sendSetAttr(ctx, under, who, request)
 }
 
 // Publish publishes what this mount has written to the inode, if it can before ctx ends. A failure is for the file's writers.

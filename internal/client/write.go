@@ -177,7 +177,7 @@ func (d *draft) dropPrivileges(ctx context.Context, part *Part) error {
 		return err
 	})
 	if err == nil && mode != attr.Mode {
-		_, err = f.client.seen(changeUnder(ctx, f.client, d.life, part.Author, f.inode.Partition(), api.Publish, &api.PublishRequest{Inode: f.inode}))
+		_, err = f.client.seen(d.sendPublish(ctx, part.Author, api.PublishRequest{Inode: f.inode}))
 	}
 	return err
 }

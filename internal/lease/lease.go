@@ -201,6 +201,9 @@ func (l *Lease) AwaitRelease(ctx context.Context) (pardon api.Pardon, released b
 // Epoch returns the epoch that the lease keeps alive.
 func (l *Lease) Epoch() paddock.Epoch { return l.granted.Epoch }
 
+// Length returns how long the lease lasts without a renewal, as of the join.
+func (l *Lease) Length() time.Duration { return l.granted.Lease }
+
 // Partitions returns how many partitions the filesystem has.
 func (l *Lease) Partitions() int { return l.granted.Partitions }
 

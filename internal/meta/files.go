@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/meta/delegation"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -37,6 +38,7 @@ type files struct {
 	store   *store.Store
 	holders *lease.Holders
 	arenas  arenas
+	arbiter *delegation.Arbiter
 	serials *serials
 	waiters lockWaiters
 	// directories counts the mkdirs, to deal them round the partitions.
@@ -46,8 +48,8 @@ type files struct {
 }
 
 // serveFiles registers the file calls. Call it before the store runs.
-func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, owner api.Caller, seed uint64) {
-	f := &files{store: s, holders: holders, arenas: arenas, serials: newSerials(s)}
+func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, arbiter *delegation.Arbiter, owner api.Caller, seed uint64) {
+	f := &files{store: s, holders: holders, arenas: arenas, arbiter: arbiter, serials: newSerials(s)}
 	f.directories.Store(seed)
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { f.format(ctx, p, owner) })
 
@@ -65,6 +67,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
 	api.Allocate.Handle(server, f.allocate)
+	api.Delegate.Handle(server, f.delegate)
 
 	api.GetXattr.Handle(server, f.getXattr)
 	api.ListXattrs.Handle(server, f.listXattrs)
@@ -129,6 +132,7 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 }
 
 func (f *files) setAttr(ctx context.Context, r *api.SetAttrRequest) (*api.Attr, error) {
+	r.Acquire = r.Acquire && f.arbiter.IsTurnOf(r.Inode, r.ID.Epoch, api.Exclusive)
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.SetAttr(r) })
 }
 
@@ -138,12 +142,16 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 		foreign = f.arenas.CheckWrite(ctx, r.ID.Epoch, r.Writes[i])
 	}
 	// A fence or a receipt is a better answer than a tenure that has ended, so they are looked at first.
-	return grow(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
+	attr, err := grow(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
 		if foreign != nil {
 			return nil, foreign
 		}
 		return c.Publish(r)
 	})
+	if err == nil && r.Release {
+		f.arbiter.Changed(r.Inode, r.ID.Epoch, api.NoDelegation)
+	}
+	return attr, err
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {

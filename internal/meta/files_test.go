@@ -21,6 +21,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/lab/storetest"
 	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/meta/delegation"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -55,7 +56,8 @@ func withFileServer(t *testing.T, test func(*fileServer)) {
 		server := wire.NewServer(node)
 		s.server = server
 		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server = server })
-		serveFiles(server, s.store, lease.NewHolders(s.store), arenaOne{}, api.Caller{}, 0)
+		holders := lease.NewHolders(s.store)
+		serveFiles(server, s.store, holders, arenaOne{}, delegation.NewArbiter(server, s.store, holders, time.Minute), api.Caller{}, 0)
 		storetest.Run(t, s.store)
 		listener, err := node.Listen("meta1")
 		s.expect("listen", err, nil)

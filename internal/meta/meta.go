@@ -23,6 +23,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
+	"github.com/paddockfs/paddock/internal/meta/delegation"
 	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/meta/populate"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
@@ -140,5 +141,7 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 		}
 	})
 	traffic.ServePaths(server, s)
-	serveFiles(server, s, holders, arenas, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
+	arbiter := delegation.NewArbiter(server, s, holders, cfg.Lease)
+	s.WhileLeading(arbiter.Lead)
+	serveFiles(server, s, holders, arenas, arbiter, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
 }

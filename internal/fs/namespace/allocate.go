@@ -19,6 +19,9 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	if c.hasCut(file) {
 		return c.resumeCut(file)
 	}
+	if err := file.mayChangeBytes(c.Tx, r.ID.Epoch); err != nil {
+		return nil, err
+	}
 	if err := c.markWritten(file); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,9 @@ func (c *Call) Make(r *api.MakeRequest, fresh paddock.Inode) (*api.MakeReply, er
 		return nil, err
 	}
 	n := node{fresh, record}
+	if r.Acquire && n.kind() == syscall.S_IFREG {
+		n.Writer = r.ID.Epoch
+	}
 	c.attach(p, n)
 	c.saveNames(n)
 	c.stamp(p.dir)

@@ -26,6 +26,9 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := file.mayChangeBytes(c.Tx, r.ID.Epoch); err != nil {
+		return nil, err
+	}
 	if !c.meetsCondition(file, r) {
 		return nil, api.ErrChanged
 	}
@@ -37,6 +40,9 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 		if err := c.write(file, &r.Writes[i], &budget); err != nil {
 			return nil, err
 		}
+	}
+	if r.Release {
+		file.Writer = 0
 	}
 	file.save(c.Tx)
 	return file.attr(), nil

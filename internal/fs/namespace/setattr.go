@@ -59,8 +59,15 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if r.Set&api.SetSize == 0 {
 		return nil
 	}
+	if err := n.mayChangeBytes(c.Tx, r.ID.Epoch); err != nil {
+		return err
+	}
 	if err := c.markWritten(n); err != nil {
 		return err
+	}
+	if r.Acquire {
+		n.Writer = r.ID.Epoch
+		c.Tx.Delete(schema.ReaderKey(n.id, n.Writer))
 	}
 	if r.Size == 0 {
 		n.EmptiedAt = n.Version

@@ -10,6 +10,7 @@
 //	x inode end        Extent    file bytes up to the offset end
 //	a inode name       Xattr     an extended attribute
 //	l inode            Locks     who has locked which of its bytes
+//	h inode epoch      counter   present while the epoch has a shared delegation of the file
 //	u inode            Unlinked  an inode that has no name left, and may still be open
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
@@ -52,6 +53,7 @@ const (
 	Extents        Table = 'x'
 	Xattrs         Table = 'a'
 	FileLocks      Table = 'l'
+	Readers        Table = 'h'
 	UnlinkedInodes Table = 'u'
 	Owners         Table = 'p'
 	DeadPieces     Table = 'd'
@@ -153,6 +155,11 @@ func XattrKey(i paddock.Inode, name string) kv.Key {
 
 // LocksKey names an inode's Locks.
 func LocksKey(i paddock.Inode) kv.Key { return FileLocks.key(i.Partition(), "", uint64(i)) }
+
+// ReaderKey names the epoch's shared delegation of a file.
+func ReaderKey(i paddock.Inode, e paddock.Epoch) kv.Key {
+	return Readers.key(i.Partition(), "", uint64(i), uint64(e))
+}
 
 // UnlinkedKey names an Unlinked.
 func UnlinkedKey(i paddock.Inode) kv.Key {

@@ -43,6 +43,8 @@ type Inode struct {
 	Sum uint32
 	// TimesSum is the same for the times.
 	TimesSum uint32
+	// Writer has the exclusive delegation of a regular file, unless it is 0 or has been fenced.
+	Writer paddock.Epoch
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

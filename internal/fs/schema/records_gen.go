@@ -710,8 +710,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -750,6 +750,11 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasHadCut)
 	o = msgp.AppendUint32(o, z.Sum)
 	o = msgp.AppendUint32(o, z.TimesSum)
+	o, err = z.Writer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Writer")
+		return
+	}
 	return
 }
 
@@ -1010,6 +1015,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Writer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1034,7 +1047,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + z.Writer.Msgsize()
 	return
 }
 

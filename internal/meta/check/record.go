@@ -31,6 +31,7 @@ var forms = [256]form{
 	schema.Extents:        {2, false, nil},
 	schema.Xattrs:         {1, true, decodes[schema.Xattr]},
 	schema.FileLocks:      {1, false, decodes[schema.Locks]},
+	schema.Readers:        {2, false, isCounter},
 	schema.UnlinkedInodes: {1, false, decodes[schema.Unlinked]},
 	schema.Owners:         {2, false, nil},
 	schema.DeadPieces:     {2, false, decodes[schema.Dead]},
@@ -51,7 +52,7 @@ var forms = [256]form{
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes}
-	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Counters,
+	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Counters,
 		schema.Epochs, schema.LatestEpochs, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs}
 )
 

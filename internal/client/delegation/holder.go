@@ -1,0 +1,185 @@
+// Package delegation holds one epoch's file delegations, and lends them to the mount.
+//
+// A kernel may keep a file's pages only under a shared delegation, and dirty them only under the exclusive one.
+// What the mount has acquired stays until it returns it or the epoch is fenced: a recall only asks.
+//
+// Each file has a record, and advance (record.go) takes every decision about it. One call that may change its
+// delegation is under way at a time, and takes effect once, so the record never shows more than the servers have granted.
+// The exception is a shared delegation that they revoke, which has been recalled here before that (recalls.go).
+package delegation
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// A Mode is a kind of delegation. A greater one includes a lesser.
+type Mode = api.Delegation
+
+// The modes.
+const (
+	None      = api.NoDelegation
+	Shared    = api.Shared
+	Exclusive = api.Exclusive
+)
+
+// A Client is all that a Holder does to the world. Only Spawn is called with a lock held.
+type Client interface {
+	// These make the calls of package api, until they are answered or ctx ends.
+	Delegate(ctx context.Context, file paddock.Inode, mode Mode, upgrade bool) error
+	Claim(ctx context.Context, file paddock.Inode, mode Mode) (ready bool, err error)
+	Recalls(ctx context.Context, p paddock.Partition) (*api.RecallsReply, error)
+	GetAttr(ctx context.Context, file paddock.Inode) (api.Attr, error)
+	// Drain returns once what has been written to the file is published or dropped.
+	Drain(ctx context.Context, file paddock.Inode)
+	// Recall asks the mount to return a delegation, or tells it that one is lost.
+	Recall(file paddock.Inode, lost bool)
+	Spawn(func())
+}
+
+// A Holder has the delegations of one epoch.
+type Holder struct {
+	client Client
+	epoch  context.Context // ends with it
+
+	mu      sync.Mutex
+	goodFor time.Duration
+	watches map[paddock.Partition]*watch
+	creates map[*create]struct{}
+	// ended says that the watches have gone. Only unleased is used from then on, and that is nil after Close.
+	ended    bool
+	unleased map[paddock.Inode]context.CancelFunc
+}
+
+// NewHolder returns the holder for an epoch, which lasts as long as the context. GoodFor is as in api.RecallsReply.
+func NewHolder(epoch context.Context, client Client, goodFor time.Duration) *Holder {
+	return &Holder{client: client, epoch: epoch, goodFor: goodFor,
+		watches: map[paddock.Partition]*watch{}, creates: map[*create]struct{}{}, unleased: map[paddock.Inode]context.CancelFunc{}}
+}
+
+// Acquire returns once the mount has at least that delegation, which may have been recalled already.
+func (h *Holder) Acquire(ctx context.Context, file paddock.Inode, mode Mode) error {
+	if h.Lent(file) >= mode {
+		return nil
+	}
+	err := h.await(ctx, file, &waiter{mode: mode})
+	if err != nil && mode == Shared && h.epoch.Err() != nil {
+		return h.acquireUnleased(ctx, file)
+	}
+	return err
+}
+
+// Borrow runs a change under the exclusive delegation, and gives that back unless the mount has acquired it too.
+// Another change may take the release along meanwhile, so this one can still be refused.
+func (h *Holder) Borrow(ctx context.Context, file paddock.Inode, change func()) error {
+	w := &waiter{mode: Exclusive, borrows: true}
+	if err := h.await(ctx, file, w); err != nil {
+		return err
+	}
+	change()
+	h.update(file, func(*record) { w.borrowed.borrowers-- })
+	return nil
+}
+
+func (h *Holder) await(ctx context.Context, file paddock.Inode, w *waiter) error {
+	w.done = make(chan error, 1)
+	if !h.update(file, func(r *record) { r.waiters = append(r.waiters, w) }) {
+		return context.Cause(h.epoch)
+	}
+	select {
+	case err := <-w.done:
+		return err
+	case <-ctx.Done():
+	}
+	h.update(file, func(r *record) {
+		if i := slices.Index(r.waiters, w); i >= 0 {
+			r.waiters = slices.Delete(r.waiters, i, i+1)
+			w.done <- paddock.Interrupted(ctx)
+		}
+	})
+	return <-w.done
+}
+
+// Lent returns what the mount has acquired and not returned.
+func (h *Holder) Lent(file paddock.Inode) Mode {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.find(file); r != nil && r.held != nil {
+		return r.held.lent
+	}
+	if h.unleased[file] != nil {
+		return Shared
+	}
+	return None
+}
+
+// Return has the file's writes published and its delegation released. It does not wait for either.
+func (h *Holder) Return(file paddock.Inode) {
+	h.returnUnleased(file)
+	h.update(file, func(r *record) {
+		if r.held != nil {
+			r.held.lent, r.held.returning = None, true
+		}
+	})
+}
+
+// ReturnUnlent is Return for a delegation that came with a change, and that the mount has not acquired.
+func (h *Holder) ReturnUnlent(file paddock.Inode) {
+	h.update(file, func(r *record) {
+		if r.held != nil && r.held.lent == None {
+			r.held.returning = true
+		}
+	})
+}
+
+// End must be called once the epoch has ended and its writes are dropped. It tells the mount what it has lost.
+func (h *Holder) End() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, w := range h.watches {
+		for file, r := range w.records {
+			r.refuse(None, context.Cause(h.epoch))
+			if r.held != nil && r.held.lent != None {
+				h.client.Spawn(func() { h.client.Recall(file, true) })
+			}
+		}
+	}
+	h.ended, h.watches = true, nil
+}
+
+// update changes the file's record, and takes the steps that follow. It reports false, and does nothing, after End.
+func (h *Holder) update(file paddock.Inode, change func(*record)) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ended {
+		return false
+	}
+	r := h.find(file)
+	known := r != nil
+	if !known {
+		r = &record{file: file}
+	}
+	change(r)
+	h.advance(r)
+	switch idle := r.isIdle(); {
+	case known && idle:
+		delete(h.watches[file.Partition()].records, file)
+	case !known && !idle:
+		h.add(r)
+		h.overtakeCreates(r)
+	}
+	return true
+}
+
+// find needs h.mu.
+func (h *Holder) find(file paddock.Inode) *record {
+	if w := h.watches[file.Partition()]; w != nil {
+		return w.records[file]
+	}
+	return nil
+}

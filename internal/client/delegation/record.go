@@ -1,0 +1,205 @@
+package delegation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// minTurn is how long the mount has a delegation before it hears of a recall. A hand-over takes
+// about as long, so mounts that contend for a file spend some of their time on work.
+const minTurn = 5 * time.Millisecond
+
+// A record is all that the holder knows of one file. Holder.mu guards it.
+type record struct {
+	file    paddock.Inode
+	held    *holding // nil unless the servers are known to have granted one
+	waiters []*waiter
+
+	calling bool // a call that may change the delegation is under way
+	queued  bool // a Claim is
+	// recalled may be set while the call that brings the delegation has yet to return.
+	recalled bool
+	// unsure says that the servers may have granted a delegation, though none is held.
+	unsure bool
+}
+
+// A holding lasts from a grant to its release.
+type holding struct {
+	mode      Mode
+	since     time.Time
+	lent      Mode // to the mount
+	borrowers int
+	told      bool // the mount has been asked to return it
+	revoked   bool // so it cannot be upgraded
+	// A holding that is returning is lent no more. It is drained, and then released.
+	returning, draining, drained bool
+}
+
+type waiter struct {
+	mode     Mode
+	borrows  bool
+	borrowed *holding
+	done     chan error
+}
+
+func (r *record) isIdle() bool {
+	return r.held == nil && len(r.waiters) == 0 && !r.calling && !r.queued && !r.unsure
+}
+
+func (r *record) wanted() (mode Mode) {
+	for _, w := range r.waiters {
+		mode = max(mode, w.mode)
+	}
+	return mode
+}
+
+// settle takes in the servers' word that the delegation is now mode.
+func (r *record) settle(mode Mode) {
+	r.unsure = false
+	switch {
+	case mode == None:
+		r.held, r.recalled = nil, false
+	case r.held == nil || r.held.mode < mode && r.held.returning:
+		r.held = &holding{mode: mode, since: time.Now()}
+	default:
+		r.held.mode = mode
+	}
+}
+
+// advance takes whatever steps the record calls for. It needs h.mu, and waits for nothing.
+func (h *Holder) advance(r *record) {
+	if h.epoch.Err() != nil {
+		return
+	}
+	held := r.held
+	if held != nil {
+		// Waiters go before a recall, so that every grant is of use to somebody.
+		r.waiters = slices.DeleteFunc(r.waiters, r.serve)
+		h.heedRecall(r)
+	}
+	switch returning := held != nil && held.returning; {
+	case r.calling:
+	case returning && held.mode == Exclusive && !held.drained:
+		h.drain(r.file, held)
+	case returning && held.borrowers > 0:
+	case returning, held == nil && r.unsure:
+		h.delegate(r, None)
+	case held != nil && held.revoked:
+	case len(r.waiters) > 0 && !r.queued:
+		h.delegate(r, r.wanted())
+	}
+}
+
+// serve reports whether the holding has met the waiter's need.
+func (r *record) serve(w *waiter) bool {
+	switch held := r.held; {
+	case w.mode > held.mode:
+		return false
+	case w.borrows && !r.calling: // even if it is returning, since the drain may be waiting for this very change
+		held.borrowers++
+		w.borrowed = held
+	case !w.borrows && !held.returning:
+		held.lent = max(held.lent, w.mode)
+	default:
+		return false
+	}
+	w.done <- nil
+	return true
+}
+
+func (h *Holder) heedRecall(r *record) {
+	held := r.held
+	onlyBorrowed := held.borrowers > 0 && held.lent < Exclusive
+	switch {
+	case !r.recalled && !onlyBorrowed:
+	case held.lent == None:
+		held.returning = true
+	case !held.told:
+		held.told = true
+		h.client.Spawn(func() {
+			if wait.Until(h.epoch, held.since.Add(minTurn)) && h.isLent(held) {
+				h.client.Recall(r.file, false)
+			}
+		})
+	}
+}
+
+func (h *Holder) isLent(held *holding) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return held.lent != None
+}
+
+func (h *Holder) drain(file paddock.Inode, held *holding) {
+	if held.draining {
+		return
+	}
+	held.draining = true
+	h.client.Spawn(func() {
+		h.client.Drain(h.epoch, file)
+		h.update(file, func(*record) { held.drained = true })
+	})
+}
+
+// delegate goes on though its waiters give up, so that its outcome is always known.
+func (h *Holder) delegate(r *record, mode Mode) {
+	file, upgrade := r.file, r.held != nil && mode == Exclusive
+	r.calling = true
+	h.client.Spawn(func() {
+		err := h.client.Delegate(h.epoch, file, mode, upgrade)
+		h.update(file, func(r *record) { h.delegated(r, mode, err) })
+	})
+}
+
+func (h *Holder) delegated(r *record, mode Mode, err error) {
+	r.calling = false
+	switch {
+	case mode == None: // if that failed, a recall has it tried again
+		r.settle(None)
+	case err == nil:
+		r.settle(mode)
+		r.recalled = r.recalled || r.wanted() < mode
+	case errors.Is(err, api.ErrDelegated):
+		r.recalled = r.recalled && r.held != nil
+		h.claim(r)
+	case errors.Is(err, api.ErrRevoked):
+		r.recalled, r.held.revoked = true, true
+	default:
+		r.refuse(mode, err)
+	}
+}
+
+// refuse fails those who wait for a mode, and no lesser one.
+func (r *record) refuse(mode Mode, err error) {
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		if w.mode >= mode {
+			w.done <- err
+		}
+		return w.mode >= mode
+	})
+}
+
+// claim keeps a place in the file's queue until it is the first, or nobody waits any more.
+func (h *Holder) claim(r *record) {
+	file, mode := r.file, r.wanted()
+	r.queued = mode != None
+	if !r.queued {
+		return
+	}
+	h.client.Spawn(func() {
+		ready, err := h.client.Claim(h.epoch, file, mode)
+		h.update(file, func(r *record) {
+			r.queued = false
+			if err != nil {
+				r.refuse(mode, err)
+			} else if !ready {
+				h.claim(r)
+			}
+		})
+	})
+}

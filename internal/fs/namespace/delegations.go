@@ -1,0 +1,122 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+// A file's exclusive delegation is the Writer in its record, and each shared one is a row of Readers.
+// A delegation is void once this partition refuses its epoch, which can then publish nothing here.
+// While there is a Writer, all Readers are void.
+
+// Delegate sets the caller's delegation. A release succeeds even if the file is gone, and then returns no attributes.
+func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
+	epoch := r.ID.Epoch
+	if r.Mode == api.NoDelegation {
+		return release(c.Tx, r.Inode, epoch), nil
+	}
+	file, err := c.loadToDelegate(r.Inode, r.Mode)
+	if err != nil {
+		return nil, err
+	}
+	row := schema.ReaderKey(file.id, epoch)
+	if r.Upgrade && c.Tx.Get(row) == nil {
+		return nil, api.ErrRevoked
+	}
+	live, void := file.conflicts(c.Tx, epoch, r.Mode)
+	if len(live) > 0 {
+		return nil, api.ErrDelegated
+	}
+	if r.Mode == api.Shared {
+		c.Tx.Put(row, kv.CounterValue(1))
+		file.setWriter(c.Tx, 0)
+		return file.attr(), nil
+	}
+	for _, reader := range append(void, epoch) {
+		c.Tx.Delete(schema.ReaderKey(file.id, reader))
+	}
+	file.setWriter(c.Tx, epoch)
+	return file.attr(), nil
+}
+
+// InTheWay returns the epochs that must release the file before the claim can be met.
+func (c *Call) InTheWay(r *api.ClaimRequest) ([]paddock.Epoch, error) {
+	file, err := c.loadToDelegate(r.Inode, r.Mode)
+	if err != nil {
+		return nil, err
+	}
+	live, _ := file.conflicts(c.Tx, r.Epoch, r.Mode)
+	return live, nil
+}
+
+// Revoke ends a delegation that its holder has been slow to release. An exclusive one may guard
+// unpublished bytes, so it stays, unless its epoch is over and a salvage or damage has hidden that from this partition.
+func Revoke(tx kv.Tx, id paddock.Inode, holder paddock.Epoch) {
+	if tx.Get(schema.ReaderKey(id, holder)) != nil || fenceRecorded(tx, holder) {
+		release(tx, id, holder)
+	}
+}
+
+func release(tx kv.Tx, id paddock.Inode, holder paddock.Epoch) *api.Attr {
+	tx.Delete(schema.ReaderKey(id, holder))
+	file, err := loadFile(tx, id)
+	if err != nil {
+		return &api.Attr{}
+	}
+	if file.Writer == holder {
+		file.setWriter(tx, 0)
+	}
+	return file.attr()
+}
+
+func (c *Call) loadToDelegate(id paddock.Inode, mode api.Delegation) (node, error) {
+	file, err := loadFile(c.Tx, id)
+	switch {
+	case err != nil:
+	case mode != api.Shared && mode != api.Exclusive:
+		err = syscall.EINVAL
+	case mode == api.Exclusive && c.Squashed:
+		err = access.WriteSquashed(file.attr())
+	}
+	return file, err
+}
+
+// setWriter leaves the record alone if it can, since writing it recalls it from every cache.
+func (n node) setWriter(tx kv.Tx, epoch paddock.Epoch) {
+	if n.Writer != epoch {
+		n.Writer = epoch
+		n.save(tx)
+	}
+}
+
+// conflicts returns the other epochs whose delegations rule out the one that is wanted.
+func (n node) conflicts(tx kv.Tx, epoch paddock.Epoch, wanted api.Delegation) (live, void []paddock.Epoch) {
+	add := func(holder paddock.Epoch) {
+		switch {
+		case holder == epoch:
+		case StandingOf(tx, n.id.Partition(), holder).Fenced:
+			void = append(void, holder)
+		default:
+			live = append(live, holder)
+		}
+	}
+	if n.Writer != 0 {
+		add(n.Writer)
+	} else if wanted == api.Exclusive {
+		kv.ScanAll(tx, schema.Readers.Of(n.id), func(k kv.Key, _ []byte) { add(schema.Number[paddock.Epoch](k, 1)) })
+	}
+	return live, void
+}
+
+// mayChangeBytes refuses an epoch that could not have the exclusive delegation at this moment. It need not have asked for it.
+func (n node) mayChangeBytes(tx kv.Tx, epoch paddock.Epoch) error {
+	if live, _ := n.conflicts(tx, epoch, api.Exclusive); len(live) > 0 {
+		return api.ErrDelegated
+	}
+	return nil
+}
