@@ -25,8 +25,6 @@ func (c *Client) OnDelegationRecall(recall func(inode paddock.Inode, lost bool))
 // Acquire waits for a delegation of a regular file. It makes no call if the mount has it, even if it has been recalled.
 // From then on until Return, no other mount changes the file's bytes, and the attributes of its handles have the true size.
 func (c *Client) Acquire(ctx context.Context, inode paddock.Inode, mode delegation.Mode) error {
-	ctx, cancel := c.patiently(ctx)
-	defer cancel()
 	if mode == delegation.Exclusive {
 		under, err := c.live(ctx)
 		if err != nil {
@@ -60,8 +58,6 @@ func (c *Client) changeBytes(ctx context.Context, under *life, inode paddock.Ino
 	if !errors.Is(err, api.ErrDelegated) {
 		return attr, err
 	}
-	ctx, cancel := c.patiently(ctx)
-	defer cancel()
 	for errors.Is(err, api.ErrDelegated) {
 		if err := under.delegations.Borrow(ctx, inode, func() { attr, err = change() }); err != nil {
 			return nil, err

@@ -80,7 +80,7 @@ func (c *Client) join(ctx context.Context, follows *lease.Lease, pardon api.Pard
 	}
 	c.squashRoot.Store(l.SquashesRoot())
 	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log), holders: holders,
-		delegations: delegation.NewHolder(l.Context(), delegate{c, l}, api.DelegationsGoodFor(l.Length())),
+		delegations: delegation.NewHolder(l.Context(), delegate{c, l}, l.Length(), c.config.Patience),
 		rejoins:     make(chan rejoinRequest), followed: make(chan struct{})}, nil
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A Mode is a kind of delegation. A greater one includes a lesser.
@@ -46,6 +47,9 @@ type Client interface {
 type Holder struct {
 	client Client
 	epoch  context.Context // ends with it
+	// A wait ends once the servers have been silent for patience. While they answer, it outlasts
+	// both a dead holder's lease and the patience of one that cannot publish, and ends after longestWait.
+	patience, longestWait time.Duration
 
 	mu      sync.Mutex
 	goodFor time.Duration
@@ -56,9 +60,9 @@ type Holder struct {
 	unleased map[paddock.Inode]context.CancelFunc
 }
 
-// NewHolder returns the holder for an epoch, which lasts as long as the context. GoodFor is as in api.RecallsReply.
-func NewHolder(epoch context.Context, client Client, goodFor time.Duration) *Holder {
-	return &Holder{client: client, epoch: epoch, goodFor: goodFor,
+// NewHolder returns the holder for an epoch, which lasts as long as the context.
+func NewHolder(epoch context.Context, client Client, lease, patience time.Duration) *Holder {
+	return &Holder{client: client, epoch: epoch, patience: patience, longestWait: patience + 3*lease, goodFor: api.DelegationsGoodFor(lease),
 		watches: map[paddock.Partition]*watch{}, creates: map[*create]struct{}{}, unleased: map[paddock.Inode]context.CancelFunc{}}
 }
 
@@ -87,14 +91,21 @@ func (h *Holder) Borrow(ctx context.Context, file paddock.Inode, change func()) 
 }
 
 func (h *Holder) await(ctx context.Context, file paddock.Inode, w *waiter) error {
-	w.done = make(chan error, 1)
+	w.done, w.queued = make(chan error, 1), wait.NewBell()
 	if !h.update(file, func(r *record) { r.waiters = append(r.waiters, w) }) {
 		return context.Cause(h.epoch)
 	}
-	select {
-	case err := <-w.done:
-		return err
-	case <-ctx.Done():
+	ctx, giveUp := context.WithTimeout(ctx, h.longestWait)
+	defer giveUp()
+	for ctx.Err() == nil {
+		select {
+		case err := <-w.done:
+			return err
+		case <-w.queued:
+		case <-time.After(h.patience):
+			giveUp()
+		case <-ctx.Done():
+		}
 	}
 	h.update(file, func(r *record) {
 		if i := slices.Index(r.waiters, w); i >= 0 {

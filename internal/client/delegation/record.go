@@ -45,6 +45,7 @@ type waiter struct {
 	borrows  bool
 	borrowed *holding
 	done     chan error
+	queued   wait.Bell // rings when the servers say that it still has its place
 }
 
 func (r *record) isIdle() bool {
@@ -190,6 +191,9 @@ func (h *Holder) claim(r *record) {
 	r.queued = mode != None
 	if !r.queued {
 		return
+	}
+	for _, w := range r.waiters {
+		w.queued.Ring()
 	}
 	h.client.Spawn(func() {
 		ready, err := h.client.Claim(h.epoch, file, mode)

@@ -18,7 +18,7 @@ var forMounts = strings.Fields(`
 	route.GetMap store.GetStatus witness.Confront
 	Join Renew Leave Held TakeArena Seal Locate Space ReportDamage
 	Lookup GetAttr Open Extents List Make Link Remove Rename SetAttr Publish Allocate
-	GetXattr ListXattrs SetXattr SetLock TestLock Clock
+	GetXattr ListXattrs SetXattr SetLock TestLock Clock Delegate Claim Recalls
 	grant.Poll grant.Fetch grant.FetchShelf
 	block.Write block.Read`)
 
@@ -56,6 +56,9 @@ func TestAMountCannotUseAnothersEpochOrArenaEvenKnowingTheToken(t *testing.T) {
 			"take":         errorOf(call(vandal, api.TakeArena, api.TakeArenaRequest{Epoch: victim.epoch})),
 			"seal":         errorOf(call(vandal, api.Seal, api.SealRequest{Epoch: victim.epoch, Through: victim.arena.Token})),
 			"change":       errorOf(call(vandal, api.SetAttr, api.SetAttrRequest{Change: victim.change(), Inode: victim.file, Set: api.SetSize})),
+			"release":      errorOf(call(vandal, api.Delegate, api.DelegateRequest{Change: victim.change(), Inode: victim.file})),
+			"claim":        errorOf(call(vandal, api.Claim, api.ClaimRequest{Epoch: victim.epoch, Inode: victim.file, Mode: api.Shared})),
+			"recalls":      errorOf(call(vandal, api.Recalls, api.RecallsRequest{Epoch: victim.epoch})),
 			"write":        errorOf(block.Write.Call(f.Context(), vandal.pool.To("block"), victim.write(1))),
 			"publish":      errorOf(call(vandal, api.Publish, api.PublishRequest{Change: vandal.change(), Inode: vandal.file, Writes: []api.Write{unpublished}})),
 			"join as fsck": errorOf(call(vandal, api.Join, api.JoinRequest{Name: "fsck", Purpose: schema.ForCheck})),
