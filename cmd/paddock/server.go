@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
@@ -151,6 +152,10 @@ func (b *boundNetwork) Accept() (net.Conn, error) {
 func (s *server) prepare(calls *wire.Server) {
 	s.network.Serve(calls)
 	traffic.Serve(calls)
+	complaints := rate.Sometimes{First: 5, Interval: 10 * time.Second}
+	calls.Incompatible = func(peer wire.Peer, why error) {
+		complaints.Do(func() { s.log.Warn("refused a caller", "credential", peer.Name, "label", peer.Label, "why", why) })
+	}
 	if s.metrics == nil {
 		return
 	}

@@ -12,12 +12,11 @@ import (
 	"github.com/paddockfs/paddock"
 )
 
-// Chunk 0 has the label, which is written once, a milestone, and two heads, which are
+// Chunk 0 has the label, which only a migration rewrites, a milestone, and two heads, which are
 // written in turn. Each fits one sector, so it is on the disk wholly or not at all.
 const (
 	sectorBytes = 512
 	labelMagic  = "paddock block disk\n"
-	diskVersion = 1
 	// blankBytes must be zero for a disk to be taken. Filesystems and partition tables all sign it.
 	blankBytes = 128 << 10
 )
@@ -48,9 +47,9 @@ type milestone struct {
 // milestoneOffset is in the label's page, so writing there takes no room.
 const milestoneOffset = sectorBytes
 
-// identify returns the disk's identity. It labels a blank disk, and leaves any other as it is.
+// identify returns the disk's identity. It labels a blank disk, migrates one of an older format, and leaves any other as it is.
 func identify(disk Disk, filesystem, name string) (uint64, error) {
-	want := label{Version: diskVersion, Disk: randomID()}
+	want := label{Version: paddock.Format, Disk: randomID()}
 	copy(want.Magic[:], labelMagic)
 	if copy(want.Filesystem[:], filesystem) < len(filesystem) || copy(want.Name[:], name) < len(name) {
 		return 0, fmt.Errorf("a name is longer than %d bytes", len(want.Name))
@@ -64,19 +63,32 @@ func identify(disk Disk, filesystem, name string) (uint64, error) {
 	}
 	var have label
 	intact := decodeSector(start, &have)
+	unreadable := paddock.CheckFormat(int(have.Version))
 	switch {
 	case have.Magic != want.Magic:
 		return 0, errors.New("it holds something that is not Paddock's; choose another, or wipe it if nothing on it is needed")
 	case !intact:
 		return 0, errors.New("its label is damaged; empty it, and the server will be refilled from the other copies")
-	case have.Version != want.Version:
-		return 0, fmt.Errorf("%w: it has format %d and this program reads %d; run the release that wrote it", paddock.ErrVersion, have.Version, diskVersion)
+	case unreadable != nil:
+		return 0, unreadable
 	case have.Filesystem != want.Filesystem:
 		return 0, fmt.Errorf("it belongs to another filesystem, %s; give this server its own disk or an empty one", text(have.Filesystem[:]))
 	case have.Name != want.Name:
 		return 0, fmt.Errorf("it belongs to %s; give this server its own disk or an empty one", text(have.Name[:]))
+	case have.Version != want.Version:
+		return have.Disk, migrate(disk, have)
 	}
 	return have.Disk, nil
+}
+
+// migrate brings a disk to paddock.Format. The label changes last, in one sector, so whatever
+// comes before must be safe to repeat and harmless to the older program.
+func migrate(disk Disk, l label) error {
+	l.Version = paddock.Format
+	if err := writeSector(disk, 0, &l); err != nil {
+		return err
+	}
+	return disk.Sync()
 }
 
 // readHead returns the newer head. Until one is written, the journal begins at chunk 1.

@@ -268,7 +268,7 @@ func TestAnothersDiskIsRefusedUntouched(t *testing.T) {
 		damaged := owner.disk.Clone()
 		damaged.Rot([]byte("block1"))
 		later := owner.disk.Clone()
-		writeSector(later, 0, &label{Magic: [len(labelMagic)]byte([]byte(labelMagic)), Version: diskVersion + 1})
+		writeSector(later, 0, &label{Magic: [len(labelMagic)]byte([]byte(labelMagic)), Version: paddock.Format + 1})
 		for want, c := range map[string]struct {
 			disk             *memdisk.Disk
 			filesystem, name string
@@ -276,7 +276,7 @@ func TestAnothersDiskIsRefusedUntouched(t *testing.T) {
 			"belongs to block1":         {owner.disk.Clone(), "test", "block2"},
 			"another filesystem, test":  {owner.disk.Clone(), "other", "block1"},
 			"not Paddock's":             {foreign, "test", "block1"},
-			"the release that wrote it": {later, "test", "block1"},
+			"the version that wrote it": {later, "test", "block1"},
 			"label is damaged":          {damaged, "test", "block1"},
 		} {
 			before, after := make([]byte, 2*chunkBytes), make([]byte, 2*chunkBytes)

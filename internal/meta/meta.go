@@ -20,6 +20,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
@@ -87,7 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
-		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged, DomainOf: cfg.DomainOf,
+		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
 	})
 	if err != nil {
 		return err

@@ -58,6 +58,8 @@ type Config struct {
 
 	// Salvaged, if not nil, makes changes to a partition in the same step as its salvage. It can reach no other.
 	Salvaged func(kv.Tx, paddock.Partition, kv.Leap)
+	// MigrateRow, if not nil, returns the value that a row of an older format has in paddock.Format. It must be a pure function.
+	MigrateRow func(from int, k kv.Key, value []byte) []byte
 
 	Gate    kv.Gate               // may be nil
 	Log     *slog.Logger          // may be nil

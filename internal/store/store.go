@@ -72,7 +72,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
 		SpreadBlockServers: config.SpreadBlockServers, Peers: config.Peers, HasJoined: config.HasJoined, Joined: config.Joined,
 		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},
-		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead, Salvaged: s.salvaged, Busy: config.Busy,
+		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead, Salvaged: s.salvaged, MigrateRow: s.migrateRow, Busy: config.Busy,
 		ChunkBytes: config.ChunkBytes, Seed: config.Seed, Log: config.Log, Metrics: config.Metrics, DomainOf: config.DomainOf,
 	})
 	if err != nil {

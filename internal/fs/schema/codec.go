@@ -28,6 +28,10 @@ func Encode(r Record) []byte {
 	case *Xattr:
 		r = &Xattr{Value: record.Value, Sum: crc32.ChecksumIEEE(record.Value)}
 	}
+	return marshal(r)
+}
+
+func marshal(r Record) []byte {
 	value, err := r.MarshalMsg(append(make([]byte, 0, 1+r.Msgsize()), format))
 	if err != nil {
 		panic(err) // records hold only numbers, strings and slices
@@ -35,21 +39,28 @@ func Encode(r Record) []byte {
 	return value
 }
 
-// Decode is the inverse of Encode.
-func Decode(value []byte, r Record) error {
+func unmarshal(value []byte, r Record) error {
 	if len(value) == 0 || value[0] != format {
 		return fmt.Errorf("%T in an unknown format: %w", r, paddock.ErrCorrupt)
 	}
 	if rest, err := r.UnmarshalMsg(value[1:]); err != nil || len(rest) > 0 {
 		return fmt.Errorf("%T does not decode: %w", r, paddock.ErrCorrupt)
 	}
+	return nil
+}
+
+// Decode is the inverse of Encode.
+func Decode(value []byte, r Record) error {
+	if err := unmarshal(value, r); err != nil {
+		return err
+	}
 	sound := true
 	switch record := r.(type) {
 	case *Inode:
-		sound = agrees(record.Sum, record.sum()) && agrees(record.TimesSum, record.timesSum())
+		sound = record.Sum == record.sum() && record.TimesSum == record.timesSum()
 		record.Sum, record.TimesSum = 0, 0
 	case *Xattr:
-		sound = agrees(record.Sum, crc32.ChecksumIEEE(record.Value))
+		sound = record.Sum == crc32.ChecksumIEEE(record.Value)
 		record.Sum = 0
 	}
 	if !sound {
@@ -57,9 +68,6 @@ func Decode(value []byte, r Record) error {
 	}
 	return nil
 }
-
-// agrees allows for an earlier release, which stored no sum.
-func agrees(stored, sum uint32) bool { return stored == 0 || stored == sum }
 
 // The sums of an inode are FNV-1a, a word at a time.
 const (

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 func TestAFlippedBitInWhatNoOtherRowRepeatsIsNoticed(t *testing.T) {
@@ -25,11 +26,14 @@ func TestAFlippedBitInWhatNoOtherRowRepeatsIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAnInodeOfAnEarlierReleaseNeedsNoChecksum(t *testing.T) {
+func TestAMigrationAddsTheChecksumsThatARecordLacksAndMendsNone(t *testing.T) {
 	t.Parallel()
-	value, _ := (&Inode{Target: "version-2"}).MarshalMsg([]byte{format})
-	if err := Decode(value, new(Inode)); err != nil {
-		t.Fatal(err)
+	migrated := func(k kv.Key, r Record) error { return Decode(Migrate(1, k, marshal(r)), r) }
+	if err := errors.Join(migrated(InodeKey(7), &Inode{Target: "version-2"}), migrated(XattrKey(7, "user.a"), &Xattr{Value: []byte("b")})); err != nil {
+		t.Error(err)
+	}
+	if err := migrated(InodeKey(7), &Inode{Sum: 1}); !errors.Is(err, paddock.ErrCorrupt) {
+		t.Errorf("a damaged inode gives %v", err)
 	}
 }
 

@@ -18,9 +18,8 @@ import (
 
 // A frame is a header and a body:
 //
-//	body length (4) | version (1) | kind (1) | method (2) | call number (4) | body
+//	body length (4) | paddock.Protocol (1) | kind (1) | method (2) | call number (4) | body
 const (
-	version    = 1
 	headerSize = 12
 
 	// MaxMessageBytes bounds one encoded message.
@@ -50,7 +49,6 @@ const (
 )
 
 // cancelMethod is that of a notice which says that the call with its number was given up.
-// It is no kind of its own, so that a server from before there was cancelling ignores it.
 const cancelMethod = 0
 
 type header struct {
@@ -177,7 +175,7 @@ func (l *link) tryQueue(h header, body Message, limitBytes int) (<-chan struct{}
 	}
 	head := frame[start:]
 	binary.LittleEndian.PutUint32(head, uint32(length))
-	head[4], head[5] = version, byte(h.kind)
+	head[4], head[5] = paddock.Protocol, byte(h.kind)
 	binary.LittleEndian.PutUint16(head[6:], h.method)
 	binary.LittleEndian.PutUint32(head[8:], h.number)
 	l.queued = frame
@@ -286,8 +284,8 @@ func (l *link) receive(wantsBuffer func(header) bool) (h header, body payload, e
 	if _, err := io.ReadFull(l.in, head); err != nil {
 		return h, body, err
 	}
-	if head[4] != version {
-		return h, body, fmt.Errorf("%w: peer speaks protocol %d, this program %d", paddock.ErrVersion, head[4], version)
+	if head[4] != paddock.Protocol {
+		return h, body, fmt.Errorf("%w: peer speaks protocol %d, this program %d; upgrade the older of the two", paddock.ErrVersion, head[4], paddock.Protocol)
 	}
 	length := int(binary.LittleEndian.Uint32(head))
 	if length > MaxMessageBytes {

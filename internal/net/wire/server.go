@@ -43,6 +43,8 @@ type Server struct {
 	Observe func(method string, peer Peer, took time.Duration, err error)
 	// Overhear, if set before Serve, sees each request that a handler has dealt with, before the reply leaves.
 	Overhear func(method string, peer Peer, request any, err error)
+	// Incompatible, if set before Serve, is told of each caller that speaks another protocol.
+	Incompatible func(Peer, error)
 
 	registering sync.Mutex
 	methods     atomic.Pointer[map[uint16]method]
@@ -115,6 +117,9 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 		h, body, err := l.receive(s.wantsBuffer)
 		if err != nil {
 			if errors.Is(err, paddock.ErrVersion) {
+				if s.Incompatible != nil {
+					s.Incompatible(peer, err)
+				}
 				// Any frame shows the peer our version. It then hangs up.
 				l.post(header{kind: kindPong}, &Empty{})
 				conn.SetReadDeadline(time.Now().Add(time.Second))

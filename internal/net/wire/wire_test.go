@@ -267,11 +267,11 @@ func TestAPeerOfAnotherVersionIsNamedAsSuch(t *testing.T) {
 }
 
 var frameSeeds = [][]byte{
-	{2, 0, 0, 0, 1, 0, 1, 0, 1, 0, 0, 0, 'h', 'i'}, // a call
-	{2, 0, 0, 0, 1, 2, 1, 0, 1, 0, 0, 0, 4, 2},     // a failure
-	{0, 0, 0, 0, 1, 4, 0, 0, 0, 0, 0, 0},           // a ping
-	{0, 0, 0, 0, 9, 0, 1, 0, 1, 0, 0, 0},           // another version
-	{255, 255, 255, 255, 1, 0, 1, 0, 1, 0, 0, 0},   // 4 GiB
+	{2, 0, 0, 0, paddock.Protocol, 0, 1, 0, 1, 0, 0, 0, 'h', 'i'}, // a call
+	{2, 0, 0, 0, paddock.Protocol, 2, 1, 0, 1, 0, 0, 0, 4, 2},     // a failure
+	{0, 0, 0, 0, paddock.Protocol, 4, 0, 0, 0, 0, 0, 0},           // a ping
+	{0, 0, 0, 0, 9, 0, 1, 0, 1, 0, 0, 0},                          // another version
+	{255, 255, 255, 255, paddock.Protocol, 0, 1, 0, 1, 0, 0, 0},   // 4 GiB
 	[]byte("GET / HTTP/1.1\r\n\r\n"),
 }
 

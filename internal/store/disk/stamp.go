@@ -16,8 +16,6 @@ import (
 const (
 	stampFile = "STAMP"
 	lockFile  = "LOCK"
-	// format is raised by any change that an older program would misread.
-	format = 1
 )
 
 // A Stamp says whose a data directory is.
@@ -27,55 +25,82 @@ type Stamp struct {
 	Server     string `json:"server"`
 	// Founding is the settings that the filesystem was made with, in words.
 	Founding string `json:"founding"`
+	// MigratingFrom is the format that some of the contents may still have, or zero. See migrate.go.
+	MigratingFrom int `json:"migrating_from,omitempty"`
 }
 
 // Claim locks the directory, and stamps it if it is new or empty. Anything that
 // does not bear the same stamp is refused untouched.
-func Claim(config Config, ours Stamp) (lock io.Closer, err error) {
-	ours.Format = format
+func Claim(config Config, ours Stamp) (io.Closer, error) {
 	files, dir := config.FS, config.Dir
-	stamped, err := checkStamp(files, dir, ours)
+	theirs, err := checkStamp(config, ours)
 	if err != nil {
 		return nil, err
 	}
 	if err := makeDir(files, dir); err != nil {
 		return nil, err
 	}
-	if lock, err = files.Lock(files.PathJoin(dir, lockFile)); err != nil {
+	lock, err := files.Lock(files.PathJoin(dir, lockFile))
+	if err != nil {
 		return nil, fmt.Errorf("%s is in use; stop the server that has it first (%v)", dir, err)
 	}
-	if !stamped {
-		text, _ := json.Marshal(ours)
-		if err := (File{files, files.PathJoin(dir, stampFile)}).Save(append(text, '\n')); err != nil {
-			lock.Close()
-			return nil, err
-		}
+	ours.Format = paddock.Format
+	if theirs != nil && theirs.Format == ours.Format {
+		return lock, nil
+	}
+	if theirs != nil {
+		ours.MigratingFrom = theirs.Format
+	}
+	if err := ours.save(config); err != nil {
+		lock.Close()
+		return nil, err
 	}
 	return lock, nil
 }
 
-func checkStamp(files vfs.FS, dir string, ours Stamp) (stamped bool, _ error) {
-	text, err := File{files, files.PathJoin(dir, stampFile)}.Load()
+func stampIn(config Config) File { return File{config.FS, config.FS.PathJoin(config.Dir, stampFile)} }
+
+func (s Stamp) save(config Config) error {
+	text, _ := json.Marshal(s)
+	return stampIn(config).Save(append(text, '\n'))
+}
+
+// loadStamp returns nil if the directory has none.
+func loadStamp(config Config) (*Stamp, error) {
+	text, err := stampIn(config).Load()
+	if err != nil || text == nil {
+		return nil, err
+	}
+	var stamp Stamp
+	if json.Unmarshal(text, &stamp) != nil {
+		return nil, fmt.Errorf("%s has an unreadable %s; if it is this server's, empty it and it will be rebuilt from the others", config.Dir, stampFile)
+	}
+	return &stamp, nil
+}
+
+// checkStamp returns the directory's stamp, or nil if it is empty.
+func checkStamp(config Config, ours Stamp) (*Stamp, error) {
+	dir := config.Dir
+	theirs, err := loadStamp(config)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	if text == nil {
-		return false, checkEmpty(files, dir)
+	if theirs == nil {
+		return nil, checkEmpty(config.FS, dir)
 	}
-	var theirs Stamp
-	switch err := json.Unmarshal(text, &theirs); {
+	switch err := paddock.CheckFormat(theirs.Format); {
 	case err != nil:
-		return false, fmt.Errorf("%s has an unreadable %s; if it is this server's, empty it and it will be rebuilt from the others", dir, stampFile)
-	case theirs.Format != ours.Format:
-		return false, fmt.Errorf("%w: %s has format %d and this program reads %d; run the version that wrote it", paddock.ErrVersion, dir, theirs.Format, ours.Format)
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	case theirs.MigratingFrom != 0 && theirs.Format != paddock.Format:
+		return nil, fmt.Errorf("%w: the migration of %s to format %d was cut short; finish it with the version that began it", paddock.ErrVersion, dir, theirs.Format)
 	case theirs.Filesystem != ours.Filesystem:
-		return false, fmt.Errorf("%s belongs to another filesystem (%s); give this server an empty directory", dir, theirs.Filesystem)
+		return nil, fmt.Errorf("%s belongs to another filesystem (%s); give this server an empty directory", dir, theirs.Filesystem)
 	case theirs.Server != ours.Server:
-		return false, fmt.Errorf("%s belongs to %s, not %s; give this server its own directory", dir, theirs.Server, ours.Server)
+		return nil, fmt.Errorf("%s belongs to %s, not %s; give this server its own directory", dir, theirs.Server, ours.Server)
 	case theirs.Founding != ours.Founding:
-		return false, fmt.Errorf("%s was made for %s, not %s; restore those settings, and use \"paddock meta add\" for new servers", dir, theirs.Founding, ours.Founding)
+		return nil, fmt.Errorf("%s was made for %s, not %s; restore those settings, and use \"paddock meta add\" for new servers", dir, theirs.Founding, ours.Founding)
 	}
-	return true, nil
+	return theirs, nil
 }
 
 func checkEmpty(files vfs.FS, dir string) error {

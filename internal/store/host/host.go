@@ -66,6 +66,8 @@ type Config struct {
 	Lead func(*Term)
 	// Salvaged adds to the batch that makes this server's copy of a partition the only one, in the given term.
 	Salvaged func(_ paddock.Partition, _ *pebble.Batch, term uint64) error
+	// MigrateRow is given each row on a disk of an older format.
+	MigrateRow disk.Rewrite
 	// Busy is as in store.Config.
 	Busy func(paddock.Partition) bool
 	// ChunkBytes is how much of a snapshot goes in one call.
@@ -153,6 +155,9 @@ func (h *Host) openNode(ctx context.Context, behind bool) error {
 		d, err := disk.Open(h.Disk)
 		if err != nil {
 			return err
+		}
+		if err := h.migrate(ctx, d); err != nil {
+			return cmp.Or(d.Close(), err)
 		}
 		d.Patient.Store(true)
 		n, err := newNode(h, d, behind)

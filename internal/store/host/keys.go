@@ -60,6 +60,11 @@ func (k logKeys) entry(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, len(k)+9), k...), 'e'), index)
 }
 
+func isEntryKey(key []byte) bool {
+	const kindAt = 1 + 2 + 8
+	return len(key) == kindAt+1+8 && key[0] == 'l' && key[kindAt] == 'e'
+}
+
 func encode(record msgp.Marshaler) []byte {
 	value, _ := record.MarshalMsg(nil) // generated encoders do not fail
 	return value

@@ -1,0 +1,40 @@
+package schema
+
+import (
+	"cmp"
+	"hash/crc32"
+
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+// Migrate returns the value that a row of an older format has in paddock.Format. Nil drops the row.
+//
+// Each server calls it once for every row on its own disk, committed or not, before it serves. Replicas must stay
+// equal, so the result may depend on nothing but the arguments. A row that is damaged stays as it is, for fsck to find.
+func Migrate(from int, k kv.Key, value []byte) []byte {
+	if from < 2 {
+		value = toFormat2(k, value)
+	}
+	return value
+}
+
+// toFormat2 makes the checksums of records compulsory. Format 1 has zero for one that was never taken.
+func toFormat2(k kv.Key, value []byte) []byte {
+	switch TableOf(k) {
+	case Inodes:
+		return rewrite(value, func(i *Inode) { i.Sum, i.TimesSum = cmp.Or(i.Sum, i.sum()), cmp.Or(i.TimesSum, i.timesSum()) })
+	case Xattrs:
+		return rewrite(value, func(x *Xattr) { x.Sum = cmp.Or(x.Sum, crc32.ChecksumIEEE(x.Value)) })
+	}
+	return value
+}
+
+// rewrite changes a record in its stored form, so a checksum that failed before still does.
+func rewrite[T any](value []byte, change func(*T)) []byte {
+	record := new(T)
+	if unmarshal(value, any(record).(Record)) != nil {
+		return value
+	}
+	change(record)
+	return marshal(any(record).(Record))
+}
