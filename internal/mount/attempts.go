@@ -41,3 +41,12 @@ func (fs *filesystem) attempt(patience int, work func() error) error {
 	}
 	return errLocked
 }
+
+// knockName is too long to be any file's, so the kernel never has it, and looks it up under a share in the directory's lock.
+var knockName = lobbyName + "?"
+
+// isLocked reports whether a call is seen to hold a directory's lock, or to wait for it.
+func (fs *filesystem) isLocked(dir uint64) bool {
+	knock := func() error { return touch(fs.pathTo(place{dir, knockName})) }
+	return errors.Is(fs.attempt(lockedLooks, fs.echoing(knock)), errLocked)
+}

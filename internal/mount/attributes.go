@@ -24,8 +24,6 @@ const (
 	freeInodes = 1 << 40
 	// slowStat is how long a stat waits for its size before the mount looks at what its caller is doing.
 	slowStat = 20 * time.Millisecond
-	// unseenPatience is how long a stat waits for a publication if its caller may not be the writer.
-	unseenPatience = time.Second
 )
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -60,9 +58,6 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	if err == nil {
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
-	}
-	if err == nil {
-		fs.toldGroups.note(in.NodeId, answer.GID, false)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
@@ -110,20 +105,12 @@ func (fs *filesystem) stat(r *request) (client.Answer, error) {
 
 // publishForWriter publishes a file if the thread that asks about it made its latest write.
 // A publication gives the file new times. Git notes those that it sees between its last write and its close.
-//
-// Callers that the mount cannot see all look alike, and a bystander must not have to wait for the block servers.
 func (fs *filesystem) publishForWriter(r *request) {
 	if !fs.client.Writes(r.inode) || fs.sizes.of(r.inode).writer != r.thread() {
 		return
 	}
-	if r.thread() != 0 {
-		fs.client.Between(r.inode, uint32(r.thread())) // it may hold the file's lock, which a probe would wait for
-		fs.client.Publish(r.ctx, r.inode)
-		return
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, unseenPatience)
-	defer cancel()
-	fs.client.Publish(ctx, r.inode)
+	fs.client.Between(r.inode, uint32(r.thread())) // it may hold the file's lock, which a probe would wait for
+	fs.client.Publish(r.ctx, r.inode)
 }
 
 // statOpen is stat for a read of pages or a seek to the end. A seek holds the file's
@@ -178,9 +165,6 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
-	if err := r.passedSetAttr(in.NodeId, request, in.Valid&fuse.FATTR_FH != 0); err != nil {
-		return r.endChange(err)
-	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.passTurn(&r, request.Set)
 	var newSpace uint64
@@ -206,7 +190,6 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil {
 		fs.holds.update(&attr)
-		fs.toldGroups.note(in.NodeId, attr.GID, true)
 	}
 	fs.tellChanged(&attr, r.thread(), request.Set&api.SetSize != 0)
 	if err == nil && request.Set&api.SetSize == 0 {

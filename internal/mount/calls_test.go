@@ -50,10 +50,10 @@ func TestCallsThatAreNotCounted(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
 	for way, launcher := range map[string][]string{
-		"by handle": inOwnPIDNamespace,
-		"by name":   slices.Concat(withoutHandles, inOwnPIDNamespace),
+		"by handle": withoutTracing,
+		"by name":   slices.Concat(withoutHandles, withoutTracing),
 	} {
-		t.Run("an unseen writev is whole "+way, func(t *testing.T) {
+		t.Run("an untraced writev is whole "+way, func(t *testing.T) {
 			f := open(t, mountThrough(t, c, launcher), way, os.O_CREATE|os.O_WRONLY)
 			watchCalls(t, f, c.Mount(1, way), slices.Collect(slices.Chunk(randomBytes(3000), 3)), 0)
 		})

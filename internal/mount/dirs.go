@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
@@ -25,7 +24,6 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	}
 	fs.nodes.countOpens(in.NodeId, 1)
 	r := fs.begin(cancel, &in.InHeader)
-	r.passed(r.inode, access.Read)
 	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
 	if err == nil {
 		out.Fh = fs.dirs.add(&openDir{Dir: dir})

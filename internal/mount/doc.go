@@ -11,14 +11,13 @@
 //
 // # A request does not say who wants it, or what for
 //
-// Package proc reads that in /proc, for these and for several below.
+// Package proc reads that in /proc, for these and for several below. admission.go refuses the callers that are not there.
 //
 //	calls.go     where a write(2) ends, so that it is published whole
 //	synced.go    how one that must be synced is published before any of it is answered
 //	appends.go   whether it is an append
 //	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
 //	signals.go   whether an interrupt is meant to stop the caller
-//	groups.go    what groups its caller is in, if /proc does not show that
 //	squash.go    whether it is for an access(2) that a squashed root must be refused
 //
 // # The kernel decides things from the names that it holds
@@ -27,11 +26,9 @@
 //	moves.go     a directory keeps its node when another mount moves it, and no call fails for that
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
 //	pins.go      the same, while this mount renames the directory
-//	vacancies.go the same, as far as it costs no error, for mounts that /proc does not show
 //	trails.go    each thread's last look-ups, which show a rename
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
-//	unseen.go    the same for callers that /proc does not show, whose renames are known by the locks that they hold
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     link(2) is not refused unasked, nor because its source has just been replaced
 //

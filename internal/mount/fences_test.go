@@ -327,23 +327,22 @@ func mountAt(t *testing.T, c *clustertest.Cluster, place, name string, launcher 
 	return process
 }
 
-func TestALostLockBarsItsHolderOnAMountThatCannotSeeIt(t *testing.T) {
+func TestALostLockBarsItsHolderOnAMountThatCannotTraceIt(t *testing.T) {
 	t.Parallel()
-	ownPIDs := []string{"unshare", "--pid", "--fork", "--kill-child"}
-	if exec.Command(ownPIDs[0], append(ownPIDs[1:], "true")...).Run() != nil {
-		t.Skip("it needs a PID namespace")
+	if exec.Command(withoutTracing[0], append(withoutTracing[1:], "true")...).Run() != nil {
+		t.Skip("it needs to run", withoutTracing)
 	}
 	if ranApart(t) {
 		return
 	}
 	c, place := smallCluster(t), t.TempDir()
-	process := mountAt(t, c, place, "blind", ownPIDs...)
+	process := mountAt(t, c, place, "blind", withoutTracing...)
 	for round, lose := range []func(){
 		func() { c.Must("fence", "blind"); must(t, mount.Rejoin(place)) },
 		func() {
 			process.Signal(syscall.SIGKILL)
 			clustertest.Eventually(t, "the mount has died", func() bool { return unix.Statfs(place, new(unix.Statfs_t)) == unix.ENOTCONN })
-			mountAt(t, c, place, "blind", ownPIDs...)
+			mountAt(t, c, place, "blind", withoutTracing...)
 		},
 	} {
 		dir := filepath.Join(place, fmt.Sprint(round))

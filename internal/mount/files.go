@@ -48,7 +48,6 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	fs.retries.renew(r.thread())
-	r.passed(r.inode, client.Wants(int(in.Flags)))
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
 		attr := handle.LastAttr()
@@ -68,8 +67,6 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 
 func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	r.passedChange(r.inode)
-	fs.unseen.noRenameIn(in.NodeId)
 	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())
 	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
 	if found := linkIn(err); found != nil && !first {

@@ -28,19 +28,17 @@ type filesystem struct {
 	files   table[*openFile]
 	dirs    table[*openDir]
 
+	admission admission
+
 	// What the kernel believes of names.
 	nodes     *nodes
 	retries   retries
 	trails    trails
-	unseen    *unseen
 	linked    linked
 	holds     holds
 	submounts submounts
 	pins      pins
 	moves     moves
-	vacancies vacancies
-
-	toldGroups toldGroups
 
 	// What it believes of pages and sizes.
 	growth   growth
@@ -67,7 +65,6 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		probes:        make(chan struct{}, maxProbes),
 		nodes:         newNodes(),
 		trails:        newTrails(),
-		unseen:        newUnseen(),
 		retries:       newRetries(),
 		linked:        newLinked(),
 		sizes:         newSizes(),
@@ -78,7 +75,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 // attach must be called before the first request is served. Number is the device that stat(2) shows.
 func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Config) {
 	fs.mountpoint, fs.number = resolve(config.Mountpoint), number
-	fs.device, device.Overdue = device, cache.Slack
+	fs.device, device.Overdue, device.Admit = device, cache.Slack, fs.admitCaller
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	if device.Prune() {
 		fs.holds.client = fs.client

@@ -45,16 +45,15 @@ func TestALockLowersTheSizeThatTheKernelHolds(t *testing.T) {
 	})
 }
 
-func TestALostLockBarsANewDescriptorOnAMountThatCannotSeeItsHolder(t *testing.T) {
+func TestALostLockBarsANewDescriptorOfItsHolder(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, inOwnPIDNamespace)
+	place := mountThrough(t, c, withoutTracing)
 	put(t, c.Mount(1), "db", []byte("AAAA"))
 	holder := open(t, place, "db", os.O_RDONLY)
 	must(t, unix.Flock(int(holder.Fd()), unix.LOCK_SH))
 	c.Must("fence", "launched")
 	must(t, mount.Rejoin(place))
-	expectContent(t, place, "db", []byte("AAAA"))
 	put(t, c.Mount(1), "db", []byte("BB"))
 	if got, err := io.ReadAll(open(t, place, "db", os.O_RDONLY)); !errors.Is(err, unix.EIO) {
 		t.Errorf("it read %q: %v", got, err)
@@ -63,10 +62,10 @@ func TestALostLockBarsANewDescriptorOnAMountThatCannotSeeItsHolder(t *testing.T)
 	expectContent(t, place, "db", []byte("BB"))
 }
 
-func TestALockThatGivesEBADFIsNotHeldOnAMountThatCannotSeeItsCaller(t *testing.T) {
+func TestALockThatGivesEBADFIsNotHeldOnAMountThatCannotTraceItsCaller(t *testing.T) {
 	t.Parallel()
 	c, lock := smallCluster(t), unix.Flock_t{Type: unix.F_WRLCK}
-	place := mountThrough(t, c, inOwnPIDNamespace)
+	place := mountThrough(t, c, withoutTracing)
 	holder := open(t, c.Mount(1), "f", os.O_CREATE|os.O_RDWR)
 	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock))
 	fd, err := unix.FcntlInt(open(t, place, "f", os.O_RDWR).Fd(), unix.F_DUPFD_CLOEXEC, 1010) // a number that no other test will take

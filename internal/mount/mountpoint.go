@@ -11,10 +11,15 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // Prepare clears what a killed mount has left at the mount point, and checks that it is free to use.
 func Prepare(mountpoint string) error {
+	if !proc.IsOwn() {
+		return errors.New("the mount needs the /proc of its own PID namespace, to see its callers: mount that first, as unshare --mount-proc does")
+	}
 	for mounted(mountpoint) {
 		err := unix.Statfs(mountpoint, new(unix.Statfs_t))
 		if !errors.Is(err, unix.ENOTCONN) && !errors.Is(err, unix.ECONNABORTED) {

@@ -68,24 +68,17 @@ func (fs *filesystem) followMove(r *request, now sighting) {
 		fs.nodes.disown(dir)
 		return
 	}
-	// If this fails, the directory gets a new node. So does the target of an unseen rename, whose lock is in the way.
-	switch {
-	case r.thread() == 0:
-		fs.bringUnseen(dir, now.at.parent)
-	case dir.opens == 0 && r.thread().IsIn(unix.SYS_RENAMEAT2):
-		fs.setAside(dir, now.at.parent, lockedLooks)
-	default:
-		fs.setAside(dir, now.at.parent, asideLooks)
+	looks := asideLooks
+	if dir.opens == 0 && r.thread().IsIn(unix.SYS_RENAMEAT2) {
+		looks = lockedLooks
 	}
+	fs.setAside(dir, now.at.parent, looks) // if this fails, the directory gets a new node
 }
 
 // refusesSecondNode is for the open of a directory that is open by another node, whose flock it would not meet.
 // ESTALE has the kernel check the name again, which holds no lock, and so can bring that node back.
 func (fs *filesystem) refusesSecondNode(node uint64, by proc.Thread) bool {
 	if !fs.nodes.isSecond(node) || fs.retries.underWay(by) {
-		return false
-	}
-	if by == 0 && !fs.nodes.refuse(node) { // an unseen caller's second try is known only by its time
 		return false
 	}
 	fs.retries.spend(by)
@@ -119,7 +112,6 @@ func (fs *filesystem) setAside(dir alias, parent uint64, looks int) error {
 
 // lookUpHidden answers a thread of the mount that knocks, or sets a node aside. Either has a share in the parent's lock.
 func (fs *filesystem) lookUpHidden(at place, out *fuse.EntryOut) error {
-	fs.unseen.noRenameIn(at.parent)
 	node, _, _ := strings.Cut(at.name[len(lobbyName):], ".")
 	found, _ := fs.moves.underWay.Load(parkedNode(node))
 	if m, _ := found.(*move); m != nil && m.spot == at && fs.nodes.setAside(m.dir, at) {

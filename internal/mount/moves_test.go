@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 )
@@ -27,14 +26,6 @@ func TestADirectoryKeepsItsNodeWhenAnotherMountMovesIt(t *testing.T) {
 			})
 		}
 	}
-	t.Run("seen", func(t *testing.T) { run(t, c.Mount(1)) })
-	t.Run("unseen", func(t *testing.T) {
-		place := mountThrough(t, c, inOwnPIDNamespace)
-		run(t, place)
-		if release, _ := os.ReadFile("/proc/sys/kernel/osrelease"); shell(t, `printf '7.3\n%s' "$1" | sort -V | head -1`, string(release)) != "7.3" {
-			return
-		}
-		withOwnMounts(t, `mkdir -p "$1/old/scratch"; mount -t tmpfs none "$1/old/scratch"; touch "$1/old/scratch/local"
-			mv "$2/old" "$2/new"; test ! -e "$1/old"; test -e "$1/new/scratch/local"`, place, c.Mount(2))
-	})
+	t.Run("traced", func(t *testing.T) { run(t, c.Mount(1)) })
+	t.Run("untraced", func(t *testing.T) { run(t, mountThrough(t, c, withoutTracing)) })
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
@@ -32,7 +31,6 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}
 	r := fs.begin(cancel, in)
-	r.passed(r.inode, access.Search)
 	answer, err := fs.find(&r, name)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r)); p != nil {
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
@@ -42,11 +40,8 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
 	}
-	switch how {
-	case hidden:
+	if how == hidden {
 		answer, err = client.Answer{}, syscall.ENOENT
-	case refused:
-		answer, err = client.Answer{}, syscall.ESTALE
 	}
 	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), err); err != nil {
 		return r.end(err)
@@ -92,7 +87,6 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
 	fs.holds.found(attr, r.ctx.began)
-	fs.toldGroups.note(out.NodeId, attr.GID, false)
 	fillAttr(&out.Attr, attr)
 }
 
@@ -100,7 +94,6 @@ func (fs *filesystem) Forget(node, replies uint64) {
 	fs.refused.Delete(paddock.Inode(node))
 	fs.holds.forget(node, replies)
 	fs.nodes.forget(node, replies)
-	fs.toldGroups.forget(node)
 }
 
 func (fs *filesystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -117,8 +110,6 @@ func (fs *filesystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target,
 
 func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.MakeRequest, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
-	r.passedChange(r.inode)
-	fs.unseen.noRenameIn(in.NodeId)
 	node.Dir = r.inode
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
 	if err == nil {
@@ -132,8 +123,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	r.passedChange(r.inode)
-	second := !fs.retries.renew(r.thread()) && r.thread() != 0
+	second := !fs.retries.renew(r.thread())
 	fs.sizes.landed(fs.nodes.inode(in.Oldnodeid))
 	attr, err := fs.link(&r, fs.nodes.inode(in.Oldnodeid), name)
 	if second && errors.Is(err, syscall.ESTALE) {
@@ -148,15 +138,11 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	r.passedChange(r.inode)
-	fs.unseen.noRenameIn(in.NodeId)
 	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
 }
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	r.passedChange(r.inode)
-	fs.unseen.noRenameIn(in.NodeId)
 	at := place{in.NodeId, name}
 	err := fs.client.Rmdir(r.ctx, r.caller, r.inode, name, fs.believedAt(&r, at))
 	if err == nil {
@@ -177,12 +163,7 @@ func (fs *filesystem) believedAt(r *request, at place) paddock.Inode {
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
-	fs.unseen.noRenameIn(in.NodeId, in.Newdir)
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}
-	r.passedChange(request.FromDir, request.ToDir)
-	if moved := fs.nodes.at(source); moved.id != 0 && in.NodeId != in.Newdir {
-		r.passed(moved.inode, access.Write)
-	}
 	if in.Flags == 0 {
 		request.Believed = fs.believedAt(&r, target)
 	}

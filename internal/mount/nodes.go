@@ -92,8 +92,6 @@ type alias struct {
 	opens, renames int
 	// steps counts the times that it has been put in another place, or set aside.
 	steps int
-	// refused is when an unseen caller was last refused an open by another alias.
-	refused time.Time
 }
 
 func (a alias) isAsideIn(parent uint64) bool {
@@ -223,16 +221,6 @@ func (n *nodes) isSecond(node uint64) bool {
 	defer n.mu.RUnlock()
 	a := n.aliases[node]
 	return a != nil && a.opens == 0 && n.open[a.inode] != nil
-}
-
-// refuse notes that an open of a second alias is refused, unless one of the same directory was just now.
-func (n *nodes) refuse(node uint64) (first bool) {
-	n.update(node, func(a *alias) {
-		if open := n.open[a.inode]; open != nil && time.Since(open.refused) > walkLasts {
-			first, open.refused = true, time.Now()
-		}
-	})
-	return first
 }
 
 func (n *nodes) countOpens(node uint64, more int) {

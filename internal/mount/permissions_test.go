@@ -2,10 +2,8 @@ package mount_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -104,10 +102,10 @@ func aLinkToAGrowingFileEnds(t *testing.T, here, there string) {
 	must(t, asStranger(func() error { return os.Link(filepath.Join(here, "growing"), filepath.Join(root, "linked")) }))
 }
 
-func TestSupplementaryGroupsCountOnAMountThatCannotSeeItsCallers(t *testing.T) {
+func TestSupplementaryGroupsCountOnAMountThatCannotTraceItsCallers(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, inOwnPIDNamespace)
+	place := mountThrough(t, c, withoutTracing)
 	shell(t, `cd "$1"; install -d -m 770 -g 77 team team/old team/sub; install -m 660 -g 77 /dev/null team/file
 		install -m 660 -g 77 /dev/null shared; install -m 604 -g 77 /dev/null barred; install -d -o 1002 own
 		member() { setpriv --reuid 1002 --regid 1002 --groups 77 "$@"; }
@@ -119,24 +117,21 @@ func TestSupplementaryGroupsCountOnAMountThatCannotSeeItsCallers(t *testing.T) {
 		stranger cat barred; no stranger cat shared; no stranger ls team; no stranger touch team/more`, place)
 }
 
-func TestASquashedRootIsInNoGroupOnAMountThatCannotSeeItsCallers(t *testing.T) {
+func TestASquashedRootIsInNoGroup(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
 	c.Must("credential", "issue", "desk", "--squash-root")
 	squashed := []string{"sh", "-c", `exec "$@" --credential "$0"`, filepath.Join(c.Dir(), "credentials", "desk.pem")}
-	if exec.Command(inOwnPIDNamespace[0], append(inOwnPIDNamespace[1:], "true")...).Run() != nil {
-		t.Skip("it needs a PID namespace")
-	}
 	place := t.TempDir()
-	mountAt(t, c, place, "desk", slices.Concat(inOwnPIDNamespace, squashed)...)
+	mountAt(t, c, place, "desk", squashed...)
 	shell(t, `install -d -o 65534 -g 77 "$1/nobodys"`, c.Mount(1))
 	shell(t, `cd "$1"; chmod g+s nobodys; test ! -g nobodys; touch nobodys/file; if chgrp 78 nobodys/file; then exit 1; fi`, place)
 }
 
-func TestAnUnseenOwnerCannotGiveAFileBackToItsOldGroup(t *testing.T) {
+func TestAnOwnerCannotGiveAFileBackToItsOldGroup(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, inOwnPIDNamespace)
+	place := mountThrough(t, c, withoutTracing)
 	shell(t, `install -o 1002 -g 77 /dev/null "$1/file"`, c.Mount(1))
 	held := open(t, place, "file", unix.O_PATH)
 	must(t, os.Chown(c.Mount(1, "file"), -1, 78))

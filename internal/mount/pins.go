@@ -49,7 +49,7 @@ type pin struct {
 
 // hasReturned reports whether the renamer is seen to have left its call. On a busy machine that can be long before settle knows.
 func (p *pin) hasReturned(asker proc.Thread) bool {
-	if p.by == 0 || !p.answered.Load() {
+	if !p.answered.Load() {
 		return false
 	}
 	call, running, ok := p.by.BlockedIn()
@@ -104,7 +104,7 @@ func (ps *pins) crossed(at place, picked time.Time) *pin {
 // rename makes a rename, and pins its names if either is a bearer's.
 func (fs *filesystem) rename(r *request, from, to place, request api.RenameRequest) error {
 	last := fs.trails.of(r.thread()).latest
-	wasFree := request.Flags&unix.RENAME_NOREPLACE != 0 || r.thread() != 0 && last.at == to && last.inode == 0
+	wasFree := request.Flags&unix.RENAME_NOREPLACE != 0 || last.at == to && last.inode == 0
 	move := func() error {
 		err := fs.client.Rename(r.ctx, r.caller, request)
 		if err == nil {

@@ -24,7 +24,7 @@ import (
 // is read-only, needs no server, and holds no lock that the calls which must end first could be waiting for.
 const rejoinAttribute = "system.paddock.rejoin"
 
-// rejoinPatience bounds the wait of a caller whose signals the mount may be unable to see.
+// rejoinPatience bounds the wait for the calls from before the fence.
 const rejoinPatience = time.Minute
 
 // drainPatience ends a drain whose calls the census can tell from new ones. On a quiet mount it is over by then.
@@ -49,6 +49,8 @@ func Rejoin(mountpoint string) error {
 		return nil // its program is from before mounts were held
 	case errors.Is(err, unix.EPERM):
 		return fmt.Errorf("only root, or the user who mounted it, may let %s rejoin", mountpoint)
+	case errors.Is(err, unix.EACCES):
+		return fmt.Errorf("the mount at %s refuses this program: run it in the mount's PID namespace, as a user whom the mount serves", mountpoint)
 	case err != nil:
 		return fmt.Errorf("the mount at %s does not answer (%w); mount it again", mountpoint, err)
 	case n > 0:
@@ -90,15 +92,13 @@ func (fs *filesystem) rejoin(r *request, asked time.Duration, into []byte) (uint
 	var n int
 	if err := fs.client.RejoinAsOf(ctx, func() time.Duration { return uptime() - asked }); err != nil {
 		n = copy(into, err.Error())
-	} else {
-		fs.takers.forgiveUnseen()
 	}
 	return uint32(n), r.endChange(nil)
 }
 
 // drain returns once each call that was under way has ended, or is known to inOldCall.
 //
-// To wait them out takes hundreds of answers in turn, which is minutes if the servers are slow. Only a mount that cannot see every caller has to.
+// To wait them out takes hundreds of answers in turn, which is minutes if the servers are slow. Only a mount that cannot trace every caller has to.
 func (fs *filesystem) drain(ctx context.Context) error {
 	census := proc.TakeCensus()
 	fs.census.Swap(census).Close()

@@ -67,7 +67,7 @@ func (rs retries) underWay(by proc.Thread) bool {
 }
 
 // renew is for a thread whose open or link is over. It reports whether that was certainly on its first try.
-func (rs retries) renew(by proc.Thread) (first bool) { return !rs.threads.Remove(by) && by != 0 }
+func (rs retries) renew(by proc.Thread) (first bool) { return !rs.threads.Remove(by) }
 
 func (rs retries) expect(by proc.Thread, name schema.Link, occupant *api.Attr) {
 	rs.threads.Add(by, retry{name, occupant, time.Now()})

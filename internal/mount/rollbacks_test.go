@@ -16,7 +16,7 @@ func TestAFailedAsynchronousWriteTruncatesNothingAndAProgramStillCan(t *testing.
 	unreadable, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	must(t, err)
 	defer unix.Munmap(unreadable)
-	for name, here := range map[string]string{"seen": c.Mount(1), "unseen": mountThrough(t, c, inOwnPIDNamespace)} {
+	for name, here := range map[string]string{"traced": c.Mount(1), "untraced": mountThrough(t, c, withoutTracing)} {
 		f := open(t, here, name, os.O_CREATE|os.O_WRONLY)
 		put(t, c.Mount(2), name, []byte("another node's"))
 		if result := submit(t, f, unreadable, 0); result != -int64(unix.EFAULT) {
@@ -44,7 +44,7 @@ func TestAnEarlierLookAtCapabilitiesLetsNoRollbackThrough(t *testing.T) {
 	unreadable, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	must(t, err)
 	defer unix.Munmap(unreadable)
-	f := open(t, mountThrough(t, c, inOwnPIDNamespace), "log", os.O_CREATE|os.O_WRONLY)
+	f := open(t, mountThrough(t, c, withoutTracing), "log", os.O_CREATE|os.O_WRONLY)
 	unix.Fgetxattr(int(f.Fd()), "security.capability", nil)
 	put(t, c.Mount(2), "log", []byte("another node's"))
 	time.Sleep(2 * time.Second) // longer than the mount expects a truncation
@@ -59,11 +59,11 @@ func TestTruncationsThatWaitForEachOtherAreNotTakenForRollbacks(t *testing.T) {
 	c := smallCluster(t)
 	var callers sync.WaitGroup
 	defer callers.Wait()
-	unseen := mountThrough(t, c, inOwnPIDNamespace)
-	for _, mount := range []string{unseen, unseen, unseen, c.Mount(2)} {
+	untraced := mountThrough(t, c, withoutTracing)
+	for _, mount := range []string{untraced, untraced, untraced, c.Mount(2)} {
 		f := open(t, mount, "file", os.O_CREATE|os.O_WRONLY)
 		size := int64(0)
-		if mount != unseen {
+		if mount != untraced {
 			size = 100
 		}
 		callers.Go(func() {
@@ -83,7 +83,7 @@ func TestLaterCallsDoNotRenewALookAtCapabilities(t *testing.T) {
 	unreadable, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	must(t, err)
 	defer unix.Munmap(unreadable)
-	here := mountThrough(t, c, inOwnPIDNamespace)
+	here := mountThrough(t, c, withoutTracing)
 	for name, call := range map[string]func(*os.File) error{
 		"write": func(f *os.File) error {
 			synced, err := os.OpenFile(f.Name(), os.O_WRONLY|os.O_SYNC, 0)

@@ -42,7 +42,7 @@ const (
 //     met it is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
 //   - Any other failure to find a bearer is given as ENOMEM, on kernels that would drop its name for it.
 //
-// None of this is done for other directories, since each departs from the truth for a moment. But see vacancies.
+// None of this is done for other directories, since each departs from the truth for a moment.
 type submounts struct {
 	mounts proc.Mounts
 	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
@@ -116,9 +116,6 @@ func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddoc
 	if fs.isParking(fs.nodes.at(at)) || fs.nodes.leftSince(at, fs.pickedAfter(r)) {
 		return errTryAgain // it may be the check of a name that has gone to the lobby, and the answer would follow it there
 	}
-	if failure == nil && r.thread() == 0 {
-		return fs.spareStraggler(r, at, found != 0)
-	}
 	return failure
 }
 
@@ -138,9 +135,9 @@ func (fs *filesystem) spareStray(r *request, at place, found paddock.Inode) erro
 	return nil
 }
 
-// pickedAfter returns a time before which the kernel cannot have picked the name that a look-up checks. For a caller that cannot be seen it is a guess.
+// pickedAfter returns a time before which the kernel cannot have picked the name that a look-up checks.
 func (fs *filesystem) pickedAfter(r *request) time.Time {
-	if stepped := fs.trails.of(r.thread()).steppedAt; r.thread() != 0 && !stepped.IsZero() {
+	if stepped := fs.trails.of(r.thread()).steppedAt; !stepped.IsZero() {
 		return stepped
 	}
 	return r.ctx.began
@@ -199,7 +196,7 @@ func (fs *filesystem) spareMissing(r *request, at place, had alias, err error) e
 	case fs.isParking(had) || fs.isLivingBearer(r.ctx, had):
 		fs.park(had)
 		return errTryAgain
-	case !fs.spareUnseen(r, had):
+	default:
 		fs.nodes.vacate(at, had.id)
 	}
 	return nil

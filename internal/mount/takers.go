@@ -122,9 +122,6 @@ func (ts *takers) Bars(who client.Caller) bool {
 	return false
 }
 
-// forgiveUnseen takes the word of whoever asks for a rejoin that the holders which the mount cannot see have ended.
-func (ts *takers) forgiveUnseen() { ts.drop(func(t *taker) bool { return t.PID == 0 }) }
-
 func (ts *takers) drop(chosen func(*taker) bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -137,13 +134,16 @@ func (ts *takers) drop(chosen func(*taker) bool) {
 }
 
 // believes reports whether the taker may still think that it has its lock on an earlier mount.
-// One that cannot be seen may for as long as anything keeps that mount in the kernel.
+// One that cannot be traced may for as long as anything keeps that mount in the kernel.
 func (t *taker) believes() bool {
 	if _, err := os.Stat(t.note); err != nil {
 		return false // the earlier mount still runs, and has seen it unlock
 	}
-	if t.PID != 0 {
-		return t.Alive() && t.HasOpen(t.device, uint64(t.inode))
+	if !t.Alive() {
+		return false
+	}
+	if has, known := t.HasOpen(t.device, uint64(t.inode)); known {
+		return has
 	}
 	return incarnation(t.device) == t.incarnation
 }

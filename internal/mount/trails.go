@@ -63,7 +63,7 @@ func (t trails) step(by proc.Thread) {
 func (t trails) follow(by proc.Thread, now sighting) (source sighting) {
 	seen := t.of(by)
 	switch {
-	case seen.stepped || by == 0: // callers that the mount cannot see share one trail
+	case seen.stepped:
 	case seen.latest.at == now.at:
 		source = seen.source
 	default:

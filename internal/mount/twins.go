@@ -16,21 +16,17 @@ import (
 //
 // For that the target is hidden, where that is known to be safe. Otherwise a file is given a twin, which is
 // another node id for it. The next look-up of that name sets the id right.
-// Or the look-up is refused with ESTALE, and the kernel starts the call again: see unseen.go.
 type disguise int
 
 const (
 	undisguised disguise = iota
 	hidden
 	twinned
-	refused
 )
 
 // disguise says how to answer a look-up that has found something.
 func (fs *filesystem) disguise(r *request, source, now sighting, found *api.Attr) disguise {
 	switch {
-	case r.thread() == 0:
-		return fs.disguiseUnseen(r, now, found)
 	case source.inode == 0:
 		return undisguised
 	case source.name == now.name && found.IsDir():
@@ -73,7 +69,6 @@ func (fs *filesystem) refusesTwin(node uint64, by proc.Thread) bool {
 	if !isTwin(node) {
 		return false
 	}
-	fs.unseen.drop(fs.nodes.inode(node), 0)
 	fs.retries.spend(by)
 	return true
 }

@@ -109,9 +109,6 @@ func (fs *filesystem) lookUpVisited(v visit, at place, out *fuse.EntryOut) (stat
 func (fs *filesystem) statVisited(v visit, out *fuse.Attr) fuse.Status {
 	attr, err := v()
 	fs.tell(&attr)
-	if err == nil && !attr.IsDir() {
-		fs.toldGroups.note(uint64(attr.Inode), attr.GID, false)
-	}
 	fillAttr(out, &attr)
 	return fuse.Status(paddock.Errno(err))
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,8 +17,8 @@ import (
 )
 
 var (
-	inOwnPIDNamespace = []string{"unshare", "--pid", "--fork", "--kill-child"}
-	withoutHandles    = []string{"setpriv", "--bounding-set", "-dac_read_search"}
+	withoutTracing = []string{"setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"}
+	withoutHandles = []string{"setpriv", "--bounding-set", "-dac_read_search"}
 )
 
 // mountThrough returns the place of a new mount, whose program is started by the launcher.
@@ -47,8 +48,8 @@ func expectToEnd(t *testing.T, place string, call func() error) {
 func TestVisitorsNeedNoLockOfTheRoot(t *testing.T) {
 	t.Parallel()
 	for way, launcher := range map[string][]string{
-		"by handle": inOwnPIDNamespace,
-		"by name":   slices.Concat(withoutHandles, inOwnPIDNamespace),
+		"by handle": withoutTracing,
+		"by name":   slices.Concat(withoutHandles, withoutTracing),
 	} {
 		for name, run := range map[string]scenario{
 			"link":  linkOfAGrownFileEnds,
@@ -109,14 +110,16 @@ func watchOfTheRootGetsTrueNames(t *testing.T, here, _ string) {
 	}
 }
 
-func TestAnUnseenCallersStatNeedsNoBlockServer(t *testing.T) {
+func TestABystandersStatNeedsNoBlockServer(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, inOwnPIDNamespace)
+	place := mountThrough(t, c, withoutTracing)
 	f := open(t, place, "f", os.O_CREATE|os.O_WRONLY)
 	c.Pause("block1")
 	defer c.Resume("block1")
 	clustertest.Eventually(t, "the block server has stopped", func() bool { return isStopped(c.Node("block1").Pid()) })
+	runtime.LockOSThread() // so that another thread makes the stat
+	defer runtime.UnlockOSThread()
 	write(t, f, randomBytes(100<<10))
 	var info unix.Stat_t
 	expectToEnd(t, place, func() error { return unix.Stat(f.Name(), &info) })
@@ -128,7 +131,7 @@ func TestAnUnseenCallersStatNeedsNoBlockServer(t *testing.T) {
 // A rename holds the root's lock, which the visitor then needs, while it waits for the file's.
 func TestTimesOfAMappedFileAreSetAfterTheKernelHasForgottenTheLobby(t *testing.T) {
 	t.Parallel()
-	here := mountThrough(t, smallCluster(t), slices.Concat(withoutHandles, inOwnPIDNamespace))
+	here := mountThrough(t, smallCluster(t), slices.Concat(withoutHandles, withoutTracing))
 	put(t, here, "f", []byte("old"))
 	f := open(t, here, "f", os.O_RDWR)
 	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

@@ -6,7 +6,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/fs/access"
 )
 
 func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, into []byte) (uint32, fuse.Status) {
@@ -17,7 +16,6 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	if name == capabilityAttribute {
 		defer fs.noteTruncator(&r)
 	}
-	r.passedXattr(name, access.Read)
 	value, err := fs.client.GetXattr(r.ctx, r.caller, r.inode, name)
 	if copy(into, value) < len(value) {
 		err = syscall.ERANGE
@@ -40,12 +38,10 @@ func (fs *filesystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, into 
 
 func (fs *filesystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	r.passedXattr(name, access.Write)
 	return r.endChange(fs.client.SetXattr(r.ctx, r.caller, api.SetXattrRequest{Inode: r.inode, Name: name, Value: value, Flags: in.Flags}))
 }
 
 func (fs *filesystem) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	r.passedXattr(name, access.Write)
 	return r.endChange(fs.client.SetXattr(r.ctx, r.caller, api.SetXattrRequest{Inode: r.inode, Name: name, Remove: true}))
 }

@@ -49,11 +49,6 @@ func Check(a *api.Attr, c *api.Caller, want uint32) error {
 	return allow(member && group || !member && others, syscall.EACCES)
 }
 
-// OnlyMembersMay reports whether Check gives the user all that it wants as a member of the inode's group, and not otherwise.
-func OnlyMembersMay(a *api.Attr, uid, want uint32) bool {
-	return uid != root && uid != a.UID && a.Mode>>3&want == want && a.Mode&want != want
-}
-
 // AddEntry says whether the caller may put a name in dir.
 func AddEntry(dir *api.Attr, c *api.Caller) error { return Check(dir, c, Write|Search) }
 

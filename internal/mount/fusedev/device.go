@@ -30,19 +30,31 @@ import (
 // The operations whose frames this package looks into.
 const (
 	opLookup      = 1
+	opForget      = 2
 	opGetAttr     = 3
 	opReadLink    = 5
 	opOpen        = 14
 	opRead        = 15
+	opWrite       = 16
+	opStatFS      = 17
+	opRelease     = 18
+	opFsync       = 20
 	opGetXattr    = 22
 	opListXattr   = 23
 	opFlush       = 25
+	opInit        = 26
 	opOpenDir     = 27
 	opReadDir     = 28
+	opReleaseDir  = 29
 	opFsyncDir    = 30
+	opSetLk       = 32
+	opSetLkw      = 33
+	opInterrupt   = 36
 	opDestroy     = 38
 	opIoctl       = 39
 	opNotifyReply = 41
+	opBatchForget = 42
+	opFallocate   = 43
 	opReadDirPlus = 44
 	opSyncFS      = 50
 )
@@ -66,6 +78,8 @@ type Device struct {
 	Overdue time.Duration
 	// NoSyncs says why the kernel will not tell of syncfs(2) and sync(2), or is nil if it will.
 	NoSyncs error
+	// Admit, if not nil, is asked about each request that names process 0. A failure is the request's answer.
+	Admit func(*fuse.InHeader, Origin) fuse.Status
 
 	file     *os.File
 	raw      syscall.RawConn
@@ -267,7 +281,7 @@ func (d *Device) answer(r request, reply []byte) {
 		reply = borrowed[:]
 	}
 	began := time.Now()
-	n, status := d.protocol.HandleRequest([][]byte{r.frame}, [][]byte{reply})
+	n, status := d.handle(r, reply)
 	if !status.Ok() {
 		n = len(appendOutHeader(reply[:0], outHeaderBytes, -int32(status), r.header().Unique))
 	}

@@ -44,7 +44,7 @@ const (
 //     for those of a thread that is known to have ended a call. Otherwise a busy mount would take minutes.
 //  2. Calls may now be queued for their directory. That shows, as one new caller after another is refused.
 //     Rounds go on until that has stopped. If there was a queue, some may have been walking behind it, so it starts again.
-//     A task that keeps trying looks the same if each try is a new process, or is unseen. The pauses tell them apart.
+//     A task that keeps trying looks the same if each try is a new process. The pauses tell them apart.
 //
 // It would miss a caller that got no processor at all, between two requests, for half a second.
 func (d *Device) Drain(ctx context.Context, isDir func(node uint64) bool) error {
@@ -67,7 +67,7 @@ type drain struct {
 	isDir func(node uint64) bool
 
 	mu sync.Mutex
-	// The old call of these threads has certainly ended. Neither has 0, which is any caller that the mount cannot see.
+	// The old call of these threads has certainly ended. Neither has 0, which is the kernel.
 	ended, refused map[uint32]bool
 	refusals       int // of callers that had not been refused before
 	slack          int // see maxSlack

@@ -11,7 +11,6 @@ import (
 )
 
 // A Process has its time of birth, so that it is not taken for a later one of the same number.
-// The zero Process stands for all those that cannot be seen.
 type Process struct {
 	PID     uint32
 	Started uint64 // in ticks since the machine did
@@ -32,16 +31,19 @@ func Find(pid uint32) Process {
 // Alive is true of a process that cannot be seen.
 func (p Process) Alive() bool { return Find(p.PID) == p }
 
-// HasOpen reports whether the process has a descriptor on the file. It is true if this user may not look.
-func (p Process) HasOpen(device, inode uint64) bool {
+// HasOpen reports whether the process has a descriptor on the file. That is unknown if this user may not look.
+func (p Process) HasOpen(device, inode uint64) (has, known bool) {
 	dir := fmt.Sprintf("/proc/%d/fd/", p.PID)
 	descriptors, err := os.ReadDir(dir)
 	for _, descriptor := range descriptors {
-		if d, i, err := Identify(dir + descriptor.Name()); err == nil && d == device && i == inode {
-			return true
+		switch d, i, err := Identify(dir + descriptor.Name()); {
+		case errors.Is(err, os.ErrPermission):
+			return false, false
+		case err == nil && d == device && i == inode:
+			return true, true
 		}
 	}
-	return errors.Is(err, os.ErrPermission)
+	return false, !errors.Is(err, os.ErrPermission)
 }
 
 // Identify returns the numbers of a file without asking its filesystem, which may be dead or paused.

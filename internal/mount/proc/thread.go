@@ -16,9 +16,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A Thread is the caller of a request, as /proc shows it. It is 0 if the caller
-// is the kernel, or lives outside this process's pid namespace.
+// A Thread is the caller of a request, as /proc shows it. It is 0 for the kernel's own requests.
 type Thread uint32
+
+// IsOwn reports whether /proc numbers threads as this process's PID namespace does, and so as requests do.
+func IsOwn() bool {
+	status, err := os.ReadFile("/proc/self/status")
+	return err == nil && len(strings.Fields(field(status, "NSpid"))) <= 1
+}
 
 // Self returns the calling thread, by its number in /proc.
 func Self() Thread {
@@ -58,11 +63,7 @@ func (t Thread) HasUser(uid uint32) bool {
 }
 
 // Within reports whether the thread belongs to the process, or to one of its descendants.
-// Those that cannot be seen count as one process, 0.
 func (t Thread) Within(process uint32) bool {
-	if process == 0 {
-		return t == 0
-	}
 	for t != 0 {
 		status := t.read("status")
 		if field(status, "Tgid") == fmt.Sprint(process) {
