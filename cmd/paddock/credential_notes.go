@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/net/credential"
@@ -48,12 +52,20 @@ func (s *server) learnNotedRevocations() {
 		s.log.Warn("could not look for notes of revocations", "err", err)
 	}
 	for _, path := range paths {
-		noted, err := readRevocation(path)
-		if err == nil {
-			err = s.network.Learn([]credential.Revocation{noted})
-		}
-		if err != nil {
-			s.log.Warn("could not take up a revocation for good", "file", path, "err", err)
-		}
+		s.learnNotedRevocation(path)
+	}
+}
+
+// learnNotedRevocation fails closed. A damaged note may have revoked any credential that its name has had until now.
+func (s *server) learnNotedRevocation(path string) {
+	name := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	noted, err := readRevocation(path)
+	if err = cmp.Or(err, s.network.Verify(noted)); err != nil {
+		s.network.Bar(name, time.Now())
+		s.log.Error("the note of a revocation is damaged, so this server refuses the name; remove the note, and revoke it again", "file", path, "err", err)
+		return
+	}
+	if err := s.network.Learn([]credential.Revocation{noted}); err != nil {
+		s.log.Warn("could not take up a revocation for good", "file", path, "err", err)
 	}
 }

@@ -6,14 +6,19 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/net/credential"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 func TestANoteOfARevocationThatCannotBeReadIsReported(t *testing.T) {
 	for _, dir := range []string{"farm", "farm[a]"} {
 		var logged strings.Builder
 		var s server
+		s.network = loneNetwork(t)
 		s.config = &cluster.Config{Path: filepath.Join(t.TempDir(), dir, cluster.ConfigName)}
 		s.log = slog.New(slog.NewTextHandler(&logged, nil))
 		if s.learnNotedRevocations(); logged.Len() > 0 {
@@ -26,4 +31,16 @@ func TestANoteOfARevocationThatCannotBeReadIsReported(t *testing.T) {
 			t.Errorf("in %s, the server said %q", dir, &logged)
 		}
 	}
+}
+
+func loneNetwork(t *testing.T) *credential.Network {
+	authority, err := credential.NewAuthority("farm")
+	must(t, err)
+	text, err := authority.Issue(wire.Peer{Name: "meta1", Role: paddock.RoleServer}, time.Hour)
+	must(t, err)
+	path := filepath.Join(t.TempDir(), "meta1.pem")
+	must(t, os.WriteFile(path, text, 0o600))
+	network, err := credential.NewNetwork(path)
+	must(t, err)
+	return network
 }

@@ -55,7 +55,8 @@ type Network struct {
 	mu      sync.Mutex
 	open    map[*conn]bool
 	revoked map[string]Revocation
-	digest  uint64 // the sum of their times
+	digest  uint64           // the sum of their times
+	barred  map[string]int64 // as a revocation's time, but this network's alone
 	// While the network is shut, callers has the address that each server which called has given, by its name.
 	// Dialled has the name at each address, and informants the names of those that have said what is revoked.
 	callers, dialled map[string]string
@@ -70,7 +71,7 @@ func NewNetwork(path string) (*Network, error) {
 	}
 	n := &Network{
 		Log: slog.New(slog.DiscardHandler), path: path, door: newDoor(), complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
-		open: map[*conn]bool{}, revoked: map[string]Revocation{},
+		open: map[*conn]bool{}, revoked: map[string]Revocation{}, barred: map[string]int64{},
 		callers: map[string]string{}, dialled: map[string]string{}, informants: map[string]bool{},
 	}
 	n.informed, n.inform = context.WithCancel(context.Background())
@@ -178,7 +179,7 @@ func (n *Network) checkStanding(peer Holder, accepted paddock.Role) error {
 
 // lapsed is called with mu held.
 func (n *Network) lapsed(peer Holder) bool {
-	return peer.Issued.UnixNano() < n.revoked[peer.Name].Before || time.Now().After(peer.Expires)
+	return peer.Issued.UnixNano() < max(n.revoked[peer.Name].Before, n.barred[peer.Name]) || time.Now().After(peer.Expires)
 }
 
 // track checks again, under the lock, so that a revocation cannot slip in behind the handshake.

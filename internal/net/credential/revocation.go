@@ -56,13 +56,30 @@ func (n *Network) Learn(list []Revocation) error {
 		return nil
 	}
 	for _, r := range news {
-		if n.own.Load().authority.CheckSignature(x509.ECDSAWithSHA256, r.statement(), r.Signature) != nil {
-			return fmt.Errorf("the revocation of %q is not the authority's: %w", r.Name, paddock.ErrDenied)
+		if err := n.Verify(r); err != nil {
+			return err
 		}
 	}
 	n.record(news)
 	n.hangUpOnLapsed()
 	return n.save()
+}
+
+// Verify returns ErrDenied unless the authority has signed r.
+func (n *Network) Verify(r Revocation) error {
+	if n.own.Load().authority.CheckSignature(x509.ECDSAWithSHA256, r.statement(), r.Signature) != nil {
+		return fmt.Errorf("the revocation of %q is not the authority's: %w", r.Name, paddock.ErrDenied)
+	}
+	return nil
+}
+
+// Bar refuses the credentials that were issued to name before a time. It stands in for a revocation
+// that is known to exist but cannot be read, so it has no signature, and is neither saved nor passed on.
+func (n *Network) Bar(name string, before time.Time) {
+	n.mu.Lock()
+	n.barred[name] = before.UnixNano()
+	n.mu.Unlock()
+	n.hangUpOnLapsed()
 }
 
 // save is called with learning held.
