@@ -2,14 +2,29 @@ package store
 
 import "github.com/paddockfs/paddock/internal/kv"
 
-// timeRuleV1 is the Value of an opMax that is a MaxTime. An earlier release does not look at that, and makes it a Max.
-const timeRuleV1 = "\x01"
+// timeRule is the Value of an opMax that is a MaxTime.
+const timeRule = "\x01"
 
 func maxTime(k kv.Key, now int64) change {
-	return change{Key: k, Op: opMax, Value: []byte(timeRuleV1), Number: now}
+	return change{Key: k, Op: opMax, Value: []byte(timeRule), Number: now}
 }
 
-// overrules reports whether the change is a MaxTime that replaces the stored time.
-func (c *change) overrules(stored int64) bool {
-	return c.Op == opMax && string(c.Value) == timeRuleV1 && kv.IsFuture(stored, c.Number)
+// applyTo returns what an Add or a Max makes of a stored counter. One that was damaged
+// stays so, for the checker to find, unless a new time takes its place.
+func (c *change) applyTo(stored []byte) (value []byte) {
+	counter, damaged := kv.Counter(stored), len(stored) > 0 && !kv.IsCounter(stored)
+	switch {
+	case c.Op == opMax && string(c.Value) == timeRule && (damaged || kv.IsFuture(counter, c.Number)):
+		return kv.CounterValue(c.Number)
+	case c.Op == opMax:
+		value = kv.CounterValue(max(counter, c.Number))
+	case counter+c.Number == 0:
+		return nil
+	default:
+		value = kv.CounterValue(counter + c.Number)
+	}
+	if damaged {
+		value[len(value)-1] ^= 0xff
+	}
+	return value
 }

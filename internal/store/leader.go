@@ -248,7 +248,7 @@ func (l *leader) resolve(resolved []pair, changes []change) []pair {
 				v, _ := l.window.peek(c.Key)
 				at, resolved = len(resolved), append(resolved, pair{c.Key, v.value})
 			}
-			resolved[at].Value = c.applyTo(kv.Counter(resolved[at].Value))
+			resolved[at].Value = c.applyTo(resolved[at].Value)
 		}
 		if index != nil {
 			index[c.Key] = at + 1
@@ -274,17 +274,6 @@ func (c *change) newValue() []byte {
 		return nil
 	}
 	return c.Value
-}
-
-func (c *change) applyTo(counter int64) []byte {
-	if c.overrules(counter) {
-		return kv.CounterValue(c.Number)
-	} else if c.Op == opMax {
-		return kv.CounterValue(max(counter, c.Number))
-	} else if counter+c.Number == 0 {
-		return nil
-	}
-	return kv.CounterValue(counter + c.Number)
 }
 
 // ageWindow keeps the writes that are not yet applied, and those that a ticket's reads will be checked against.

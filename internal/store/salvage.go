@@ -70,7 +70,7 @@ func (t *batchTx) MaxTime(k kv.Key, now int64) { t.count(maxTime(k, now)) }
 func (t *batchTx) Fail(err error)              { t.err = cmp.Or(t.err, err) }
 
 func (t *batchTx) count(c change) {
-	if value := c.applyTo(kv.Counter(t.Get(c.Key))); value != nil {
+	if value := c.applyTo(t.Get(c.Key)); value != nil {
 		t.Put(c.Key, value)
 	} else {
 		t.Delete(c.Key)

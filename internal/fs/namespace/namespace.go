@@ -149,8 +149,8 @@ func (n node) stat(tx kv.Tx) *api.Attr {
 	if !n.IsDir() {
 		return a
 	}
-	a.Links += uint32(kv.Counter(tx.Get(schema.SubdirectoriesKey(n.id))))
-	if changed := tx.Get(schema.ChangeTimeKey(n.id)); changed != nil {
+	a.Links += uint32(kv.Counter(schema.GetCounter(tx, schema.SubdirectoriesKey(n.id))))
+	if changed := schema.GetCounter(tx, schema.ChangeTimeKey(n.id)); changed != nil {
 		a.Mtime = kv.Counter(changed)
 		a.Ctime = max(a.Ctime, a.Mtime)
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 
@@ -65,7 +66,7 @@ func (c *Call) SetXattr(r *api.SetXattrRequest) (*api.Attr, error) {
 	case old == nil:
 		n.Xattrs++
 	}
-	schema.Put(c.Tx, schema.XattrKey(n.id, r.Name), &schema.Xattr{Value: r.Value})
+	schema.Put(c.Tx, schema.XattrKey(n.id, r.Name), schema.NewXattr(r.Name, r.Value))
 	n.Ctime = c.Now
 	n.save(c.Tx)
 	return n.stat(c.Tx), nil
@@ -99,7 +100,11 @@ func (c *Call) findXattr(id paddock.Inode, name string, want uint32) (node, *sch
 	if err != nil || n.Xattrs == 0 {
 		return n, nil, err
 	}
-	return n, schema.Get[schema.Xattr](c.Tx, schema.XattrKey(id, name)), nil
+	xattr := schema.Get[schema.Xattr](c.Tx, schema.XattrKey(id, name))
+	if xattr != nil && !xattr.IsNamed(name) {
+		return n, nil, fmt.Errorf("the name of attribute %q fails its checksum: %w", name, paddock.ErrCorrupt)
+	}
+	return n, xattr, nil
 }
 
 func (n node) xattrKeys(tx kv.Tx) []kv.Key {

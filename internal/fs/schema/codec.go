@@ -26,7 +26,7 @@ func Encode(r Record) []byte {
 		stored := *record
 		stored.Sum, stored.TimesSum, r = record.sum(), record.timesSum(), &stored
 	case *Xattr:
-		r = &Xattr{Value: record.Value, Sum: crc32.ChecksumIEEE(record.Value)}
+		r = &Xattr{Value: record.Value, Sum: crc32.ChecksumIEEE(record.Value), NameSum: record.NameSum}
 	}
 	return marshal(r)
 }
@@ -68,6 +68,16 @@ func Decode(value []byte, r Record) error {
 	}
 	return nil
 }
+
+// NewXattr returns the record for an attribute of that name.
+func NewXattr(name string, value []byte) *Xattr {
+	return &Xattr{Value: value, NameSum: nameSum(name)}
+}
+
+// IsNamed reports whether the record may have been stored under that name.
+func (x *Xattr) IsNamed(name string) bool { return x.NameSum == nameSum(name) }
+
+func nameSum(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // The sums of an inode are FNV-1a, a word at a time.
 const (
@@ -158,6 +168,15 @@ func decodeIn[T any](tx kv.Tx, k kv.Key, value []byte) *T {
 		return nil
 	}
 	return record
+}
+
+// GetCounter returns the counter under k, or nil. One that is damaged dooms the transaction.
+func GetCounter(tx kv.Tx, k kv.Key) []byte {
+	value := tx.Get(k)
+	if value != nil && !kv.IsCounter(value) {
+		tx.Fail(fmt.Errorf("key %q: the counter fails its checksum: %w", k, paddock.ErrCorrupt))
+	}
+	return value
 }
 
 // Read returns the counter's value in p.

@@ -24,7 +24,11 @@ func toFormat2(k kv.Key, value []byte) []byte {
 	case Inodes:
 		return rewrite(value, func(i *Inode) { i.Sum, i.TimesSum = cmp.Or(i.Sum, i.sum()), cmp.Or(i.TimesSum, i.timesSum()) })
 	case Xattrs:
-		return rewrite(value, func(x *Xattr) { x.Sum = cmp.Or(x.Sum, crc32.ChecksumIEEE(x.Value)) })
+		return rewrite(value, func(x *Xattr) { x.Sum, x.NameSum = cmp.Or(x.Sum, crc32.ChecksumIEEE(x.Value)), nameSum(Name(k)) })
+	case ChangeTimes, Subdirectories:
+		if kv.IsCounter(value) {
+			return kv.CounterValue(kv.Counter(value))
+		}
 	}
 	return value
 }

@@ -94,6 +94,8 @@ type Xattr struct {
 	Value []byte
 	// Sum is as in an Inode.
 	Sum uint32
+	// NameSum covers the name in its key, which no other row repeats.
+	NameSum uint32
 }
 
 // A Lock is an advisory lock on the bytes of a file from First through Last.

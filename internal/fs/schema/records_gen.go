@@ -2156,10 +2156,11 @@ func (z Unlinked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Xattr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.Value)
 	o = msgp.AppendUint32(o, z.Sum)
+	o = msgp.AppendUint32(o, z.NameSum)
 	return
 }
 
@@ -2204,6 +2205,14 @@ func (z *Xattr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NameSum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NameSum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2218,6 +2227,6 @@ func (z *Xattr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Xattr) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Value) + msgp.Uint32Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Value) + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

@@ -90,10 +90,16 @@ var damages = []damage{
 	{name: "wrong count of attributes", kind: check.WrongCount, plant: func(f *farm) {
 		edit(f, f.inodeKey("top"), func(i *schema.Inode) { i.Xattrs = 0 })
 	}},
+	{name: "attribute under another name", kind: check.BadRecord, plant: func(f *farm) {
+		f.put(schema.XattrKey(f.inodes["top"], "user.take"), schema.NewXattr("user.tape", []byte("3")))
+	}},
+	{name: "directory's time that fails its checksum", kind: check.BadRecord, plant: func(f *farm) {
+		f.putBytes(schema.ChangeTimeKey(f.inodes["d"]), append(kv.CounterValue(1)[:8], kv.CounterValue(2)[8:]...))
+	}},
 	{name: "file without its inode", kind: check.MissingInode, plant: func(f *farm) { f.remove(f.inodeKey("a/b/large")) }},
 	{name: "directory whose inode does not decode", kind: check.MissingInode, plant: func(f *farm) { f.putBytes(f.inodeKey("a"), garbage) }},
 	{name: "no root", kind: check.MissingInode, plant: func(f *farm) { f.remove(f.inodeKey("")) }},
-	{name: "attribute of no inode", kind: check.MissingInode, plant: func(f *farm) { f.put(schema.XattrKey(nobody, "user.x"), &schema.Xattr{}) }},
+	{name: "attribute of no inode", kind: check.MissingInode, plant: func(f *farm) { f.put(schema.XattrKey(nobody, "user.x"), schema.NewXattr("user.x", nil)) }},
 	{name: "directory that says it is a file", kind: check.WrongType, plant: func(f *farm) {
 		edit(f, f.inodeKey("d"), func(i *schema.Inode) { i.Mode = syscall.S_IFREG | 0o755 })
 	}},

@@ -21,30 +21,28 @@ type form struct {
 
 func decodes[T any](value []byte) bool { return schema.Decoded[T](value) != nil }
 
-func isCounter(value []byte) bool { return len(value) == len(kv.CounterValue(0)) }
-
 var forms = [256]form{
 	schema.Inodes:         {1, false, nil},
 	schema.Entries:        {1, true, nil},
-	schema.ChangeTimes:    {1, false, isCounter},
-	schema.Subdirectories: {1, false, isCounter},
+	schema.ChangeTimes:    {1, false, kv.IsCounter},
+	schema.Subdirectories: {1, false, kv.IsCounter},
 	schema.Extents:        {2, false, nil},
 	schema.Xattrs:         {1, true, decodes[schema.Xattr]},
 	schema.FileLocks:      {1, false, decodes[schema.Locks]},
-	schema.Readers:        {2, false, isCounter},
+	schema.Readers:        {2, false, kv.IsCounter},
 	schema.UnlinkedInodes: {1, false, decodes[schema.Unlinked]},
 	schema.Owners:         {2, false, nil},
 	schema.DeadPieces:     {2, false, decodes[schema.Dead]},
 	schema.Standings:      {1, false, decodes[schema.Standing]},
 	schema.Receipts:       {2, false, decodes[schema.Receipt]},
-	schema.Counters:       {0, true, isCounter},
+	schema.Counters:       {0, true, kv.IsCounter},
 	schema.Epochs:         {1, false, decodes[schema.Epoch]},
-	schema.LatestEpochs:   {0, true, isCounter},
+	schema.LatestEpochs:   {0, true, kv.IsCounter},
 	schema.Arenas:         {1, false, decodes[schema.Arena]},
 	schema.Tenures:        {2, false, decodes[schema.Tenure]},
-	schema.Spares:         {1, false, isCounter},
+	schema.Spares:         {1, false, kv.IsCounter},
 	schema.BlockServers:   {0, true, decodes[schema.BlockServer]},
-	schema.Sweeps:         {1, false, isCounter},
+	schema.Sweeps:         {1, false, kv.IsCounter},
 	schema.Scrubs:         {0, false, decodes[schema.Scrub]},
 }
 
@@ -87,7 +85,7 @@ func (q *inquiry) record(k kv.Key, value []byte) {
 	case value == nil:
 	case !wellFormed(k):
 		q.find(BadRecord, func() { q.tx.Delete(k) }, "the key %q makes no sense", k)
-	case forms[table].decodes != nil && !forms[table].decodes(value):
+	case forms[table].decodes != nil && !forms[table].decodes(value), table == schema.Xattrs && !schema.Decoded[schema.Xattr](value).IsNamed(schema.Name(k)):
 		q.find(BadRecord, func() { q.replace(k) }, "the value of %q does not decode", k)
 	case table == schema.DeadPieces:
 		if q.tx.Get(schema.OwnerKey(k.Partition(), arenaOf(k), schema.Number[uint64](k, 1))) != nil {
