@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/mount"
 )
 
 // helperName is what mount(8) runs for "mount -t paddock".
@@ -23,15 +26,20 @@ const mountFailure = 32
 // These options of fstab are for mount(8) and systemd, or describe what a mount does anyway.
 var ignoredOptions = []string{
 	"defaults", "rw", "auto", "noauto", "nofail", "_netdev", "user", "users", "nouser",
-	"exec", "async", "atime", "noatime", "relatime",
+	"owner", "noowner", "group", "nogroup", "nousers", "comment",
+	"exec", "async", "atime", "noatime", "relatime", "norelatime", "nostrictatime", "diratime", "nodiratime", "lazytime", "nolazytime",
+	"iversion", "noiversion", "nomand", "silent", "loud", "symfollow",
 }
 
-// runHelper is this program when it is called as mount.paddock SOURCE MOUNTPOINT [-sfnv] [-o OPTIONS].
+// optionPattern is one option of a list. A comma in quotes, as in SELinux's context=, does not end it.
+var optionPattern = regexp.MustCompile(`(?:"[^"]*"|[^,])+`)
+
+// runHelper is this program when it is called as mount.paddock SOURCE MOUNTPOINT [-sfnv] [-N NAMESPACE] [-o OPTIONS].
 // It leaves "paddock mount" running in the background, and returns once the mount is usable.
 func runHelper(ctx context.Context, args []string) int {
 	request, err := parseHelperArgs(args)
 	if err == nil && !request.fake {
-		err = request.start(ctx)
+		err = request.carryOut(ctx)
 	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
@@ -44,13 +52,21 @@ type helperRequest struct {
 	args []string // for this program
 	log  string
 	fake bool
+	// A remount changes the kernel's options at mountpoint. The process keeps its own.
+	remount       bool
+	mountpoint    string
+	kernelOptions []string
+	// elsewhere is the command that makes the same request in another mount namespace, if one was named.
+	elsewhere []string
 }
 
 func parseHelperArgs(args []string) (*helperRequest, error) {
 	flags := pflag.NewFlagSet(helperName, pflag.ContinueOnError)
-	options := flags.StringSliceP("options", "o", nil, "the flags of \"paddock mount\", and log=FILE")
+	options := flags.StringArrayP("options", "o", nil, "the flags of \"paddock mount\", and log=FILE")
 	fake := flags.BoolP("fake", "f", false, "check the options, and mount nothing")
 	sloppy := flags.BoolP("sloppy", "s", false, "ignore unknown options")
+	namespace := flags.StringP("namespace", "N", "", "the mount namespace to work in")
+	flags.StringP("types", "t", "", "ignored")
 	flags.BoolP("no-mtab", "n", false, "ignored")
 	flags.BoolP("verbose", "v", false, "ignored")
 	if err := flags.Parse(args); err != nil {
@@ -65,15 +81,22 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 		source = filepath.Join(source, cluster.ConfigName)
 	}
 	request := &helperRequest{
-		args: []string{"mount", "--config", source, "--source", flags.Arg(0), mountpoint}, fake: *fake,
+		args: []string{"mount", "--config", source, "--source", flags.Arg(0), mountpoint}, fake: *fake, mountpoint: mountpoint,
 		log: "/var/log/paddock" + strings.ReplaceAll(mountpoint, "/", "-") + ".log",
 	}
+	list := strings.Join(*options, ",")
+	if *namespace != "" {
+		request.elsewhere = []string{"nsenter", "--mount=" + *namespace, "--", os.Args[0], fmt.Sprint("--sloppy=", *sloppy), "--options=" + list, "--", flags.Arg(0), flags.Arg(1)}
+	}
 	known := newMountCommand().Flags()
-	for _, option := range *options {
+	for _, option := range optionPattern.FindAllString(list, -1) {
 		name, value, _ := strings.Cut(option, "=")
 		switch flag := strings.ReplaceAll(name, "_", "-"); {
 		case slices.Contains(kernelOptions, name):
 			request.args = append(request.args, "--options", name)
+			request.kernelOptions = append(request.kernelOptions, name)
+		case name == "remount":
+			request.remount = true
 		case name == "log":
 			request.log = value
 		case known.Lookup(flag) != nil:
@@ -83,6 +106,18 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 		}
 	}
 	return request, errors.Join(sourceErr, mountpointErr)
+}
+
+func (r *helperRequest) carryOut(ctx context.Context) error {
+	switch {
+	case r.elsewhere != nil:
+		command := exec.CommandContext(ctx, r.elsewhere[0], r.elsewhere[1:]...)
+		command.Stderr = os.Stderr
+		return command.Run()
+	case r.remount:
+		return mount.Remount(r.mountpoint, r.kernelOptions)
+	}
+	return r.start(ctx)
 }
 
 func (r *helperRequest) start(ctx context.Context) error {
