@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newTortureCommand(),
 		newTortureLoadCommand(),
 	)
+	root.AddCommand(newVersionCommand(), newManPagesCommand())
 	return root
 }
 

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock"
+)
+
+type version struct {
+	Version  string `json:"version"`
+	Format   int    `json:"format"`
+	Protocol int    `json:"protocol"`
+	Go       string `json:"go"`
+}
+
+func newVersionCommand() *cobra.Command {
+	var output output
+	command := &cobra.Command{
+		Use:   "version",
+		Short: "Print this program's version",
+		Long:  `Version prints this program's version, and the numbers of its format and its protocol. "paddock status" has each node's version.`,
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			v := version{paddock.Build(), paddock.Format, paddock.Protocol, runtime.Version()}
+			return output.print(v, func(w io.Writer) {
+				fmt.Fprintf(w, "paddock %s (format %d, protocol %d, %s)\n", v.Version, v.Format, v.Protocol, v.Go)
+			})
+		},
+	}
+	output.addFlags(command)
+	return command
+}
