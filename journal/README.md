@@ -29,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [mount.md](mount.md) | What a file costs in the kernel |
 | [look-ups.md](look-ups.md) | Look-ups that were once answered by guess, and why the names of files are not lent |
 | [write-atomicity.md](write-atomicity.md) | Finding the end of a `write` that the kernel has cut into parts |
+| [ordinary-programs.md](ordinary-programs.md) | Handled signals, renames before closes, and other losses that needed no race |
 | [cpu-per-call.md](cpu-per-call.md) | What a call costs in CPU, and which savings we left |
 | [rpc.md](rpc.md) | Which library carries calls |
 | [credentials.md](credentials.md) | Roles, revocation, and floods of strangers |

@@ -10,19 +10,15 @@
 
 enum { BLOCK = 4096, BATCH = 32, OTHERS_AT = 1 << 30, ROUNDS = 12 };
 static char block[BLOCK];
-static volatile sig_atomic_t asked;
 
-static void note(int) { asked = 1; }
-
-// Writes every other block from the start of the file, until it is asked to stop.
+// Writes every other block from the start of the file, until it is killed.
 static void fill(int fd, int plainly) {
 	aio_context_t context = 0;
 	struct iocb writes[BATCH], *list[BATCH];
 	struct io_event events[BATCH];
-	signal(SIGTERM, note);
 	must(syscall(SYS_io_setup, BATCH, &context) == 0);
-	for (long at = 0; plainly && !asked; at += 2 * BLOCK) pwrite(fd, block, BLOCK, at);
-	for (long at = 0; !asked;) {
+	for (long at = 0; plainly; at += 2 * BLOCK) pwrite(fd, block, BLOCK, at);
+	for (long at = 0;;) {
 		for (int i = 0; i < BATCH; i++, at += 2 * BLOCK) {
 			writes[i] = (struct iocb){.aio_lio_opcode = IOCB_CMD_PWRITE, .aio_fildes = fd, .aio_buf = (long)block, .aio_nbytes = BLOCK, .aio_offset = at};
 			list[i] = &writes[i];
@@ -30,7 +26,6 @@ static void fill(int fd, int plainly) {
 		syscall(SYS_io_submit, context, BATCH, list);
 		syscall(SYS_io_getevents, context, BATCH, BATCH, events, 0);
 	}
-	_exit(0);
 }
 
 int main(int argc, char **argv) {

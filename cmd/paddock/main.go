@@ -7,11 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -62,9 +60,7 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 }
 
 func main() {
-	// The first signal asks the command to stop. The second finds no handler.
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	ctx := untilStopped()
 	if filepath.Base(os.Args[0]) == helperName {
 		os.Exit(runHelper(ctx, os.Args[1:]))
 	}

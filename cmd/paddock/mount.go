@@ -81,6 +81,7 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		return usagef("--memory must be at least %d MiB", minMountMemoryBytes>>20)
 	}
 	tuneMount(int64(m.memory))
+	survive(syscall.SIGPIPE) // whatever reads the log may end first, as after a hangup
 	if m.mountpoint, err = filepath.Abs(mountpoint); err != nil {
 		return err
 	}

@@ -94,6 +94,8 @@ type Caller struct {
 	// Groups are costly to find, so they are sent only after ErrNeedGroups.
 	Groups    []uint32
 	HasGroups bool
+	// LacksFsetid says that even as root its changes cost a file its setuid and setgid bits.
+	LacksFsetid bool
 }
 
 // A Change begins every request that changes something.

@@ -488,8 +488,8 @@ func (z *CallID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Caller) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
@@ -497,6 +497,7 @@ func (z *Caller) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Groups[za0001])
 	}
 	o = msgp.AppendBool(o, z.HasGroups)
+	o = msgp.AppendBool(o, z.LacksFsetid)
 	return
 }
 
@@ -558,6 +559,14 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksFsetid, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksFsetid")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -572,7 +581,7 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Caller) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -16,6 +17,8 @@ import (
 // A Caller is the process on whose behalf a call is made. The zero Caller is root.
 type Caller struct {
 	UID, GID uint32
+	// LacksFsetid is as in api.Caller. It need be known only for the calls that may clear those bits.
+	LacksFsetid bool
 	// Groups finds its supplementary groups, if a permission turns out to depend on them. Nil means none.
 	Groups func() []uint32
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
@@ -23,9 +26,13 @@ type Caller struct {
 	Within func(pid uint32) bool
 }
 
+func (who Caller) keepsSetuid() bool {
+	return access.KeepsSetuid(&api.Caller{UID: who.UID, LacksFsetid: who.LacksFsetid})
+}
+
 // as fills in *sent and runs attempt, and does so again with the groups if they are needed.
 func as(who Caller, sent *api.Caller, attempt func() error) error {
-	sent.UID, sent.GID = who.UID, who.GID
+	sent.UID, sent.GID, sent.LacksFsetid = who.UID, who.GID, who.LacksFsetid
 	err := attempt()
 	if !errors.Is(err, paddock.ErrNeedGroups) || sent.HasGroups {
 		return err

@@ -91,6 +91,7 @@ func (d *draft) fail(cause error) {
 	if len(d.pieces) > 0 {
 		d.file.pages.Stale = d.file.pages.Loaded // they may show what is being dropped
 		d.file.drops.Add(1)
+		d.file.dropped = d
 		d.loss = c.losses.add(d.file.inode, d.err, d.desertedPieces == len(d.pieces))
 		c.metrics.lostDrafts.Inc()
 		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)

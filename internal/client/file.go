@@ -33,6 +33,7 @@ type file struct {
 	checkedAt time.Time // attr is no older than this
 	windows   []window  // of the extent map, all as of attr.Version
 	draft     *draft    // nil unless it has been opened for writing, and after a failure
+	dropped   *draft    // the last that failed with pieces in it, or nil
 	written   bool      // it has been opened for writing
 	// confirmed is a version that no lock of this mount was lost before: see confirmLocks.
 	confirmed uint64

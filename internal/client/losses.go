@@ -75,6 +75,12 @@ func (ls *losses) tell(l *loss) {
 	}
 }
 
+func (ls *losses) isTold(l *loss) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return l.told
+}
+
 // closed must be called when the file's last use ends.
 func (ls *losses) closed(inode paddock.Inode) {
 	ls.mu.Lock()

@@ -27,7 +27,7 @@ const (
 // read fills into from the draft and the published extents. If any of them turns
 // out to be stale it starts over, so it never mixes two states of the file that way.
 func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
-	ctx, cancel := f.client.patiently(ctx)
+	ctx, cancel := f.client.whileMoving(ctx)
 	defer cancel()
 	if _, err := f.recent(ctx); err != nil {
 		return 0, err
@@ -67,6 +67,7 @@ func (f *file) readAfresh(ctx context.Context, into []byte, offset uint64, ahead
 		if !stale || lost || !wait.For(ctx, time.Duration(tries-1)*staleMapPause) {
 			return p.length, err
 		}
+		progressOf(ctx).restart()
 		last, dropsBeforeLast = p, drops
 		f.forgetWindows()
 	}
@@ -96,6 +97,7 @@ func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
 		if again.length == older.length && slices.EqualFunc(again.fetches, older.fetches, fetch.isLike) {
 			return p, nil
 		}
+		progressOf(ctx).restart()
 		// Writers could spoil every walk over several windows.
 		clean := !f.dirty() || walks > walksBeforeFlush && flushBriefly()
 		reply, err := f.askAllExtents(ctx, s.from, s.end())
@@ -165,6 +167,7 @@ func (f *file) planWhole(ctx context.Context, s span) (whole, older plan, err er
 		if p.length == 0 {
 			break
 		}
+		progressOf(ctx).mapped()
 		whole = plan{whole.length + p.length, p.version, append(whole.unclaimed, p.unclaimed...), append(whole.fetches, p.fetches...), append(whole.overlays, p.overlays...)}
 	}
 	return whole, older, nil
@@ -310,10 +313,16 @@ func (p *plan) fetch(ctx context.Context, c *Client, ahead *readAhead) error {
 		clear(hole.into)
 	}
 	fill := func(f *fetch) (err error) {
-		if !f.done && !ahead.fill(ctx, *f) {
+		if f.done {
+			return nil
+		}
+		if !ahead.fill(ctx, *f) {
 			err = c.reader.Read(ctx, f.extent, f.from, f.into)
 		}
-		f.done = err == nil
+		if err == nil {
+			f.done = true
+			progressOf(ctx).fetched()
+		}
 		return err
 	}
 	if len(p.fetches) == 1 {

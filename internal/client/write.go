@@ -197,7 +197,8 @@ func (d *draft) beginPart(part *Part) error {
 	d.callBytes += len(part.Data)
 	d.parts++
 	d.copying = true
-	if !part.Mapped {
+	// Another node may have just made the file setuid. Root's write must not carry anyone else's bytes into it.
+	if !part.Mapped && (len(d.pieces) == 0 || d.author.keepsSetuid()) {
 		d.author = part.Author
 	}
 	return nil

@@ -58,6 +58,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Open.Handle(server, f.open)
 	api.Extents.Handle(server, f.extents)
 	api.List.Handle(server, f.list)
+	api.Beneath.Handle(server, f.beneath)
 
 	api.Clock.Handle(server, readClock)
 	api.Make.Handle(server, f.make)

@@ -84,6 +84,10 @@ func (f *files) list(ctx context.Context, r *api.ListRequest) (*api.ListReply, e
 	return view(ctx, f, r.Dir.Partition(), api.Caller{}, func(c *namespace.Call) (*api.ListReply, error) { return c.List(r) })
 }
 
+func (f *files) beneath(ctx context.Context, r *api.BeneathRequest) (*api.BeneathReply, error) {
+	return view(ctx, f, r.Inode.Partition(), api.Caller{}, func(c *namespace.Call) (*api.BeneathReply, error) { return c.Beneath(r) })
+}
+
 func (f *files) getXattr(ctx context.Context, r *api.XattrRequest) (*api.XattrReply, error) {
 	return view(ctx, f, r.Inode.Partition(), r.Caller, func(c *namespace.Call) (*api.XattrReply, error) { return c.GetXattr(r) })
 }

@@ -163,6 +163,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		return stale
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	r.noteFsetid(in)
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock

@@ -3,6 +3,7 @@
 // The kernel checks permissions, and the servers check them again. It holds no dirty data but that of memory maps.
 // Each request is one method of filesystem, in names.go, dirs.go, files.go, attributes.go, locks.go or
 // xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
+// ordering.go publishes a file before a rename or a link gives it a name.
 // mount.go serves them, and mountpoint.go clears what an earlier mount has left. predecessor.go waits for its process.
 // rejoin.go carries "paddock rejoin" to the mount's process, and takers.go remembers who holds locks for the next mount.
 //
@@ -18,6 +19,7 @@
 //	appends.go   whether it is an append
 //	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
 //	signals.go   whether an interrupt is meant to stop the caller
+//	setuid.go    whether its caller may leave a file setuid
 //	squash.go    whether it is for an access(2) that a squashed root must be refused
 //
 // # The kernel decides things from the names that it holds

@@ -67,6 +67,7 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 
 func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	r.caller.LacksFsetid = in.OpenFlags&fuse.OPEN_KILL_SUIDGID != 0
 	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())
 	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
 	if found := linkIn(err); found != nil && !first {
@@ -159,6 +160,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	r.ctx.savesWrites = true
 	defer fs.serving(r.inode)()
 	f := fs.files.get(in.Fh)
+	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0}
 	var sync bool // no FSYNC follows a direct write
 	if !part.Mapped {
@@ -275,6 +277,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	r.findFsetid()
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	defer fs.forgetNotices(&r)
 	fs.sizes.landed(r.inode)

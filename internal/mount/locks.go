@@ -65,10 +65,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	}
 	if err == nil {
 		// The last holder's bytes must not hide behind the kernel's pages, or its size.
-		// The lock is taken, so the call may give up only if its caller will never hear of it.
-		lasting := &signalWatch{caller: r.thread(), interrupted: cancel, began: r.ctx.began, untilKilled: true}
-		defer lasting.stop()
-		if fs.readySize(lasting, f.LastAttr()) == nil {
+		if fs.readySize(r.ctx, f.LastAttr()) == nil {
 			fs.lowerSize(f.Handle) // FIONREAD goes by the kernel's size, and never asks
 		}
 	}

@@ -25,6 +25,9 @@ const (
 	maxBackground = 64
 	// lingerFor is how long Run waits for the kernel to let go of a mount that it has detached.
 	lingerFor = cache.LongestLoan
+	// "umount -f" ends the connection first. It is given unmountLooks of unmountPause to take the mount away too.
+	unmountLooks = 100
+	unmountPause = 10 * time.Millisecond
 )
 
 // A Config says where to mount, and how.
@@ -79,7 +82,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 	select {
 	case err := <-served:
-		return err
+		return cmp.Or(err, fs.checkUnmounted())
 	case <-ctx.Done():
 	}
 	time.Sleep(time.Until(fs.loans.stop()))
@@ -98,6 +101,18 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	case <-time.After(lingerFor):
 	}
 	return err
+}
+
+// checkUnmounted tells an abort from an unmount, which the kernel reports alike, so that a supervisor starts another mount.
+// The dead one stays until then, or writes to its place would land on the local disk.
+func (fs *filesystem) checkUnmounted() error {
+	for range unmountLooks {
+		if !fs.isInPlace() {
+			return nil
+		}
+		time.Sleep(unmountPause)
+	}
+	return fmt.Errorf("the connection of %s was aborted, as by \"umount -f\" while it was in use: mount it again", fs.mountpoint)
 }
 
 // isInPlace reports whether the mount point still leads to this mount.
@@ -120,8 +135,10 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 		// The servers clear setuid bits, which spares each write a request for security.capability.
 		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2 |
 			fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		Logger: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		Debug:  log.Enabled(context.Background(), LevelTrace),
+		// Passthrough is never used, and would take one of the two levels to which filesystems can be stacked.
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		Logger:               slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		Debug:                log.Enabled(context.Background(), LevelTrace),
 		PanicHandler: func(cause any) fuse.Status {
 			panic(cause) // a mount that has lost its footing must not go on publishing
 		},
@@ -130,9 +147,10 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 
 // kernelOptions has the kernel check permissions, since it allows some things without a request: to watch
 // a directory, open a FIFO, walk through "..". Setuid bits and device nodes count only if they were asked for,
-// since whoever is root on any node can make them. Of two opposite options, the later holds.
+// since whoever is root on any node can make them. Reads move no access time, and the table of mounts says so.
+// Of two opposite options, the later holds.
 func kernelOptions(asked []string) []string {
-	options := []string{"default_permissions", "nosuid", "nodev"}
+	options := []string{"default_permissions", "noatime", "nosuid", "nodev"}
 	for _, option := range asked {
 		options = slices.DeleteFunc(options, func(earlier string) bool {
 			return strings.TrimPrefix(earlier, "no") == strings.TrimPrefix(option, "no")

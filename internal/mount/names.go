@@ -125,6 +125,9 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	r := fs.begin(cancel, &in.InHeader)
 	second := !fs.retries.renew(r.thread())
 	fs.sizes.landed(fs.nodes.inode(in.Oldnodeid))
+	if err := fs.publishLocked(&r, fs.nodes.inode(in.Oldnodeid)); err != nil {
+		return r.endChange(err)
+	}
 	attr, err := fs.link(&r, fs.nodes.inode(in.Oldnodeid), name)
 	if second && errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
@@ -164,6 +167,9 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}
+	if err := fs.publishRenamed(&r, &request); err != nil {
+		return r.endChange(err)
+	}
 	if in.Flags == 0 {
 		request.Believed = fs.believedAt(&r, target)
 	}

@@ -20,7 +20,9 @@ const (
 // The kernel interrupts a request for any signal at all, even for those with
 // which Go preempts its goroutines, and says so only once. Programs do not expect
 // that to fail a call on a file. So an interrupt only starts a watch on the
-// caller's signals, and the context ends if one of them is meant to stop it.
+// caller's signals, and the context ends if one of them will kill it. A program that handles
+// a signal means to finish its work, so not even a look-up or a read may fail: the first is
+// part of every create, and the second of a page fault. Only a stat yields to Ctrl-C.
 //
 // Most requests are answered from memory and wait for nothing, so there is no
 // timer or channel until somebody asks for Done. It must not be used after stop.
@@ -31,8 +33,6 @@ type signalWatch struct {
 	// savesWrites marks a write or a close. A process that nobody has told to
 	// stop must not end before those have, or it would report a success that is not saved.
 	savesWrites bool
-	// untilKilled marks a call that can no longer fail. It heeds only a signal that ends the process.
-	untilKilled bool
 
 	arming  sync.Once
 	armed   atomic.Pointer[armedWatch]
@@ -99,10 +99,7 @@ func (w *signalWatch) awaitStop(ctx context.Context) {
 }
 
 func (w *signalWatch) toldToStop() bool {
-	if w.untilKilled {
-		return w.caller.IsKilled()
-	}
-	return w.caller.ToldToStop() && !(w.savesWrites && w.caller.EndsUnasked())
+	return w.caller.IsKilled() && !(w.savesWrites && w.caller.EndsUnasked()) || w.caller.AbandonsStat()
 }
 
 func (w *signalWatch) stop() {

@@ -130,9 +130,12 @@ func Touch(a *api.Attr, c *api.Caller) error {
 	return Check(a, c, Write)
 }
 
+// KeepsSetuid reports whether the caller's changes leave the setuid and setgid bits alone.
+func KeepsSetuid(c *api.Caller) bool { return c.UID == root && !c.LacksFsetid }
+
 // AfterWrite returns what is left of a file's mode once the caller has changed its bytes.
 func AfterWrite(a *api.Attr, c *api.Caller) (uint32, error) {
-	if c.UID == root {
+	if KeepsSetuid(c) {
 		return a.Mode, nil
 	}
 	return withoutPrivileges(a, c)
@@ -171,7 +174,7 @@ func isSetgidProgram(mode uint32) bool { return mode&syscall.S_ISGID != 0 && mod
 
 // limitSetgid clears the setgid bit if it would lend a group that the caller is not in.
 func limitSetgid(c *api.Caller, mode, gid uint32) (uint32, error) {
-	if mode&syscall.S_ISGID == 0 || c.UID == root {
+	if mode&syscall.S_ISGID == 0 || KeepsSetuid(c) {
 		return mode, nil
 	}
 	member, err := inGroup(c, gid)

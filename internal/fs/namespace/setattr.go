@@ -108,8 +108,10 @@ func (c *Call) setTimes(n node, r *api.SetAttrRequest) {
 	}
 }
 
+// A request that sets nothing is chown(2) to -1 and -1, or an overlay that is about to write. Both clear
+// the setuid and setgid bits. The kernel checks no permission for the first, so only an owner's counts.
 func (c *Call) chown(n node, r *api.SetAttrRequest) error {
-	if r.Set&(api.SetUID|api.SetGID) == 0 {
+	if r.Set != 0 && r.Set&(api.SetUID|api.SetGID) == 0 {
 		return nil
 	}
 	uid, gid := n.UID, n.GID
@@ -122,6 +124,9 @@ func (c *Call) chown(n node, r *api.SetAttrRequest) error {
 	mode, err := access.Chown(n.attr(), &c.Caller, uid, gid)
 	if err == nil {
 		n.Mode, n.UID, n.GID = mode, uid, gid
+	}
+	if r.Set == 0 && err == syscall.EPERM {
+		return nil
 	}
 	return err
 }

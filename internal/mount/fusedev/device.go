@@ -33,6 +33,13 @@ const (
 	opForget      = 2
 	opGetAttr     = 3
 	opReadLink    = 5
+	opSymlink     = 6
+	opMknod       = 8
+	opMkdir       = 9
+	opUnlink      = 10
+	opRmdir       = 11
+	opRename      = 12
+	opLink        = 13
 	opOpen        = 14
 	opRead        = 15
 	opWrite       = 16
@@ -41,6 +48,7 @@ const (
 	opFsync       = 20
 	opGetXattr    = 22
 	opListXattr   = 23
+	opRemoveXattr = 24
 	opFlush       = 25
 	opInit        = 26
 	opOpenDir     = 27
@@ -49,6 +57,7 @@ const (
 	opFsyncDir    = 30
 	opSetLk       = 32
 	opSetLkw      = 33
+	opCreate      = 35
 	opInterrupt   = 36
 	opDestroy     = 38
 	opIoctl       = 39
@@ -56,6 +65,7 @@ const (
 	opBatchForget = 42
 	opFallocate   = 43
 	opReadDirPlus = 44
+	opRename2     = 45
 	opSyncFS      = 50
 )
 
@@ -125,7 +135,7 @@ func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOpti
 }
 
 func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	d.protocol, d.work = fuse.NewProtocolServer(fs, options), make(chan request)
+	d.protocol, d.work = fuse.NewProtocolServer(unescaping{fs}, options), make(chan request)
 	d.stopped = make(chan struct{})
 	fd, err := d.attach(mountpoint, options)
 	if err != nil {
@@ -275,6 +285,7 @@ func (d *Device) answer(r request, reply []byte) {
 	case opDestroy:
 		r = asFsyncDir(r, Unmounting)
 	}
+	escapeReservedName(r)
 	if isBulky(r.header().Opcode) {
 		borrowed := d.takeLarge()
 		defer d.giveBack(borrowed)

@@ -31,6 +31,7 @@ const maxLoopTries = 1000
 
 var mountAttributes = map[string]int{
 	"ro": unix.MOUNT_ATTR_RDONLY, "nosuid": unix.MOUNT_ATTR_NOSUID, "nodev": unix.MOUNT_ATTR_NODEV, "noexec": unix.MOUNT_ATTR_NOEXEC,
+	"noatime": unix.MOUNT_ATTR_NOATIME,
 }
 
 // asFsyncDir turns a SYNCFS or DESTROY request into the one that stands for it, which can be interrupted like any other.

@@ -102,16 +102,20 @@ func signalSet(signals ...unix.Signal) (set uint64) {
 	return set
 }
 
-// ToldToStop reports whether a signal is pending that will kill the thread, or that asks it to finish.
-func (t Thread) ToldToStop() bool {
+// IsKilled reports whether a signal is pending that will end the thread as it leaves its call.
+func (t Thread) IsKilled() bool {
 	status := t.read("status")
-	handled := signalsIn(status, "SigCgt") &^ signalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM)
-	return (signalsIn(status, "SigPnd")|signalsIn(status, "ShdPnd"))&^(unheeded(status)|handled) != 0
+	return pending(status)&^signalsIn(status, "SigCgt") != 0
 }
 
-// IsKilled reports whether the thread will not return from its call. The kernel gives it a SIGKILL for any fatal signal that dumps no core.
-func (t Thread) IsKilled() bool {
-	return signalsIn(t.read("status"), "SigPnd")&signalSet(unix.SIGKILL) != 0
+// AbandonsStat reports whether Ctrl-C has come while the thread is seen to ask about a path, as a shell does to complete one.
+func (t Thread) AbandonsStat() bool {
+	if pending(t.read("status"))&signalSet(unix.SIGINT) == 0 {
+		return false
+	}
+	call, _, _ := t.BlockedIn()
+	return call.Number == unix.SYS_NEWFSTATAT && call.Args[3]&unix.AT_EMPTY_PATH == 0 ||
+		call.Number == unix.SYS_STATX && call.Args[2]&unix.AT_EMPTY_PATH == 0
 }
 
 // EndsUnasked reports whether the thread is being ended by its own process, as by exit(3) or execve(2).
@@ -125,6 +129,10 @@ func (t Thread) EndsUnasked() bool {
 }
 
 var harmless = signalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+
+func pending(status []byte) uint64 {
+	return (signalsIn(status, "SigPnd") | signalsIn(status, "ShdPnd")) &^ unheeded(status)
+}
 
 func unheeded(status []byte) uint64 {
 	return signalsIn(status, "SigBlk") | signalsIn(status, "SigIgn") | harmless

@@ -1,0 +1,52 @@
+package client_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+func TestWhatIsWrittenBeneathADirectoryFollowsOtherMountsMoves(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, other := b.Context(), b.Mounts[1]
+		b.Must(other.Mkdir("shot"))
+		b.Must(other.Mkdir("shot/frames"))
+		shot, err := b.client.Lookup(ctx, root, paddock.Root, "shot")
+		b.Must(err)
+		moved, linked, outside := b.create("moved", os.O_WRONLY), b.create("linked", os.O_WRONLY), b.create("outside", os.O_WRONLY)
+		b.create("clean", os.O_WRONLY)
+		b.Must(other.Rename("moved", "shot/frames/moved", 0))
+		b.Must(other.Rename("clean", "shot/clean", 0))
+		b.Must(other.Link("linked", "shot/linked"))
+		b.Must(moved.WriteAt(ctx, noise(1), 0))
+		b.Must(linked.WriteAt(ctx, noise(1), 0))
+		b.Must(outside.WriteAt(ctx, noise(1), 0))
+
+		got, err := b.client.WrittenBeneath(ctx, shot.Inode)
+		b.Must(err)
+		if len(got) != 2 || !slices.Contains(got, moved.Inode()) || !slices.Contains(got, linked.Inode()) {
+			b.Fatalf("got %v, want %d and %d", got, moved.Inode(), linked.Inode())
+		}
+	})
+}
+
+func TestAFileIsNotWholeUntilItsWriterHasHeardOfALoss(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+		b.Must(h.WriteAt(ctx, noise(1), 0))
+		epoch, mend := b.client.Epoch(), b.Net.Isolate("mount1")
+		time.Sleep(3 * b.Shape.Lease)
+		mend()
+		b.Await("the mount has rejoined", time.Minute, func() bool { return b.client.Epoch() > epoch })
+		if b.client.PublishWhole(ctx, h.Inode()) == nil {
+			b.Fatal("a file passes for whole, though its bytes were dropped")
+		}
+		if h.Flush(ctx) == nil {
+			b.Fatal("its writer was not told")
+		}
+		b.Must(b.client.PublishWhole(ctx, h.Inode()))
+	})
+}

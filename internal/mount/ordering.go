@@ -1,0 +1,73 @@
+package mount
+
+import (
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// A new name must not overtake the bytes that were written before it. Otherwise a file that is renamed
+// into place before it is closed would read as empty on other nodes, and a crash would lose both versions.
+
+// parallelPublications bounds the files that the rename of a directory publishes at once.
+const parallelPublications = 32
+
+// publishRenamed publishes whatever the rename will move.
+func (fs *filesystem) publishRenamed(r *request, request *api.RenameRequest) error {
+	err := fs.publishAt(r, schema.Link{Dir: request.FromDir, Name: request.FromName})
+	if err == nil && request.Flags&unix.RENAME_EXCHANGE != 0 {
+		err = fs.publishAt(r, schema.Link{Dir: request.ToDir, Name: request.ToName})
+	}
+	return err
+}
+
+func (fs *filesystem) publishAt(r *request, name schema.Link) error {
+	inode, isDir, err := fs.lookedUp(r, name)
+	if err != nil {
+		return err
+	}
+	if !isDir {
+		return fs.publishLocked(r, inode)
+	}
+	files, err := fs.client.WrittenBeneath(r.ctx, inode)
+	if err != nil {
+		return err
+	}
+	var publications errgroup.Group
+	publications.SetLimit(parallelPublications)
+	for _, file := range files {
+		publications.Go(func() error { return fs.publishFile(*r, file) })
+	}
+	return publications.Wait()
+}
+
+// lookedUp returns what has the name. The kernel has just asked that for the same thread, so it seldom takes a call.
+func (fs *filesystem) lookedUp(r *request, name schema.Link) (_ paddock.Inode, isDir bool, _ error) {
+	trail := fs.trails.of(r.thread())
+	for _, seen := range []sighting{trail.latest, trail.source} {
+		if seen.name == name && seen.inode != 0 {
+			return seen.inode, seen.kind == syscall.S_IFDIR, nil
+		}
+	}
+	found, err := fs.client.Walk(r.ctx, r.caller, name.Dir, name.Name)
+	return found.Inode, found.IsDir(), err
+}
+
+// publishLocked is for a file whose lock the kernel holds, so that no write is under way.
+func (fs *filesystem) publishLocked(r *request, file paddock.Inode) error {
+	fs.client.Between(file, 0)
+	return fs.publishFile(*r, file)
+}
+
+func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
+	r.inode = file
+	if err := fs.takeStores(&r); err != nil {
+		return err
+	}
+	return fs.client.PublishWhole(r.ctx, file)
+}

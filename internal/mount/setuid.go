@@ -1,0 +1,20 @@
+package mount
+
+import "github.com/hanwen/go-fuse/v2/fuse"
+
+// The servers clear the setuid and setgid bits in the kernel's stead, so they must know if root lacks CAP_FSETID.
+// The kernel says so of a write and of a truncation, and of nothing else.
+
+func (r *request) findFsetid() {
+	r.caller.LacksFsetid = r.caller.UID == 0 && !r.thread().HasFsetid()
+}
+
+// noteFsetid leaves out chmod(2), whose mode the kernel has limited already.
+func (r *request) noteFsetid(in *fuse.SetAttrIn) {
+	switch {
+	case in.Valid&fuse.FATTR_SIZE != 0:
+		r.caller.LacksFsetid = in.Valid&fuse.FATTR_KILL_SUIDGID != 0
+	case in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0, fields(in.Valid) == 0:
+		r.findFsetid()
+	}
+}
