@@ -1,15 +1,20 @@
-.PHONY: build demo test lint fuse check fuzz model sim torture hosts cases generate clean
+.PHONY: build packages tools demo test lint fuse check fuzz model sim torture hosts cases generate clean
 
 # Paddock is one static binary. The race detector needs cgo, so only this build turns it off.
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/paddock ./cmd/paddock
+
+# A package takes its version from the commit.
+packages: export GOFLAGS += -buildvcs=true
+packages: build
+	deploy/packages/build
 
 demo: fuse build
 	@examples/demo/run
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
 # Those on virtual time run twice, since the race detector keeps them to one thread: see internal/lab/bubble.
-test: fuse lint
+test: tools fuse lint
 	go test -race -count=1 -timeout 15m ./...
 	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
 
@@ -18,10 +23,14 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 
+tools:
+	@.ci/needs cc:build-essential fio:fio git:git rsync:rsync sqlite3:sqlite3 promtool:prometheus spin:spin \
+		ip:iproute2 nft:nftables python3:python3 setfacl:acl strace:strace
+
 fuse:
-	@[ -c /dev/fuse ] || { echo 'FUSE is missing: run "apt-get install fuse3" and "modprobe fuse", or give the container --device /dev/fuse'; exit 1; }
+	@.ci/needs fusermount3:fuse3
+	@[ -c /dev/fuse ] || { echo 'FUSE is missing: run "modprobe fuse", or give the container --device /dev/fuse'; exit 1; }
 	@[ -w /dev/fuse ] || { echo 'This user may not open /dev/fuse: run as root, or have root run "chmod 666 /dev/fuse"'; exit 1; }
-	@[ "$$(id -u)" = 0 ] || command -v fusermount3 >/dev/null || { echo 'fusermount3 is missing: have root run "apt-get install fuse3"'; exit 1; }
 
 # The longer checks. .ci/run calls these after the tests.
 check: demo hosts model sim fuzz torture
@@ -42,7 +51,7 @@ fuzz:
 			-test.fuzz "^$$target\$$" -test.fuzztime "$${runs:-$(FUZZ_RUNS)}x" -test.fuzzminimizetime 2s -test.fuzzcachedir $(CURDIR)/out/fuzz) || exit 1; \
 	done
 
-model:
+model: tools
 	model/check
 
 # Half of the schedules are the same every time, and half are new. A failure leaves its log and history in out/sim.
@@ -63,7 +72,7 @@ torture: fuse build
 	bin/paddock torture --dir out/torture --duration $(TORTURE_TIME)
 	rm -rf --one-file-system out/torture
 
-hosts: fuse build
+hosts: tools fuse build
 	examples/hosts/run
 
 # The scripts that have shown bugs. Many provoke a race or watch the clock, so they are not part of check.
