@@ -32,7 +32,7 @@ func casesToRun(t *testing.T) (names []string, notice string) {
 func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 	names, notice := casesToRun(t)
 	accountedFor := slices.Concat(names, strings.Fields(notice),
-		[]string{"README.md", "check", "expected-failures", "lib.sh", "on-kernel", "programs", "run-all"})
+		[]string{"README.md", "check", "expected-failures", "impossible", "lib.sh", "on-kernel", "programs", "run-all"})
 	entries, err := os.ReadDir("cases")
 	if err != nil {
 		t.Fatal(err)
@@ -44,15 +44,22 @@ func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 	}
 }
 
-func TestEveryExpectedFailureIsRunAndIsAKnownIssue(t *testing.T) {
+func TestEveryListedCaseIsRunAndIsInTheManual(t *testing.T) {
 	names, _ := casesToRun(t)
-	issues := readText(t, "docs/known-issues.md")
-	for _, name := range regexp.MustCompile(`(?m)^[^#\n].*`).FindAllString(readText(t, "cases/expected-failures"), -1) {
-		if !slices.Contains(names, name) {
-			t.Errorf("%s is expected to fail, but is not run", name)
-		}
-		if !strings.Contains(issues, "`"+name+"`") {
-			t.Errorf("%s is expected to fail, but docs/known-issues.md does not name it", name)
+	listed := map[string]bool{}
+	for list, page := range map[string]string{"cases/expected-failures": "docs/known-issues.md", "cases/impossible": "docs/posix.md"} {
+		text := readText(t, page)
+		for _, name := range regexp.MustCompile(`(?m)^[^#
+].*`).FindAllString(readText(t, list), -1) {
+			switch {
+			case listed[name]:
+				t.Errorf("%s is listed twice", name)
+			case !slices.Contains(names, name):
+				t.Errorf("%s is in %s, but is not run", name, list)
+			case !strings.Contains(text, "`"+name+"`"):
+				t.Errorf("%s is in %s, but %s does not name it", name, list, page)
+			}
+			listed[name] = true
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,15 +14,14 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
 )
 
-const (
-	refusalsLoggedEvery = time.Minute
-	loopDeviceLasts     = time.Second
-)
+const refusalsLoggedEvery = time.Minute
 
 // admission keeps out the programs that are outside the mount's PID namespace. A request does not carry its caller's
 // groups, signals or system call, and for such a caller /proc does not show them, nor can one be told from another.
 type admission struct {
-	logged, loopSeen atomic.Pointer[time.Time]
+	logged atomic.Pointer[time.Time]
+	// looped has each node that a loop device is taken to use, until the kernel forgets it.
+	looped sync.Map
 }
 
 // admitCaller judges a request that names no process. EACCES is what the kernel gives to those whom it bars from a FUSE mount itself.
@@ -29,7 +29,7 @@ type admission struct {
 // A walk is refused as the kernel asks for its first directory's attributes. So it makes no look-up,
 // whose failure would have older kernels detach what is mounted beneath that name.
 func (fs *filesystem) admitCaller(in *fuse.InHeader, origin fusedev.Origin) fuse.Status {
-	if origin == fusedev.Kernel || origin == fusedev.ProgramOrDriver && in.Uid == 0 && fs.backsLoopDevice() {
+	if origin == fusedev.Kernel || origin == fusedev.ProgramOrDriver && in.Uid == 0 && fs.mayBackLoopDevice(in.NodeId) {
 		return fuse.OK
 	}
 	logged := &fs.admission.logged
@@ -40,9 +40,9 @@ func (fs *filesystem) admitCaller(in *fuse.InHeader, origin fusedev.Origin) fuse
 	return fuse.EACCES
 }
 
-// backsLoopDevice reports whether one of the mount's files is behind a loop device.
-func (fs *filesystem) backsLoopDevice() bool {
-	if seen := fs.admission.loopSeen.Load(); seen != nil && time.Since(*seen) < loopDeviceLasts {
+// mayBackLoopDevice reports whether any of the mount's files is behind a loop device. To ask which would be a request of our own.
+func (fs *filesystem) mayBackLoopDevice(node uint64) bool {
+	if _, known := fs.admission.looped.Load(node); known {
 		return true
 	}
 	devices, _ := filepath.Glob("/sys/block/loop*/loop/backing_file") // fails only for a bad pattern
@@ -51,7 +51,7 @@ func (fs *filesystem) backsLoopDevice() bool {
 		return strings.HasPrefix(string(file), fs.mountpoint+"/")
 	})
 	if backs {
-		fs.admission.loopSeen.Store(new(time.Now()))
+		fs.admission.looped.Store(node, true)
 	}
 	return backs
 }

@@ -94,6 +94,7 @@ func (fs *filesystem) Forget(node, replies uint64) {
 	fs.refused.Delete(paddock.Inode(node))
 	fs.holds.forget(node, replies)
 	fs.nodes.forget(node, replies)
+	fs.admission.looped.Delete(node)
 }
 
 func (fs *filesystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {

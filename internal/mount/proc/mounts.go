@@ -16,7 +16,7 @@ import (
 // namespaceLasts is how long a process is taken to stay in its mount namespace. To ask each of thousands takes a while.
 const namespaceLasts = time.Second
 
-// Mounts finds what is mounted on a filesystem, in each mount namespace that has a process which this user may trace.
+// Mounts finds what is mounted on a filesystem, in each mount namespace that has a process.
 type Mounts struct {
 	mu         sync.Mutex
 	namespaces map[string]string // by process
@@ -47,7 +47,7 @@ func (m *Mounts) tables() (paths []string) {
 	for _, pid := range append([]string{"self"}, processes()...) {
 		namespace, known := m.namespaces[pid]
 		if !known {
-			namespace, _ = os.Readlink("/proc/" + pid + "/ns/mnt")
+			namespace = namespaceOf(pid)
 			m.namespaces[pid] = namespace
 		}
 		if !seen[namespace] {
@@ -55,6 +55,21 @@ func (m *Mounts) tables() (paths []string) {
 		}
 	}
 	return paths
+}
+
+// namespaceOf names a process's mount namespace. If it may not be traced, the ID of its first mount does, which no other namespace has.
+func namespaceOf(pid string) string {
+	name, err := os.Readlink("/proc/" + pid + "/ns/mnt")
+	if !os.IsPermission(err) {
+		return name
+	}
+	table, err := os.Open("/proc/" + pid + "/mountinfo")
+	if err != nil {
+		return ""
+	}
+	defer table.Close()
+	_, _ = fmt.Fscan(table, &name) // its process may have ended
+	return name
 }
 
 // processes lists /proc by number, so that a container's first process comes before its others.
