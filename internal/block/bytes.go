@@ -47,7 +47,7 @@ func (v *volume) release(arena paddock.ArenaID, h *holding, r Range) {
 func (v *volume) vacate(arena paddock.ArenaID, h *holding, c cell) {
 	if k := h.chunkOf(c); k != 0 && !h.held.overlaps(c.bytes()) && !h.claimed.overlaps(c.bytes()) {
 		v.log(record{recordPlace, arena, uint32(c), 0})
-		v.open.freed = append(v.open.freed, k)
+		v.free(k)
 		v.ragged.discount(arenaCell{arena, c})
 	}
 }
@@ -113,7 +113,7 @@ func (v *volume) appendLeaving(reserve uint64, arena paddock.ArenaID, r Range, d
 	claimed := wholePages(r)
 	v.mu.Lock()
 	h, padded := v.claim(arena, claimed), claimed
-	if h.held.overlaps(claimed) {
+	if h.held.overlaps(claimed) || h.dead.overlaps(claimed) { // a backup may have pinned what is dead
 		padded = r
 	}
 	spans, err := v.place(arena, h, reserve, padded)
@@ -266,7 +266,7 @@ func (v *volume) drop(arena paddock.ArenaID, version uint64) error {
 		return fmt.Errorf("arena %d has been placed here again: %w", arena, paddock.ErrBadToken)
 	}
 	if v.log(record{kind: recordDrop, arena: arena}); h.heldBytes == 0 {
-		v.open.freed = append(v.open.freed, h.placed()...)
+		v.free(h.placed()...)
 	}
 	v.upkeepWanted.Ring()
 	v.mu.Unlock()

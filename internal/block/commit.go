@@ -148,6 +148,9 @@ func (v *volume) writePatiently(data []byte, offset int64) error {
 
 // rewriteDue also sees that a server which has been emptied does not keep the room of its past.
 func (v *volume) rewriteDue() bool {
+	if v.pin.backup != 0 {
+		return false
+	}
 	if len(v.chain) >= v.rewriteAt || len(v.chain) > 1 && v.heldBytes == 0 && v.records() <= fewRecords {
 		return v.pool.count() >= v.rewriteChunks() // a full filesystem can be waited out, but not a full device
 	}
@@ -181,6 +184,11 @@ func (v *volume) rewriteJournal() error {
 	if err := v.restateAll(); err != nil {
 		return err
 	}
+	return v.unlessPinned(func() error { return v.finishRewrite(began, start, drops, withheld) })
+}
+
+// finishRewrite moves the head to start, and frees what was kept for the drops that had been logged by then.
+func (v *volume) finishRewrite(began time.Time, start position, drops, withheld int) error {
 	if err := v.moveHead(start); err != nil {
 		return err
 	}

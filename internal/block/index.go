@@ -131,6 +131,7 @@ type index struct {
 	// drops counts the copies that were dropped with bytes in them since the journal's head, and withheld has their chunks.
 	drops    int
 	withheld []chunk
+	pin      pin
 }
 
 // holding returns the arena's copy, which is empty if it is new.
@@ -144,7 +145,11 @@ func (x *index) holding(arena paddock.ArenaID) *holding {
 }
 
 func (x *index) apply(r record) {
-	if r.kind == recordMark {
+	switch r.kind {
+	case recordMark:
+		return
+	case recordPin:
+		x.setPin(uint64(r.arena))
 		return
 	}
 	h, bytes := x.holding(r.arena), Range{uint64(r.a), uint64(r.b)}
@@ -158,9 +163,11 @@ func (x *index) apply(r record) {
 	case recordHold:
 		h.hold(bytes)
 	case recordBury:
+		x.pin.noteDeath(h, bytes)
 		h.dead.add(bytes)
 		h.heldBytes -= h.held.remove(bytes)
 	case recordDrop:
+		x.pin.noteDeath(h, wholeArena)
 		if delete(x.holdings, r.arena); h.heldBytes > 0 {
 			x.drops, x.withheld = x.drops+1, append(x.withheld, h.placed()...)
 		}

@@ -124,6 +124,8 @@ type Description struct {
 	Marks    map[string]uint64
 	// Floor is the greatest token that the server would refuse for a new arena.
 	Floor paddock.Token
+	// Backup is the one that the disk is pinned for, or zero.
+	Backup uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.
@@ -165,6 +167,8 @@ type DiscardReply struct {
 	Copies     []Listed
 	// Boot is the run of the server that answers.
 	Boot uint64
+	// Backup is the one that the disk was pinned for, or zero.
+	Backup uint64
 }
 
 // A DropRequest names an arena. If the arena's record is deleted, that is all it needs.

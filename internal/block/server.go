@@ -148,6 +148,9 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	Merge.Handle(w, s.merge)
 	Verify.Handle(w, s.verify)
 	Mend.Handle(w, s.mend)
+	SetPin.Handle(w, s.setPin)
+	GetPin.Handle(w, s.getPin)
+	Revert.Handle(w, s.revert)
 	return w
 }
 
@@ -298,7 +301,7 @@ func (s *server) discard(_ context.Context, request *DiscardRequest) (*DiscardRe
 			return nil, err
 		}
 	}
-	reply := &DiscardReply{Boot: s.boot}
+	reply := &DiscardReply{Boot: s.boot, Backup: s.volume.pinned().Backup}
 	for _, a := range request.Arenas {
 		reply.FreedBytes += s.volume.bury(a.Arena, a.Ranges)
 		reply.Copies = append(reply.Copies, s.volume.listed(a.Arena))

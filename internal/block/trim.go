@@ -116,7 +116,7 @@ func (v *volume) upkeepLoop() {
 
 // upkeep does all that is due, and reports whether more will be.
 func (v *volume) upkeep() (waiting bool, err error) {
-	for err = v.yieldWithheld(); err == nil && v.life.Err() == nil; {
+	for err = v.unlessPinned(v.yieldWithheld); err == nil && v.life.Err() == nil; {
 		now := time.Now()
 		warmBy, raggedBy, rest := now, now, 0
 		v.mu.Lock()
@@ -239,7 +239,7 @@ func (v *volume) claimEmptyPages(c arenaCell) (_ *holding, spans []span) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	h := v.holdings[c.arena]
-	if _, queued := v.ragged.cells[c]; queued || h == nil || h.chunkOf(c.cell) == 0 {
+	if _, queued := v.ragged.cells[c]; queued || h == nil || h.chunkOf(c.cell) == 0 || v.pin.has(h.chunkOf(c.cell)) {
 		return nil, nil
 	}
 	if h.claimed.overlaps(c.cell.bytes()) {

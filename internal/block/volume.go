@@ -50,6 +50,9 @@ type volume struct {
 	// Each bell wakes one goroutine.
 	commitWanted, upkeepWanted, primeWanted wait.Bell
 
+	// pinning is held to change the pin, or to do what a pin forbids.
+	pinning chan struct{}
+
 	mu sync.Mutex
 	index
 	pool     chunkPool
@@ -77,7 +80,7 @@ func openVolume(disk Disk, filesystem, name string, limit uint64, metrics *metri
 		limit = math.MaxUint64
 	}
 	v := &volume{
-		disk: disk, limit: limit, metrics: metrics,
+		disk: disk, limit: limit, metrics: metrics, pinning: make(chan struct{}, 1),
 		commitWanted: wait.NewBell(), upkeepWanted: wait.NewBell(), primeWanted: wait.NewBell(),
 		index: index{holdings: map[paddock.ArenaID]*holding{}},
 		open:  newBatch(), rewriteAt: minRewriteChunks,
@@ -156,10 +159,12 @@ func (v *volume) findFreeChunks() error {
 	slices.Sort(used)
 	slices.Sort(v.withheld)
 	v.withheld = slices.DeleteFunc(slices.Compact(v.withheld), func(k chunk) bool {
-		_, reused := slices.BinarySearch(used, k) // by a release that withheld nothing
+		_, reused := slices.BinarySearch(used, k) // by a revert, or a release that withheld nothing
 		return reused
 	})
 	used = append(used, v.withheld...)
+	slices.Sort(used)
+	used = append(used, v.pin.findIdle(used)...)
 	slices.Sort(used)
 	next := chunk(1)
 	for _, k := range used {
@@ -223,7 +228,7 @@ func (v *volume) freeBytes(reserve uint64) uint64 {
 	chunks -= min(chunks, v.capacity/discardShare)
 	free := min(v.room(), chunks*chunkBytes)
 	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes+reserve)
-	free = min(free, v.limit-min(v.limit, v.heldBytes), v.quota.left(v.heldBytes))
+	free = min(free, v.limit-min(v.limit, v.heldBytes+v.pin.deadBytes), v.quota.left(v.heldBytes))
 	return free - min(free, v.writingBytes)
 }
 
@@ -260,7 +265,7 @@ func (v *volume) describe() *Description {
 	defer v.mu.Unlock()
 	free := v.freeBytes(v.reserveBytes())
 	return &Description{
-		Disk: v.diskID, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
+		Disk: v.diskID, Backup: v.pin.backup, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
 		Stalled: v.writingBytes > 0 && time.Since(v.progressAt) > stallTime,
 	}
 }

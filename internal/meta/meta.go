@@ -23,6 +23,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/meta/backup"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/meta/delegation"
 	"github.com/paddockfs/paddock/internal/meta/grant"
@@ -141,6 +142,7 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 			keeper.Lead(ctx)
 		}
 	})
+	backup.Start(backup.Config{Store: s, Arenas: arenas, Pool: pool, Server: server, Log: cfg.Log})
 	traffic.ServePaths(server, s)
 	arbiter := delegation.NewArbiter(server, s, holders, cfg.Lease)
 	s.WhileLeading(arbiter.Lead)

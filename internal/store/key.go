@@ -13,7 +13,7 @@ func ownKey(p paddock.Partition, table byte, rest ...byte) kv.Key {
 	return kv.Key(append([]byte{byte(p >> 8), byte(p), 0, table}, rest...))
 }
 
-// The store's own tables. Package host has 'a'.
+// The store's own tables. Package host has 'a' and 'b'.
 const (
 	preparedTable = 'p' // a part that is prepared here, by txID
 	decidedTable  = 'd' // a decision, by txID

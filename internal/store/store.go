@@ -85,6 +85,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		Name: "paddock_store_cross_partition_commits_total", Help: "Transactions that spanned partitions and were committed here."})
 	s.serveLeaders()
 	s.serveOperators()
+	s.serveCuts()
 	s.WhileLeading(s.replaceLostServers)
 	return s, nil
 }

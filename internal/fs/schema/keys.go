@@ -31,6 +31,7 @@
 //	B name             BlockServer
 //	W arena            counter   present while the arena may hold bytes that nothing refers to
 //	C                  Scrub     the scrubber's settings and cursors
+//	K                  Backup    the backup that is open
 package schema
 
 import (
@@ -71,6 +72,7 @@ const (
 	BlockServers Table = 'B'
 	Sweeps       Table = 'W'
 	Scrubs       Table = 'C'
+	Backups      Table = 'K'
 )
 
 const fieldsStart = 3

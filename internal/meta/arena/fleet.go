@@ -183,6 +183,9 @@ func (m *Manager) describe(ctx context.Context, name, addr string) (*block.Descr
 func (t *term) probe(ctx context.Context, name string) {
 	askedAt := time.Now()
 	said, err := t.describe(ctx, name, t.member(name).record.Addr)
+	if err == nil && said.Backup != 0 {
+		err = t.revertIfRestored(ctx, name, said.Backup)
+	}
 	if err == nil {
 		err = t.noteRollback(ctx, said)
 	}

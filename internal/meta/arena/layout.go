@@ -7,6 +7,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 // A Layout says where some arenas were at one moment. Reading one fails on no damaged record, so the checker can use it.
@@ -15,11 +16,13 @@ type Layout struct {
 	Arenas map[paddock.ArenaID]*schema.Arena
 	// Addrs has the address of every block server, by name.
 	Addrs map[string]string
+	// Restored is the last backup that the filesystem was restored from, or zero.
+	Restored uint64
 }
 
 // ReadLayout reads the arenas' records, and those of all block servers.
 func ReadLayout(tx kv.Tx, ids ...paddock.ArenaID) Layout {
-	l := Layout{make(map[paddock.ArenaID]*schema.Arena, len(ids)), map[string]string{}}
+	l := Layout{make(map[paddock.ArenaID]*schema.Arena, len(ids)), map[string]string{}, store.RestoredBackup(tx)}
 	kv.ScanAll(tx, schema.BlockServers.In(paddock.Control), func(k kv.Key, value []byte) {
 		if server := schema.Decoded[schema.BlockServer](value); server != nil {
 			l.Addrs[schema.BlockServerName(k)] = server.Addr

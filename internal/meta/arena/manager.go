@@ -118,6 +118,8 @@ type term struct {
 	// reloading admits one reload of the fleet at a time, so that an older never follows a newer.
 	reloading chan struct{}
 	healer    healer
+	// restored is the last backup that the filesystem was restored from, or zero.
+	restored uint64
 	// lastRollback is one that is known to be stored.
 	lastRollback atomic.Uint64
 
@@ -140,7 +142,7 @@ func (m *Manager) lead(ctx context.Context) {
 		random:  rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members: map[string]*member{}, settling: map[paddock.Epoch]bool{},
 	}
-	for t.reload(ctx) != nil && wait.For(ctx, retryPause) {
+	for (t.view(ctx, t.readRestored) != nil || t.reload(ctx) != nil) && wait.For(ctx, retryPause) {
 	}
 	m.term.Store(t)
 	t.mu.Lock()

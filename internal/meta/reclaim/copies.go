@@ -58,6 +58,9 @@ func (r *reclaimer) discard(ctx context.Context, l arena.Layout, arenas []block.
 	}
 	replies := askEach(maps.Keys(shares), func(server string) (*block.DiscardReply, error) {
 		reply, err := ask(ctx, r, l, server, block.Discard, &block.DiscardRequest{Arenas: shares[server]})
+		if err == nil && reply.Backup != 0 && reply.Backup == l.Restored {
+			err = fmt.Errorf("%s is about to go back to the restored backup: %w", server, paddock.ErrUnavailable)
+		}
 		if err != nil {
 			r.trouble(ctx, "discard", err)
 		}

@@ -6,6 +6,7 @@
 //	state/    every partition's keys. It has no journal of its own: after a crash
 //	          it is as of its last flush, and the Raft logs bring it forward.
 //	staging/  a snapshot that is still arriving
+//	backups/  the partitions as of an open backup
 //	damaged/  the last databases that failed a checksum, kept for a post-mortem
 //
 // The two are apart so that log entries, which die young, never cost the state a

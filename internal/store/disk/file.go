@@ -11,7 +11,7 @@ import (
 
 const draftSuffix = ".new"
 
-// A File is a small file that is replaced whole.
+// A File is a file that is replaced whole.
 type File struct {
 	FS   vfs.FS
 	Path string
@@ -31,12 +31,25 @@ func (f File) Load() ([]byte, error) {
 
 // Save replaces the file, atomically and durably.
 func (f File) Save(contents []byte) error {
+	return f.replace(func(w io.Writer) error {
+		_, err := w.Write(contents)
+		return err
+	})
+}
+
+// A cloningWriter keeps a vfs.File from scribbling on what it is given.
+type cloningWriter struct{ file vfs.File }
+
+func (w cloningWriter) Write(data []byte) (int, error) { return w.file.Write(slices.Clone(data)) }
+
+func (f File) replace(write func(io.Writer) error) error {
 	file, err := f.FS.Create(f.Path+draftSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	// A vfs.File may scribble on what it is given.
-	if _, err = file.Write(slices.Clone(contents)); err == nil {
+	// Syncing as the file grows keeps one long sync from holding up the log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+	if err = write(cloningWriter{file}); err == nil {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -101,7 +102,7 @@ func (g *group) apply(ctx context.Context) {
 			return
 		}
 		jobs = g.applyJobs.take(jobs)
-		err := g.noticeMarker(ctx, jobs)
+		err := errors.Join(g.noticeMarker(ctx, jobs), g.noticeCut(jobs))
 		if err == nil {
 			g.applierSteps.Add(1)
 			err = g.applyAll(jobs, &gathered)

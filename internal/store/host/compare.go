@@ -11,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -124,52 +123,19 @@ func (t *Term) compareContinually() {
 	}
 }
 
-func isMarker(e *pb.Entry, marker []byte) (found bool) {
-	if hasWrites(e) && bytes.Contains(e.GetData(), marker) {
-		Writes(e.GetData()).each(func(key, _ []byte) error { // the applier refuses an entry that is cut short
-			found = found || bytes.Equal(key, marker)
-			return nil
-		})
-	}
-	return found
-}
-
 // noticeMarker begins a comparison if the jobs, which are yet to be applied, have a marker. It belongs to the applier.
 func (g *group) noticeMarker(ctx context.Context, jobs []applyJob) error {
-	marker, lastJob, lastEntry := markerKey(g.partition), -1, 0
-	for i := range jobs {
-		for j, e := range jobs[i].entries {
-			if isMarker(e, marker) {
-				lastJob, lastEntry = i, j
-			}
-		}
-	}
-	if lastJob < 0 {
-		return nil
-	}
-	var through []*pb.Entry
-	for _, job := range jobs[:lastJob] {
-		through = append(through, job.entries...)
-	}
-	job := jobs[lastJob]
-	var writes writeSet
-	if err := writes.add(append(through, job.entries[:lastEntry+1]...)); err != nil {
-		return err
-	}
-	// The batch is never committed. Its iterator sees the state as it is now, with those writes laid over it.
-	start, end := stateSpan(g.partition)
-	state, err := writes.drain(g.node.disk.State.NewIndexedBatch()).NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
+	marked, err := g.stateAtMarker(jobs, markerKey(g.partition))
+	if marked == nil {
 		return err
 	}
 	if g.stopComparing != nil {
 		g.stopComparing()
 	}
 	ctx, g.stopComparing = context.WithCancel(ctx)
-	at := position{job.entries[lastEntry].GetIndex(), job.entries[lastEntry].GetTerm()}
 	g.node.workers.Go(func() {
-		if v := g.compare(ctx, state, at); job.term != nil {
-			job.term.comparison.verdicts <- v
+		if v := g.compare(ctx, marked.rows, marked.at); marked.term != nil {
+			marked.term.comparison.verdicts <- v
 		}
 	})
 	return nil

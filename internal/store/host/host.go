@@ -206,6 +206,7 @@ func (h *Host) Run(ctx context.Context) error {
 }
 
 func (h *Host) handle() {
+	h.handleBackups()
 	route.GetMap.Handle(h.Server, func(context.Context, *wire.Empty) (*route.Map, error) {
 		return h.node.Load().routes.Load(), nil
 	})

@@ -63,6 +63,7 @@ type node struct {
 	written wait.Bell
 	// sending admits the snapshots that may be streamed at once.
 	sending chan struct{}
+	saves   saves
 
 	slots  []slot
 	peers  atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones

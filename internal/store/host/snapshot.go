@@ -81,9 +81,7 @@ func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error
 	}
 	c.Progress.Replica, c.Progress.Transplanted = to, true
 	for iter.First(); !c.Last; c.Number++ {
-		for c.Writes = c.Writes[:0]; iter.Valid() && len(c.Writes) < n.ChunkBytes; iter.Next() {
-			c.Writes = Writes(c.Writes).Append(string(iter.Key()), iter.Value())
-		}
+		c.Writes = Writes(c.Writes[:0]).fill(iter, n.ChunkBytes)
 		if c.Last = !iter.Valid(); iter.Error() != nil {
 			return iter.Error()
 		}

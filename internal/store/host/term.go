@@ -56,6 +56,7 @@ type Term struct {
 	backlogBytes int
 	proposed     int
 	proposedAt   time.Time
+	pause        pause
 	ended        bool
 	quorum       quorum
 	// advanced is non-nil while somebody waits for applied to rise.
@@ -118,6 +119,10 @@ func (t *Term) CatchUp(ctx context.Context) error {
 func (t *Term) Write(writes Writes) (*Entry, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.write(writes)
+}
+
+func (t *Term) write(writes Writes) (*Entry, error) {
 	if t.ended {
 		return nil, paddock.ErrNotLeader
 	}
@@ -171,7 +176,7 @@ func (t *Term) propose(offer func([]byte) error) (count int) {
 	if !t.isDue() {
 		return 0
 	}
-	for ; t.proposed < len(t.backlog) && offer(t.backlog[t.proposed].writes) == nil; t.proposed++ {
+	for ; t.proposed < len(t.backlog) && !t.pause.holdsBack(t.backlog[t.proposed]) && offer(t.backlog[t.proposed].writes) == nil; t.proposed++ {
 		count++
 	}
 	t.proposedAt = time.Now()

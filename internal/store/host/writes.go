@@ -23,6 +23,14 @@ func (w Writes) Append(key string, value []byte) Writes {
 	return append(binary.AppendUvarint(w, uint64(len(value))), value...)
 }
 
+// fill returns w with the iterator's rows from where it stands, until it has limit bytes.
+func (w Writes) fill(rows *pebble.Iterator, limit int) Writes {
+	for ; rows.Valid() && len(w) < limit; rows.Next() {
+		w = w.Append(string(rows.Key()), rows.Value())
+	}
+	return w
+}
+
 func (w Writes) each(visit func(key, value []byte) error) error {
 	for len(w) > 0 {
 		var fields [2][]byte

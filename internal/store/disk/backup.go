@@ -1,0 +1,110 @@
+package disk
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+
+	"github.com/golang/snappy"
+
+	"github.com/paddockfs/paddock"
+)
+
+const backupsDir = "backups"
+
+// A Backup is the directory of one backup's files. Each appears whole, and never changes,
+// so they can be copied from a running server, which the databases cannot.
+//
+// A file is a list of records in a Snappy stream, which has checksums. Each record follows its length, and an empty one ends the list.
+type Backup struct {
+	Config
+	ID uint64
+}
+
+// Backups returns those that the data directory has any part of.
+func Backups(config Config) (backups []Backup, _ error) {
+	names, err := config.FS.List(config.FS.PathJoin(config.Dir, backupsDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if id, err := strconv.ParseUint(name, 16, 64); err == nil {
+			backups = append(backups, Backup{config, id})
+		}
+	}
+	return backups, err
+}
+
+func (b Backup) path(name string) string {
+	return b.FS.PathJoin(b.Dir, backupsDir, strconv.FormatUint(b.ID, 16), name)
+}
+
+// Has reports whether the file has been written.
+func (b Backup) Has(name string) bool {
+	_, err := b.FS.Stat(b.path(name))
+	return err == nil
+}
+
+// Bytes returns the length of all the files.
+func (b Backup) Bytes() (total uint64) {
+	names, _ := b.FS.List(b.path("")) // what has just been removed takes no room
+	for _, name := range names {
+		if info, err := b.FS.Stat(b.path(name)); err == nil {
+			total += uint64(info.Size())
+		}
+	}
+	return total
+}
+
+// Remove deletes all the files.
+func (b Backup) Remove() error { return b.FS.RemoveAll(b.path("")) }
+
+// Write durably makes a file of the records that next gives, up to the first empty one.
+func (b Backup) Write(name string, next func() ([]byte, error)) error {
+	if err := makeDir(b.FS, b.path("")); err != nil {
+		return err
+	}
+	return File{b.FS, b.path(name)}.replace(func(file io.Writer) error {
+		stream := snappy.NewBufferedWriter(file)
+		for {
+			record, err := next()
+			if err != nil {
+				return err
+			}
+			stream.Write(binary.AppendUvarint(nil, uint64(len(record)))) // a failure is repeated by the next call
+			if _, err := stream.Write(record); err != nil || len(record) == 0 {
+				return stream.Close()
+			}
+		}
+	})
+}
+
+// Read visits the file's records, each of which lasts until visit returns.
+func (b Backup) Read(name string, visit func([]byte) error) error {
+	file, err := b.FS.Open(b.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	stream := bufio.NewReader(snappy.NewReader(file))
+	for record := new(bytes.Buffer); ; record.Reset() {
+		length, err := binary.ReadUvarint(stream)
+		if err == nil {
+			_, err = io.CopyN(record, stream, int64(length))
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w: %v", b.path(name), paddock.ErrCorrupt, err)
+		}
+		if length == 0 {
+			return nil
+		}
+		if err := visit(record.Bytes()); err != nil {
+			return err
+		}
+	}
+}

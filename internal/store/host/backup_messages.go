@@ -1,0 +1,44 @@
+package host
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple BackupRequest BackupPart Manifest
+//msgp:replace paddock.Partition with:uint16
+
+// The calls by which the control partition's leader looks after a server's part of a backup. All are safe to repeat.
+var (
+	DescribeBackup = wire.Method[BackupRequest, BackupPart]{ID: 150, Name: "host.DescribeBackup", Roles: paddock.RoleServer}
+	SealBackup     = wire.Method[Manifest, wire.Empty]{ID: 151, Name: "host.SealBackup", Roles: paddock.RoleServer}
+	RemoveBackup   = wire.Method[BackupRequest, wire.Empty]{ID: 152, Name: "host.RemoveBackup", Roles: paddock.RoleServer}
+)
+
+// A BackupRequest names a backup.
+type BackupRequest struct{ Backup uint64 }
+
+// A BackupPart is what one server has of a backup.
+type BackupPart struct {
+	Saved []paddock.Partition
+	// Saving says that more is being written, and Failure why something could not be.
+	Saving  bool
+	Failure string
+	// Sealed says that it has the manifest.
+	Sealed bool
+	Bytes  uint64
+	// Others are the other backups that it has some part of.
+	Others []uint64
+}
+
+// A Manifest says where the parts of a backup are.
+type Manifest struct {
+	Backup uint64
+	// Time is when the cut was taken, in nanoseconds since 1970. It is only shown.
+	Time   int64
+	Roster Roster
+	// Holders names, for each partition, the servers that have saved it.
+	Holders [][]string
+}
