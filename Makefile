@@ -77,13 +77,14 @@ hosts: tools fuse build
 
 # The scripts that have shown bugs. Many provoke a race or watch the clock, so they are not part of check.
 JOBS ?= 5
-cases: fuse build bin/paddock-previous
-	OLD=$(CURDIR)/bin/paddock-previous JOBS=$(JOBS) cases/check bin/paddock $(CASES)
+# The releases that upgrades are tried from.
+OLD = bin/paddock-abd52b1
+OLDER = bin/paddock-f7c9a75
+cases: fuse build $(OLD) $(OLDER)
+	OLD=$(CURDIR)/$(OLD) OLDER=$(CURDIR)/$(OLDER) JOBS=$(JOBS) cases/check bin/paddock $(CASES)
 
-# The release that upgrades are tried from.
-PREVIOUS = f7c9a75
-bin/paddock-previous:
-	source=$$(mktemp -d) && git archive $(PREVIOUS) | tar -x -C $$source && \
+bin/paddock-%:
+	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && \
 		CGO_ENABLED=0 go -C $$source build -trimpath -o $(CURDIR)/$@ ./cmd/paddock && rm -r $$source
 
 generate:

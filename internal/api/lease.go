@@ -41,15 +41,11 @@ var (
 	Release = wire.Method[ReleaseRequest, wire.Empty]{ID: 311, Name: "Release", Roles: paddock.RoleAdmin}
 )
 
-// JoinVersion 1 added Displaces, Follows and InTheWay. A server of version 0 ignores them.
-const JoinVersion = 1
-
 // A JoinRequest asks for an epoch.
 type JoinRequest struct {
 	Name    string
 	Nonce   uint64
 	Purpose schema.Purpose
-	Version uint8
 	// Displaces is the only live epoch that a mount's request may end, so that a request which arrives late ends none.
 	Displaces paddock.Epoch
 	// Follows is the last epoch of a mount that is rejoining. It gets EBUSY if another mount has taken its name.
@@ -60,7 +56,7 @@ type JoinRequest struct {
 }
 
 // A Pardon dates the word that a mount may rejoin, so that a later fence overrules it. It is a time
-// just after the last fence of the mount's epoch. Zero, as from an older release, is never overruled.
+// just after the last fence of the mount's epoch. Zero is never overruled.
 type Pardon int64
 
 // FirstPardon is overruled by any fence that is on record.
@@ -85,7 +81,7 @@ type RenewRequest struct {
 	// Roll repeats the last reply's. Open was listed after that reply arrived.
 	Roll uint64
 	Open []paddock.Inode
-	// Nonce is that of the join, or zero from an older release.
+	// Nonce is that of the join.
 	Nonce uint64
 	// PartRoll stands in for Roll if Open may lack files that are being made. It then holds for all partitions but the Unsure.
 	PartRoll uint64
@@ -114,7 +110,7 @@ type RenewReply struct {
 	SealThrough paddock.Token
 	// Ending says that the epoch's fence has begun.
 	Ending bool
-	// Lease is the server's length, which may have changed since the join, or zero from an older release.
+	// Lease is the server's length, which may have changed since the join.
 	Lease time.Duration
 }
 
@@ -151,10 +147,10 @@ type LeaveRequest struct {
 	Name string
 }
 
-// A LeaveReply is for a mount that has been told on its own machine to rejoin. An older release sends no bytes at all.
+// A LeaveReply is for a mount that has been told on its own machine to rejoin.
 type LeaveReply struct {
 	Pardon Pardon
-	// FenceAge is how long ago the last fence was that the pardon covers. Zero, as from an older release, counts as long ago.
+	// FenceAge is how long ago the last fence was that the pardon covers. Zero counts as long ago.
 	FenceAge time.Duration
 }
 
@@ -186,7 +182,7 @@ type FenceReply struct {
 // An EpochsReply lists epochs in rising order.
 type EpochsReply struct {
 	Epochs []EpochStatus
-	// HeldKnownIn is how much longer a new leader needs to have heard from every held mount. It is zero from an older release.
+	// HeldKnownIn is how much longer a new leader needs to have heard from every held mount.
 	HeldKnownIn time.Duration
 }
 
@@ -199,7 +195,7 @@ type EpochStatus struct {
 	Reason  string
 	// Held says that the epoch is fenced, and that its mount still runs and has not rejoined.
 	Held bool
-	// Pardon is that of a release which is ordered now, or zero from an older server.
+	// Pardon is that of a release which is ordered now.
 	Pardon Pardon
 }
 

@@ -701,8 +701,8 @@ func (z *JoinReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o, err = z.Purpose.MarshalMsg(o)
@@ -710,7 +710,6 @@ func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Purpose")
 		return
 	}
-	o = msgp.AppendUint8(o, z.Version)
 	o, err = z.Displaces.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Displaces")
@@ -754,14 +753,6 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Purpose.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Purpose")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -817,7 +808,7 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + msgp.Uint8Size + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Int64Size + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Int64Size + msgp.DurationSize
 	return
 }
 

@@ -23,7 +23,7 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 	reply := &MergeReply{}
 	var unreadable []Range
 	for _, addr := range request.Sources {
-		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version, buryNothing: request.BuryNothing}
+		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version}
 		for {
 			copied, err := s.mergeFrom(ctx, from)
 			if err != nil {
@@ -53,16 +53,11 @@ type source struct {
 	version uint64
 	// unreadable is not asked for again, so that a bad sector keeps back nothing but itself.
 	unreadable rangeSet
-	// These are as in the request and the reply.
-	buryNothing, unburied bool
+	unburied   bool // as in the reply
 }
 
-// takeDead buries what is dead on the source, or else only notes whether there is any to bury.
-func (s *server) takeDead(from *source, dead []Range) {
-	if !from.buryNothing {
-		s.volume.bury(from.arena, dead)
-		return
-	}
+// noteDead buries nothing. A source that was left out of a restore has discarded bytes that files own again, or holds another arena of the same number.
+func (s *server) noteDead(from *source, dead []Range) {
 	s.volume.inspect(from.arena, func(h *holding) {
 		from.unburied = from.unburied || slices.ContainsFunc(dead, func(r Range) bool { return len(h.dead.gaps(r)) > 0 })
 	})
@@ -104,7 +99,7 @@ func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint6
 	if err := errors.Join(checkRanges(theirs.Held), checkRanges(theirs.Dead)); err != nil {
 		return 0, err
 	}
-	s.takeDead(from, theirs.Dead)
+	s.noteDead(from, theirs.Dead)
 
 	_, tenureStart := s.gate.tenure(from.arena) // from there on, the writer itself brings the bytes
 	var offered []Range

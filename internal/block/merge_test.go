@@ -25,7 +25,7 @@ func (r *rack) twins(pieces ...Range) (a, b *node) {
 	return a, b
 }
 
-func TestAnOldDiskLearnsWhatWasWrittenAndDiscardedSince(t *testing.T) {
+func TestAnOldDiskLearnsWhatWasWrittenAndReportsWhatWasDiscardedSince(t *testing.T) {
 	inRack(t, func(r *rack) {
 		kept, dead, later := Range{0, 100}, Range{100, 200}, rangeAt(5*chunkBytes-7, chunkBytes)
 		a, b := r.twins(kept, dead)
@@ -35,10 +35,11 @@ func TestAnOldDiskLearnsWhatWasWrittenAndDiscardedSince(t *testing.T) {
 
 		b = b.restartOn(old)
 		b.lacks(1, later)
-		r.expect(b.mergeFrom(a, 1, 1), nil)
+		if !must(b, Merge, MergeRequest{Arena: 1, Version: 1, Token: 1, Sources: []string{a.name}}).Unburied {
+			r.Error("the merge does not call for a sweep")
+		}
 		b = b.losePower()
-		b.holds(1, kept, later)
-		b.lacks(1, dead)
+		b.holds(1, kept, dead, later)
 	})
 }
 

@@ -231,15 +231,12 @@ type MergeRequest struct {
 	Version uint64
 	Token   paddock.Token
 	Sources []string
-	// BuryNothing leaves alone what is dead only on a source. A source that was left out of a
-	// restore has discarded bytes that files own again, or holds another arena of the same number.
-	BuryNothing bool
 }
 
 // A MergeReply says how much was missing.
 type MergeReply struct {
 	CopiedBytes uint64
-	// Unburied says that BuryNothing made a difference.
+	// Unburied says that some bytes are dead on a source, and not here.
 	Unburied bool
 }
 

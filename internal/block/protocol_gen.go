@@ -1282,8 +1282,8 @@ func (z MergeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arena")
@@ -1299,7 +1299,6 @@ func (z *MergeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sources {
 		o = msgp.AppendString(o, z.Sources[za0001])
 	}
-	o = msgp.AppendBool(o, z.BuryNothing)
 	return
 }
 
@@ -1361,14 +1360,6 @@ func (z *MergeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.BuryNothing, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "BuryNothing")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1387,7 +1378,6 @@ func (z *MergeRequest) Msgsize() (s int) {
 	for za0001 := range z.Sources {
 		s += msgp.StringPrefixSize + len(z.Sources[za0001])
 	}
-	s += msgp.BoolSize
 	return
 }
 

@@ -29,7 +29,7 @@ func TestAnArenaWithTooManyRangesForOneMessageIsMerged(t *testing.T) {
 
 		r.expect(b.mergeFrom(a, 1, 1), nil)
 		b.holds(1, held...)
-		all, err := FullSurvey.Call(r.Context(), r.leader.To(b.name), &SurveyRequest{1})
+		all, err := FullSurvey.Call(r.Context(), r.leader.To(a.name), &SurveyRequest{1})
 		r.expect(err, nil)
 		if !slices.Equal(all.Held, held) || !slices.Equal(all.Dead, dead) {
 			r.Errorf("got %v", all)

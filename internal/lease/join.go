@@ -30,7 +30,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	for err == nil && epoch == 0 {
 		// Until its fence is recorded, the earlier mount could undo what the new one does.
 		earlier := displaced[0]
-		if request.Version >= 1 && request.Displaces != earlier {
+		if request.Displaces != earlier {
 			return &api.JoinReply{InTheWay: earlier}, nil
 		}
 		if err = t.fenceNow(ctx, earlier, reasonReplaced); err == nil {

@@ -88,7 +88,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	// The nonce is not drawn from a seed, which a restarted process might repeat.
 	var nonce [8]byte
 	rand.Read(nonce[:])
-	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:]), Version: api.JoinVersion}
+	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:])}
 	if last := request.Follows; last != nil {
 		// The nonce tells the servers which epochs of the name are this process's own.
 		join.Nonce, join.Follows, join.Pardon = last.nonce, last.Epoch(), request.Pardon

@@ -156,32 +156,6 @@ func TestAShorterLeaseHoldsForAMountOnceItHasHeardOfIt(t *testing.T) {
 	})
 }
 
-func TestALeaseThatAnEarlierReleaseGrantedOutlastsALaterCut(t *testing.T) {
-	onFarm(t, func(f *farm) {
-		restartWith := func(lease time.Duration) {
-			f.depose()
-			f.keeper.Length = lease
-			f.elect()
-		}
-		restartWith(24 * length)
-		l := f.mount("a")
-		err := f.Update(f.Context(), paddock.Control, func(tx kv.Tx) error {
-			record := schema.GetEpoch(tx, l.Epoch())
-			record.LeaseNanoseconds = 0
-			schema.Put(tx, schema.EpochKey(l.Epoch()), record)
-			return nil
-		})
-		if err != nil {
-			f.Fatal(err)
-		}
-		restartWith(24 * length) // the upgrade
-		time.Sleep(5 * length)
-		restartWith(length)
-		time.Sleep(5 * length)
-		f.expect(l, schema.Live)
-	})
-}
-
 func TestOutageOfTheStoreEndsNoLease(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		l := f.mount("a")
@@ -317,7 +291,7 @@ func TestChangesThatWaitForOnePartitionLeaveSlotsForTheOthers(t *testing.T) {
 }
 
 func (f *farm) join(router *route.Router, request api.JoinRequest) (*api.JoinReply, error) {
-	request.Name, request.Version = "node", api.JoinVersion
+	request.Name = "node"
 	return route.Call(f.Context(), router, paddock.Control, api.Join, &request)
 }
 

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -15,8 +14,6 @@ const (
 	// mostQuarters leaves every holder a quarter of a lease in which to find a new leader.
 	mostQuarters = 3
 	notesAtOnce  = 1000
-	// mustNote differs from every silence. It is for an epoch of an earlier release, whose record has yet to be given the lease's length.
-	mustNote = mostQuarters + 1
 )
 
 // noteSilences stores how long each epoch has been silent, so that a change of leader
@@ -53,7 +50,7 @@ func (t *term) note(silences map[paddock.Epoch]uint8) error {
 	return t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		for _, e := range slices.Sorted(maps.Keys(silences)) {
 			if record := schema.GetEpoch(tx, e); record != nil && record.State == schema.Live {
-				record.SilentQuarters, record.LeaseNanoseconds = silences[e], cmp.Or(record.LeaseNanoseconds, int64(t.Length))
+				record.SilentQuarters = silences[e]
 				schema.Put(tx, schema.EpochKey(e), record)
 			}
 		}

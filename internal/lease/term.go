@@ -106,9 +106,6 @@ func (t *term) catchUp(ctx context.Context) error {
 		}
 		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, lease: time.Duration(record.LeaseNanoseconds), fenced: make(chan struct{}),
 			silentTicks: int(min(record.SilentQuarters, mostQuarters)) * ticksPerQuarter, noted: record.SilentQuarters}
-		if record.LeaseNanoseconds == 0 && record.State == schema.Live {
-			t.tenants[e].noted = mustNote
-		}
 		if record.State == schema.Fencing {
 			t.end(e, record.Reason)
 		}

@@ -230,7 +230,6 @@ func TestACallOfManyStepsIsFinishedThoughItsCallerGivesUp(t *testing.T) {
 	})
 }
 
-// A server of an earlier release would resume a punch from the receipt's Cursor, and leave the bytes before it.
 func TestACallThatFinishesAnothersCutHasNoPlaceToResumeFrom(t *testing.T) {
 	withFileServer(t, func(s *fileServer) {
 		m := s.mount(wire.Peer{})

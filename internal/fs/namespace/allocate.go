@@ -16,7 +16,7 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	if err = firstOf(err, checkAllocation(r)); err != nil {
 		return nil, err
 	}
-	if c.hasCut(file) {
+	if c.hasCut() {
 		return c.resumeCut(file)
 	}
 	if err := file.mayChangeBytes(c.Tx, r.ID.Epoch); err != nil {

@@ -11,8 +11,7 @@ import (
 // all the same, which records a Cut that hides the rest from readers. Later steps change nothing that shows.
 // Any change to the file's bytes takes those steps first, so it does not matter if the cut's own call never comes back.
 
-// afterOwnChange is the Cursor of a call that has taken effect. Those of earlier releases are greater, and mean that it has not.
-// Such a release takes any Cursor for an offset that a punch has reached, which this one has.
+// afterOwnChange is the Cursor of a call that has taken effect.
 const afterOwnChange = 2
 
 // narrowCut takes one step, and removes the Cut after the last.
@@ -35,17 +34,14 @@ func (n node) shorten(tx kv.Tx, size uint64) {
 // endStep ends a step of a call that has taken effect. The call itself ends once no Cut is left.
 func (c *Call) endStep(n node) (*api.Attr, error) {
 	if n.Cut != nil {
-		n.HasHadCut = true
 		return nil, c.pauseAt(n, afterOwnChange)
 	}
 	n.save(c.Tx)
 	return n.attr(), nil
 }
 
-// hasCut reports whether the call has taken effect. It must begin again if a server of an earlier release has dropped its Cut.
-func (c *Call) hasCut(n node) bool {
-	return c.Cursor == afterOwnChange && (n.Cut != nil || n.HasHadCut)
-}
+// hasCut reports whether the call has taken effect.
+func (c *Call) hasCut() bool { return c.Cursor == afterOwnChange }
 
 // resumeCut is every step of a truncation or a punch but the first.
 func (c *Call) resumeCut(n node) (*api.Attr, error) {

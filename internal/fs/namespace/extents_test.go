@@ -197,41 +197,6 @@ func TestALongCutTakesEffectOnceAndAtOnce(t *testing.T) {
 	}
 }
 
-func TestALongCutThatAnEarlierReleaseForgetsBeginsAgain(t *testing.T) {
-	const size = 3 * extentsPerStep
-	for name, step := range map[string]func(*Call, *paddock.Inode) (*api.Attr, error){
-		"truncation": func(c *Call, id *paddock.Inode) (*api.Attr, error) {
-			return c.SetAttr(&api.SetAttrRequest{Inode: *id, Set: api.SetSize})
-		},
-		"punch": func(c *Call, id *paddock.Inode) (*api.Attr, error) {
-			return c.Allocate(&api.AllocateRequest{Inode: *id, Mode: unix.FALLOC_FL_ZERO_RANGE, Length: size})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFile(t)
-			var writes []api.Write
-			for start := range uint64(size) {
-				writes = append(writes, f.store(start, 1))
-			}
-			f.must(f.publish(writes...))
-			forgotten := false
-			attr, err := runSteps(f.tree, step, f.id, func(*spy) {
-				if forgotten {
-					return
-				}
-				forgotten = true
-				f.update(func(tx kv.Tx) { // as a server of that release rewrites the record
-					n, _ := load(tx, f.id)
-					schema.Put(tx, schema.InodeKey(f.id), &schema.Inode{Mode: n.Mode, Size: n.Size, Version: n.Version, Allocated: n.Allocated, Links: n.Links})
-				})
-			})
-			if err != nil || attr.Allocated > 0 {
-				t.Errorf("the %s left %+v; error %v", name, attr, err)
-			}
-		})
-	}
-}
-
 func TestWritesOverTooManyExtentsAreRefusedWhole(t *testing.T) {
 	const size = extentsPerPublication + api.MaxWrites
 	f := newFile(t)
@@ -394,6 +359,7 @@ func TestRelocateMovesWhatIsLeftOfAPiece(t *testing.T) {
 		schema.Put(tx, schema.StandingKey(f.id.Partition(), 1), &schema.Standing{Fenced: true})
 		schema.Put(tx, schema.StandingKey(f.id.Partition(), 2), &schema.Standing{SealedThrough: moved.Token})
 	})
+	moved.Piece = original.Piece.MovedTo(moved.Piece.Arena, moved.Piece.Offset)
 	other := moved
 	other.Piece.Offset, other.Piece.Sums = 1000, []uint32{1}
 	f.expect("by a fenced epoch", relocate(1, moved), paddock.ErrFenced)
@@ -425,6 +391,7 @@ func TestOneReplyCanHaveAllTheExtentsOfARead(t *testing.T) {
 func TestRelocateShowsNothingThatACutHides(t *testing.T) {
 	f := newFile(t)
 	original, moved := f.store(0, 5), f.store(0, 5)
+	moved.Piece = original.Piece.MovedTo(moved.Piece.Arena, moved.Piece.Offset)
 	f.must(f.publish(original))
 	f.update(func(tx kv.Tx) {
 		n, _ := load(tx, f.id)

@@ -19,7 +19,7 @@ func (c *Call) SetAttr(r *api.SetAttrRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.hasCut(n) {
+	if c.hasCut() {
 		return c.resumeCut(n)
 	}
 	if err := firstOf(c.mayTruncate(n, r), c.maySetTimes(n, r.Set)); err != nil {

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -86,10 +85,8 @@ func (n node) pieceAt(tx kv.Tx, owner *schema.Owner, arena paddock.ArenaID, offs
 	return nil
 }
 
-// isCopyOf allows a copy without the note, which a compactor of an earlier release makes.
 func isCopyOf(original, moved *schema.Piece) bool {
-	bare := moved.Length == original.Length && slices.Equal(moved.Sums, original.Sums)
-	return bare || moved.Equal(new(original.MovedTo(moved.Arena, moved.Offset)))
+	return moved.Equal(new(original.MovedTo(moved.Arena, moved.Offset)))
 }
 
 // checkUpkeepPiece refuses a piece that the epoch can no longer publish in p.

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -28,11 +31,20 @@ func TestAFlippedBitInWhatNoOtherRowRepeatsIsNoticed(t *testing.T) {
 
 func TestAMigrationAddsTheChecksumsThatARecordLacksAndMendsNone(t *testing.T) {
 	t.Parallel()
-	migrated := func(k kv.Key, r Record) error { return Decode(Migrate(1, k, marshal(r)), r) }
-	if err := errors.Join(migrated(InodeKey(7), &Inode{Target: "version-2"}), migrated(XattrKey(7, "user.a"), &Xattr{Value: []byte("b")})); err != nil {
-		t.Error(err)
+	migrated := func(k kv.Key, into Record, fields ...any) error {
+		value, _ := msgp.AppendIntf([]byte{format}, fields)
+		return Decode(Migrate(1, k, value), into)
 	}
-	if err := migrated(InodeKey(7), &Inode{Sum: 1}); !errors.Is(err, paddock.ErrCorrupt) {
+	link := &Inode{Mode: 1, UID: 2, GID: 3, Atime: 5, Mtime: 6, Ctime: 7, Target: "version-2"}
+	unsummed := []any{1, 2, 3, 0, 5, 6, 7, 0, 0, 0, "version-2", []any{}, 0, false}
+	summed := func(sum uint32) []any { return slices.Concat(unsummed, []any{0, nil, 0, true, sum, link.timesSum()}) }
+	for _, fields := range [][]any{unsummed, summed(link.sum())} {
+		got := new(Inode)
+		if err := migrated(InodeKey(7), got, fields...); err != nil || !bytes.Equal(Encode(got), Encode(link)) {
+			t.Errorf("%v became %+v: %v", fields, got, err)
+		}
+	}
+	if err := migrated(InodeKey(7), new(Inode), summed(link.sum()+1)...); !errors.Is(err, paddock.ErrCorrupt) {
 		t.Errorf("a damaged inode gives %v", err)
 	}
 }

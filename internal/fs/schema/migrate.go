@@ -3,6 +3,9 @@ package schema
 import (
 	"cmp"
 	"hash/crc32"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -22,6 +25,8 @@ func Migrate(from int, k kv.Key, value []byte) []byte {
 func toFormat2(k kv.Key, value []byte) []byte {
 	switch TableOf(k) {
 	case Inodes:
+		const hasHadCut = 17 // the place of a field that format 2 does without
+		value = dropField(value, hasHadCut)
 		return rewrite(value, func(i *Inode) { i.Sum, i.TimesSum = cmp.Or(i.Sum, i.sum()), cmp.Or(i.TimesSum, i.timesSum()) })
 	case Xattrs:
 		return rewrite(value, func(x *Xattr) { x.Sum, x.NameSum = cmp.Or(x.Sum, crc32.ChecksumIEEE(x.Value)), nameSum(Name(k)) })
@@ -41,4 +46,18 @@ func rewrite[T any](value []byte, change func(*T)) []byte {
 	}
 	change(record)
 	return marshal(any(record).(Record))
+}
+
+// dropField takes a field out of a stored record, if it has so many.
+func dropField(value []byte, place uint32) []byte {
+	count, fields, err := msgp.ReadArrayHeaderBytes(value[min(1, len(value)):])
+	from, after := fields, fields
+	for i := uint32(0); i <= place && err == nil; i++ {
+		from = after
+		after, err = msgp.Skip(from)
+	}
+	if err != nil || count <= place {
+		return value
+	}
+	return slices.Concat(value[:1], msgp.AppendArrayHeader(nil, count-1), fields[:len(fields)-len(from)], after)
 }

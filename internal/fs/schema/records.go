@@ -37,9 +37,7 @@ type Inode struct {
 	Cut *Cut
 	// EmptiedAt is the Version that the last truncation to nothing made, or zero if none was recorded.
 	EmptiedAt uint64
-	// HasHadCut is set with the first Cut, and stays. A release that knows neither drops both when it writes the record.
-	HasHadCut bool
-	// Sum is set only in the stored form, and is zero there if an earlier release wrote it. See sum.
+	// Sum is set only in the stored form. See sum.
 	Sum uint32
 	// TimesSum is the same for the times.
 	TimesSum uint32
@@ -207,7 +205,7 @@ type Epoch struct {
 	Ended  int64
 	// SilentQuarters of a lease have passed since it last renewed, as far as a leader has noted.
 	SilentQuarters uint8
-	// LeaseNanoseconds is the length that it was told at its join, or zero from an older release.
+	// LeaseNanoseconds is the length that it was told at its join, or zero in a record from format 1.
 	LeaseNanoseconds int64
 }
 

@@ -710,8 +710,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -747,7 +747,6 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Cut.Shortens)
 	}
 	o = msgp.AppendUint64(o, z.EmptiedAt)
-	o = msgp.AppendBool(o, z.HasHadCut)
 	o = msgp.AppendUint32(o, z.Sum)
 	o = msgp.AppendUint32(o, z.TimesSum)
 	o, err = z.Writer.MarshalMsg(o)
@@ -991,14 +990,6 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasHadCut, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasHadCut")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sum")
@@ -1047,7 +1038,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + z.Writer.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + z.Writer.Msgsize()
 	return
 }
 

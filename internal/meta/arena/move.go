@@ -181,7 +181,6 @@ func (p *pass) relist(id paddock.ArenaID, version uint64, change func(kv.Tx, *sc
 func (p *pass) merge(into member, request *block.MergeRequest) error {
 	ctx, cancel := context.WithTimeout(p.ctx, mergeTimeout)
 	defer cancel()
-	request.BuryNothing = true
 	reply, err := block.Merge.Call(ctx, p.client(into), request)
 	if err == nil && reply.Unburied || errors.Is(err, syscall.ENOSPC) || errors.Is(err, paddock.ErrCorrupt) {
 		err = errors.Join(err, p.requestSweep(request.Arena))

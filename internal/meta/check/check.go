@@ -102,7 +102,7 @@ func (e *examiner) plan(ctx context.Context, request *planRequest) (reply *planR
 }
 
 // refuseOddReplica keeps a pass from repairing every replica to match one that is wrong.
-// It does not insist on an answer, which a large partition takes long to give, and servers of earlier versions never do.
+// It does not insist on an answer, which a large partition takes long to give.
 func (e *examiner) refuseOddReplica(ctx context.Context, p paddock.Partition) error {
 	ctx, cancel := context.WithTimeout(ctx, planPatience/2)
 	defer cancel()

@@ -208,9 +208,6 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 		if err != nil || len(rows) == 0 {
 			return err
 		}
-		if takes, err := c.leaderTakesNotes(ctx, p); !takes {
-			return err
-		}
 		pieces, used := oneLoad(rows)
 		rest = rest.After(rows[used-1].Key)
 		began := time.Now()
@@ -221,18 +218,6 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 			wait.For(ctx, moveRest*time.Since(began))
 		}
 	}
-}
-
-// leaderTakesNotes is asked before anything is written, since copies that are refused keep their room until an upgrade is over.
-func (c *compactor) leaderTakesNotes(ctx context.Context, p paddock.Partition) (takes bool, _ error) {
-	err := c.store.Router().Do(ctx, p, func(ctx context.Context, leader *wire.Client) error {
-		_, err := takesNotes.Call(ctx, leader, &wire.Empty{})
-		if takes = err == nil; errors.Is(err, paddock.ErrBusy) {
-			return nil
-		}
-		return err
-	})
-	return takes, err
 }
 
 // awaitReplicas holds up background compaction while a metadata server lacks something that it should hold.

@@ -27,8 +27,6 @@ var (
 	relocate = wire.Method[relocateRequest, wire.Empty]{ID: 704, Name: "reclaim.Relocate", Roles: paddock.RoleServer}
 	// listUsed reads a page of a partition's extents on its leader, for the pieces that they have in one arena.
 	listUsed = wire.Method[usedRequest, usedReply]{ID: 705, Name: "reclaim.ListUsed", Roles: paddock.RoleServer}
-	// takesNotes does nothing. A release that refuses a copy with a note does not have it.
-	takesNotes = wire.Method[wire.Empty, wire.Empty]{ID: 706, Name: "reclaim.TakesNotes", Roles: paddock.RoleServer}
 )
 
 // A SweepRequest names an arena.

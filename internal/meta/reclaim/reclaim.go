@@ -74,7 +74,6 @@ func Start(config Config) {
 	listUsed.Handle(config.Server, r.listUsed)
 	repack.Handle(config.Server, r.repack)
 	relocate.Handle(config.Server, r.relocate)
-	takesNotes.Handle(config.Server, func(context.Context, *wire.Empty) (*wire.Empty, error) { return nil, nil })
 	Sweep.Handle(config.Server, r.sweepNow)
 	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
 		var duties sync.WaitGroup

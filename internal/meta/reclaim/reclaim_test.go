@@ -394,14 +394,3 @@ func strikeOnce(c *sim.Cluster, method string, side int) (over *atomic.Bool) {
 	})
 	return over
 }
-
-func TestNothingIsCopiedForALeaderThatWouldRefuseIt(t *testing.T) {
-	run(t, func(c *sim.Cluster, a, _ *sim.Mount) {
-		c.Must(a.WriteFile("small", contents(2, 5000)))
-		defer reclaim.AgeServers()()
-		router, _ := c.Admin()
-		if moved, err := reclaim.Repack(c.Context(), router); err != nil || moved != 0 || c.LiveBytes() != copies*5000 {
-			t.Fatalf("it moved %d bytes, and %d are stored; error %v", moved, c.LiveBytes(), err)
-		}
-	})
-}

@@ -15,7 +15,7 @@ import (
 
 // A detour is one TLS connection inside another. The outer one ends at the server that passes the bytes on, and names
 // the address in its handshake. That server can neither read nor forge the inner one, whose ends check each other's
-// credentials, revocations and sites as they always do. An older server takes the inner handshake for garbage, and hangs up.
+// credentials, revocations and sites as they always do.
 const (
 	detourPrefix  = "detour1:"
 	onwardTimeout = 3 * time.Second

@@ -10,7 +10,7 @@ import (
 // A backup that is started beside its original has the same credentials, and has stored the original's addresses.
 // It would command the original's block servers, and discard whatever its own files lack. Only the descriptions
 // of the two differ. So a server tells those that it calls which addresses its description lists, its site, and is refused by
-// one whose description has none of them. A server that says nothing, as older ones do, is admitted.
+// one whose description has none of them.
 const (
 	sitePrefix = "site1:"
 	// maxSiteAddrs keeps the site within the 255 bytes of a protocol's name.

@@ -256,8 +256,7 @@ func (r *Router) believes(addr string, m *Map) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	isShared := func(listed string) bool { return slices.Contains(r.site, listed) }
-	// An older server does not say.
-	return len(m.Site) == 0 || len(r.site) == 0 || slices.ContainsFunc(m.Site, isShared)
+	return len(r.site) == 0 || slices.ContainsFunc(m.Site, isShared)
 }
 
 // Learn takes from m whatever is newer than what the router knows.

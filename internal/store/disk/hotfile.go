@@ -18,8 +18,7 @@ import (
 //
 //	checksum (8) | checksum of the File (8) | generation (8) | length (8) | contents
 //
-// A slot counts only beside the File that it followed. So an older program, which knows
-// nothing of slots, finds the File merely old, and what it saves there is not overruled.
+// A slot counts only beside the File that it followed. So a crash between replacing the File and emptying the slots brings back nothing older.
 type HotFile struct {
 	File
 

@@ -75,7 +75,7 @@ func TestAHotFileForgetsASaveWhoseSyncFailed(t *testing.T) {
 	}
 }
 
-func TestWhatAnOlderProgramSavesOverrulesTheSlots(t *testing.T) {
+func TestANewerFileOverrulesTheSlots(t *testing.T) {
 	memory := vfs.NewMem()
 	f := hot(memory)
 	f.Save([]byte("first"))

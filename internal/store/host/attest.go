@@ -126,17 +126,10 @@ func (g *group) attestedByMajority() uint64 {
 	return indexes[(len(voters)-1)/2]
 }
 
-func (g *group) attestedBy(replica uint64) (index uint64) {
+func (g *group) attestedBy(replica uint64) uint64 {
 	n := g.node
 	h := n.attested[g.partition]
-	if peer := n.peer(serverOf(replica)); peer != nil && peer.predatesAttesting() {
-		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
-			if id == replica {
-				index = member.Match
-			}
-		})
-		return index
-	} else if peer != nil {
+	if peer := n.peer(serverOf(replica)); peer != nil {
 		h = peer.attested[g.partition]
 	}
 	// A log that ends in this leader's term is a beginning of this leader's log.
@@ -145,9 +138,6 @@ func (g *group) attestedBy(replica uint64) (index uint64) {
 	}
 	return h.End.Index
 }
-
-// predatesAttesting reports whether the peer runs an older program, whose plain acknowledgements must do.
-func (p *peer) predatesAttesting() bool { return len(p.report.Held) > 0 && !p.report.Attests }
 
 // watchFollowers runs at each of a leader's ticks. It asks for attestations if too few followers keep up to commit without.
 func (g *group) watchFollowers() {

@@ -106,8 +106,8 @@ type report struct {
 	Full, Unwell bool
 	// Ends has the last entry of each replica in Held, or zero while that is not known.
 	Ends []position
-	// Attests is true of every program that knows attest.go. WantsAttestations means that one of the server's leaders is short of followers.
-	Attests, WantsAttestations bool
+	// WantsAttestations means that one of the server's leaders is short of followers.
+	WantsAttestations bool
 }
 
 // A claim says that a replica leads its partition.

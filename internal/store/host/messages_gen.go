@@ -1936,8 +1936,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -1961,7 +1961,6 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Ends[za0003].Index)
 		o = msgp.AppendUint64(o, z.Ends[za0003].Term)
 	}
-	o = msgp.AppendBool(o, z.Attests)
 	o = msgp.AppendBool(o, z.WantsAttestations)
 	return
 }
@@ -2108,14 +2107,6 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Attests, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Attests")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.WantsAttestations, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "WantsAttestations")
@@ -2142,6 +2133,6 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
 	return
 }

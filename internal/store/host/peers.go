@@ -228,7 +228,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 
 func (n *node) report() *report {
 	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell()}
-	r.Attests, r.WantsAttestations = true, n.now < n.askUntil
+	r.WantsAttestations = n.now < n.askUntil
 	if !n.started {
 		return r
 	}

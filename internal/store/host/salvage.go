@@ -153,7 +153,7 @@ func (n *node) survey(ctx context.Context) ([]survivor, error) {
 		if err != nil {
 			return nil, fmt.Errorf("asking %s what it holds: %w", other.Name, err)
 		}
-		if len(theirs.Last) == len(n.slots) {
+		if len(theirs.Last) == len(n.slots) && len(theirs.Runs) == len(n.slots) {
 			survivors = append(survivors, survivor{other.Name, theirs})
 		}
 	}
@@ -178,7 +178,7 @@ func nextGeneration(survivors []survivor) uint64 {
 func latestHolder(survivors []survivor, p paddock.Partition) string {
 	var committed position
 	for _, s := range survivors {
-		if runs := s.runs(p); runs[0].Index > committed.Index {
+		if runs := s.Runs[p]; runs[0].Index > committed.Index {
 			committed = runs[0]
 		}
 	}
@@ -191,21 +191,10 @@ func latestHolder(survivors []survivor, p paddock.Partition) string {
 	return latest.name
 }
 
-// runs is Runs[p]. A server that is too old to tell knows of nothing that is committed.
-func (e *endings) runs(p paddock.Partition) []position {
-	if int(p) >= len(e.Runs) || len(e.Runs[p]) == 0 {
-		return []position{{}, e.Last[p]}
-	}
-	return e.Runs[p]
-}
-
 // has reports whether the copy has an entry that is at least as late as any it knows to be committed.
 func (e *endings) has(p paddock.Partition, entry position) bool {
-	if int(p) >= len(e.Runs) {
-		return !entry.isAfter(e.Last[p])
-	}
-	at := slices.IndexFunc(e.runs(p), func(end position) bool { return end.Index >= entry.Index })
-	return at >= 0 && e.runs(p)[at].Term == entry.Term
+	at := slices.IndexFunc(e.Runs[p], func(end position) bool { return end.Index >= entry.Index })
+	return at >= 0 && e.Runs[p][at].Term == entry.Term
 }
 
 // endings reads the disk and not the groups, since a retired replica has none.

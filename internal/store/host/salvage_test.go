@@ -7,12 +7,10 @@ func copyOf(name string, runs ...position) survivor {
 }
 
 func TestTheLatestCopyHasEveryEntryThatIsKnownToBeCommitted(t *testing.T) {
-	older := survivor{"older", &endings{Last: []position{{9, 2}}}} // of a release that tells no runs
 	for want, survivors := range map[string][]survivor{
 		"committed": {copyOf("later term", position{4, 1}, position{5, 3}), copyOf("committed", position{5, 2})},
 		"longer":    {copyOf("committed", position{5, 2}), copyOf("longer", position{4, 1}, position{7, 2}, position{8, 4})},
 		"first":     {copyOf("first", position{4, 1}, position{5, 2}), copyOf("second", position{5, 2})},
-		"older":     {copyOf("committed", position{5, 2}), older},
 	} {
 		if got := latestHolder(survivors, 0); got != want {
 			t.Errorf("chose %q, want %q", got, want)
