@@ -84,10 +84,15 @@ func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Conte
 	// The grace of a withdrawal counts towards the patience.
 	ctx, cancel := context.WithTimeout(ctx, max(c.config.Patience-lease.Grace, c.config.Patience/2))
 	defer cancel()
+	return changeWithin(ctx, c, under.lease, who, p, m, request)
+}
+
+// changeWithin is changeUnder with no limit but ctx.
+func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, under *lease.Lease, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (*Reply, error) {
 	c.metrics.count(m.Name)
 	header := request.Header()
 	var reply *Reply
-	err := under.lease.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
+	err := under.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
 		return as(who, &header.Caller, func() (err error) {
 			reply, err = m.Call(ctx, leader, request)
 			return err

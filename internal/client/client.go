@@ -220,8 +220,9 @@ func gaveUp(ctx context.Context) error {
 }
 
 // detoursTo has none for a block server. Another copy or arena does as well, and spares the metadata servers a farm's data.
+// The exception is while other mounts wait for this one to publish.
 func (c *Client) detoursTo(addr string) []string {
-	if !c.router.IsServer(addr) {
+	if under := c.latest(); !c.router.IsServer(addr) && (under == nil || !under.delegations.AnyAwaited()) {
 		return nil
 	}
 	return c.router.Vias(addr)

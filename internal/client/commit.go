@@ -48,7 +48,6 @@ func (d *draft) commit(author Caller, request *api.PublishRequest) error {
 }
 
 func (d *draft) commitOnce(author Caller, request api.PublishRequest) (*api.Attr, error) {
-	c := d.file.client
 	ctx, withdraw := context.WithCancel(d.life.lease.Context())
 	defer withdraw()
 	current := &commit{withdraw, make(chan struct{})}
@@ -57,18 +56,27 @@ func (d *draft) commitOnce(author Caller, request api.PublishRequest) (*api.Attr
 	}
 	attr, err := d.sendPublish(ctx, author, request)
 	close(current.returned)
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && (err == nil || !d.persists(err)) {
 		return attr, err
 	}
 	if late, ok := errors.AsType[*lateAnswer[api.Attr]](err); ok {
-		patience, cancel := c.patiently(d.life.lease.Context())
-		defer cancel()
-		attr, err = late.await(patience)
+		attr, err = d.awaitLate(late)
 	}
 	if _, inDoubt := errors.AsType[*lease.Doubt](err); paddock.Transient(err) && !inDoubt {
 		return nil, errSendAgain
 	}
 	return attr, err
+}
+
+func (d *draft) awaitLate(late *lateAnswer[api.Attr]) (*api.Attr, error) {
+	for {
+		patience, cancel := d.file.client.patiently(d.life.lease.Context())
+		attr, err := late.await(patience)
+		cancel()
+		if _, inDoubt := errors.AsType[*lease.Doubt](err); !inDoubt || !d.persists(err) {
+			return attr, err
+		}
+	}
 }
 
 // beginCommit refuses a draft that has failed, and puts the condition on one that is pinned.

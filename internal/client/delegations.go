@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -25,6 +26,33 @@ func (c *Client) OnDelegationRecall(recall func(inode paddock.Inode, lost bool))
 // Acquire waits for a delegation of a regular file. It makes no call if the mount has it, even if it has been recalled.
 // From then on until Return, no other mount changes the file's bytes, and the attributes of its handles have the true size.
 func (c *Client) Acquire(ctx context.Context, inode paddock.Inode, mode delegation.Mode) error {
+	if c.Delegation(inode) >= mode {
+		return nil
+	}
+	if err := c.acquire(ctx, inode, mode); err != nil {
+		return err
+	}
+	// A commit that was sent before may put appends further on than the draft shows them.
+	if ended := c.commitUnderWay(inode); ended != nil {
+		c.latest().delegations.AwaitWhileLent(ctx, inode, ended)
+	}
+	return nil
+}
+
+func (c *Client) commitUnderWay(inode paddock.Inode) (ended <-chan struct{}) {
+	f := c.files.find(inode)
+	if f == nil {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.draft == nil || f.draft.sent == nil {
+		return nil
+	}
+	return f.draft.sent.ended
+}
+
+func (c *Client) acquire(ctx context.Context, inode paddock.Inode, mode delegation.Mode) error {
 	if mode == delegation.Exclusive {
 		under, err := c.live(ctx)
 		if err != nil {
@@ -40,7 +68,7 @@ func (c *Client) Acquire(ctx context.Context, inode paddock.Inode, mode delegati
 	}
 }
 
-// Delegation returns what has been acquired and not returned.
+// Delegation returns what has been acquired and not returned, or None if that may have lapsed or been fenced. A recall then follows.
 func (c *Client) Delegation(inode paddock.Inode) delegation.Mode {
 	return c.latest().delegations.Lent(inode)
 }
@@ -49,8 +77,18 @@ func (c *Client) Delegation(inode paddock.Inode) delegation.Mode {
 // The publication takes the release along, so call it before a Flush.
 func (c *Client) Return(inode paddock.Inode) { c.latest().delegations.Return(inode) }
 
-// usesDelegations reports whether changes should bring them along.
-func (c *Client) usesDelegations() bool { return c.recallDelegation.Load() != nil }
+// willAcquire reports whether a file that is opened with these flags should bring its delegation along.
+// One that is only written has no pages, so it needs none, and nobody waits for its mount if that dies.
+func (c *Client) willAcquire(flags int) bool {
+	return flags&syscall.O_ACCMODE == syscall.O_RDWR && c.recallDelegation.Load() != nil
+}
+
+// noteVersion must be called when a file is seen to have changed.
+func (c *Client) noteVersion(attr *api.Attr) {
+	if under := c.latest(); attr.Writer != under.lease.Epoch() {
+		under.delegations.Contradict(attr.Inode, attr.Version)
+	}
+}
 
 // changeBytes makes a change to a file's bytes or size. If other mounts' delegations are in the way, it has them recalled.
 func (c *Client) changeBytes(ctx context.Context, under *life, inode paddock.Inode, change func() (*api.Attr, error)) (*api.Attr, error) {
@@ -66,13 +104,12 @@ func (c *Client) changeBytes(ctx context.Context, under *life, inode paddock.Ino
 	return attr, err
 }
 
-// sendCreate makes a regular file, and brings its delegation along.
+// sendCreate makes a regular file, and takes in its delegation if the request asks for that.
 func (c *Client) sendCreate(ctx context.Context, under *life, who Caller, request *api.MakeRequest) (*api.MakeReply, error) {
 	p := request.Dir.Partition()
-	if !c.usesDelegations() {
+	if !request.Acquire {
 		return changeUnder(ctx, c, under, who, p, api.Make, request)
 	}
-	request.Acquire = true
 	end := under.delegations.BeginCreate(p)
 	reply, err := changeUnder(ctx, c, under, who, p, api.Make, request)
 	if late, ok := errors.AsType[*lateAnswer[api.MakeReply]](err); ok {
@@ -94,21 +131,21 @@ func madeBy(reply *api.MakeReply, err error) paddock.Inode {
 	return reply.Attr.Inode
 }
 
-// sendSetAttr brings the delegation along if it empties an open file, which is about to be written.
+// sendSetAttr heeds the request's Acquire if nothing else is being done about the file's delegation.
 func (c *Client) sendSetAttr(ctx context.Context, under *life, who Caller, request api.SetAttrRequest) (api.Attr, error) {
-	empties := request.Set&api.SetSize != 0 && request.Set&api.ThroughOpenFile != 0 && request.Size == 0
 	return c.seen(c.changeBytes(ctx, under, request.Inode, func() (attr *api.Attr, err error) {
 		request := request
-		if empties && c.usesDelegations() {
-			if end := under.delegations.BeginAcquiring(request.Inode); end != nil {
-				request.Acquire = true
-				defer func() {
-					_, _ = c.seen(attr, err) // first, since an Acquire may be waiting
-					end(under.outcome(attr, err))
-				}()
-			}
+		var end func(delegation.Outcome)
+		if request.Acquire {
+			end = under.delegations.BeginAcquiring(request.Inode)
+			request.Acquire = end != nil
 		}
-		return changeUnder(ctx, c, under, who, request.Inode.Partition(), api.SetAttr, &request)
+		attr, err = changeUnder(ctx, c, under, who, request.Inode.Partition(), api.SetAttr, &request)
+		if end != nil {
+			_, _ = c.seen(attr, err) // first, since an Acquire may be waiting
+			end(under.outcome(attr, err))
+		}
+		return attr, err
 	}))
 }
 
@@ -156,13 +193,9 @@ type delegate struct {
 	lease *lease.Lease
 }
 
-func (d delegate) Delegate(ctx context.Context, inode paddock.Inode, mode delegation.Mode, upgrade bool) error {
-	d.metrics.count(api.Delegate.Name)
+func (d delegate) Delegate(ctx context.Context, inode paddock.Inode, mode delegation.Mode, upgrade bool) (api.Attr, error) {
 	request := &api.DelegateRequest{Inode: inode, Mode: mode, Upgrade: upgrade}
-	return d.lease.Change(ctx, inode.Partition(), &request.ID, func(ctx context.Context, leader *wire.Client) error {
-		_, err := d.seen(api.Delegate.Call(ctx, leader, request))
-		return err
-	})
+	return d.seen(changeWithin(ctx, d.Client, d.lease, Caller{}, inode.Partition(), api.Delegate, request))
 }
 
 func (d delegate) Claim(ctx context.Context, inode paddock.Inode, mode delegation.Mode) (ready bool, err error) {
@@ -185,7 +218,10 @@ func longPoll[Request, Reply any](ctx context.Context, d delegate, p paddock.Par
 // Drain tries again after a failure, which leaves either no draft or one whose open call has yet to end.
 func (d delegate) Drain(ctx context.Context, inode paddock.Inode) {
 	for f := d.files.find(inode); f != nil && ctx.Err() == nil; {
-		if f.flush(ctx) == nil {
+		f.mu.Lock()
+		draft := f.draft
+		f.mu.Unlock()
+		if draft == nil || draft.publish() == nil {
 			return
 		}
 	}
@@ -198,3 +234,11 @@ func (d delegate) Recall(inode paddock.Inode, lost bool) {
 }
 
 func (d delegate) Spawn(work func()) { d.spawn(work) }
+
+// persists reports whether a step that has run out of patience should be tried again. A recall or a lapse has the stores to a
+// map written back at a time that no program chose, and the kernel keeps no copy. So they wait until somebody can be told of their loss.
+func (d *draft) persists(err error) bool {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	return paddock.Transient(err) && d.hasStores && d.waiters.Load() == 0 && d.failure() == nil && d.life.delegations.IsAwaited(d.file.inode)
+}

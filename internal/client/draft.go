@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,7 @@ type draft struct {
 	life *life
 	// Each of these holds a value while someone is at that work.
 	writing, publishing chan struct{}
+	waiters             atomic.Int32 // for a publication
 
 	// The rest is guarded by file.mu.
 	err       error
@@ -30,6 +32,7 @@ type draft struct {
 	pieces    []*piece
 	end       uint64 // the greatest offset that the pieces reach; see piece.reach
 	length    uint64 // of all the pieces
+	hasStores bool   // some of them may be of a map
 	author    Caller
 	writtenAt int64
 	timer     *time.Timer // runs while there are pieces
@@ -117,6 +120,7 @@ func (d *draft) abandon(cause error) error {
 
 // forget takes the first n pieces out of the draft. It needs file.mu.
 func (d *draft) forget(n int) {
+	d.hasStores = d.hasStores && n < len(d.pieces)
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
 	d.forgetDeserted(n)
 	d.layOut()

@@ -58,6 +58,7 @@ func (f *file) learn(attr *api.Attr) (newest bool) {
 		return false
 	}
 	if attr.Version > f.attr.Version {
+		f.client.noteVersion(attr)
 		f.windows, f.pages.Stale = nil, f.pages.Loaded
 	}
 	if attr.Size < f.attr.Size {

@@ -117,7 +117,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	c.habits.wrote(dir)
 	defer c.files.creating(dir.Partition())()
 	reply, err := c.sendCreate(ctx, under, who, &api.MakeRequest{
-		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0})
+		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0, Acquire: c.willAcquire(flags)})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -131,9 +131,6 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	}
 	f := c.files.hold(c, reply.Attr.Inode)
 	f.see(&reply.Attr)
-	if Wants(flags)&access.Write == 0 {
-		under.delegations.ReturnUnlent(f.inode)
-	}
 	return newHandle(f, under, who, flags), 0, nil
 }
 
@@ -247,6 +244,7 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	c := h.file.client
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
+	request.Acquire = request.Set&api.SetSize != 0 && c.willAcquire(h.flags)
 	return c.sendSetAttr(ctx, h.draft.life, who, request)
 }
 
@@ -297,6 +295,7 @@ func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
 	}
 	err := h.draft.flush(ctx)
 	if err == nil {
+		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
 	}
 	if listens() {

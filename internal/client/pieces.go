@@ -156,9 +156,15 @@ func (d *draft) send(p *piece) {
 // store puts a closed piece on the block servers, and gives back its memory.
 func (d *draft) store(p *piece) {
 	c := d.file.client
-	ctx, cancel := c.patiently(d.life.lease.Context())
-	defer cancel()
-	write, err := d.life.writer.Store(ctx, p.bytes)
+	try := func() (api.Write, error) {
+		ctx, cancel := c.patiently(d.life.lease.Context())
+		defer cancel()
+		return d.life.writer.Store(ctx, p.bytes)
+	}
+	write, err := try()
+	for err != nil && d.persists(err) {
+		write, err = try()
+	}
 
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()

@@ -197,6 +197,7 @@ func (d *draft) beginPart(part *Part) error {
 	d.callBytes += len(part.Data)
 	d.parts++
 	d.copying = true
+	d.hasStores = d.hasStores || part.Mapped
 	// Another node may have just made the file setuid. Root's write must not carry anyone else's bytes into it.
 	if !part.Mapped && (len(d.pieces) == 0 || d.author.keepsSetuid()) {
 		d.author = part.Author

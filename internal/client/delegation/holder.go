@@ -29,10 +29,13 @@ const (
 	Exclusive = api.Exclusive
 )
 
+// releasePatience outlasts an election.
+const releasePatience = 2 * time.Second
+
 // A Client is all that a Holder does to the world. Only Spawn is called with a lock held.
 type Client interface {
 	// These make the calls of package api, until they are answered or ctx ends.
-	Delegate(ctx context.Context, file paddock.Inode, mode Mode, upgrade bool) error
+	Delegate(ctx context.Context, file paddock.Inode, mode Mode, upgrade bool) (api.Attr, error)
 	Claim(ctx context.Context, file paddock.Inode, mode Mode) (ready bool, err error)
 	Recalls(ctx context.Context, p paddock.Partition) (*api.RecallsReply, error)
 	GetAttr(ctx context.Context, file paddock.Inode) (api.Attr, error)
@@ -57,20 +60,17 @@ type Holder struct {
 	creates map[*create]struct{}
 	// ended says that the watches have gone. Only unleased is used from then on, and that is nil after Close.
 	ended    bool
-	unleased map[paddock.Inode]context.CancelFunc
+	unleased map[paddock.Inode]*unleased
 }
 
 // NewHolder returns the holder for an epoch, which lasts as long as the context.
 func NewHolder(epoch context.Context, client Client, lease, patience time.Duration) *Holder {
 	return &Holder{client: client, epoch: epoch, patience: patience, longestWait: patience + 3*lease, goodFor: api.DelegationsGoodFor(lease),
-		watches: map[paddock.Partition]*watch{}, creates: map[*create]struct{}{}, unleased: map[paddock.Inode]context.CancelFunc{}}
+		watches: map[paddock.Partition]*watch{}, creates: map[*create]struct{}{}, unleased: map[paddock.Inode]*unleased{}}
 }
 
 // Acquire returns once the mount has at least that delegation, which may have been recalled already.
 func (h *Holder) Acquire(ctx context.Context, file paddock.Inode, mode Mode) error {
-	if h.Lent(file) >= mode {
-		return nil
-	}
 	err := h.await(ctx, file, &waiter{mode: mode})
 	if err != nil && mode == Shared && h.epoch.Err() != nil {
 		return h.acquireUnleased(ctx, file)
@@ -116,17 +116,70 @@ func (h *Holder) await(ctx context.Context, file paddock.Inode, w *waiter) error
 	return <-w.done
 }
 
-// Lent returns what the mount has acquired and not returned.
+// Lent returns what the mount has acquired and not returned, or None if that may have been taken from it. A recall then follows.
 func (h *Holder) Lent(file paddock.Inode) Mode {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r := h.find(file); r != nil && r.held != nil {
+	if r := h.find(file); r != nil && r.held != nil && !r.lapsed && time.Now().Before(h.watches[file.Partition()].lapses) {
 		return r.held.lent
 	}
-	if h.unleased[file] != nil {
+	if u := h.unleased[file]; u != nil && !u.stale {
 		return Shared
 	}
 	return None
+}
+
+// Contradict takes note that the file has been seen at a version, and not held exclusively by this epoch.
+// If that is later than its delegation, then a fence has taken that, though the holder has yet to hear of it.
+func (h *Holder) Contradict(file paddock.Inode, version uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.find(file); r != nil && r.held != nil && r.held.lent != None && version > r.held.version {
+		r.lapse()
+		h.advance(r)
+	}
+	if u := h.unleased[file]; u != nil && version > u.version {
+		u.stale = true
+	}
+}
+
+// AwaitWhileLent waits for something to be done, but not beyond a recall, which may be what that is waiting for.
+func (h *Holder) AwaitWhileLent(ctx context.Context, file paddock.Inode, done <-chan struct{}) {
+	var asked chan struct{}
+	h.update(file, func(r *record) {
+		if r.held != nil && r.held.lent != None {
+			asked = r.held.asked
+		}
+	})
+	if asked != nil {
+		select {
+		case <-done:
+		case <-asked:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// IsAwaited reports whether another mount may be waiting for this one's writes to the file.
+func (h *Holder) IsAwaited(file paddock.Inode) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := h.find(file)
+	return r != nil && r.isAwaited()
+}
+
+// AnyAwaited is IsAwaited for all files together.
+func (h *Holder) AnyAwaited() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, w := range h.watches {
+		for _, r := range w.records {
+			if r.isAwaited() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Return has the file's writes published and its delegation released. It does not wait for either.
@@ -146,6 +199,24 @@ func (h *Holder) ReturnUnlent(file paddock.Inode) {
 			r.held.returning = true
 		}
 	})
+}
+
+// AwaitRelease waits a moment for a delegation that has been returned to be released.
+// A close that had nothing to publish does so, or else the mount's death could hold up a file that it has closed.
+func (h *Holder) AwaitRelease(ctx context.Context, file paddock.Inode) {
+	var released chan struct{}
+	h.update(file, func(r *record) {
+		if r.held != nil && r.held.returning && r.held.mode == Exclusive {
+			released = r.held.released
+		}
+	})
+	if released != nil {
+		select {
+		case <-released:
+		case <-time.After(releasePatience):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // End must be called once the epoch has ended and its writes are dropped. It tells the mount what it has lost.

@@ -2,8 +2,6 @@ package delegation
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -21,9 +19,9 @@ const (
 // then otherwise, since a failed release or a salvage can leave the servers with a delegation that is not known here.
 type watch struct {
 	records map[paddock.Inode]*record
-	// busySince is when the first record came, or zero while the watch pauses.
-	busySince time.Time
-	busy      wait.Bell
+	// lapses is when the delegations may be revoked, unless a poll is answered. It is zero while the watch pauses.
+	lapses time.Time
+	busy   wait.Bell
 }
 
 // add needs h.mu.
@@ -36,57 +34,52 @@ func (h *Holder) add(r *record) {
 		h.client.Spawn(func() { h.watch(p, w) })
 	}
 	w.records[r.file] = r
-	if w.busySince.IsZero() {
-		w.busySince = time.Now()
+	if w.lapses.IsZero() {
+		w.lapses = time.Now().Add(h.goodFor)
 		w.busy.Ring()
 	}
 }
 
 func (h *Holder) watch(p paddock.Partition, w *watch) {
-	for {
+	for h.epoch.Err() == nil {
 		select {
 		case <-w.busy:
-			h.pollWhileBusy(p, w)
+			wait.For(h.epoch, firstPollAfter)
 		case <-time.After(idlePause):
-			h.poll(p, h.lapseOf(time.Now()))
+			h.client.Spawn(func() { h.poll(p, w, time.Now().Add(idlePause)) })
 		case <-h.epoch.Done():
-			return
+		}
+		for lapses := h.review(w); !lapses.IsZero(); lapses = h.review(w) {
+			h.poll(p, w, lapses)
 		}
 	}
 }
 
-func (h *Holder) pollWhileBusy(p paddock.Partition, w *watch) {
-	h.mu.Lock()
-	lapses := w.busySince.Add(h.goodFor)
-	h.mu.Unlock()
-	wait.For(h.epoch, firstPollAfter)
-	for h.epoch.Err() == nil && h.staysBusy(w) {
-		if time.Now().Before(lapses) {
-			lapses = h.poll(p, lapses)
-		} else {
-			lapses = h.lapse(w)
-		}
-	}
-}
-
-func (h *Holder) staysBusy(w *watch) bool {
+// review returns w.lapses. If that has passed it recalls every delegation, since a recall may have gone unheard, and starts afresh.
+func (h *Holder) review(w *watch) time.Time {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(w.records) == 0 {
-		w.busySince = time.Time{}
+	switch {
+	case len(w.records) == 0 || h.epoch.Err() != nil:
+		w.lapses = time.Time{}
+	case !time.Now().Before(w.lapses):
+		w.lapses = time.Now().Add(h.goodFor)
+		for _, r := range w.records {
+			r.lapse()
+			h.advance(r)
+		}
 	}
-	return len(w.records) > 0
+	return w.lapses
 }
 
-// poll returns when the delegations lapse now.
-func (h *Holder) poll(p paddock.Partition, lapses time.Time) time.Time {
-	ctx, cancel := context.WithDeadline(h.epoch, lapses)
+func (h *Holder) poll(p paddock.Partition, w *watch, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(h.epoch, deadline)
 	defer cancel()
 	sent := time.Now()
 	reply, err := h.client.Recalls(ctx, p)
 	if err != nil {
 		wait.For(ctx, refusedPause)
-		return lapses
+		return
 	}
 	for _, file := range reply.Inodes {
 		h.update(file, func(r *record) {
@@ -97,26 +90,14 @@ func (h *Holder) poll(p paddock.Partition, lapses time.Time) time.Time {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.goodFor = reply.GoodFor
-	return sent.Add(reply.GoodFor)
-}
-
-// lapse takes all of the watch's delegations for recalled, since a recall may have gone unheard. It returns when those that are asked for from now on lapse.
-func (h *Holder) lapse(w *watch) time.Time {
-	next := h.lapseOf(time.Now())
-	h.mu.Lock()
-	files := slices.Collect(maps.Keys(w.records))
-	h.mu.Unlock()
-	for _, file := range files {
-		h.update(file, (*record).recall)
+	if time.Now().Before(w.lapses) && w.lapses.Equal(deadline) {
+		w.lapses = sent.Add(reply.GoodFor)
 	}
-	return next
-}
-
-// lapseOf returns when a delegation that was asked for at that time lapses, unless a poll is answered.
-func (h *Holder) lapseOf(asked time.Time) time.Time {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return asked.Add(h.goodFor)
 }
 
 func (r *record) recall() { r.recalled = r.held != nil || r.calling }
+
+func (r *record) lapse() {
+	r.recall()
+	r.lapsed = r.recalled
+}

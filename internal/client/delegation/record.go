@@ -24,6 +24,8 @@ type record struct {
 	queued  bool // a Claim is
 	// recalled may be set while the call that brings the delegation has yet to return.
 	recalled bool
+	// lapsed says that it may also have been revoked, or its epoch fenced.
+	lapsed bool
 	// unsure says that the servers may have granted a delegation, though none is held.
 	unsure bool
 }
@@ -32,12 +34,16 @@ type record struct {
 type holding struct {
 	mode      Mode
 	since     time.Time
-	lent      Mode // to the mount
+	version   uint64 // of the file, when it was granted
+	lent      Mode   // to the mount
+	dirtied   bool   // it has been lent exclusively, so the draft may have whole pages, which must not follow another's writes
 	borrowers int
 	told      bool // the mount has been asked to return it
 	revoked   bool // so it cannot be upgraded
 	// A holding that is returning is lent no more. It is drained, and then released.
 	returning, draining, drained bool
+	// These are closed when the mount is asked to return it, and when it ends.
+	asked, released chan struct{}
 }
 
 type waiter struct {
@@ -52,6 +58,8 @@ func (r *record) isIdle() bool {
 	return r.held == nil && len(r.waiters) == 0 && !r.calling && !r.queued && !r.unsure
 }
 
+func (r *record) isAwaited() bool { return r.recalled && r.held != nil && r.held.dirtied }
+
 func (r *record) wanted() (mode Mode) {
 	for _, w := range r.waiters {
 		mode = max(mode, w.mode)
@@ -64,9 +72,12 @@ func (r *record) settle(mode Mode) {
 	r.unsure = false
 	switch {
 	case mode == None:
-		r.held, r.recalled = nil, false
+		if r.held != nil {
+			close(r.held.released)
+		}
+		r.held, r.recalled, r.lapsed = nil, false, false
 	case r.held == nil || r.held.mode < mode && r.held.returning:
-		r.held = &holding{mode: mode, since: time.Now()}
+		r.held = &holding{mode: mode, since: time.Now(), asked: make(chan struct{}), released: make(chan struct{})}
 	default:
 		r.held.mode = mode
 	}
@@ -85,7 +96,7 @@ func (h *Holder) advance(r *record) {
 	}
 	switch returning := held != nil && held.returning; {
 	case r.calling:
-	case returning && held.mode == Exclusive && !held.drained:
+	case returning && held.mode == Exclusive && !held.drained && (held.dirtied || !r.recalled):
 		h.drain(r.file, held)
 	case returning && held.borrowers > 0:
 	case returning, held == nil && r.unsure:
@@ -106,6 +117,7 @@ func (r *record) serve(w *waiter) bool {
 		w.borrowed = held
 	case !w.borrows && !held.returning:
 		held.lent = max(held.lent, w.mode)
+		held.dirtied = held.lent == Exclusive
 	default:
 		return false
 	}
@@ -122,6 +134,7 @@ func (h *Holder) heedRecall(r *record) {
 		held.returning = true
 	case !held.told:
 		held.told = true
+		close(held.asked)
 		h.client.Spawn(func() {
 			if wait.Until(h.epoch, held.since.Add(minTurn)) && h.isLent(held) {
 				h.client.Recall(r.file, false)
@@ -152,24 +165,28 @@ func (h *Holder) delegate(r *record, mode Mode) {
 	file, upgrade := r.file, r.held != nil && mode == Exclusive
 	r.calling = true
 	h.client.Spawn(func() {
-		err := h.client.Delegate(h.epoch, file, mode, upgrade)
-		h.update(file, func(r *record) { h.delegated(r, mode, err) })
+		attr, err := h.client.Delegate(h.epoch, file, mode, upgrade)
+		h.update(file, func(r *record) { h.delegated(r, mode, attr.Version, err) })
 	})
 }
 
-func (h *Holder) delegated(r *record, mode Mode, err error) {
+func (h *Holder) delegated(r *record, mode Mode, version uint64, err error) {
 	r.calling = false
 	switch {
 	case mode == None: // if that failed, a recall has it tried again
 		r.settle(None)
 	case err == nil:
 		r.settle(mode)
+		r.held.version = version
 		r.recalled = r.recalled || r.wanted() < mode
 	case errors.Is(err, api.ErrDelegated):
-		r.recalled = r.recalled && r.held != nil
+		if r.held == nil {
+			r.recalled, r.lapsed = false, false
+		}
 		h.claim(r)
 	case errors.Is(err, api.ErrRevoked):
-		r.recalled, r.held.revoked = true, true
+		r.lapse()
+		r.held.revoked = true
 	default:
 		r.refuse(mode, err)
 	}

@@ -14,6 +14,12 @@ import (
 // unleasedPause is how long such a mount's pages may be stale.
 const unleasedPause = 500 * time.Millisecond
 
+type unleased struct {
+	version uint64
+	stale   bool
+	end     context.CancelFunc
+}
+
 func (h *Holder) acquireUnleased(ctx context.Context, file paddock.Inode) error {
 	attr, err := h.client.GetAttr(ctx, file)
 	if err != nil {
@@ -26,7 +32,7 @@ func (h *Holder) acquireUnleased(ctx context.Context, file paddock.Inode) error 
 	}
 	if h.unleased[file] == nil {
 		lent, cancel := context.WithCancel(context.Background())
-		h.unleased[file] = cancel
+		h.unleased[file] = &unleased{version: attr.Version, end: cancel}
 		goodFor := h.goodFor
 		h.client.Spawn(func() { h.recallOnChange(lent, file, attr.Version, goodFor) })
 	}
@@ -48,8 +54,8 @@ func (h *Holder) recallOnChange(lent context.Context, file paddock.Inode, versio
 func (h *Holder) returnUnleased(file paddock.Inode) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if cancel := h.unleased[file]; cancel != nil {
-		cancel()
+	if u := h.unleased[file]; u != nil {
+		u.end()
 		delete(h.unleased, file)
 	}
 }
@@ -58,8 +64,8 @@ func (h *Holder) returnUnleased(file paddock.Inode) {
 func (h *Holder) Close() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for file, cancel := range h.unleased {
-		cancel()
+	for file, u := range h.unleased {
+		u.end()
 		h.client.Spawn(func() { h.client.Recall(file, true) })
 	}
 	h.unleased = nil

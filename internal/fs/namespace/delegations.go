@@ -34,10 +34,11 @@ func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
 	}
 	if r.Mode == api.Shared {
 		c.Tx.Put(row, kv.CounterValue(1))
+		c.Tx.Put(schema.ReaderKey(file.id, 0), kv.CounterValue(1))
 		file.setWriter(c.Tx, 0)
 		return file.attr(), nil
 	}
-	for _, reader := range append(void, epoch) {
+	for _, reader := range append(void, epoch, 0) {
 		c.Tx.Delete(schema.ReaderKey(file.id, reader))
 	}
 	file.setWriter(c.Tx, epoch)
@@ -98,7 +99,7 @@ func (n node) setWriter(tx kv.Tx, epoch paddock.Epoch) {
 func (n node) conflicts(tx kv.Tx, epoch paddock.Epoch, wanted api.Delegation) (live, void []paddock.Epoch) {
 	add := func(holder paddock.Epoch) {
 		switch {
-		case holder == epoch:
+		case holder == epoch, holder == 0:
 		case StandingOf(tx, n.id.Partition(), holder).Fenced:
 			void = append(void, holder)
 		default:
@@ -107,7 +108,7 @@ func (n node) conflicts(tx kv.Tx, epoch paddock.Epoch, wanted api.Delegation) (l
 	}
 	if n.Writer != 0 {
 		add(n.Writer)
-	} else if wanted == api.Exclusive {
+	} else if wanted == api.Exclusive && tx.Get(schema.ReaderKey(n.id, 0)) != nil {
 		kv.ScanAll(tx, schema.Readers.Of(n.id), func(k kv.Key, _ []byte) { add(schema.Number[paddock.Epoch](k, 1)) })
 	}
 	return live, void

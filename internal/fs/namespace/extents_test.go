@@ -308,10 +308,8 @@ func TestAFileThatIsPartlyFreedIsGoneAndNotShorter(t *testing.T) {
 
 func TestPublishingAtTheEndOfAFileScansNothing(t *testing.T) {
 	f := newFile(t)
-	holder := api.Change{ID: api.CallID{Epoch: 1}}
-	do(f.tree, (*Call).Delegate, api.DelegateRequest{Change: holder, Inode: f.id, Mode: api.Exclusive})
 	for start := range uint64(2) {
-		request := api.PublishRequest{Change: holder, Inode: f.id, Writes: []api.Write{f.store(10*start, 10)}}
+		request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(10*start, 10)}}
 		if step := f.watch(func(c *Call) error { _, err := c.Publish(&request); return err }); step.scans > 0 {
 			t.Errorf("write %d scans", start)
 		}

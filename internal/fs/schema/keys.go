@@ -158,7 +158,7 @@ func XattrKey(i paddock.Inode, name string) kv.Key {
 // LocksKey names an inode's Locks.
 func LocksKey(i paddock.Inode) kv.Key { return FileLocks.key(i.Partition(), "", uint64(i)) }
 
-// ReaderKey names the epoch's shared delegation of a file.
+// ReaderKey names the epoch's shared delegation of a file. The row of epoch 0 is present whenever another is, which spares most publications a scan.
 func ReaderKey(i paddock.Inode, e paddock.Epoch) kv.Key {
 	return Readers.key(i.Partition(), "", uint64(i), uint64(e))
 }

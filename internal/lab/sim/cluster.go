@@ -55,6 +55,8 @@ type Shape struct {
 	Latency, SyncTime time.Duration
 	// Dawdle is the longest wait between two parts of one write(2).
 	Dawdle time.Duration
+	// Mapped is the share of opens that take delegations, as they would for a memory map.
+	Mapped float64
 	// MetaDiskBytes is what a metadata server is told of its disk. On a small one it keeps short logs.
 	MetaDiskBytes uint64
 	// DeviceBytes, if not zero, puts the block servers on raw devices of that size.

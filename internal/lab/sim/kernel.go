@@ -17,15 +17,16 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/delegation"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // A kernel does for one client what Linux would: it walks paths, splits writes,
-// and keeps the writes of one inode apart.
+// keeps the writes of one inode apart, and makes them under a delegation if the file could be mapped.
 type kernel struct {
-	ctx    context.Context
-	client *client.Client
-	dawdle time.Duration
+	ctx     context.Context
+	client  *client.Client
+	cluster *Cluster
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -36,9 +37,10 @@ type kernel struct {
 }
 
 func newKernel(ctx context.Context, joined *client.Client, c *Cluster) *kernel {
-	k := &kernel{ctx: ctx, client: joined, dawdle: c.Shape.Dawdle, random: c.fork(),
+	k := &kernel{ctx: ctx, client: joined, cluster: c, random: c.fork(),
 		locks: map[paddock.Inode]chan struct{}{}, underWay: map[chan struct{}]bool{}}
 	joined.OnRejoin(k.drain, func(context.Context) bool { return false })
+	joined.OnDelegationRecall(k.recall)
 	return k
 }
 
@@ -181,6 +183,11 @@ func (f *openFile) Read(into []byte, offset int64) (int, error) {
 // Write hands the bytes over in parts, and does not always say which is the last.
 func (f *openFile) Write(data []byte, offset int64) error {
 	defer f.lock(f.handle.Inode())()
+	if f.flags&syscall.O_ACCMODE == os.O_RDWR {
+		if err := f.acquire(f.handle.Inode(), delegation.Exclusive); err != nil {
+			return f.answer(err)
+		}
+	}
 	var returned atomic.Bool
 	defer returned.Store(true)
 	call, random := f.newCall(returned.Load)
@@ -193,7 +200,7 @@ func (f *openFile) Write(data []byte, offset int64) error {
 			return f.answer(err)
 		}
 		if part.Offset += uint64(length); random.IntN(8) == 0 {
-			time.Sleep(time.Duration(random.Float64() * float64(f.dawdle)))
+			time.Sleep(time.Duration(random.Float64() * float64(f.cluster.Shape.Dawdle)))
 		}
 	}
 }
@@ -210,7 +217,16 @@ func (f *openFile) TryLock() error {
 
 func (f *openFile) Sync() error { return f.flush(f.handle.Sync) }
 
-func (f *openFile) Close() error { return f.flush(f.handle.Close) }
+func (f *openFile) Close() error {
+	if f.flags&syscall.O_ACCMODE == os.O_RDONLY {
+		f.mapNowAndThen(f.handle.Inode())
+		return f.flush(f.handle.Close)
+	}
+	return f.flush(func(ctx context.Context) error {
+		f.client.Return(f.handle.Inode())
+		return f.handle.Close(ctx)
+	})
+}
 
 func (f *openFile) flush(publish func(context.Context) error) error {
 	if f.flags&syscall.O_ACCMODE != os.O_RDONLY {

@@ -69,6 +69,9 @@ func (m *Mount) Unmount() error {
 func (m *Mount) Open(name string, flags int) (history.File, error) {
 	var file history.File
 	err := m.inParent(name, func(k *kernel, dir paddock.Inode, base string) error {
+		if flags&syscall.O_ACCMODE == os.O_WRONLY && k.drawsMap() {
+			flags ^= os.O_WRONLY ^ os.O_RDWR
+		}
 		handle, err := k.open(dir, base, flags)
 		if err == nil {
 			file = &openFile{k, handle, flags}

@@ -2,6 +2,7 @@ package delegation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -27,8 +28,8 @@ func sweep(ctx context.Context, db kv.DB, p paddock.Partition) error {
 			return err
 		}
 		err = db.Update(ctx, p, func(tx kv.Tx) error {
-			for _, k := range page {
-				if namespace.StandingOf(tx, p, schema.Number[paddock.Epoch](k, 1)).Fenced {
+			for _, k := range slices.Backward(page) {
+				if isVoid(tx, k) {
 					tx.Delete(k)
 				}
 			}
@@ -39,4 +40,12 @@ func sweep(ctx context.Context, db kv.DB, p paddock.Partition) error {
 		}
 		rest = rest.After(page[len(page)-1])
 	}
+}
+
+func isVoid(tx kv.Tx, row kv.Key) bool {
+	file, epoch := schema.Number[paddock.Inode](row, 0), schema.Number[paddock.Epoch](row, 1)
+	if epoch == 0 {
+		return len(tx.Scan(schema.Readers.Of(file).After(row), 1)) == 0
+	}
+	return namespace.StandingOf(tx, row.Partition(), epoch).Fenced
 }
