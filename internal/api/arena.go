@@ -38,6 +38,8 @@ type TakeArenaReply struct {
 	Placement
 	Token      paddock.Token
 	Start, End uint64
+	// CreditBytes is the least block.Credit of its copies.
+	CreditBytes uint64
 }
 
 // A SealRequest covers all of the epoch's tokens up to Through, even those whose replies were lost.
@@ -57,7 +59,8 @@ type Placement struct {
 	Unsettled bool
 }
 
-// A SpaceReply sums the block servers' disks. Divide by Copies for what files can hold.
+// A SpaceReply sums the block servers' disks, but for room that other failure domains cannot match.
+// Divide by Copies for what files can hold.
 type SpaceReply struct {
 	UsedBytes, CapacityBytes uint64
 	Copies                   int

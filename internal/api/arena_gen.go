@@ -323,8 +323,8 @@ func (z SpaceReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TakeArenaReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -337,6 +337,7 @@ func (z *TakeArenaReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.End)
+	o = msgp.AppendUint64(o, z.CreditBytes)
 	return
 }
 
@@ -381,6 +382,14 @@ func (z *TakeArenaReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CreditBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreditBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -395,7 +404,7 @@ func (z *TakeArenaReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TakeArenaReply) Msgsize() (s int) {
-	s = 1 + z.Placement.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Placement.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

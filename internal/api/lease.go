@@ -73,6 +73,8 @@ type JoinReply struct {
 	Time int64
 	// InTheWay, if set, is a live epoch that the request did not name. Nothing was granted.
 	InTheWay paddock.Epoch
+	// SpaceIsLow says that the block servers are all but full.
+	SpaceIsLow bool
 }
 
 // A RenewRequest keeps an epoch alive, and reports what it holds open.
@@ -112,6 +114,8 @@ type RenewReply struct {
 	Ending bool
 	// Lease is the server's length, which may have changed since the join.
 	Lease time.Duration
+	// SpaceIsLow is as in JoinReply.
+	SpaceIsLow bool
 }
 
 // A HeldRequest has the mount's name, since the record of its epoch is not kept for long.

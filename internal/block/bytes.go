@@ -52,10 +52,10 @@ func (v *volume) vacate(arena paddock.ArenaID, h *holding, c cell) {
 	}
 }
 
-// place finds room for claimed ranges, and leaves reserve free.
-func (v *volume) place(arena paddock.ArenaID, h *holding, reserve uint64, ranges ...Range) (spans []span, err error) {
+// place finds room for claimed ranges, within what free says is left.
+func (v *volume) place(arena paddock.ArenaID, h *holding, free func() uint64, ranges ...Range) (spans []span, err error) {
 	for _, r := range ranges {
-		if v.freeBytes(reserve) < r.Length() && !h.held.covers(r) {
+		if free() < r.Length() && !h.held.covers(r) {
 			return nil, errFull
 		}
 		for c := range r.cells() {
@@ -95,28 +95,29 @@ func roundUp(n, unit uint64) uint64 { return (n + unit - 1) / unit * unit }
 
 // append writes bytes that were never written before, and returns once they are durable. It may use data's spare capacity.
 func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
-	return v.appendLeaving(0, arena, r, data)
+	return v.appendLeaving(0, arena, r, data, false)
 }
 
 // appendBesideReserve is append for a writer that must leave compaction its room.
-func (v *volume) appendBesideReserve(arena paddock.ArenaID, r Range, data []byte) error {
-	if v.disk.Sparse() {
-		return v.append(arena, r, data)
-	}
+func (v *volume) appendBesideReserve(arena paddock.ArenaID, r Range, data []byte, onCredit bool) error {
 	v.mu.Lock()
 	reserve := v.reserveBytes()
 	v.mu.Unlock()
-	return v.appendLeaving(reserve, arena, r, data)
+	return v.appendLeaving(reserve, arena, r, data, onCredit)
 }
 
-func (v *volume) appendLeaving(reserve uint64, arena paddock.ArenaID, r Range, data []byte) error {
+func (v *volume) appendLeaving(reserve uint64, arena paddock.ArenaID, r Range, data []byte, onCredit bool) error {
 	claimed := wholePages(r)
 	v.mu.Lock()
 	h, padded := v.claim(arena, claimed), claimed
 	if h.held.overlaps(claimed) || h.dead.overlaps(claimed) { // a backup may have pinned what is dead
 		padded = r
 	}
-	spans, err := v.place(arena, h, reserve, padded)
+	free := func() uint64 { return v.freeBytes(reserve) }
+	if onCredit && v.spendCredit(arena, roundUp(r.Length(), pageBytes)) {
+		free = func() uint64 { return v.unfilledBytes(0) } // the host may have given the room to a neighbour
+	}
+	spans, err := v.place(arena, h, free, padded)
 	if h.held.overlaps(r) || h.dead.overlaps(r) {
 		err = fmt.Errorf("bytes %d to %d of arena %d are used already: %w", r.From, r.To, arena, syscall.EEXIST)
 	}
@@ -154,7 +155,7 @@ func (v *volume) restore(arena paddock.ArenaID, version uint64, ranges []Range, 
 	var spans []span
 	err := fmt.Errorf("arena %d was dropped here: %w", arena, paddock.ErrGone)
 	if h.version >= version {
-		spans, err = v.place(arena, h, 0, ranges...)
+		spans, err = v.place(arena, h, func() uint64 { return v.freeBytes(0) }, ranges...)
 	}
 	v.mu.Unlock()
 

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:2097152 maps:65536
-//msgp:vartuple WriteRequest ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
+//msgp:vartuple WriteRequest Credit ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
 //msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
 //msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
 //msgp:tuple Range
@@ -20,7 +20,7 @@ const ArenaBytes = 256 << 20
 var (
 	// Write appends a piece, and returns once it is synced. It fails with ErrBadToken
 	// outside the caller's tenure, and with ENOSPC on a full disk. It must not be repeated.
-	Write = wire.Method[WriteRequest, wire.Empty]{ID: 200, Name: "block.Write", Roles: paddock.AnyRole}
+	Write = wire.Method[WriteRequest, Credit]{ID: 200, Name: "block.Write", Roles: paddock.AnyRole}
 	// Read returns all the bytes asked for, or fails with ErrGone.
 	Read = wire.Method[ReadRequest, ReadReply]{ID: 201, Name: "block.Read", Roles: paddock.AnyRole}
 )
@@ -32,7 +32,7 @@ var (
 	// Describe says how the server is. It never waits for the disk.
 	Describe = upkeep[wire.Empty, Description](211, "Describe")
 	// Open begins a tenure. It fails with ErrBadToken if the server has restarted or the token is closed.
-	Open = upkeep[OpenRequest, wire.Empty](212, "Open")
+	Open = upkeep[OpenRequest, Credit](212, "Open")
 	// Close refuses a token and every lesser one, and returns once the writes that they let in are synced.
 	Close = upkeep[CloseRequest, CloseReply](213, "Close")
 
@@ -74,9 +74,14 @@ type WriteRequest struct {
 	Data   []byte `msg:",zerocopy"`
 	// Sums is schema.Sums(Data).
 	Sums []uint32
+	// OnCredit has the tenure's credit pay for the piece, in whole pages.
+	OnCredit bool
 
 	wire.Buffer `msg:"-"`
 }
+
+// A Credit is all the room that a server has set aside for a tenure so far, spent or not.
+type Credit struct{ Bytes uint64 }
 
 // MaxReadBytes bounds one read.
 const MaxReadBytes = schema.MaxPieceBytes
@@ -126,6 +131,8 @@ type Description struct {
 	Floor paddock.Token
 	// Backup is the one that the disk is pinned for, or zero.
 	Backup uint64
+	// CreditBytes are free beyond FreeBytes, and set aside for open tenures.
+	CreditBytes uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.
@@ -135,6 +142,8 @@ type OpenRequest struct {
 	Token  paddock.Token
 	Holder string
 	Start  uint64
+	// WithCredit sets room aside, for a writer that accepts bytes before it sends them.
+	WithCredit bool
 }
 
 // A CloseRequest ends a tenure, even one whose Open has yet to arrive.

@@ -223,10 +223,54 @@ func (z *CloseRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Credit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Credit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Credit) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -248,6 +292,7 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Backup)
+	o = msgp.AppendUint64(o, z.CreditBytes)
 	return
 }
 
@@ -392,6 +437,14 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CreditBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreditBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -413,7 +466,7 @@ func (z *Description) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
 		}
 	}
-	s += z.Floor.Msgsize() + msgp.Uint64Size
+	s += z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1384,8 +1437,8 @@ func (z *MergeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OpenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Boot)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
@@ -1399,6 +1452,7 @@ func (z *OpenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendUint64(o, z.Start)
+	o = msgp.AppendBool(o, z.WithCredit)
 	return
 }
 
@@ -1451,6 +1505,14 @@ func (z *OpenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WithCredit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithCredit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1465,7 +1527,7 @@ func (z *OpenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OpenRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2260,8 +2322,8 @@ func (z *VerifyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arena")
@@ -2278,6 +2340,7 @@ func (z *WriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sums {
 		o = msgp.AppendUint32(o, z.Sums[za0001])
 	}
+	o = msgp.AppendBool(o, z.OnCredit)
 	return
 }
 
@@ -2358,6 +2421,14 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OnCredit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnCredit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2372,6 +2443,6 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteRequest) Msgsize() (s int) {
-	s = 1 + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size))
+	s = 1 + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }

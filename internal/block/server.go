@@ -186,7 +186,7 @@ func (s *server) register(ctx context.Context, config Config, router *route.Rout
 	}
 }
 
-func (s *server) write(ctx context.Context, request *WriteRequest) (*wire.Empty, error) {
+func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, error) {
 	r := rangeAt(request.Offset, len(request.Data))
 	if err := checkPiece(r); err != nil {
 		return nil, err
@@ -205,13 +205,13 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*wire.Empty,
 	if MayUseReserve(wire.PeerOf(ctx)) {
 		err = s.volume.append(request.Arena, r, request.Data)
 	} else {
-		err = s.volume.appendBesideReserve(request.Arena, r, request.Data)
+		err = s.volume.appendBesideReserve(request.Arena, r, request.Data, request.OnCredit)
 	}
 	if err != nil {
 		return nil, err
 	}
 	s.metrics.wrote(len(request.Data))
-	return nil, nil
+	return s.volume.topUpCredit(request.Arena), nil
 }
 
 // MayUseReserve reports whether a writer may have the room that is kept for compaction, which metadata servers do.
@@ -256,7 +256,7 @@ func (s *server) checkBoot(boot uint64) error {
 	return nil
 }
 
-func (s *server) open(_ context.Context, request *OpenRequest) (*wire.Empty, error) {
+func (s *server) open(_ context.Context, request *OpenRequest) (*Credit, error) {
 	if err := s.checkBoot(request.Boot); err != nil {
 		return nil, err
 	}
@@ -266,11 +266,19 @@ func (s *server) open(_ context.Context, request *OpenRequest) (*wire.Empty, err
 	if d := s.volume.describe(); d.FreeBytes+d.ReserveBytes < MinFreeBytes {
 		return nil, errFull
 	}
-	return nil, s.gate.open(request)
+	if err := s.gate.open(request); err != nil || !request.WithCredit {
+		return &Credit{}, err
+	}
+	s.volume.openCredit(request.Arena, request.Token)
+	if token, _ := s.gate.tenure(request.Arena); token != request.Token { // a close came in between
+		s.volume.closeCredit(request.Arena, request.Token)
+	}
+	return s.volume.topUpCredit(request.Arena), nil
 }
 
 func (s *server) close(ctx context.Context, request *CloseRequest) (*CloseReply, error) {
 	drained, uninterrupted := s.gate.close(request.Arena, request.Token)
+	s.volume.closeCredit(request.Arena, request.Token)
 	if drained != nil {
 		select {
 		case <-drained:
@@ -318,6 +326,7 @@ func (s *server) drop(_ context.Context, request *DropRequest) (*wire.Empty, err
 		return nil, err
 	}
 	s.gate.forget(request.Arena)
+	s.volume.closeCredit(request.Arena, math.MaxUint64)
 	return nil, s.volume.drop(request.Arena, version)
 }
 

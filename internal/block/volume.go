@@ -68,6 +68,7 @@ type volume struct {
 
 	diskFree     uint64
 	quota        quota
+	credits      credits
 	capacity     uint64    // in chunks: those of the disk's Size, or fewer if its host could not hold them
 	writingBytes uint64    // admitted, and not yet synced
 	progressAt   time.Time // when writing last began or a sync last ended
@@ -82,8 +83,9 @@ func openVolume(disk Disk, filesystem, name string, limit uint64, metrics *metri
 	v := &volume{
 		disk: disk, limit: limit, metrics: metrics, pinning: make(chan struct{}, 1),
 		commitWanted: wait.NewBell(), upkeepWanted: wait.NewBell(), primeWanted: wait.NewBell(),
-		index: index{holdings: map[paddock.ArenaID]*holding{}},
-		open:  newBatch(), rewriteAt: minRewriteChunks,
+		index:   index{holdings: map[paddock.ArenaID]*holding{}},
+		credits: credits{byArena: map[paddock.ArenaID]*credit{}},
+		open:    newBatch(), rewriteAt: minRewriteChunks,
 	}
 	if err := v.load(filesystem, name); err != nil {
 		return nil, err
@@ -221,15 +223,20 @@ func (v *volume) reserveBytes() uint64 {
 	return min(max(v.capacity*chunkBytes/reserveShare, minReserveBytes), maxReserveBytes)
 }
 
-// freeBytes returns how much more data may be written, leaving reserve. Enough is also kept back
-// for the journal to grow and be rewritten, so that a full disk can still record discards.
+// freeBytes returns how much of unfilledBytes is neither being written nor set aside for a credit.
 func (v *volume) freeBytes(reserve uint64) uint64 {
+	free := v.unfilledBytes(reserve)
+	return free - min(free, v.writingBytes+v.credits.setAsideBytes)
+}
+
+// unfilledBytes returns how much more data the disk may hold, leaving reserve. Enough is also kept back
+// for the journal to grow and be rewritten, so that a full disk can still record discards.
+func (v *volume) unfilledBytes(reserve uint64) uint64 {
 	chunks := v.spareChunks()
 	chunks -= min(chunks, v.capacity/discardShare)
 	free := min(v.room(), chunks*chunkBytes)
 	free -= min(free, uint64(minRewriteChunks+2*len(v.chain))*chunkBytes+reserve)
-	free = min(free, v.limit-min(v.limit, v.heldBytes+v.pin.deadBytes), v.quota.left(v.heldBytes))
-	return free - min(free, v.writingBytes)
+	return min(free, v.limit-min(v.limit, v.heldBytes+v.pin.deadBytes), v.quota.left(v.heldBytes))
 }
 
 // room returns how much more the disk can take, of data and journal together.
@@ -266,7 +273,8 @@ func (v *volume) describe() *Description {
 	free := v.freeBytes(v.reserveBytes())
 	return &Description{
 		Disk: v.diskID, Backup: v.pin.backup, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
-		Stalled: v.writingBytes > 0 && time.Since(v.progressAt) > stallTime,
+		CreditBytes: min(v.credits.setAsideBytes, v.unfilledBytes(v.reserveBytes())),
+		Stalled:     v.writingBytes > 0 && time.Since(v.progressAt) > stallTime,
 	}
 }
 

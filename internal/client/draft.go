@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync/atomic"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/client/data"
 )
 
 // A draft is what this mount has written to a file, under one epoch, and not yet published.
@@ -48,6 +50,8 @@ type draft struct {
 	cutWanted  bool
 	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.
 	endedCopies map[uint32]step
+
+	room data.Reservation // for the tail, and for the part that is being copied; see room.go
 
 	sent *publication // nil unless one is under way
 
@@ -102,12 +106,9 @@ func (d *draft) fail(cause error) {
 	if tail := d.tail(); tail != nil {
 		c.writeBuffers.giveBack(tail.bytes)
 	}
-	for _, p := range d.pieces {
-		if p.write != nil {
-			d.life.writer.Settle(*p.write)
-		}
-	}
+	d.settle(d.pieces)
 	d.forget(len(d.pieces))
+	d.trimRoom()
 }
 
 // abandon is fail for a caller that does not hold file.mu.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
@@ -23,6 +24,7 @@ type piece struct {
 	// stored is nil while the piece is the tail. It closes once write is set, or the draft has failed.
 	stored chan struct{}
 	write  *api.Write
+	room   data.Reservation
 }
 
 func (p *piece) end() uint64 { return p.start + uint64(p.length) }
@@ -141,7 +143,8 @@ func (d *draft) tail() *piece {
 func (d *draft) closeTail() *piece {
 	tail := d.tail()
 	if tail != nil {
-		tail.stored = make(chan struct{})
+		tail.stored, tail.room = make(chan struct{}), d.room.Split(tail.length)
+		d.trimRoom()
 	}
 	return tail
 }
@@ -159,7 +162,7 @@ func (d *draft) store(p *piece) {
 	try := func() (api.Write, error) {
 		ctx, cancel := c.patiently(d.life.lease.Context())
 		defer cancel()
-		return d.life.writer.Store(ctx, p.bytes)
+		return d.life.writer.StoreReserved(ctx, p.bytes, &p.room)
 	}
 	write, err := try()
 	for err != nil && d.persists(err) {

@@ -84,10 +84,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 		return err
 	}
 	for _, part := range d.file.unspoilt(part) {
-		if err := d.beginPart(&part); err != nil {
-			return err
-		}
-		if err := d.endPart(&part, d.copyIn(ctx, part)); err != nil {
+		if err := d.accept(ctx, part); err != nil {
 			return err
 		}
 	}
@@ -182,14 +179,19 @@ func (d *draft) dropPrivileges(ctx context.Context, part *Part) error {
 	return err
 }
 
+// takesNoParts returns why the draft takes no more parts, or nil. It needs file.mu.
+func (d *draft) takesNoParts() error {
+	if err := d.failure(); err != nil || !d.cutShort {
+		return err
+	}
+	return errCutShort
+}
+
 func (d *draft) beginPart(part *Part) error {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	if err := d.failure(); err != nil {
+	if err := d.takesNoParts(); err != nil {
 		return err
-	}
-	if d.cutShort {
-		return errCutShort
 	}
 	if d.call == nil {
 		d.callBytes = 0
@@ -210,6 +212,7 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.copying = false
+	d.trimRoom()
 	if copyErr != nil {
 		d.fail(copyErr)
 	}

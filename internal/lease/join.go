@@ -56,7 +56,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 		}
 	}
 	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot,
-		Time: time.Now().UnixNano()}, nil
+		Time: time.Now().UnixNano(), SpaceIsLow: t.IsSpaceLow()}, nil
 }
 
 // noteSlowLink is for a fence that comes before the epoch's first renewal.

@@ -66,6 +66,7 @@ type Lease struct {
 	router  *route.Router
 	nonce   uint64
 	granted api.JoinReply
+	space   spaceNews
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	stopped chan struct{}
@@ -108,6 +109,8 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	}
 	l.roundTrip.note(asked)
 	l.noteTime(reply.Time)
+	l.space.saidLow = wait.NewBell()
+	l.noteSpace(reply.SpaceIsLow)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
 	return l, nil
@@ -276,6 +279,7 @@ func (l *Lease) keepAlive() {
 			request.Lease = reply.Lease
 			ticker.Reset(reply.Lease / renewalsPerLease)
 		}
+		l.noteSpace(reply.SpaceIsLow)
 		if reply.SealThrough != 0 && len(l.seals) == 0 {
 			l.seals <- reply.SealThrough
 		}

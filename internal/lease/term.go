@@ -183,6 +183,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	if err := checkName(renewal.Holder, request.Epoch, tenant.holder); err != nil {
 		return nil, err
 	}
+	spaceIsLow := t.IsSpaceLow()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tenant.silentTicks, tenant.roundTrip = 0, request.RoundTrip
@@ -201,7 +202,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	if max(tenant.partial.roll, 1) <= request.PartRoll && request.PartRoll <= t.roll {
 		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
-	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length}
+	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, SpaceIsLow: spaceIsLow}
 	tenant.sealThrough = 0
 	return reply, nil
 }

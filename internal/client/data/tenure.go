@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -20,7 +21,9 @@ const (
 	busyBytes = 4 * schema.MaxPieceBytes
 	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up, and a rebuild of its arenas proved.
 	maxTenureAge = time.Minute
-	retryPause   = 100 * time.Millisecond
+	// While space is low, a tenure whose credit has lain unused for idleCreditAge is given back.
+	idleCreditAge = time.Second
+	retryPause    = 100 * time.Millisecond
 )
 
 // A tenure is the writer's use of one arena. The writer's lock guards it.
@@ -30,19 +33,31 @@ type tenure struct {
 	cursor    uint64 // where the next piece goes
 	sending   int    // bytes that are not yet confirmed
 	unsettled int    // pieces that may yet be published
-	retired   bool   // it takes no more pieces
+	retired   bool   // it takes no more pieces, but for those that it has reserved room for
+	failed    bool   // nor those, since a server of it has failed
+
+	spent, reserved uint64 // of CreditBytes
+	usedAt          time.Time
 }
 
-func (t *tenure) room() uint64 { return t.End - min(t.cursor, t.End) }
+func (t *tenure) room() uint64 { return t.End - min(t.cursor+t.reserved, t.End) }
 
-func (t *tenure) sealable() bool { return t.retired && t.unsettled == 0 }
+// credit returns the room that is certain, and that nothing has reserved.
+func (t *tenure) credit() uint64 { return min(t.CreditBytes-t.spent-t.reserved, t.room()) }
 
-func (t *tenure) reserve(length int) (offset uint64) {
-	offset = t.cursor
-	t.cursor = schema.AlignToPage(offset + uint64(length))
-	t.sending += length
+func (t *tenure) sealable() bool { return t.retired && t.unsettled == 0 && t.reserved == 0 }
+
+// place says in the request where its piece goes.
+func (t *tenure) place(request *block.WriteRequest) {
+	pages := schema.AlignToPage(uint64(len(request.Data)))
+	request.Arena, request.Token, request.Offset, request.OnCredit = t.Arena, t.Token, t.cursor, t.credit() >= pages
+	if request.OnCredit {
+		t.spent += pages
+	}
+	t.cursor += pages
+	t.sending += len(request.Data)
 	t.unsettled++
-	return offset
+	t.usedAt = time.Now()
 }
 
 // choose returns the oldest tenure that is not busy, or else the least busy, or nil.
@@ -83,6 +98,8 @@ func (w *Writer) retire(t *tenure) {
 type taking struct {
 	done chan struct{}
 	err  error
+	// wantedAt is when Reserve first waited for it. The writer's lock guards its setting.
+	wantedAt time.Time
 }
 
 func newTaking() *taking { return &taking{done: make(chan struct{})} }
@@ -99,7 +116,7 @@ func (w *Writer) takeArenas() {
 		reply, err := w.takeArena()
 		w.mu.Lock()
 		if err == nil && reply.Token > w.forsworn {
-			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), cursor: schema.AlignToPage(reply.Start)})
+			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), usedAt: time.Now(), cursor: schema.AlignToPage(reply.Start)})
 		}
 		finished := w.next
 		w.next = newTaking()
@@ -142,6 +159,7 @@ func (w *Writer) sealTenures() {
 			}
 			crossed = wanted <= sealed
 		case <-aging.C:
+		case <-w.lease.LowSpace():
 		case <-w.ctx.Done():
 			return
 		}
@@ -168,7 +186,9 @@ func (w *Writer) sealableThrough(wanted paddock.Token) (through paddock.Token) {
 	defer w.mu.Unlock()
 	w.forsworn = max(w.forsworn, wanted)
 	for _, t := range w.tenures {
-		if t.retired = t.retired || time.Since(t.taken) > maxTenureAge || t.Token <= wanted; t.sealable() {
+		hoards := w.lease.IsSpaceLow() && t.credit() > 0 && time.Since(t.usedAt) > idleCreditAge
+		t.retired = t.retired || hoards || time.Since(t.taken) > maxTenureAge || t.Token <= wanted
+		if t.sealable() {
 			through = t.Token
 		} else if t.Token <= wanted {
 			return through

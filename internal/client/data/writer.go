@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -87,21 +88,26 @@ func (w *Writer) Close() {
 // Store puts 1 to schema.MaxPieceBytes bytes in an arena, and returns once every
 // copy has synced them. The caller says where the write belongs, and must Settle it.
 func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
+	return w.StoreReserved(ctx, bytes, &Reservation{})
+}
+
+// StoreReserved is Store with room that was reserved, which it empties.
+func (w *Writer) StoreReserved(ctx context.Context, bytes []byte, room *Reservation) (api.Write, error) {
 	sums := schema.Sums(bytes)
 	var culprits, avoided []string
 	for failures, silences, full := 0, 0, 0; ; failures++ {
-		t, offset, patience, err := w.reserve(ctx, len(bytes))
+		request := &block.WriteRequest{Data: bytes, Sums: sums}
+		t, patience, err := w.place(ctx, request, room)
 		if err != nil {
 			return api.Write{}, err
 		}
-		request := &block.WriteRequest{Arena: t.Arena, Token: t.Token, Offset: offset, Data: bytes, Sums: sums}
-		took, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures-silences+silences/silencesPerDoubling, 4))
+		took, creditBytes, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures-silences+silences/silencesPerDoubling, 4))
 		if err == nil {
-			w.confirm(t, len(bytes), took)
-			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: offset, Length: uint32(len(bytes)), Sums: sums}}, nil
+			w.confirm(t, len(bytes), took, creditBytes)
+			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: request.Offset, Length: uint32(len(bytes)), Sums: sums}}, nil
 		}
 		if ctx.Err() != nil {
-			w.abandon(t, len(bytes), "")
+			w.abandon(t, len(bytes), "", false)
 			return api.Write{}, fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
 		}
 		w.log.Info("a block server refused a write, or did not answer", "server", culprit, "arena", t.Arena, "token", t.Token, "error", err)
@@ -113,8 +119,8 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 		}
 		avoided = append(avoided, culprit)
 		w.suspectAgain(avoided)
-		w.abandon(t, len(bytes), culprit)
 		isFull := errors.Is(err, syscall.ENOSPC)
+		w.abandon(t, len(bytes), culprit, !isFull)
 		if culprit != "" && !slices.Contains(culprits, culprit) {
 			if culprits = append(culprits, culprit); errors.Is(err, errSilent) {
 				silences++
@@ -144,20 +150,24 @@ func (w *Writer) suspectAgain(addrs []string) {
 
 // writeCopies sends the request to every address at once, and names the first that fails.
 // It waits for the copies in turn, so it can time only the last against the others, and picks that by chance.
-func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration) (took timing, culprit string, err error) {
+func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration) (took timing, creditBytes uint64, culprit string, err error) {
 	start, first := time.Now(), rand.IntN(len(addrs))
 	addrs = slices.Concat(addrs[first:], addrs[:first])
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	calls := make([]wire.Pending[wire.Empty], len(addrs))
+	calls := make([]wire.Pending[block.Credit], len(addrs))
 	received := make([]int64, len(addrs))
 	for i, addr := range addrs {
 		server := w.pool.To(addr)
 		received[i] = server.Received()
 		calls[i] = block.Write.Start(ctx, server, request)
 	}
+	creditBytes = math.MaxUint64
 	for i, call := range calls {
-		if _, failure := call.Wait(ctx); failure != nil && err == nil {
+		credit, failure := call.Wait(ctx)
+		if failure == nil {
+			creditBytes = min(creditBytes, credit.Bytes)
+		} else if err == nil {
 			if culprit, err = addrs[i], failure; ctx.Err() != nil && w.pool.To(culprit).Received() <= received[i] {
 				err = fmt.Errorf("%w: %w", errSilent, err)
 			}
@@ -169,7 +179,7 @@ func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block
 		}
 		took.addr, took.all = addrs[i], elapsed
 	}
-	return took, culprit, err
+	return took, creditBytes, culprit, err
 }
 
 // Settle says that the writes will not be published, or already have been.
@@ -189,12 +199,14 @@ func (w *Writer) settle(t *tenure) {
 	}
 }
 
-// reserve sets room aside for a piece, waiting for an arena if need be.
-func (w *Writer) reserve(ctx context.Context, length int) (t *tenure, offset uint64, patience time.Duration, err error) {
+// place finds a tenure for the request's piece, waiting for an arena if need be. It empties room.
+func (w *Writer) place(ctx context.Context, request *block.WriteRequest, room *Reservation) (t *tenure, patience time.Duration, err error) {
 	for {
 		w.mu.Lock()
-		if t = w.choose(length); t != nil {
-			offset, patience = t.reserve(length), max(minPatience, patienceFactor*w.usual)
+		t, *room = w.redeem(*room, len(request.Data)), Reservation{}
+		if t != nil {
+			t.place(request)
+			patience = max(minPatience, patienceFactor*w.usual)
 		}
 		if w.shortOfRoom() {
 			w.wantRoom.Ring()
@@ -202,54 +214,58 @@ func (w *Writer) reserve(ctx context.Context, length int) (t *tenure, offset uin
 		next := w.next
 		w.mu.Unlock()
 		if w.ctx.Err() != nil {
-			return nil, 0, 0, context.Cause(w.ctx)
+			return nil, 0, context.Cause(w.ctx)
 		}
 		if t != nil {
-			return t, offset, patience, nil
+			return t, patience, nil
 		}
 		select {
 		case <-next.done:
 			if next.err != nil {
-				return nil, 0, 0, next.err
+				return nil, 0, next.err
 			}
 		case <-w.ctx.Done():
 		case <-ctx.Done():
-			return nil, 0, 0, fmt.Errorf("no arena to write in: %w", paddock.ErrUnavailable)
+			return nil, 0, fmt.Errorf("no arena to write in: %w", paddock.ErrUnavailable)
 		}
 	}
 }
 
-func (w *Writer) confirm(t *tenure, length int, took timing) {
+func (w *Writer) confirm(t *tenure, length int, took timing, creditBytes uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t.sending -= length
+	t.CreditBytes = max(t.CreditBytes, creditBytes)
 	w.usual += (took.all - w.usual) / 16
 	if w.laggards.note(took) {
 		w.log.Info("a block server keeps answering late, so writes go elsewhere", "server", took.addr, "took", took.all, "others", took.others)
-		w.leave(took.addr)
+		w.leave(took.addr, false)
 	}
 }
 
 // leave retires every tenure with a copy on the server.
-func (w *Writer) leave(addr string) {
+func (w *Writer) leave(addr string, hasFailed bool) {
 	for _, t := range w.tenures {
 		if slices.Contains(t.Addrs, addr) {
+			t.failed = t.failed || hasFailed
 			w.retire(t)
 		}
 	}
 }
 
 // abandon gives up a piece, its tenure, and every tenure with a copy on the culprit.
-func (w *Writer) abandon(failed *tenure, length int, culprit string) {
+// They keep their reservations unless a server has failed, which one that is merely full has not.
+func (w *Writer) abandon(t *tenure, length int, culprit string, hasFailed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	failed.sending -= length
-	w.settle(failed)
+	t.sending -= length
+	w.settle(t)
 	if culprit != "" {
 		w.suspects.add(culprit)
 	}
-	if !failed.retired {
-		w.leave(culprit)
+	if !t.retired {
+		w.leave(culprit, hasFailed)
 	}
-	w.retire(failed)
+	t.failed = t.failed || hasFailed
+	w.retire(t)
 }

@@ -47,7 +47,7 @@ func TestAWriterSaysThatTheDisksAreFullOnlyIfAllAre(t *testing.T) {
 			var servers []string
 			for i, answer := range append(slices.Repeat([]error{syscall.ENOSPC}, 12), lastSays) {
 				servers = append(servers, fmt.Sprint("block", i))
-				block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*wire.Empty, error) { return nil, answer })
+				block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*block.Credit, error) { return nil, answer })
 			}
 			serveLeader(t, net, servers)
 			pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
@@ -75,7 +75,7 @@ func TestAWriterSoonPassesManyServersThatItCannotReach(t *testing.T) {
 		var servers []string
 		for i := range 13 {
 			servers = append(servers, fmt.Sprint("block", i))
-			block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*wire.Empty, error) { return nil, nil })
+			block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*block.Credit, error) { return nil, nil })
 		}
 		serveLeader(t, net, servers)
 		defer net.Partition([]string{"mount"}, servers[:12])()

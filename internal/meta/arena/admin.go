@@ -10,31 +10,12 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 var errWritesWouldStop = fmt.Errorf("start or add a block server first: %w", syscall.EINVAL)
-
-func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
-	return t.sumSpace(t.fleet()), nil
-}
-
-func (t *term) sumSpace(fleet []member) *api.SpaceReply {
-	space := &api.SpaceReply{Copies: t.Copies}
-	for _, m := range fleet {
-		if m.lost() {
-			continue
-		}
-		space.UsedBytes += m.said.UsedBytes
-		if space.CapacityBytes += m.said.UsedBytes; m.record.State == schema.Active {
-			space.CapacityBytes += m.said.FreeBytes
-		}
-	}
-	return space
-}
 
 // status probes afresh, so that a server which has just restarted is never shown as whole.
 func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
@@ -45,8 +26,8 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	}
 	scanned := t.healer.awaitFirstScan(impatient)
 	fleet := t.fleet()
-	space := t.sumSpace(fleet)
-	status := &Status{Copies: t.Copies, UsedBytes: space.UsedBytes, CapacityBytes: space.CapacityBytes}
+	status := &Status{Copies: t.Copies}
+	status.UsedBytes, status.CapacityBytes = sumSpace(fleet)
 	for _, m := range fleet {
 		m.doubted = m.doubted || !scanned
 		status.Servers = append(status.Servers, m.status())

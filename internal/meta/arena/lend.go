@@ -51,7 +51,8 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if err := t.mayBorrow(ctx, request.Epoch); err != nil {
 		return nil, err
 	}
-	site, err := t.findSite(request.Avoid, block.MayUseReserve(wire.PeerOf(ctx)))
+	isUpkeep := block.MayUseReserve(wire.PeerOf(ctx))
+	site, err := t.findSite(request.Avoid, isUpkeep)
 	if err != nil {
 		return nil, err
 	}
@@ -65,10 +66,11 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if o.err != nil {
 		return nil, o.err
 	}
-	if err := t.open(ctx, o); err != nil {
+	creditBytes, err := t.open(ctx, o, !isUpkeep)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %v", paddock.ErrBusy, err)
 	}
-	reply := &api.TakeArenaReply{Token: o.token, Start: o.tenure.Start, End: block.ArenaBytes}
+	reply := &api.TakeArenaReply{Token: o.token, Start: o.tenure.Start, End: block.ArenaBytes, CreditBytes: creditBytes}
 	reply.Arena = o.tenure.Arena
 	for _, m := range site.servers {
 		reply.Addrs = append(reply.Addrs, m.record.Addr)
@@ -99,18 +101,22 @@ func (t *term) mayBorrow(ctx context.Context, e paddock.Epoch) error {
 }
 
 // open marks a server that fails, so that the caller's next try goes elsewhere.
-func (t *term) open(ctx context.Context, o *order) error {
+func (t *term) open(ctx context.Context, o *order, withCredit bool) (creditBytes uint64, err error) {
 	opening, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	return errors.Join(inParallel(o.site.servers, func(_ int, server member) error {
+	credits := make([]uint64, len(o.site.servers))
+	err = errors.Join(inParallel(o.site.servers, func(i int, server member) error {
 		t.change(server.name, func(m *member) {
 			if m.firstToken == 0 && m.said.Boot == server.said.Boot {
 				m.firstToken = o.token
 			}
 		})
-		_, err := block.Open.Call(opening, t.client(server), &block.OpenRequest{
-			Boot: server.said.Boot, Arena: o.tenure.Arena, Token: o.token, Holder: wire.PeerOf(ctx).Name, Start: o.tenure.Start,
+		credit, err := block.Open.Call(opening, t.client(server), &block.OpenRequest{
+			Boot: server.said.Boot, Arena: o.tenure.Arena, Token: o.token, Holder: wire.PeerOf(ctx).Name, Start: o.tenure.Start, WithCredit: withCredit,
 		})
+		if err == nil {
+			credits[i] = credit.Bytes
+		}
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
@@ -126,6 +132,7 @@ func (t *term) open(ctx context.Context, o *order) error {
 		})
 		return err
 	})...)
+	return slices.Min(credits), err
 }
 
 // lendLoop stores tenures in batches. Each needs the same counters, so a

@@ -122,6 +122,7 @@ type term struct {
 	restored uint64
 	// lastRollback is one that is known to be stored.
 	lastRollback atomic.Uint64
+	lowSpace     atomic.Pointer[spaceVerdict]
 
 	mu      sync.Mutex
 	running sync.WaitGroup

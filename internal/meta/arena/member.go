@@ -99,7 +99,10 @@ func (m member) roomy() bool {
 	return m.writable() && m.said.FreeBytes >= min(2*block.ArenaBytes, m.capacity()/8)
 }
 
-func (m member) capacity() uint64 { return m.said.UsedBytes + m.said.FreeBytes }
+func (m member) capacity() uint64 { return m.said.UsedBytes + m.unfilled() }
+
+// unfilled returns the room that files may yet take, through whichever mount.
+func (m member) unfilled() uint64 { return m.said.FreeBytes + m.said.CreditBytes }
 
 // loopStarts is how many runs in a row must end early before a server is taken to be in a crash loop.
 const loopStarts = 5

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// An admission is the room that a part has on the block servers: either a reservation,
+// which covers the draft's tail too, or the part's own pieces, stored already.
+type admission struct {
+	room   data.Reservation
+	stored []*piece
+}
+
+// accept puts a part in the draft once it has room, since many programs heed write(2) and ignore close(2).
+func (d *draft) accept(ctx context.Context, part Part) error {
+	admitted, err := d.admit(ctx, &part)
+	if err != nil {
+		return d.refuse(&part, err)
+	}
+	if err := d.beginPart(&part); err != nil {
+		d.life.writer.Release(admitted.room)
+		d.settle(admitted.stored)
+		return err
+	}
+	d.adopt(admitted)
+	if admitted.stored == nil {
+		err = d.copyIn(ctx, part)
+	}
+	return d.endPart(&part, err)
+}
+
+func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
+	length := len(part.Data)
+	if part.Mapped || length == 0 { // a store through a map has succeeded already
+		return admission{}, nil
+	}
+	d.file.mu.Lock()
+	if tail := d.tail(); tail != nil {
+		length += int(schema.AlignToPage(uint64(tail.length)))
+	}
+	err := d.takesNoParts()
+	d.file.mu.Unlock()
+	if err != nil {
+		return admission{}, err
+	}
+	room, mayBuffer := d.life.writer.Reserve(length)
+	if mayBuffer {
+		return admission{room: room}, nil
+	}
+	stored, err := d.writeThrough(ctx, part)
+	if err != nil && ctx.Err() != nil {
+		err = gaveUp(ctx)
+	}
+	return admission{stored: stored}, err
+}
+
+// refuse leaves the calls that came before the part in the draft, unless some of its own call has taken effect.
+func (d *draft) refuse(part *Part, cause error) error {
+	cause = cmp.Or(d.life.ended(), cause)
+	d.file.mu.Lock()
+	continues := d.call != nil
+	d.file.mu.Unlock()
+	if continues || !d.file.takeBack(part) {
+		return d.abandon(cause)
+	}
+	return cause
+}
+
+// adopt gives the draft what its part was admitted with.
+func (d *draft) adopt(admitted admission) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	switch {
+	case admitted.room != data.Reservation{}:
+		d.releaseRoom()
+		d.room = admitted.room
+	case d.err != nil:
+		d.settle(admitted.stored)
+	case admitted.stored != nil:
+		d.send(d.closeTail())
+		d.pieces = append(d.pieces, admitted.stored...)
+		d.layOut()
+		for _, p := range admitted.stored {
+			p.write.Start, p.write.Append = p.start, p.appended
+		}
+	}
+}
+
+// releaseRoom needs file.mu.
+func (d *draft) releaseRoom() {
+	d.life.writer.Release(d.room)
+	d.room = data.Reservation{}
+}
+
+// trimRoom gives back the reservation once no bytes wait for it. It needs file.mu.
+func (d *draft) trimRoom() {
+	if d.tail() == nil && !d.copying {
+		d.releaseRoom()
+	}
+}
+
+// settle says that those of the pieces which are stored will not be published.
+func (d *draft) settle(pieces []*piece) {
+	for _, p := range pieces {
+		if p.write != nil {
+			d.life.writer.Settle(*p.write)
+		}
+	}
+}
+
+// writeThrough stores all of a part, or none.
+func (d *draft) writeThrough(ctx context.Context, part *Part) (pieces []*piece, _ error) {
+	ctx, cancel := d.file.client.patiently(ctx)
+	defer cancel()
+	stores, ctx := errgroup.WithContext(ctx)
+	stores.SetLimit(pipelineBytes / schema.MaxPieceBytes)
+	start := part.Offset
+	for bytes := range slices.Chunk(part.Data, schema.MaxPieceBytes) {
+		p := &piece{start: start, length: len(bytes), appended: part.Append, stored: make(chan struct{})}
+		pieces, start = append(pieces, p), p.end()
+		stores.Go(func() error {
+			defer close(p.stored)
+			write, err := d.life.writer.Store(ctx, bytes)
+			if err == nil {
+				p.write = &write
+			}
+			return err
+		})
+	}
+	if err := stores.Wait(); err != nil {
+		d.settle(pieces)
+		return nil, err
+	}
+	return pieces, nil
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// fillThrough writes files until one is refused. No close may fail after its write has succeeded.
+func (c *Cluster) fillThrough(m *Mount) {
+	c.Helper()
+	for _, size := range []int{1 << 20, 16 << 10} {
+		for n, refused := 0, false; !refused; n++ {
+			f, err := m.Open(fmt.Sprint("filler-", size, "-", n), os.O_WRONLY|os.O_CREATE)
+			c.Must(err)
+			err = f.Write(make([]byte, size), 0)
+			closeErr := f.Close()
+			if refused = errors.Is(err, syscall.ENOSPC); !refused {
+				c.Must(errors.Join(err, closeErr))
+			}
+		}
+	}
+}
+
+func TestAcceptedBytesKeepTheirRoomWhileOthersFillTheDisks(t *testing.T) {
+	shape := Usual()
+	shape.Block, shape.DeviceBytes = 2, 112<<20
+	for _, sameMount := range []bool{false, true} {
+		scenario(t, shape, func(c *Cluster, a, b *Mount) {
+			content := bytes.Repeat([]byte("frame"), 200_000)
+			f, err := a.Open("frame", os.O_WRONLY|os.O_CREATE)
+			c.Must(err)
+			c.Must(f.Write(content, 0))
+			if sameMount {
+				c.fillThrough(a)
+			} else {
+				c.fillThrough(b)
+			}
+			c.Must(f.Close())
+			c.expectBytes(b, "frame", content)
+		})
+	}
+}
+
+func TestAWriteToFullDisksFailsAndItsFileStaysUsable(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		f, err := a.Open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		c.Must(err)
+		c.Must(f.Write([]byte("one "), 0))
+		c.Must(f.Sync())
+		var mends []func()
+		for _, server := range c.Blocks {
+			mends = append(mends, server.Fill()) // as by a neighbour, so the mount's credit is worthless
+		}
+		time.Sleep(5 * time.Second)
+		if err := f.Write([]byte("two "), 0); !errors.Is(err, syscall.ENOSPC) {
+			c.Errorf("got %v, want ENOSPC", err)
+		}
+		all(mends...)()
+		time.Sleep(time.Second)
+		c.Must(f.Write([]byte("three"), 0))
+		c.Must(f.Close())
+		c.expectBytes(b, "log", []byte("one three"))
+	})
+}

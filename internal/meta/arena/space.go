@@ -1,0 +1,91 @@
+package arena
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+const (
+	// With less room than lowSpaceBytes, bytes whose credit has lapsed may find none elsewhere.
+	lowSpaceBytes = 2 * block.MaxCreditBytes
+	// lowSpaceAge spares each renewal of a lease a walk over the fleet.
+	lowSpaceAge = 100 * time.Millisecond
+)
+
+func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
+	fleet := t.fleet()
+	used, _ := sumSpace(fleet)
+	free := usableBytes(fleet, t.Copies, func(m member) uint64 {
+		if m.lost() {
+			return 0
+		}
+		return m.unfilled()
+	})
+	return &api.SpaceReply{UsedBytes: used, CapacityBytes: used + free*uint64(t.Copies), Copies: t.Copies}, nil
+}
+
+// sumSpace counts every copy, and all room, whether or not files can use it.
+func sumSpace(fleet []member) (usedBytes, capacityBytes uint64) {
+	for _, m := range fleet {
+		if m.lost() {
+			continue
+		}
+		usedBytes += m.said.UsedBytes
+		if m.record.State == schema.Active {
+			capacityBytes += m.unfilled()
+		}
+	}
+	return usedBytes, usedBytes + capacityBytes
+}
+
+// usableBytes returns how much file data fits in the active servers' room, with each copy in another failure domain.
+// A domain takes one copy at most, so what it has beyond that size is of no use.
+func usableBytes(fleet []member, copies int, roomOf func(member) uint64) uint64 {
+	total, byDomain := uint64(0), map[string]uint64{}
+	for _, m := range fleet {
+		if m.record.State == schema.Active {
+			byDomain[m.record.Domain] += roomOf(m)
+			total += roomOf(m)
+		}
+	}
+	for _, room := range slices.Backward(slices.Sorted(maps.Values(byDomain))) {
+		if room <= total/uint64(copies) {
+			break
+		}
+		total, copies = total-room, copies-1
+	}
+	return total / uint64(copies)
+}
+
+// IsSpaceLow reports whether the block servers were all but full when each last answered. One that never has counts as having room.
+func (m *Manager) IsSpaceLow() bool {
+	t := m.term.Load()
+	if t == nil {
+		return false
+	}
+	if last := t.lowSpace.Load(); last != nil && time.Since(last.at) < lowSpaceAge {
+		return last.low
+	}
+	fleet := t.fleet()
+	enoughDomains := usableBytes(fleet, t.Copies, func(member) uint64 { return 1 }) > 0
+	low := enoughDomains && lowSpaceBytes > usableBytes(fleet, t.Copies, func(m member) uint64 {
+		if m.said.Boot == 0 {
+			return lowSpaceBytes
+		}
+		return m.said.FreeBytes
+	})
+	t.lowSpace.Store(&spaceVerdict{low, time.Now()})
+	return low
+}
+
+type spaceVerdict struct {
+	low bool
+	at  time.Time
+}
