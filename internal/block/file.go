@@ -241,6 +241,14 @@ func (f *File) DropCache() error {
 // Size implements Disk.
 func (f *File) Size() int64 { return f.size }
 
+// length returns where the device or the file ends, as of the last write or sync.
+func (f *File) length() int64 {
+	if f.sparse {
+		return f.reached.Load()
+	}
+	return f.size
+}
+
 // Sparse implements Disk.
 func (f *File) Sparse() bool { return f.sparse && !f.solid }
 

@@ -17,8 +17,6 @@ import (
 const (
 	sectorBytes = 512
 	labelMagic  = "paddock block disk\n"
-	// blankBytes must be zero for a disk to be taken. Filesystems and partition tables all sign it.
-	blankBytes = 128 << 10
 )
 
 // A label says whose disk this is.
@@ -44,8 +42,12 @@ type milestone struct {
 	Mark       uint64
 }
 
-// milestoneOffset is in the label's page, so writing there takes no room.
-const milestoneOffset = sectorBytes
+const (
+	// The milestone has a page of its own, since the kernel writes whole pages and a torn label costs the disk.
+	milestoneOffset = 3 * pageBytes
+	// One that format 1 left is read in place, because a full disk may have no room to move it.
+	format1MilestoneOffset = sectorBytes
+)
 
 // identify returns the disk's identity. It labels a blank disk, migrates one of an older format, and leaves any other as it is.
 func identify(disk Disk, filesystem, name string) (uint64, error) {
@@ -54,11 +56,14 @@ func identify(disk Disk, filesystem, name string) (uint64, error) {
 	if copy(want.Filesystem[:], filesystem) < len(filesystem) || copy(want.Name[:], name) < len(name) {
 		return 0, fmt.Errorf("a name is longer than %d bytes", len(want.Name))
 	}
-	start := make([]byte, blankBytes)
-	if _, err := disk.ReadAt(start, 0); err != nil {
+	start, err := readStart(disk)
+	if err != nil {
 		return 0, err
 	}
-	if bytes.Count(start, []byte{0}) == len(start) {
+	if isZero(start) {
+		if err := refuseSigned(disk); err != nil {
+			return 0, err
+		}
 		return want.Disk, writeSector(disk, 0, &want)
 	}
 	var have label
@@ -111,13 +116,27 @@ func readHead(disk Disk, diskID uint64) (head, error) {
 func readMilestone(disk Disk, h head) (uint64, error) {
 	var m milestone
 	sector := make([]byte, sectorBytes)
-	if _, err := disk.ReadAt(sector, milestoneOffset); err != nil {
-		return 0, err
+	for _, offset := range []int64{milestoneOffset, format1MilestoneOffset} {
+		if _, err := disk.ReadAt(sector, offset); err != nil {
+			return 0, err
+		}
+		if decodeSector(sector, &m) && m.Generation >= h.Generation {
+			return m.Mark, nil
+		}
 	}
-	if !decodeSector(sector, &m) || m.Generation < h.Generation {
-		return 0, nil
+	return 0, nil
+}
+
+// allocateMilestone takes the milestone's room beforehand, if it can, since one is written only when the disk is full.
+func allocateMilestone(disk Disk) error {
+	page := make([]byte, pageBytes)
+	if _, err := disk.ReadAt(page, milestoneOffset); err != nil || !isZero(page) {
+		return err
 	}
-	return m.Mark, nil
+	if _, err := disk.WriteAt(page, milestoneOffset); !isFull(err) {
+		return err
+	}
+	return nil
 }
 
 const sectorSumAt = sectorBytes - 8

@@ -109,6 +109,9 @@ func (v *volume) load(filesystem, name string) (err error) {
 	if v.diskID, err = identify(v.disk, filesystem, name); err != nil {
 		return err
 	}
+	if err = allocateMilestone(v.disk); err != nil {
+		return err
+	}
 	// A process that was killed leaves writes that can be read but are not yet durable.
 	if err = v.disk.Sync(); err != nil {
 		return err
