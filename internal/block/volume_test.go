@@ -14,8 +14,8 @@ import (
 	"github.com/paddockfs/paddock/internal/lab/memdisk"
 )
 
-// emptyBytes is what a disk takes for its label and the journal's first chunk.
-const emptyBytes = pageBytes + chunkBytes
+// emptyBytes is what a disk takes for its label, its milestone and the journal's first chunk.
+const emptyBytes = 2*pageBytes + chunkBytes
 
 func TestWhatWasConfirmedSurvivesLossOfPower(t *testing.T) {
 	for seed := range uint64(20) {

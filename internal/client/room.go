@@ -65,7 +65,7 @@ func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 func (d *draft) refuse(part *Part, cause error) error {
 	cause = cmp.Or(d.life.ended(), cause)
 	d.file.mu.Lock()
-	continues := d.call != nil
+	continues := d.call != nil && !d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
 	if continues || !d.file.takeBack(part) {
 		return d.abandon(cause)
