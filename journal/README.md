@@ -18,6 +18,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | [arena-layout.md](arena-layout.md) | How arenas lie on the disk |
 | [data-path.md](data-path.md) | What a write to a block server costs, and what frames do |
+| [credit.md](credit.md) | Promising room before `write` accepts bytes |
 | [healing.md](healing.md) | How block servers are healed |
 | [reclaiming.md](reclaiming.md) | Giving space back in seconds, and preferring a leak to a wrong free |
 | [checker.md](checker.md) | One set of rules for fsck and the scrubber, and how fast they run |
