@@ -26,6 +26,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | Mounts and connections | |
 |---|---|
 | [caching.md](caching.md) | A cache that is never stale, and what the kernel may keep |
+| [delegations.md](delegations.md) | Why delegations are stored, who must hold one, and when one is taken away |
 | [shelves.md](shelves.md) | Filling a cold cache, many names at a time |
 | [mount.md](mount.md) | What a file costs in the kernel |
 | [look-ups.md](look-ups.md) | Look-ups that were once answered by guess, and why the names of files are not lent |

@@ -60,6 +60,11 @@ var safeguards = []struct {
 		"TestRetriedCallTakesEffectOnce", "linearizable: |whole: ",
 	},
 	{
+		"the check of other delegations",
+		patch{"fs/namespace/delegations.go", "live = append(live, holder)", ""}, "",
+		"TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostReplies", "delegated twice: ",
+	},
+	{
 		"the recall from a shelf",
 		patch{"meta/grant/shelf.go", "owed[w] = w.recall(k)", "_ = w"}, "",
 		"TestNamesThatWereNeverAskedForAreCachedAndNeverStale", "linearizable: .*library",
