@@ -88,6 +88,7 @@ func (h *Holder) advance(r *record) {
 	if h.epoch.Err() != nil {
 		return
 	}
+	r.cancelReturn()
 	held := r.held
 	if held != nil {
 		// Waiters go before a recall, so that every grant is of use to somebody.
@@ -107,6 +108,19 @@ func (h *Holder) advance(r *record) {
 	}
 }
 
+// cancelReturn spares the mount the wait for its own writes to be published, if nobody else wants the file.
+// The holding is a new one, since the drain that is under way will not cover what is written from now on.
+func (r *record) cancelReturn() {
+	old := r.held
+	acquires := func(w *waiter) bool { return !w.borrows && w.mode <= old.mode }
+	if old == nil || !old.returning || old.borrowers > 0 || r.recalled || r.calling || !slices.ContainsFunc(r.waiters, acquires) {
+		return
+	}
+	r.settle(None)
+	r.settle(old.mode)
+	r.held.version, r.held.dirtied = old.version, old.dirtied
+}
+
 // serve reports whether the holding has met the waiter's need.
 func (r *record) serve(w *waiter) bool {
 	switch held := r.held; {
@@ -117,7 +131,7 @@ func (r *record) serve(w *waiter) bool {
 		w.borrowed = held
 	case !w.borrows && !held.returning:
 		held.lent = max(held.lent, w.mode)
-		held.dirtied = held.lent == Exclusive
+		held.dirtied = held.dirtied || held.lent == Exclusive
 	default:
 		return false
 	}

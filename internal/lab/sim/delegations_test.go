@@ -248,6 +248,23 @@ func TestDelegationKeepsItsStoresThroughAnOutageLongerThanThePatience(t *testing
 	}
 }
 
+func TestDelegationThatIsStillBeingPublishedCanBeAcquiredAgainByItsHolder(t *testing.T) {
+	scenario(t, withMounts(2), func(c *Cluster, a, b *Mount) {
+		c.Must(a.WriteFile("counter", make([]byte, 8)))
+		here, there := c.mapCounter(a, "counter"), c.mapCounter(b, "counter")
+		h := c.hold(a, "counter", delegation.Exclusive)
+		mend := c.Net.Partition([]string{a.Name}, Names(c.Blocks))
+		c.Must(h.WriteAt(c.ctx, []byte{1}, 7))
+		a.Client().Return(h.Inode())
+		_, err := here.add(2)
+		c.Must(err)
+		mend()
+		if sum, err := there.add(0); sum != 3 || err != nil {
+			c.Errorf("the counter is %d: %v", sum, err)
+		}
+	})
+}
+
 func TestDelegationCannotBeAbusedByAReadOnlyMount(t *testing.T) {
 	scenario(t, withMounts(2), func(c *Cluster, a, _ *Mount) {
 		c.publish(a, "file")
