@@ -101,3 +101,15 @@ Nearly all of that is there with the scrubber paused. It is the mounts that star
 The first run offered 3,000 files a second, which is all that the machine carries. Its waits (41 ms quiet, 311 and 1,124 ms at the two paces, 360 and 949 ms with the writers alone) measure only the backlog.
 
 On an idle cluster the hour's pace took 1.6 cores, about 20 µs an inode, most of it in the seeks that look each reference up. We left that as it is.
+
+## Two rows that agree
+
+The rules were built for one wrong row, where the other map is a witness. Three kinds of planted damage got past them.
+
+- **Both rows name another file's piece.** Each claim passes its checksums, so the repair copied the piece, listed nobody, and freed the true one as a leak.
+  A finding now names its rivals, and the first cure marks them all: once one has moved, the overlap is gone, and a killed repair would forget the other.
+  For the same reason leaked bytes are set aside *before* that cure. Setting aside every leak was rejected, since a salvage leaks all that was written since its backup.
+- **A piece past its arena's end, and a record cut in half,** both left fsck waiting for block servers to catch up. The tests had both, but had not restarted the block servers on the damage.
+  fsck took any change in the count of healed arenas for progress, and a pass that fails and starts again changes it for ever. The healer now counts passes that get no further, whatever the cause.
+
+Trying the neighbours found two more. A record with a move and no copies crashed the control leader, and one that listed only unknown servers made fsck ask for those to be started.

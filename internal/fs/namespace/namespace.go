@@ -157,7 +157,8 @@ func (n node) stat(tx kv.Tx) *api.Attr {
 	return a
 }
 
-func checkName(name string) error {
+// CheckName fails unless an entry can have the name.
+func CheckName(name string) error {
 	switch {
 	case len(name) > MaxNameBytes:
 		return syscall.ENAMETOOLONG

@@ -33,7 +33,7 @@ func (c *Call) findIn(dir node, name string) (place, error) {
 	if dir.unlinked() {
 		return place{}, syscall.ENOENT
 	}
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return place{}, err
 	}
 	return place{dir, name, schema.Get[schema.Entry](c.Tx, schema.EntryKey(dir.id, name))}, nil

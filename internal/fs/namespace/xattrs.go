@@ -88,10 +88,18 @@ func (c *Call) RemoveXattr(r *api.SetXattrRequest) (*api.Attr, error) {
 	return n.stat(c.Tx), nil
 }
 
+// CheckXattrName fails unless an extended attribute can have the name.
+func CheckXattrName(name string) error {
+	if name == "" || len(name) > MaxNameBytes || strings.ContainsRune(name, 0) {
+		return syscall.ERANGE
+	}
+	return nil
+}
+
 // findXattr returns the inode, and the attribute if it has it.
 func (c *Call) findXattr(id paddock.Inode, name string, want uint32) (node, *schema.Xattr, error) {
-	if name == "" || len(name) > MaxNameBytes || strings.ContainsRune(name, 0) {
-		return node{}, nil, syscall.ERANGE
+	if err := CheckXattrName(name); err != nil {
+		return node{}, nil, err
 	}
 	n, err := load(c.Tx, id)
 	if err == nil {

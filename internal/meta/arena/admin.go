@@ -42,7 +42,7 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	status.AtRiskArenas, status.HealedArenas, status.PendingArenas = t.healer.atRisk, t.healer.healed, t.healer.pending
-	status.HostsShared = t.hostsShared
+	status.HostsShared, status.FruitlessPasses = t.hostsShared, t.healer.fruitless
 	status.HeldUp, status.UnsoundArenas = t.healer.heldUp, t.healer.unsound
 	if slices.ContainsFunc(fleet, func(m member) bool { return m.up && m.behind() }) {
 		status.UnsoundArenas = 0 // its stray copies may yet make them whole

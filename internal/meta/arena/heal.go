@@ -59,6 +59,8 @@ type healer struct {
 	// unsound counts those of the pending that wait only for a piece which is sound nowhere.
 	unsound int
 	heldUp  string
+	// fruitless counts the passes in a row that planned, and left, no less than the one before.
+	fruitless, lastPlanned, lastLeft int
 }
 
 // restart keeps a long rebuild from delaying what has just become more urgent.
@@ -148,6 +150,14 @@ func (p *pass) noteOutcome(err error) {
 	if p.healer.heldUp = ""; err != nil && p.ctx.Err() == nil {
 		p.healer.heldUp, _, _ = strings.Cut(err.Error(), "\n")
 	}
+	h := &p.healer
+	unfinished := p.ctx.Err() == nil && (err != nil || p.planned() > 0 && !p.rescan.Load())
+	if unfinished && p.planned() >= h.lastPlanned && h.pending >= h.lastLeft {
+		h.fruitless++
+	} else {
+		h.fruitless = 0
+	}
+	h.lastPlanned, h.lastLeft = p.planned(), h.pending
 }
 
 func (t *term) newPass() *pass {

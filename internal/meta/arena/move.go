@@ -35,7 +35,7 @@ var errNoRoom = errors.New("no block server in another failure domain has room f
 func (p *pass) relocate(id paddock.ArenaID) error {
 	record, err := p.readArena(p.ctx, id)
 	for record != nil && err == nil {
-		if record.Leaving != "" {
+		if record.Leaving != "" && len(record.Copies) > 0 { // a damaged record may list none
 			record, err = p.finishMove(id, record)
 			continue
 		}

@@ -70,7 +70,8 @@ func (p *pass) prove(id paddock.ArenaID, record *schema.Arena, proof Proof) erro
 	}
 	proof.Arena, proof.Record = id, record
 	outcome := p.askPieces(proof)
-	unproved := withoutAll(record.Unproved, names)
+	unlisted := withoutAll(record.Unproved, record.Copies) // only a damaged record has any
+	unproved := withoutAll(record.Unproved, slices.Concat(names, unlisted))
 	if leavesUnproved(outcome) {
 		unproved = withAll(unproved, names)
 		p.doubt(names...)

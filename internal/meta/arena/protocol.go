@@ -48,6 +48,8 @@ type Status struct {
 	HostsShared bool `json:"hosts_shared,omitempty"`
 	// Salvaged says that the control partition has gone back in time, and fsck has yet to repair the files.
 	Salvaged bool `json:"salvaged,omitempty"`
+	// FruitlessPasses counts the healer's passes since the last that got any further.
+	FruitlessPasses int `json:"-"`
 }
 
 // A ServerStatus describes one block server.

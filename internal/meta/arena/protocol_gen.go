@@ -250,8 +250,8 @@ func (z SetStateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
 	for za0001 := range z.Servers {
 		o, err = z.Servers[za0001].MarshalMsg(o)
@@ -270,6 +270,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.UnsoundArenas)
 	o = msgp.AppendBool(o, z.HostsShared)
 	o = msgp.AppendBool(o, z.Salvaged)
+	o = msgp.AppendInt(o, z.FruitlessPasses)
 	return
 }
 
@@ -387,6 +388,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FruitlessPasses, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FruitlessPasses")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -405,6 +414,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += z.Servers[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.HeldUp) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.HeldUp) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
 }

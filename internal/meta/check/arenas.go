@@ -75,9 +75,9 @@ type arenaSurvey struct {
 	held map[string][]block.Range
 }
 
-func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
+func (x *examination) survey(ctx context.Context, a *arenaSurvey, servers []string) {
 	a.held = map[string][]block.Range{}
-	for _, server := range a.FullCopies(a.id) {
+	for _, server := range servers {
 		if x.isSilent(server) {
 			continue
 		}
@@ -87,6 +87,30 @@ func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
 			a.held[server] = reply.Held
 		}
 	}
+}
+
+// holders returns the servers that have any of the arena's bytes.
+func (a *arenaSurvey) holders() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.held)), func(server string) bool { return len(a.held[server]) == 0 })
+}
+
+// listsNoServer reports whether the record gives the healer no copy to start from.
+func listsNoServer(record *schema.Arena, l arena.Layout) bool {
+	return !slices.ContainsFunc(record.Copies, func(name string) bool { _, known := l.Addrs[name]; return known })
+}
+
+func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
+	if record := a.Arenas[a.id]; record != nil && listsNoServer(record, a.Layout) {
+		x.survey(ctx, a, slices.Sorted(maps.Keys(a.Addrs)))
+		if len(a.holders()) > 0 {
+			return x.judgeRecord(ctx, a)
+		}
+	}
+	x.survey(ctx, a, a.FullCopies(a.id))
+	if x.Unexplained {
+		x.listUnexplained(a)
+		return nil
+	}
 	if err := x.judgeRecord(ctx, a); err != nil {
 		return err
 	}
@@ -94,7 +118,7 @@ func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
 		// Each partition numbers its lost pieces by itself, so they may overlap.
 		return x.eachOwner(ctx, a.id, a.owned.Ranges, x.judgeCopies)
 	}
-	if err := x.eachOwner(ctx, a.id, a.owned.Overlaps, x.judgeOverlap); err != nil {
+	if err := x.judgeOverlaps(ctx, a); err != nil {
 		return err
 	}
 	if err := x.eachOwner(ctx, a.id, a.missing(), x.judgeCopies); err != nil {
@@ -141,26 +165,12 @@ func (x *examination) eachOwner(ctx context.Context, id paddock.ArenaID, ranges 
 	return each(ctx, keys, judge)
 }
 
-// judgeOverlap needs no second look: no offset is ever given out twice, so overlapping pieces are wrong whenever each was seen.
-func (x *examination) judgeOverlap(ctx context.Context, k kv.Key) error {
-	s, err := x.sight(ctx, k)
-	if s != nil && err == nil {
-		x.report(s.finding(DoubleOwned, "overlap another piece"))
-	}
-	return err
-}
-
 func (x *examination) judgeRecord(ctx context.Context, a *arenaSurvey) error {
 	record, subject := a.Arenas[a.id], Subject{arenaRule, string(schema.ArenaKey(a.id))}
-	var holders []string
-	var beyondSeal bool
-	for _, server := range slices.Sorted(maps.Keys(a.held)) {
-		if held := a.held[server]; len(held) > 0 {
-			holders = append(holders, server)
-			beyondSeal = beyondSeal || record != nil && held[len(held)-1].To > record.Sealed
-		}
-	}
-	if record != nil && record.Owner == 0 && !beyondSeal || record == nil && len(holders) == 0 {
+	holders := a.holders()
+	beyondSeal := func(server string) bool { return a.held[server][len(a.held[server])-1].To > record.Sealed }
+	plain := record != nil && record.Owner == 0 && !slices.ContainsFunc(holders, beyondSeal) && (len(holders) == 0 || !listsNoServer(record, a.Layout))
+	if plain || record == nil && len(holders) == 0 {
 		return nil
 	}
 	var findings []Finding
@@ -194,6 +204,9 @@ func (q *inquiry) arena(k kv.Key, holders []string) {
 		// The version must pass any that a block server remembers.
 		record = &schema.Arena{Copies: holders, Version: 1 << 32}
 		q.find(UnrecordedArena, retire, "files use arena %d, on %v, but it has no record", id, holders).Sound = holders
+	case len(holders) > 0 && listsNoServer(record, arena.ReadLayout(q.tx)):
+		record = &schema.Arena{Copies: holders, Version: record.Version + 1<<32}
+		q.find(UnrecordedArena, retire, "arena %d is on %v, but its record lists no block server", id, holders).Sound = holders
 	case record.Owner == 0:
 		q.find(UnfinishedFence, retire, "arena %d has no owner, but has bytes beyond its seal", id)
 	case q.tx.Get(schema.TenureKey(record.Owner, record.Token)) == nil:

@@ -121,19 +121,19 @@ func (q *inquiry) strayOwner(k kv.Key, value []byte) {
 		f.Inode, f.risky = owner.Inode, true
 	}
 	if q.salvage.Piece.Length != 0 {
-		f.mend = func() { q.setAside(k, owner, q.salvage.Piece) }
+		f.mend = func() { q.setAside(k, fmt.Sprintf("bytes-of-%d-at-%d", owner.Inode, owner.Start), q.salvage.Piece) }
 	}
 }
 
 // setAside gives the piece to a new file. That has no entry, so a later repair moves it to lost+found.
-func (q *inquiry) setAside(k kv.Key, was *schema.Owner, piece schema.Piece) {
+func (q *inquiry) setAside(k kv.Key, name string, piece schema.Piece) paddock.Inode {
 	p, size, now := k.Partition(), uint64(piece.Length), time.Now().UnixNano()
 	id := q.freshInode(p)
-	name := fmt.Sprintf("bytes-of-%d-at-%d", was.Inode, was.Start)
 	q.save(id, &schema.Inode{Mode: syscall.S_IFREG | 0o600, Size: size, Allocated: size, Atime: now, Mtime: now, Ctime: now,
 		Links: []schema.Link{{Dir: id, Name: name}}})
 	q.putExtent(id, &schema.Extent{Length: piece.Length, Piece: piece})
 	schema.Put(q.tx, k, &schema.Owner{Inode: id, Length: piece.Length, Live: piece.Length})
+	return id
 }
 
 // freshInode returns a number for an inode that the caller makes, and counts it.

@@ -17,7 +17,9 @@ const doubtsPerPage = 256
 func (q *inquiry) noteDoubt(home paddock.Partition, f *fault) {
 	// The reverse map remembers lost data.
 	if f.Inode != 0 && (f.risky || f.Loss && f.Subject.Rule != pieceRule) {
-		q.tx.Put(schema.DoubtKey(home, f.Inode), kv.CounterValue(int64(f.Inode)))
+		for _, id := range append([]paddock.Inode{f.Inode}, f.Rivals...) {
+			q.tx.Put(schema.DoubtKey(home, id), kv.CounterValue(int64(id)))
+		}
 	}
 }
 

@@ -243,7 +243,7 @@ func (q *inquiry) piece(finding *Finding) {
 	if !ok || !h.piece.Equal(&finding.Piece) {
 		return
 	}
-	q.faults = append(q.faults, &fault{Finding: *finding, mend: func() {
+	q.faults = append(q.faults, &fault{Finding: *finding, risky: len(finding.Rivals) > 0, mend: func() {
 		if finding.Kind == LostData {
 			h.owner.Lost = true
 			schema.Put(q.tx, k, &h.owner)

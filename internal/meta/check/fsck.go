@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 
@@ -146,19 +147,30 @@ func (c *checker) look(ctx context.Context, step func(context.Context, *round) e
 	if err := step(ctx, r); err != nil {
 		return nil, err
 	}
-	if silent := c.report.Unexamined; len(silent) > 0 {
-		return nil, fmt.Errorf("block server %s did not answer; start it, or remove it", strings.Join(silent, " and "))
+	return r, c.report.refuseSilence()
+}
+
+func (r *Report) refuseSilence() error {
+	if len(r.Unexamined) > 0 {
+		return fmt.Errorf("block server %s did not answer; start it, or remove it", strings.Join(r.Unexamined, " and "))
 	}
-	return r, nil
+	return nil
+}
+
+// note adds a finding to the report, and says whether it is news.
+func (c *checker) note(f *Finding) bool {
+	news := c.report.add(f)
+	if news && c.Found != nil {
+		c.Found(f)
+	}
+	return news
 }
 
 func (c *checker) gather(r *round, reply *sliceReply) {
 	c.report.noteSlice(reply)
 	for i := range reply.Findings {
 		f := &reply.Findings[i]
-		if c.report.add(f) && c.Found != nil {
-			c.Found(f)
-		}
+		c.note(f)
 		if f.Kind == KnownLoss || r.problems[c.report.identity(f)] {
 			continue
 		}
@@ -215,6 +227,11 @@ func (c *checker) checkAccounts(ctx context.Context, r *round) error {
 
 // repair reports whether any of the findings was mended. One that cannot be is left for the next round to count.
 func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, err error) {
+	if slices.ContainsFunc(findings, mayHaveStrayed) {
+		if err := c.keepUnexplained(ctx); err != nil {
+			return false, err
+		}
+	}
 	if findings[0].Kind == LostData {
 		if err := c.searchForMoves(ctx, findings); err != nil {
 			return false, err

@@ -135,6 +135,11 @@ func (x *examination) stillUnswept(ctx context.Context, l arena.Layout, server s
 // free has the arena swept. The sweep gathers its own evidence, so a stale finding frees nothing.
 func (e *examiner) free(ctx context.Context, request *mendRequest) (*mendReply, error) {
 	id := arenaOf(kv.Key(request.Finding.Subject.Key))
+	if request.Checker == 0 { // the scrubber may not have come to the arena that says whose the bytes are
+		if overlaps, err := e.anyOverlap(ctx); overlaps || err != nil {
+			return &mendReply{Blocked: true}, err
+		}
+	}
 	err := e.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		if err := mayMend(tx, paddock.Control, request); err != nil || request.Checker == 0 {
 			return err

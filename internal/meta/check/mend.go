@@ -21,6 +21,8 @@ func (e *examiner) mend(ctx context.Context, request *mendRequest) (*mendReply, 
 		return nil, fmt.Errorf("malformed finding: %w", syscall.EINVAL)
 	case request.Checker == 0 && !kinds[f.Kind].safe:
 		return nil, fmt.Errorf("only fsck repairs a %s: %w", f.Kind, paddock.ErrDenied)
+	case f.Kind == LeakedSpace && request.Salvage.Piece.Length > 0:
+		return e.cure(ctx, request, func(q *inquiry) { q.unexplained(f) })
 	case f.Kind == LeakedSpace || f.Kind == StrayArena:
 		return e.free(ctx, request)
 	case f.Kind == BadCopy && request.Salvage.Piece.Length == 0:

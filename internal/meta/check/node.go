@@ -188,9 +188,11 @@ func (q *inquiry) counts(n *node) {
 		}, "it has %d subdirectories, not %d", n.subdirectories, n.storedSubdirectories).Inode = n.id
 	}
 	if n.xattrs != n.record.Xattrs {
-		q.find(WrongCount, func() {
+		f := q.find(WrongCount, func() {
 			n.record.Xattrs = n.xattrs
 			q.save(n.id, &n.record)
-		}, "it has %d extended attributes, not %d", n.xattrs, n.record.Xattrs).Inode = n.id
+		}, "it has %d extended attributes, not %d", n.xattrs, n.record.Xattrs)
+		// This is the last trace of one that has gone, or that an earlier repair has dropped.
+		f.Inode, f.risky = n.id, n.xattrs < n.record.Xattrs
 	}
 }

@@ -26,8 +26,11 @@ const (
 	// serverPatience is for servers that are starting, and is renewed while their catching up moves on.
 	serverPatience  = 15 * time.Second
 	catchUpPatience = 5 * time.Minute
-	leavePatience   = 5 * time.Second
-	pollPause       = 100 * time.Millisecond
+	// Healing is stuck once stuckPasses in a row, with every server up, have got no further in stuckPatience.
+	stuckPasses   = 2
+	stuckPatience = 5 * time.Second
+	leavePatience = 5 * time.Second
+	pollPause     = 100 * time.Millisecond
 )
 
 // takeOffline takes the checker's epoch. An earlier checker with the same credential is fenced by it.
@@ -52,6 +55,7 @@ func takeOffline(ctx context.Context, router *route.Router, log *slog.Logger) (*
 // awaitBlockServers keeps a server that is still catching up from looking damaged. One that is stuck is checked as it is.
 func awaitBlockServers(ctx context.Context, router *route.Router, log *slog.Logger) error {
 	var healed int
+	var watch stuckWatch
 	for began, moved, told := time.Now(), time.Now(), false; ; {
 		asking, cancel := context.WithTimeout(ctx, serverPatience)
 		status, err := route.Call(asking, router, paddock.Control, arena.GetStatus, &wire.Empty{})
@@ -75,6 +79,9 @@ func awaitBlockServers(ctx context.Context, router *route.Router, log *slog.Logg
 			return nil
 		case len(down) == 0 && status.UnsoundArenas > 0 && status.UnsoundArenas == status.PendingArenas:
 			return nil // all that healing has left is losses, which are for this check to name
+		case watch.isStuck(status.FruitlessPasses, len(down) > 0):
+			log.Warn("the block servers cannot catch up, and are checked as they are", "because", status.HeldUp)
+			return nil
 		case !told && time.Since(began) > time.Second:
 			told = true
 			log.Info("waiting for block servers", "down", down, "catching_up", behind)
@@ -83,6 +90,20 @@ func awaitBlockServers(ctx context.Context, router *route.Router, log *slog.Logg
 			return ctx.Err()
 		}
 	}
+}
+
+// A stuckWatch tells healing that goes in circles, as it does over damage that only a repair can mend.
+type stuckWatch struct {
+	since       time.Time
+	first, last int
+}
+
+func (w *stuckWatch) isStuck(fruitlessPasses int, anyDown bool) bool {
+	if w.since.IsZero() || anyDown || fruitlessPasses == 0 || fruitlessPasses < w.last {
+		w.since, w.first = time.Now(), fruitlessPasses
+	}
+	w.last = fruitlessPasses
+	return w.last-w.first >= stuckPasses && time.Since(w.since) > stuckPatience
 }
 
 // awaitDecisions gives the store time to finish what it has prepared. A scan would only wait on the

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -162,12 +161,7 @@ func TestAFileWhoseSizeIsForgottenIsListedByItsPath(t *testing.T) {
 func TestBytesThatOnlyTheReverseMapKnowsAreSetAside(t *testing.T) {
 	withMoreFiles(t, 1, func(f *farm) {
 		f.endure(true, func() { f.remove(f.extent("a/small").Key, f.inodeKey("a/small")) })
-		for _, path := range f.pathsNow() {
-			if got, _ := f.mount.ReadFile(path); strings.HasPrefix(path, "lost+found/") && bytes.Equal(got, f.files["a/small"]) {
-				return
-			}
-		}
-		t.Error("lost+found does not have the bytes")
+		f.expectSetAside("a/small")
 	})
 }
 

@@ -103,6 +103,8 @@ type Finding struct {
 	Sound, Unsound []string `json:"-"`
 	// Origins are those of a Piece that is lost.
 	Origins schema.Origins `json:"-"`
+	// Rivals have as good a claim to the Piece, so a repair lists them all.
+	Rivals []paddock.Inode `json:"-"`
 }
 
 // A Salvage is a readable piece with the bytes of a finding's Piece. It is zero if they could not be read.
@@ -144,6 +146,8 @@ type slice struct {
 	Offset    uint64
 	// FinishCuts has nodesPart give back the space that truncations and punches have left hidden, if it finds nothing wrong.
 	FinishCuts bool
+	// Unexplained has arenasPart look only for leaked bytes, a piece at a time.
+	Unexplained bool
 }
 
 type sliceReply struct {

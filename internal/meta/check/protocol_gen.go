@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, z.Detail)
 	o, err = z.Inode.MarshalMsg(o)
@@ -48,6 +48,14 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Origins")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rivals)))
+	for za0003 := range z.Rivals {
+		o, err = z.Rivals[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rivals", za0003)
+			return
+		}
 	}
 	return
 }
@@ -217,6 +225,31 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rivals")
+			return
+		}
+		if zb0007 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Rivals) >= int(zb0007) {
+			z.Rivals = (z.Rivals)[:zb0007]
+		} else {
+			z.Rivals = make([]paddock.Inode, zb0007)
+		}
+		for za0003 := range z.Rivals {
+			bts, err = z.Rivals[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rivals", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -239,7 +272,10 @@ func (z *Finding) Msgsize() (s int) {
 	for za0002 := range z.Unsound {
 		s += msgp.StringPrefixSize + len(z.Unsound[za0002])
 	}
-	s += z.Origins.Msgsize()
+	s += z.Origins.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Rivals {
+		s += z.Rivals[za0003].Msgsize()
+	}
 	return
 }
 
@@ -1115,8 +1151,8 @@ func (z rule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -1133,6 +1169,7 @@ func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Divisible)
 	o = msgp.AppendUint64(o, z.Offset)
 	o = msgp.AppendBool(o, z.FinishCuts)
+	o = msgp.AppendBool(o, z.Unexplained)
 	return
 }
 
@@ -1261,6 +1298,14 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unexplained, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unexplained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1275,7 +1320,7 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slice) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

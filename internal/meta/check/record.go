@@ -1,10 +1,10 @@
 package check
 
 import (
-	"strings"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store"
@@ -67,13 +67,16 @@ func wellFormed(k kv.Key) bool {
 		return false
 	}
 	switch table {
-	case schema.Entries:
-		name := schema.Name(k)
-		if name == "." || name == ".." || strings.IndexByte(name, '/') >= 0 || strings.IndexByte(name, 0) >= 0 {
+	case schema.Entries, schema.Xattrs:
+		checkName := namespace.CheckName
+		if table == schema.Xattrs {
+			checkName = namespace.CheckXattrName
+		}
+		if checkName(schema.Name(k)) != nil {
 			return false
 		}
 		fallthrough
-	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes:
+	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes:
 		return inodeOf(k) != 0 && inodeOf(k).Partition() == k.Partition()
 	}
 	return true

@@ -165,6 +165,9 @@ func (r *Rescuer) mendAll(ctx context.Context, proof arena.Proof, holdings []hol
 // mendPiece returns the parts that no source could give. If none has the whole piece it goes
 // a checksum at a time, as a reader would, because copies that are rotten in different places still make a sound one.
 func (r *Rescuer) mendPiece(ctx context.Context, addr string, piece schema.Piece, sources []string) (unmended []schema.Piece, _ error) {
+	if piece.End() > block.ArenaBytes { // only damaged rows name such a piece, and no copy can have it
+		return []schema.Piece{piece}, nil
+	}
 	_, err := block.Mend.Call(ctx, r.pool.To(addr), &block.MendRequest{Piece: piece, Sources: sources})
 	switch {
 	case !errors.Is(err, paddock.ErrCorrupt):
@@ -185,6 +188,9 @@ func (r *Rescuer) mendPiece(ctx context.Context, addr string, piece schema.Piece
 // hasNothingBetter reports whether the copy at addr has been seen to lack the part, or to have
 // other bytes there. A read that fails shows neither: the next one may succeed.
 func (r *Rescuer) hasNothingBetter(ctx context.Context, addr string, part schema.Piece) (bool, error) {
+	if part.End() > block.ArenaBytes {
+		return true, nil
+	}
 	wanted := []block.Range{{From: part.Offset, To: part.End()}}
 	fetched, err := block.Fetch.Call(ctx, r.pool.To(addr), &block.ArenaRanges{Arena: part.Arena, Ranges: wanted})
 	if err != nil {

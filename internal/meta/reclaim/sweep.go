@@ -125,7 +125,8 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	if err != nil {
 		return nil, err
 	}
-	if owned[id].Unreadable {
+	// Of two pieces that overlap, one may really be among the bytes that look like orphans.
+	if owned[id].Unreadable || len(owned[id].Overlaps) > 0 {
 		return nil, fmt.Errorf("arena %d: its reverse map needs fsck: %w", id, paddock.ErrCorrupt)
 	}
 	if l.Arenas[id] != nil {
