@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/meta/check"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
 )
 
 // takePiece makes both of the thief's rows name the victim's piece, which is as long.
@@ -58,7 +59,13 @@ func TestFilesThatShareAPieceAreBothListedAndLoseNoBytes(t *testing.T) {
 	for _, scrub := range []bool{false, true} {
 		withFarm(t, 1, func(f *farm) {
 			twin := f.twinElsewhere()
-			report := f.endure(scrub, func() { f.takePiece("a/small", twin) })
+			report := f.endure(scrub, func() {
+				f.takePiece("a/small", twin)
+				if scrub {
+					_, err := reclaim.Repack(f.Context(), f.router)
+					f.Must(err)
+				}
+			})
 			if slices.Sort(report.DamagedPaths); !slices.Equal(report.DamagedPaths, []string{"/a/small", "/" + twin}) {
 				t.Errorf("%q are listed", report.DamagedPaths)
 			}

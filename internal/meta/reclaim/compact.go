@@ -160,6 +160,10 @@ func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
 	if err != nil || l.Arenas[id] == nil {
 		return err
 	}
+	// To move pieces that overlap would hide from fsck that a file has another's bytes.
+	if owned, err := Pieces(ctx, c.store, schema.Owners, id, id+1); err != nil || len(owned[id].Overlaps) > 0 {
+		return err
+	}
 	reach := c.reach(ctx, l, id)
 	step := reach
 	if c.anyCopy(ctx, l, id, func(said *block.Description) bool { return said.FreeBytes < block.ArenaBytes }) {
