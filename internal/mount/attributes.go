@@ -38,10 +38,6 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.Attr = root.(fuse.Attr)
 		return fuse.OK
 	}
-	if isDir(in.NodeId) {
-		fs.awaitPin(&in.InHeader)
-		fs.trails.step(proc.Thread(in.Pid))
-	}
 	r := fs.begin(cancel, &in.InHeader)
 	var answer client.Answer
 	var err error
@@ -58,6 +54,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	if err == nil {
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
+	}
+	if err == nil && isDir(in.NodeId) {
+		fs.step(&r, &in.InHeader, &answer.Attr)
 	}
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {

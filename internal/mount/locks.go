@@ -49,7 +49,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 		return r.endChange(f.Unlock(r.ctx, lockOf(in)))
 	}
 	if in.LkFlags&fuse.LK_FLOCK == 0 {
-		if call, _ := fs.callIn(&r); call.TakesOpenFileLock() {
+		if call, _ := fs.callIn(&r); call.TakesOpenFileLock() || call.Number < 0 { // a wrong guess only makes rivals wait a moment
 			f.ActsAs(in.Owner)
 		}
 	}

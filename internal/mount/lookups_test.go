@@ -18,13 +18,13 @@ func TestALookUpThatBeganBeforeAParkingIsAskedToTryAgain(t *testing.T) {
 	at := place{fuse.FUSE_ROOT_ID, "show"}
 	node := fs.nodes.found(&api.Attr{Inode: 7, Mode: syscall.S_IFDIR}, at)
 	r := &request{ctx: &signalWatch{caller: 1}}
-	fs.trails.step(r.thread())
+	fs.trails.step(r.thread(), 1)
 	time.Sleep(time.Millisecond) // so that the clock moves
 	fs.nodes.parked(node, spotOf(node))
 	if err := fs.spareBearers(r, at, alias{}, 0, syscall.ENOENT); err != errTryAgain {
 		t.Errorf("the late look-up got %v", err)
 	}
-	fs.trails.step(r.thread())
+	fs.trails.step(r.thread(), 1)
 	if err := fs.spareBearers(r, at, alias{}, 0, syscall.ENOENT); err != nil {
 		t.Errorf("the next got %v", err)
 	}
@@ -39,7 +39,7 @@ func TestAnOldNameOfABearerIsNotGivenAsMissingUntilTheMountTableHasShownThat(t *
 	fs.nodes.found(dir, place{fuse.FUSE_ROOT_ID, "new"}) // and the kernel may not have had this reply yet
 	r := &request{ctx: &signalWatch{caller: 1}}
 	for _, want := range []error{errTryAgain, nil} {
-		fs.trails.step(r.thread())
+		fs.trails.step(r.thread(), 1)
 		time.Sleep(time.Millisecond) // so that the clock moves
 		if err := fs.spareBearers(r, old, alias{}, 0, syscall.ENOENT); err != want {
 			t.Errorf("got %v, want %v", err, want)

@@ -68,11 +68,17 @@ func (fs *filesystem) followMove(r *request, now sighting) {
 		fs.nodes.disown(dir)
 		return
 	}
-	looks := asideLooks
-	if dir.opens == 0 && r.thread().IsIn(unix.SYS_RENAMEAT2) {
-		looks = lockedLooks
+	// If this fails, the directory gets a new node.
+	switch renames := r.thread().IsIn(unix.SYS_RENAMEAT2); {
+	case renames && dir.place.parent == now.at.parent && !dir.isAside: // its lock keeps us out, but the node is in that parent already
+		if fs.nodes.setAside(dir, dir.place) {
+			fs.nodes.land(dir.id, dir.place)
+		}
+	case renames && dir.opens == 0:
+		fs.setAside(dir, now.at.parent, lockedLooks)
+	default:
+		fs.setAside(dir, now.at.parent, asideLooks)
 	}
-	fs.setAside(dir, now.at.parent, looks) // if this fails, the directory gets a new node
 }
 
 // refusesSecondNode is for the open of a directory that is open by another node, whose flock it would not meet.
@@ -105,7 +111,7 @@ func (fs *filesystem) setAside(dir alias, parent uint64, looks int) error {
 		}
 	}))
 	if err == nil {
-		fs.nodes.update(dir.id, func(a *alias) { a.landed = a.aside == m.spot })
+		fs.nodes.land(dir.id, m.spot)
 	}
 	return err
 }

@@ -33,6 +33,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	r := fs.begin(cancel, in)
 	answer, err := fs.find(&r, name)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r)); p != nil {
+		fs.trails.leave(r.thread())
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
 	}
 	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target}
@@ -148,20 +149,11 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	at := place{in.NodeId, name}
-	err := fs.client.Rmdir(r.ctx, r.caller, r.inode, name, fs.believedAt(&r, at))
+	err := fs.empty(&r, at, func(believed paddock.Inode) error { return fs.client.Rmdir(r.ctx, r.caller, r.inode, name, believed) })
 	if err == nil {
 		fs.nodes.removed(at)
 	}
 	return r.endChange(err)
-}
-
-// believedAt returns the directory that the kernel will mark as removed if the place is emptied, so that it lists as empty for good.
-// If that is the wrong one, ESTALE has the kernel look again. So on a second try it returns 0.
-func (fs *filesystem) believedAt(r *request, at place) paddock.Inode {
-	if fs.retries.underWay(r.thread()) {
-		return 0
-	}
-	return fs.nodes.at(at).inode
 }
 
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
@@ -171,10 +163,13 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	if err := fs.publishRenamed(&r, &request); err != nil {
 		return r.endChange(err)
 	}
-	if in.Flags == 0 {
-		request.Believed = fs.believedAt(&r, target)
+	if in.Flags != 0 {
+		return r.endChange(fs.rename(&r, source, target, request))
 	}
-	return r.endChange(fs.rename(&r, source, target, request))
+	return r.endChange(fs.empty(&r, target, func(believed paddock.Inode) error {
+		request.Believed = believed
+		return fs.rename(&r, source, target, request)
+	}))
 }
 
 func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

@@ -33,9 +33,11 @@ const (
 // always follow a move by another mount (see moves). The directory then gets a second alias,
 // and the first still works for whoever has it open or works in it.
 type nodes struct {
-	mu      sync.RWMutex
-	last    uint64
-	aliases map[uint64]*alias
+	mu   sync.RWMutex
+	last uint64
+	// rootCtime is to the root what steppedCtime is to an alias.
+	rootCtime int64
+	aliases   map[uint64]*alias
 	// placed has the latest alias at each place. It is always safe to leave one out.
 	placed map[place]*alias
 	// lastAt has every alias that is not dead, under the place where it was last put.
@@ -77,6 +79,8 @@ type alias struct {
 	roams bool
 	// branched says that a directory has been found in it.
 	branched bool
+	// steppedCtime is the ctime that the last step into it found.
+	steppedCtime int64
 	// pinned says that this mount is renaming it as a bearer.
 	pinned bool
 	// aside is where it was last set aside, and isAside says that it has not been found since. See moves.
@@ -250,6 +254,18 @@ func (n *nodes) children(parent uint64) (children []alias) {
 	return children
 }
 
+// mayHaveLostChild reports whether a directory has changed since this was last asked, and the kernel may have directories in it.
+func (n *nodes) mayHaveLostChild(node uint64, ctime int64) (may bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if a := n.aliases[node]; a != nil {
+		may, a.steppedCtime = a.branched && a.steppedCtime != ctime, ctime
+	} else if node == uint64(paddock.Root) {
+		may, n.rootCtime = len(n.aliases) > 0 && n.rootCtime != ctime, ctime
+	}
+	return may
+}
+
 // path returns where the kernel has a directory, from the root.
 func (n *nodes) path(node uint64) (path string, known bool) {
 	n.mu.RLock()
@@ -333,6 +349,11 @@ func (n *nodes) setAside(dir alias, spot place) (stayed bool) {
 		}
 	})
 	return stayed
+}
+
+// land notes that the kernel has a node where it was set aside.
+func (n *nodes) land(node uint64, spot place) {
+	n.update(node, func(a *alias) { a.landed = a.aside == spot })
 }
 
 // stray returns the roaming alias that the kernel may have at a place, though it has been given another since.

@@ -13,28 +13,29 @@ import (
 )
 
 const (
-	// stepPatience is how long a step waits for a pinned rename. Its caller may hold the lock that settle needs.
+	// stepPatience is how long a step waits for a pinned rename, or that for a step. A step's caller may hold the lock that settle needs.
 	stepPatience = 250 * time.Millisecond
 	// pinLasts is how long after a rename its late checks are known for what they are.
 	pinLasts = 30 * time.Second
 )
 
-// pins keeps a bearer's mounts while this mount renames it. See submounts.
+// pins keeps a directory in the kernel's tree while this mount renames it.
 //
-// The kernel moves the name when it has the reply, and a check that picked the name before then follows it, so the
-// true answer would detach the mounts. Steps into the parents therefore wait until the kernel has made the move, and
-// a look-up that had got past them is asked to try again. A timeout on the name would spare it that, but cannot be
-// taken back: it starts whenever the caller next gets a CPU.
+// The kernel moves the name when it has the reply, and a check that picked the name before then follows it. The true answer
+// would drop the directory from its new place: getcwd(2) in it would fail, and a bearer's mounts be detached (see submounts).
+// So steps into the parents wait until the kernel has made the move, and the rename waits for those that had got past.
+// Both waits are bounded, and a look-up of a bearer that outlasts them is asked to try again.
+// A timeout on the name would spare it that, but cannot be taken back: it starts whenever the caller next gets a CPU.
 type pins struct {
 	// parents has a *pin for each node in which one has yet to settle.
 	parents sync.Map
-	// places has the latest *pin of each place that held a directory.
+	// places has the latest *pin of each place that held a bearer.
 	places sync.Map
 	// echoed has the mount's own threads that go to a pinned name. See echo.
 	echoed sync.Map
 }
 
-// A pin is one rename of a bearer.
+// A pin is one rename of a directory.
 type pin struct {
 	by proc.Thread
 	// dirs has what the kernel had under each name before, or the zero alias.
@@ -48,19 +49,19 @@ type pin struct {
 }
 
 // hasReturned reports whether the renamer is seen to have left its call. On a busy machine that can be long before settle knows.
-func (p *pin) hasReturned(asker proc.Thread) bool {
+func (p *pin) hasReturned() bool {
 	if !p.answered.Load() {
 		return false
 	}
 	call, running, ok := p.by.BlockedIn()
-	return asker == p.by || ok && !running && call.Number != unix.SYS_RENAMEAT2 || unix.Kill(int(p.by), 0) == unix.ESRCH
+	return ok && !running && call.Number != unix.SYS_RENAMEAT2 || unix.Kill(int(p.by), 0) == unix.ESRCH
 }
 
-func (ps *pins) add(by proc.Thread, dirs map[place]alias) *pin {
+func (ps *pins) add(by proc.Thread, dirs map[place]alias, bearer bool) *pin {
 	p := &pin{by: by, dirs: dirs, settled: make(chan struct{})}
 	for at, dir := range dirs {
 		ps.parents.Store(at.parent, p)
-		if dir.id != 0 {
+		if dir.id != 0 && bearer {
 			ps.places.Store(at, p)
 		}
 	}
@@ -90,18 +91,22 @@ func (ps *pins) crossed(at place, picked time.Time) *pin {
 	if !ok {
 		return nil
 	}
-	p := found.(*pin)
-	select {
-	case <-p.settled:
-		if !picked.Before(p.settledAt) {
-			return nil
-		}
-	default:
+	if p := found.(*pin); !p.isSettled() || picked.Before(p.settledAt) {
+		return p
 	}
-	return p
+	return nil
 }
 
-// rename makes a rename, and pins its names if either is a bearer's.
+func (p *pin) isSettled() bool {
+	select {
+	case <-p.settled:
+		return true
+	default:
+		return false
+	}
+}
+
+// rename makes a rename, and pins its names if either is a directory's.
 func (fs *filesystem) rename(r *request, from, to place, request api.RenameRequest) error {
 	last := fs.trails.of(r.thread()).latest
 	wasFree := request.Flags&unix.RENAME_NOREPLACE != 0 || last.at == to && last.inode == 0
@@ -113,41 +118,79 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 		return err
 	}
 	source, target := fs.nodes.at(from), fs.nodes.at(to)
-	if !fs.isBearer(source, target) {
+	if source.id == 0 && target.id == 0 {
 		return move()
 	}
-	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target})
-	fs.nodes.setPinned(true, source.id, target.id)
+	bearer := fs.isBearer(source, target)
+	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target}, bearer)
+	fs.nodes.setPinned(bearer, source.id, target.id)
 	defer fs.nodes.setPinned(false, source.id, target.id)
-	time.Sleep(stragglerPause)
+	deadline := time.Now().Add(stepPatience)
+	for walker, stepped := range fs.trails.walkers(from.parent, to.parent) {
+		fs.awaitThread(walker, deadline, func() bool {
+			now := fs.trails.of(walker)
+			return now.within == 0 || now.steppedAt != stepped
+		})
+	}
 	if err := move(); err != nil {
 		fs.pins.forget(p)
 		fs.pins.release(p)
 		return err
 	}
 	p.answered.Store(true)
-	go fs.settle(p, to)
+	if bearer {
+		go fs.settle(p, to)
+	} else {
+		go func() {
+			fs.awaitThread(p.by, time.Now().Add(stepPatience), p.isSettled)
+			fs.pins.release(p)
+		}()
+	}
 	return nil
 }
 
+// awaitThread waits until a thread has acted on its last answer: it has been heard from, or is asleep with no request of ours, or has long been running.
+func (fs *filesystem) awaitThread(t proc.Thread, deadline time.Time, heard func() bool) {
+	for hasLeft := t.WatchRunning(); !heard() && time.Now().Before(deadline); time.Sleep(lookPause / 4) {
+		if !fs.device.MayOwe(uint32(t)) && (!t.IsRunnable() || hasLeft()) && !fs.device.MayOwe(uint32(t)) {
+			return
+		}
+	}
+}
+
 // settle waits for the kernel's move. Its link cannot succeed, but first takes the lock that the rename holds.
+// That is surer than awaitThread, but keeps the mount busy after the rename has returned.
 func (fs *filesystem) settle(p *pin, to place) {
 	fs.device.AsOutsider(fs.echoing(func() error { return unix.Link("/", fs.pathTo(to)) }))
 	fs.pins.release(p)
 	time.AfterFunc(pinLasts, func() { fs.pins.forget(p) })
 }
 
-// awaitPin holds up a step into a directory in which a bearer is being renamed.
-func (fs *filesystem) awaitPin(in *fuse.InHeader) {
-	found, pinned := fs.pins.parents.Load(in.NodeId)
-	if !pinned || fs.isEchoed(in) {
+// step is for the end of a request for a directory's attributes, after which the kernel may check a name in it.
+func (fs *filesystem) step(r *request, in *fuse.InHeader, dir *api.Attr) {
+	if fs.isEchoed(in) || fs.visitors.of(in) != nil {
 		return
 	}
-	p := found.(*pin)
+	fs.parkMoved(r, in.NodeId, dir)
+	for deadline := time.Now().Add(stepPatience); ; {
+		fs.trails.step(r.thread(), in.NodeId) // first, so that either the rename sees the step, or the step the pin
+		found, pinned := fs.pins.parents.Load(in.NodeId)
+		if !pinned || time.Now().After(deadline) {
+			return
+		}
+		fs.trails.leave(r.thread())
+		fs.awaitPin(found.(*pin), r.thread(), deadline)
+	}
+}
+
+func (fs *filesystem) awaitPin(p *pin, asker proc.Thread, deadline time.Time) {
+	if asker == p.by {
+		fs.pins.release(p)
+	}
 	select {
 	case <-p.settled:
-	case <-time.After(stepPatience):
-		if p.hasReturned(proc.Thread(in.Pid)) {
+	case <-time.After(time.Until(deadline)):
+		if p.hasReturned() {
 			fs.pins.release(p)
 		}
 	}

@@ -20,7 +20,7 @@ import (
 
 func needsACensus(t *testing.T) {
 	if os.Geteuid() != 0 || proc.TakeCensus().IsPartial() {
-		t.Skip("it needs to see every thread of the machine")
+		t.Skip("it needs to see every thread")
 	}
 }
 

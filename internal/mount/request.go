@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -27,6 +28,9 @@ type request struct {
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {
 	caller := proc.Thread(header.Pid)
 	fs.census.Load().Heard(caller)
+	if !fusedev.IsLookup(header) {
+		fs.trails.leave(caller)
+	}
 	return request{
 		ctx:    &signalWatch{caller: caller, interrupted: interrupted, began: time.Now()},
 		inode:  fs.nodes.inode(header.NodeId),

@@ -44,6 +44,8 @@ const (
 type retries struct {
 	// threads has those that were given ESTALE since they last opened or linked a file.
 	threads *lru.Cache[proc.Thread, retry]
+	// emptying has the name that each thread's last rmdir or rename was to empty, if that gave ESTALE.
+	emptying *lru.Cache[proc.Thread, schema.Link]
 }
 
 type retry struct {
@@ -54,7 +56,8 @@ type retry struct {
 
 func newRetries() retries {
 	threads, _ := lru.New[proc.Thread, retry](watchedRetries) // fails only for a size below 1
-	return retries{threads}
+	emptying, _ := lru.New[proc.Thread, schema.Link](watchedRetries)
+	return retries{threads, emptying}
 }
 
 // spend is for a thread that is given ESTALE.
@@ -83,6 +86,28 @@ func (rs retries) follow(by proc.Thread, name schema.Link, foundDir bool) *api.A
 		return nil
 	}
 	return r.occupant
+}
+
+// empty makes a change after which the kernel marks the directory that it has at a place as removed, so that it lists as empty for good.
+// If that is the wrong one, the server says ESTALE, which has the kernel look again.
+//
+// A second try has no such way out, so it is not checked. One that is slow gets EBUSY instead, if the wrong directory is open.
+func (fs *filesystem) empty(r *request, at place, change func(believed paddock.Inode) error) error {
+	name, dir := schema.Link{Dir: fs.nodes.inode(at.parent), Name: at.name}, fs.nodes.at(at)
+	last, _ := fs.retries.emptying.Peek(r.thread())
+	fs.retries.emptying.Remove(r.thread())
+	if fs.retries.underWay(r.thread()) || last == name && dir.opens == 0 {
+		return change(0)
+	}
+	err := change(dir.inode)
+	switch {
+	case dir.id == 0 || !errors.Is(err, syscall.ESTALE):
+	case last == name:
+		return syscall.EBUSY
+	default:
+		fs.retries.emptying.Add(r.thread(), name)
+	}
+	return err
 }
 
 // walkAndKeep is the look-up of a second try. It holds a file open for a while, so that the rest of the call cannot find it freed.

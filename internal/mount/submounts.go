@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -38,8 +39,8 @@ const (
 // node, it detaches those mounts in every namespace, and writes then reach what they covered. So:
 //
 //   - While this mount renames a bearer, both names are pinned. See pins.
-//   - A bearer that another mount has moved is parked in the lobby, mounts and all, and the call that
-//     met it is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
+//   - A bearer that another mount has moved is parked in the lobby, mounts and all. If that was not done before
+//     a look-up met it, that call is asked to try again. The kernel fetches it from there when a look-up finds it under any name.
 //   - Any other failure to find a bearer is given as ENOMEM, on kernels that would drop its name for it.
 //
 // None of this is done for other directories, since each departs from the truth for a moment.
@@ -96,6 +97,30 @@ func touch(path string) error {
 		return err
 	}
 	return unix.Close(fd)
+}
+
+// parkMoved parks the bearers that have left a directory which has changed. It is for a step into that, when the
+// caller has yet to take its lock or pick a name, and so need not be failed. It may miss one that has only just become a bearer.
+func (fs *filesystem) parkMoved(r *request, node uint64, dir *api.Attr) {
+	if !fs.nodes.mayHaveLostChild(node, dir.Ctime) {
+		return
+	}
+	path, _ := fs.nodes.path(node)
+	checked := map[string]bool{}
+	for _, covered := range fs.submounts.mounts.Lately(fs.number) {
+		rest, beneath := strings.CutPrefix(covered, path+"/")
+		name, _, _ := strings.Cut(rest, "/")
+		had := fs.nodes.at(place{node, name})
+		if !beneath || had.id == 0 || had.pinned || checked[name] {
+			continue
+		}
+		checked[name] = true
+		found, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
+		hasLeft := errors.Is(err, syscall.ENOENT) || err == nil && found.Inode != had.inode
+		if hasLeft && !fs.nodes.get(had.id).pinned && fs.isLivingBearer(r.ctx, had) {
+			fs.park(had)
+		}
+	}
 }
 
 // spareBearers returns the failure that must take the place of a look-up's outcome, if any.

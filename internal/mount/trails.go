@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // watchedRenamers is more threads than look anything up between the two look-ups of one rename.
 const watchedRenamers = 4096
+
+// stepLasts is how long a thread may be kept off its CPU between a step and its look-up.
+const stepLasts = 5 * time.Second
 
 // trails has each thread's last look-ups, which show whether it is in a rename.
 //
@@ -31,6 +35,8 @@ type trail struct {
 	stepped bool
 	// steppedAt is when they last were. The kernel picks the name that it is to check after that.
 	steppedAt time.Time
+	// within is that directory's node, until the thread's next request.
+	within uint64
 }
 
 type sighting struct {
@@ -53,10 +59,29 @@ func (t trails) of(by proc.Thread) trail {
 }
 
 // step notes a request for a directory's attributes.
-func (t trails) step(by proc.Thread) {
+func (t trails) step(by proc.Thread, dir uint64) {
 	seen := t.of(by)
-	seen.stepped, seen.steppedAt = true, time.Now()
+	seen.stepped, seen.steppedAt, seen.within = true, time.Now(), dir
 	t.threads.Add(by, seen)
+}
+
+// leave notes that a thread is not about to check a name.
+func (t trails) leave(by proc.Thread) {
+	if seen := t.of(by); seen.within != 0 {
+		seen.within = 0
+		t.threads.Add(by, seen)
+	}
+}
+
+// walkers returns the threads that may be about to check a name in one of the directories, and when each took its step.
+func (t trails) walkers(dirs ...uint64) map[proc.Thread]time.Time {
+	walkers := map[proc.Thread]time.Time{}
+	for _, by := range t.threads.Keys() {
+		if seen := t.of(by); slices.Contains(dirs, seen.within) && time.Since(seen.steppedAt) < stepLasts {
+			walkers[by] = seen.steppedAt
+		}
+	}
+	return walkers
 }
 
 // follow notes a look-up. If that is of a rename's target, it returns what was found at the source.

@@ -267,6 +267,9 @@ func (d *Device) giveBack(buffer *large) {
 	}
 }
 
+// IsLookup reports whether a request is for a name.
+func IsLookup(h *fuse.InHeader) bool { return h.Opcode == opLookup }
+
 func isBulky(opcode uint32) bool {
 	switch opcode {
 	case opRead, opReadDir, opReadDirPlus, opGetXattr, opListXattr, opIoctl:

@@ -225,6 +225,13 @@ func (d *Device) awaitRound(ctx context.Context, counts func(*fuse.InHeader) boo
 	return false, ctx.Err()
 }
 
+// MayOwe reports whether the thread may have a request that has not been answered.
+func (d *Device) MayOwe(thread uint32) bool {
+	queued := d.queued()
+	oldest, _ := d.inHand.oldest(func(h *fuse.InHeader) bool { return h.Pid == thread })
+	return queued || oldest != 0
+}
+
 // queued reports whether the kernel has requests that we have not read.
 func (d *Device) queued() bool {
 	queued := false

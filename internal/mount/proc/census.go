@@ -26,13 +26,11 @@ const (
 	firstPause = 2 * time.Millisecond
 	// sleepPatience is how long the caller of a request may take to fall asleep.
 	sleepPatience = 10 * time.Second
-	// firstNamespace has the same number on every machine.
-	firstNamespace = "pid:[4026531836]"
 )
 
 // A Census knows which threads are still in the system call that they were in when it was taken. The nil Census has none.
 //
-// It has every thread of the machine that was not plainly idle, since one that waits for a lock in the kernel does not
+// It has every thread of the mount's PID namespace that was not plainly idle, since one that waits for a lock in the kernel does not
 // say whose. A call is known by its number, its arguments and its place in the program, as they are first seen.
 // If that is a later call, the old one is over, so the census errs only towards taking a call for old.
 type Census struct {
@@ -58,12 +56,7 @@ type watched struct {
 func TakeCensus() *Census {
 	c := new(Census)
 	c.open, c.close = context.WithCancel(context.Background())
-	if self, _ := os.Readlink("/proc/self"); self != strconv.Itoa(os.Getpid()) {
-		c.partial = true // its numbers are not those that requests have
-		return c
-	}
-	namespace, _ := os.Readlink("/proc/self/ns/pid")
-	c.partial = namespace != firstNamespace || len(threadsOf("1")) == 0 // /proc may hide other users
+	c.partial = len(threadsOf("1")) == 0 // /proc may hide other users
 	for _, process := range processes() {
 		for _, t := range threadsOf(process) {
 			if !t.isIdle() {
@@ -229,6 +222,15 @@ func (w *watched) hasLeftTheKernel(t Thread, asks bool) bool {
 	}
 	return false
 }
+
+// WatchRunning returns a function that reports whether the thread has since run for longer than it would stay in the kernel.
+func (t Thread) WatchRunning() (hasLeft func() bool) {
+	before := t.hasRun()
+	return func() bool { return t.hasRun()-before > unseenRunsFor }
+}
+
+// IsRunnable reports whether the thread has a CPU, or waits for one.
+func (t Thread) IsRunnable() bool { return strings.HasPrefix(field(t.read("status"), "State"), "R") }
 
 // hasRun returns the thread's processor time, or 0 if the kernel does not say.
 func (t Thread) hasRun() time.Duration {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,19 +22,40 @@ type Mounts struct {
 	mu         sync.Mutex
 	namespaces map[string]string // by process
 	since      time.Time
+
+	last atomic.Pointer[survey]
+}
+
+// A survey is what one look found, and when Lately may take the next.
+type survey struct {
+	covered []string
+	due     time.Time
 }
 
 // Beneath reports whether anything is mounted on or beneath one of the directories, given by their paths from the device's root.
 func (m *Mounts) Beneath(device uint64, dirs ...string) bool {
+	return slices.ContainsFunc(m.covered(device), func(covered string) bool {
+		return slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(covered+"/", dir+"/") })
+	})
+}
+
+// Lately returns the device's paths that had something mounted on them at a recent look. It spends a hundredth of the time looking, at most.
+func (m *Mounts) Lately(device uint64) []string {
+	last := m.last.Load()
+	if last == nil || time.Now().After(last.due) && m.last.CompareAndSwap(last, &survey{last.covered, time.Now().Add(namespaceLasts)}) {
+		return m.covered(device)
+	}
+	return last.covered
+}
+
+func (m *Mounts) covered(device uint64) (covered []string) {
+	began := time.Now()
 	for _, table := range m.tables() {
 		text, _ := os.ReadFile(table) // its process may have ended
-		for _, covered := range coveredPaths(string(text), device) {
-			if slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(covered+"/", dir+"/") }) {
-				return true
-			}
-		}
+		covered = append(covered, coveredPaths(string(text), device)...)
 	}
-	return false
+	m.last.Store(&survey{covered, began.Add(100 * time.Since(began))})
+	return covered
 }
 
 // tables returns the path of one mount table for each namespace.

@@ -1,0 +1,34 @@
+# Which callers a mount serves
+
+## The problem
+
+A FUSE request gives its caller's user, group and thread. The mount reads the rest in `/proc`: supplementary groups, signals, and the system call.
+For a caller outside the mount's PID namespace the thread is 0. The mount served those by guessing, in 490 lines, and 22 of the 69 open cases were theirs.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Guess better | About half of the cases have no cure: `fuse_fill_creds` sends no groups, and an interrupt names no signal. |
+| Allow them behind a flag | It keeps all the code, and the losses. |
+| Refuse them | Chosen. CSI drivers need `hostPID`, and platforms that forbid it and `shareProcessNamespace` lose Paddock. |
+
+The kernel's own requests name process 0 too. We first listed write-backs and releases. Reading on, we added an asynchronous `fsync`, the unlock at a last close, and a loop device's I/O, all made by kernel threads.
+The last cannot be told from a root program's through a descriptor that it was handed, so both pass while one of the mount's files is behind a loop device.
+A walk is refused at its first request for attributes, and not at the look-up, since before Linux 7.3 a failed look-up detaches what is mounted beneath.
+
+## What it did not close
+
+We ran 28 of those cases on a mount that sees its callers but lacks `CAP_SYS_PTRACE`. Thirteen still failed, so we were wrong to think of the namespace as their cause. It is that the system call cannot be read.
+Those are now named `*-without-ptrace`. Refusing such callers too would refuse everybody where an ordinary user mounts under Yama.
+Converting the tests also showed that such a mount did not bar a lock's holder after a restart, and did not see other namespaces' submounts. Both are fixed.
+
+## Names that the kernel drops
+
+**A rename of a directory** could lose it from the kernel's tree, if a check of its old name was under way. Sleeping 10 ms before the rename had hidden that for directories with submounts.
+Now every directory's rename holds new walkers at its parent, and waits for just those that have passed. Answering late checks with the old name was rejected: a late check cannot be told from a new look-up, which would move the directory back.
+
+**A `mkdir` of a moved directory's old name** holds the parent's lock, and its look-up can only say `EEXIST`, fail, or detach the submounts. But the kernel asks for the parent's attributes before it takes that lock.
+So if the parent has changed, the mount parks moved directories with submounts then. It spends at most 1% of the time reading mount tables for that, and falls back on `EINTR`.
+
+**A slow second try of `rmdir`** was known by the clock, and so got `ESTALE` again. It is now known by its thread and name.
