@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [commits.md](commits.md) | Where a commit's time goes, and what shortened it |
 | [amnesia.md](amnesia.md) | How a server learns that its disk is old |
 | [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
+| [fence-numbers.md](fence-numbers.md) | Ordering fences, rejoins and releases, and knowing which mounts are held |
 | [permissions.md](permissions.md) | Why the servers check permissions |
 | [locks.md](locks.md) | Why locks are stored, and what happens when a holder is fenced |
 
@@ -422,7 +423,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
 - [A backup that copies the block servers in turn can lack moved files](open-block-servers-backed-up-in-turn.md)
 - [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)
-- [Edges of rejoins and releases](open-edges-of-rejoins-and-releases.md)
 - [Edges of restores, salvages and upgrades](open-edges-of-salvages-and-upgrades.md)
 - [Long calls are given up while they make progress](open-long-calls-are-given-up-while-they-move.md)
 - [Edges of moved directories, and of callers that cannot be seen](open-moved-directories-get-new-nodes.md)

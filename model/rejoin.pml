@@ -3,8 +3,9 @@
  *
  * The mount starts with the first epoch of its name. Any epoch may be fenced at any
  * moment, and the mount hears of that late or never. A task's call may begin at any moment,
- * reach the mount much later, and reach the store later still. The reply to a join may be lost.
- * An epoch may be fenced again while the word to rejoin is on its way. The two are taken to be dated exactly.
+ * reach the mount much later, and reach the store later still. The reply to a join may be lost,
+ * and a rejoin may be given up once it has its epoch.
+ * An epoch may be fenced again while the order to rejoin is on its way. The two are taken to be dated exactly.
  * A second mount may start under the same name.
  * The drain is taken to be exact: internal/mount/fusedev/drain.go says how near the real one comes.
  *
@@ -12,6 +13,7 @@
  */
 
 #define EPOCHS 5
+#define FENCES 2
 #define TASKS  2
 
 mtype = { live, fencing, fenced };
@@ -22,11 +24,12 @@ byte latest = 1;
 mtype state[EPOCHS + 1] = live;
 mtype nonce[EPOCHS + 1] = ours;
 bool refuses[EPOCHS + 1];
-bool voided; /* there has been a fence since the mount's pardon */
+byte number; /* of the name's last fence by an administrator */
 
 /* The mount. */
 byte life = 1;
 bool held = false;
+byte quoted;
 bool allowed = false; /* somebody has run "paddock rejoin" */
 bool overruled = false; /* there has been a fence since */
 bool underWay[TASKS];
@@ -103,8 +106,8 @@ end_held:
 	allowed;
 #endif
 	atomic {
-		state[life] == fenced -> voided = false; /* Leave */
-#ifndef WITHOUT_DATING_THE_WORD
+		state[life] == fenced -> quoted = number; /* Leave */
+#ifndef WITHOUT_DATING_THE_ORDER
 		if
 		:: overruled -> allowed = false; goto end_held
 		:: else
@@ -127,9 +130,9 @@ join:
 			assert(nonce[latest] == ours); /* it fences no successor */
 			if
 			:: state[latest] == fenced && latest < EPOCHS - 1 ->
-#ifndef WITHOUT_PARDON
+#ifndef WITHOUT_FENCE_NUMBERS
 				if
-				:: voided -> allowed = false; goto end_held
+				:: quoted < number -> allowed = false; goto end_held
 				:: else
 				fi;
 #endif
@@ -142,6 +145,9 @@ join:
 	}
 	if
 	:: goto join /* the reply is lost */
+	:: atomic { allowed = false; life = granted; granted = 0 } /* it is given up */
+		Revoke(life); /* at the mount's word that it is held */
+		goto end_held
 	:: skip
 	fi;
 	atomic { allowed = false; life = granted; held = false; granted = 0 }
@@ -155,7 +161,7 @@ active proctype Scheduler()
 {
 end:	do
 	:: atomic { held && !allowed -> allowed = true; overruled = false; forgiven = life }
-	:: atomic { allowed && !voided -> overruled = true; voided = true }
+	:: atomic { allowed && number < FENCES -> overruled = true; number++ }
 	od
 }
 

@@ -134,13 +134,12 @@ func (c *console) release(ctx context.Context, names []string, began time.Time, 
 	if err != nil {
 		return nil, err
 	}
-	pardons, err := c.pardonsAsOf(ctx, began, held, atFirst)
+	held, overruled, err := c.quoteFences(ctx, began, held, atFirst)
 	released := namesOf(held)
-	var overruled []string
 	for err == nil && len(held) > 0 {
 		request := &api.ReleaseRequest{}
 		for _, m := range held {
-			request.Epochs, request.Pardons = append(request.Epochs, m.Epoch), append(request.Pardons, pardons[m.Epoch])
+			request.Epochs, request.Fences = append(request.Epochs, m.Epoch), append(request.Fences, m.fence)
 		}
 		var mounts []mountStatus
 		// It is repeated because a new leader knows nothing of it.
@@ -148,16 +147,14 @@ func (c *console) release(ctx context.Context, names []string, began time.Time, 
 			mounts, _, err = c.mountsAfter(ctx, releasePause)
 		}
 		held = slices.DeleteFunc(held, func(old mountStatus) bool {
+			now := old.in(mounts)
 			if slices.ContainsFunc(mounts, old.hasRejoinedAs) {
-				// Until the mount takes changes, the old epoch is listed as held.
-				return !slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Epoch == old.Epoch && m.Held })
+				return !now.Held // until the mount takes changes
 			}
-			pardon := pardons[old.Epoch]
-			isVoid := pardon != 0 && slices.ContainsFunc(mounts, func(m mountStatus) bool { return m.Epoch == old.Epoch && m.pardon > pardon })
-			if isVoid {
+			if now.fence > old.fence {
 				overruled = append(overruled, old.Name)
 			}
-			return isVoid
+			return now.fence > old.fence
 		})
 	}
 	if len(held) > 0 {
@@ -169,15 +166,15 @@ func (c *console) release(ctx context.Context, names []string, began time.Time, 
 	return released, err
 }
 
-// pardonsAsOf returns pardons for the held mounts that cover no fence later than began.
-// The listing atFirst shuts out those that came after it. But it may have waited for a leader, so each fence's age is asked for too.
-func (c *console) pardonsAsOf(ctx context.Context, began time.Time, held, atFirst []mountStatus) (map[paddock.Epoch]api.Pardon, error) {
+// quoteFences gives the held mounts their fence numbers as of began, and leaves out those that were fenced since.
+// The numbers are those of the listing atFirst. But that may have waited for a leader, so each fence's age is asked for too.
+func (c *console) quoteFences(ctx context.Context, began time.Time, held, atFirst []mountStatus) (quoted []mountStatus, overruled []string, _ error) {
 	var group errgroup.Group
 	group.SetLimit(parallelDatings)
 	fencedSince := make([]bool, len(held))
 	for i, m := range held {
 		group.Go(func() error {
-			_, err := lease.PardonAsOf(ctx, c.router, m.Epoch, m.Name, func() time.Duration { return time.Since(began) }, nil)
+			_, err := lease.FenceAsOf(ctx, c.router, m.Epoch, m.Name, func() time.Duration { return time.Since(began) }, nil)
 			if fencedSince[i] = errors.Is(err, paddock.ErrFenced); fencedSince[i] {
 				return nil
 			}
@@ -185,31 +182,38 @@ func (c *console) pardonsAsOf(ctx context.Context, began time.Time, held, atFirs
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	pardons := map[paddock.Epoch]api.Pardon{}
-	for _, m := range atFirst {
-		pardons[m.Epoch] = m.pardon
+		return nil, nil, err
 	}
 	for i, m := range held {
-		if _, listed := pardons[m.Epoch]; !listed || fencedSince[i] {
-			pardons[m.Epoch] = api.FirstPardon
+		if m.fence = m.in(atFirst).fence; fencedSince[i] {
+			overruled = append(overruled, m.Name)
+		} else {
+			quoted = append(quoted, m)
 		}
 	}
-	return pardons, nil
+	return quoted, overruled, nil
+}
+
+// in returns the row of m's epoch in another listing, or an empty one.
+func (m mountStatus) in(mounts []mountStatus) mountStatus {
+	if i := slices.IndexFunc(mounts, func(other mountStatus) bool { return other.Epoch == m.Epoch }); i >= 0 {
+		return mounts[i]
+	}
+	return mountStatus{}
 }
 
 func (m mountStatus) hasRejoinedAs(later mountStatus) bool {
-	return later.Name == m.Name && later.Epoch > m.Epoch && later.State == stateLive
+	return later.Name == m.Name && later.Epoch > m.Epoch && later.State == stateLive && !later.mayBeHeld
 }
 
 // heldMounts fails if a name is that of no mount that is live or held.
 func (c *console) heldMounts(ctx context.Context, names []string) ([]mountStatus, error) {
-	// The fence may be so new that a mount has yet to say that it is held.
-	mounts, took, err := c.mountsAfter(ctx, heldPeriod)
-	// A leader that kept us waiting may have been paused or cut off, and not have heard the mounts meanwhile.
-	for try := 1; err == nil && took > promptListing && try < listingTries; try++ {
-		mounts, took, err = c.mountsAfter(ctx, heldPeriod)
+	isChosen := func(m mountStatus) bool { return len(names) == 0 || slices.ContainsFunc(names, m.isCalled) }
+	mounts, err := c.mountsOnceHeard(ctx)
+	// Later fences are not waited for, or a farm that keeps fencing nodes could release none.
+	unsure := slices.DeleteFunc(slices.Clone(mounts), func(m mountStatus) bool { return !m.mayBeHeld || !isChosen(m) })
+	for err == nil && slices.ContainsFunc(unsure, func(m mountStatus) bool { return m.in(mounts).mayBeHeld }) {
+		mounts, err = c.mountsOnceHeard(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -219,9 +223,17 @@ func (c *console) heldMounts(ctx context.Context, names []string) ([]mountStatus
 			return nil, fmt.Errorf("no mount called %q is live or held, so none was released; \"paddock status --mounts\" lists the names", name)
 		}
 	}
-	return slices.DeleteFunc(mounts, func(m mountStatus) bool {
-		return !m.Held || len(names) > 0 && !slices.ContainsFunc(names, m.isCalled)
-	}), nil
+	return slices.DeleteFunc(mounts, func(m mountStatus) bool { return !m.Held || !isChosen(m) }), nil
+}
+
+// mountsOnceHeard lists the mounts once those that know of their fences have had time to say that they are held.
+func (c *console) mountsOnceHeard(ctx context.Context) ([]mountStatus, error) {
+	mounts, took, err := c.mountsAfter(ctx, heldPeriod)
+	// A leader that kept us waiting may have been paused or cut off, and not have heard the mounts meanwhile.
+	for try := 1; err == nil && took > promptListing && try < listingTries; try++ {
+		mounts, took, err = c.mountsAfter(ctx, heldPeriod)
+	}
+	return mounts, err
 }
 
 // mountsAfter pauses, and then lists the mounts once the leader has led for long enough to know the held ones. It also returns how long that call took.

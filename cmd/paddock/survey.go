@@ -78,7 +78,8 @@ type mountStatus struct {
 	// Held is true of a fenced epoch whose mount still runs, and refuses changes until it rejoins.
 	Held bool `json:"held,omitempty"`
 
-	pardon api.Pardon
+	mayBeHeld bool
+	fence     api.FenceNumber
 }
 
 type serverStatus struct {

@@ -5,8 +5,6 @@ package api
 import (
 	"time"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -15,8 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
 //msgp:vartuple JoinRequest JoinReply RenewRequest RenewReply LeaveRequest FenceRequest FenceReply EpochsReply EpochStatus CensusRequest CensusReply
-//msgp:vartuple HeldRequest HeldReply ReleaseRequest RenewForRequest
-//msgp:ignore LeaveReply
+//msgp:vartuple HeldRequest HeldReply ReleaseRequest RenewForRequest LeaveReply
 
 // These calls go to the leader of the control partition. All are safe to repeat.
 var (
@@ -28,7 +25,7 @@ var (
 	RenewFor = wire.Method[RenewForRequest, RenewReply]{ID: 319, Name: "RenewFor", Roles: paddock.RoleServer}
 	// Leave ends the caller's own epoch, and returns once its fence is recorded. Of one that is fenced, it only tells the fence's age.
 	Leave = wire.Method[LeaveRequest, LeaveReply]{ID: 302, Name: "Leave", Roles: paddock.AnyRole}
-	// Fence ends a mount's epoch, and returns once the fence is recorded. It voids each Pardon so far of the epoch's name.
+	// Fence ends a mount's epoch, and returns once the fence is recorded. It raises the FenceNumber of the epoch's name.
 	Fence = wire.Method[FenceRequest, FenceReply]{ID: 303, Name: "Fence", Roles: paddock.RoleAdmin}
 	// Epochs lists every live or fencing epoch, and as many as fit of those that were fenced lately.
 	Epochs = wire.Method[wire.Empty, EpochsReply]{ID: 304, Name: "Epochs", Roles: paddock.RoleAdmin | paddock.RoleServer}
@@ -50,17 +47,13 @@ type JoinRequest struct {
 	Displaces paddock.Epoch
 	// Follows is the last epoch of a mount that is rejoining. It gets EBUSY if another mount has taken its name.
 	Follows paddock.Epoch
-	Pardon  Pardon
+	Fence   FenceNumber
 	// RoundTrip is how long it took to find the leader. It stands for that of a RenewRequest until there is one.
 	RoundTrip time.Duration
 }
 
-// A Pardon dates the word that a mount may rejoin, so that a later fence overrules it. It is a time
-// just after the last fence of the mount's epoch. Zero is never overruled.
-type Pardon int64
-
-// FirstPardon is overruled by any fence that is on record.
-const FirstPardon Pardon = 1
+// A FenceNumber rises whenever an administrator fences a mount's name. An order to rejoin quotes one, so that a later fence overrules it.
+type FenceNumber uint64
 
 // A JoinReply grants one.
 type JoinReply struct {
@@ -134,14 +127,14 @@ type HeldRequest struct {
 type HeldReply struct {
 	Released bool
 	Roll     uint64
-	Pardon   Pardon // as of the release
+	Fence    FenceNumber // as of the release
 }
 
 // A ReleaseRequest names fenced epochs. Naming the mounts would let a late request undo their next fence.
 type ReleaseRequest struct {
 	Epochs []paddock.Epoch
-	// Pardons has one for each epoch, as listed when the release was ordered. Without it, the release counts from its arrival.
-	Pardons []Pardon
+	// Fences has one for each epoch, as listed when the release was ordered.
+	Fences []FenceNumber
 }
 
 // A LeaveRequest gives an epoch back.
@@ -153,24 +146,10 @@ type LeaveRequest struct {
 
 // A LeaveReply is for a mount that has been told on its own machine to rejoin.
 type LeaveReply struct {
-	Pardon Pardon
-	// FenceAge is how long ago the last fence was that the pardon covers. Zero counts as long ago.
+	Fence FenceNumber
+	// FenceAge is how long ago the epoch, or its name, was last fenced.
 	FenceAge time.Duration
-}
-
-// MarshalMsg implements wire.Message.
-func (r *LeaveReply) MarshalMsg(b []byte) ([]byte, error) {
-	return msgp.AppendInt64(msgp.AppendInt64(b, int64(r.Pardon)), int64(r.FenceAge)), nil
-}
-
-// UnmarshalMsg implements wire.Message.
-func (r *LeaveReply) UnmarshalMsg(b []byte) (rest []byte, err error) {
-	for _, field := range []*int64{(*int64)(&r.Pardon), (*int64)(&r.FenceAge)} {
-		if err == nil && len(b) > 0 {
-			*field, b, err = msgp.ReadInt64Bytes(b)
-		}
-	}
-	return b, err
+	Time     int64 // as in JoinReply
 }
 
 // A FenceRequest names the epoch to fence. Naming the mount would let a repeated request hit its next epoch.
@@ -199,8 +178,10 @@ type EpochStatus struct {
 	Reason  string
 	// Held says that the epoch is fenced, and that its mount still runs and has not rejoined.
 	Held bool
-	// Pardon is that of a release which is ordered now.
-	Pardon Pardon
+	// MayBeHeld says that it is too early to tell: the mount may have yet to hear of its fence, or the fence to be recorded.
+	MayBeHeld bool
+	// Fence is what a release that is ordered now must quote.
+	Fence FenceNumber
 }
 
 // A CensusRequest asks about one partition's inodes.

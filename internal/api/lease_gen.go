@@ -134,8 +134,8 @@ func (z *CensusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -150,7 +150,8 @@ func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.State)
 	o = msgp.AppendString(o, z.Reason)
 	o = msgp.AppendBool(o, z.Held)
-	o = msgp.AppendInt64(o, int64(z.Pardon))
+	o = msgp.AppendBool(o, z.MayBeHeld)
+	o = msgp.AppendUint64(o, uint64(z.Fence))
 	return
 }
 
@@ -211,14 +212,22 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeHeld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeHeld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		{
-			var zb0002 int64
-			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pardon")
+				err = msgp.WrapError(err, "Fence")
 				return
 			}
-			z.Pardon = Pardon(zb0002)
+			z.Fence = FenceNumber(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -237,7 +246,7 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EpochStatus) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize + msgp.Int64Size
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -319,6 +328,34 @@ func (z *EpochsReply) Msgsize() (s int) {
 		s += z.Epochs[za0001].Msgsize()
 	}
 	s += msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FenceNumber) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FenceNumber) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = FenceNumber(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FenceNumber) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -421,7 +458,7 @@ func (z HeldReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Released)
 	o = msgp.AppendUint64(o, z.Roll)
-	o = msgp.AppendInt64(o, int64(z.Pardon))
+	o = msgp.AppendUint64(o, uint64(z.Fence))
 	return
 }
 
@@ -451,13 +488,13 @@ func (z *HeldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0002 int64
-			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pardon")
+				err = msgp.WrapError(err, "Fence")
 				return
 			}
-			z.Pardon = Pardon(zb0002)
+			z.Fence = FenceNumber(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -476,7 +513,7 @@ func (z *HeldReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z HeldReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -729,7 +766,7 @@ func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Follows")
 		return
 	}
-	o = msgp.AppendInt64(o, int64(z.Pardon))
+	o = msgp.AppendUint64(o, uint64(z.Fence))
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	return
 }
@@ -784,13 +821,13 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0002 int64
-			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pardon")
+				err = msgp.WrapError(err, "Fence")
 				return
 			}
-			z.Pardon = Pardon(zb0002)
+			z.Fence = FenceNumber(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -817,7 +854,73 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Int64Size + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Uint64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LeaveReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Fence))
+	o = msgp.AppendDuration(o, z.FenceAge)
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LeaveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence")
+				return
+			}
+			z.Fence = FenceNumber(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FenceAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LeaveReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size
 	return
 }
 
@@ -879,34 +982,6 @@ func (z *LeaveRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Pardon) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendInt64(o, int64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Pardon) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 int64
-		zb0001, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Pardon(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Pardon) Msgsize() (s int) {
-	s = msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -919,9 +994,9 @@ func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pardons)))
-	for za0002 := range z.Pardons {
-		o = msgp.AppendInt64(o, int64(z.Pardons[za0002]))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fences)))
+	for za0002 := range z.Fences {
+		o = msgp.AppendUint64(o, uint64(z.Fences[za0002]))
 	}
 	return
 }
@@ -963,27 +1038,27 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pardons")
+			err = msgp.WrapError(err, "Fences")
 			return
 		}
 		if zb0003 > z972bd7eflimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Pardons) >= int(zb0003) {
-			z.Pardons = (z.Pardons)[:zb0003]
+		if cap(z.Fences) >= int(zb0003) {
+			z.Fences = (z.Fences)[:zb0003]
 		} else {
-			z.Pardons = make([]Pardon, zb0003)
+			z.Fences = make([]FenceNumber, zb0003)
 		}
-		for za0002 := range z.Pardons {
+		for za0002 := range z.Fences {
 			{
-				var zb0004 int64
-				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pardons", za0002)
+					err = msgp.WrapError(err, "Fences", za0002)
 					return
 				}
-				z.Pardons[za0002] = Pardon(zb0004)
+				z.Fences[za0002] = FenceNumber(zb0004)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1007,7 +1082,7 @@ func (z *ReleaseRequest) Msgsize() (s int) {
 	for za0001 := range z.Epochs {
 		s += z.Epochs[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Pardons) * (msgp.Int64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Fences) * (msgp.Uint64Size))
 	return
 }
 

@@ -47,34 +47,34 @@ type life struct {
 
 type rejoinRequest struct {
 	ctx    context.Context
-	word   word
+	order  order
 	result chan error
 }
 
-// A word to rejoin is dated, so that a later fence overrules it. A client that resumes by itself needs none.
-type word struct {
-	pardon api.Pardon           // of a release
-	age    func() time.Duration // of one that was given on this machine
+// An order to rejoin is dated, so that a later fence overrules it. That of a client which resumes by itself is empty.
+type order struct {
+	fence *api.FenceNumber     // of a release
+	age   func() time.Duration // of one that was given on this machine
 }
 
-// leave returns the word's pardon, once the fence of the lease's epoch is recorded.
-func (w word) leave(ctx context.Context, ended *lease.Lease) (api.Pardon, error) {
-	if w.age != nil {
-		return ended.PardonAsOf(ctx, w.age)
+// leave returns the fence number to quote, once the fence of the lease's epoch is recorded.
+func (o order) leave(ctx context.Context, ended *lease.Lease) (api.FenceNumber, error) {
+	if o.age != nil {
+		return ended.FenceAsOf(ctx, o.age)
 	}
-	pardon, err := ended.LeaveToRejoin(ctx)
-	return cmp.Or(w.pardon, pardon), err
+	present, err := ended.LeaveToRejoin(ctx)
+	return *cmp.Or(o.fence, &present), err
 }
 
 // ended returns ErrFenced once the epoch is known to be over.
 func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 
 // join takes an epoch. Follows is nil the first time.
-func (c *Client) join(ctx context.Context, follows *lease.Lease, pardon api.Pardon) (*life, error) {
+func (c *Client) join(ctx context.Context, follows *lease.Lease, fence api.FenceNumber) (*life, error) {
 	holders := new(atomic.Int64)
 	l, err := lease.Take(ctx, c.router, lease.Request{
 		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Unsure: c.files.unsure, HoldsLocks: func() bool { return holders.Load() > 0 },
-		Log: c.config.Log, Follows: follows, Pardon: pardon})
+		Log: c.config.Log, Follows: follows, Fence: fence})
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (c *Client) hold(ended *life) *life {
 	for {
 		select {
 		case request := <-ended.rejoins:
-			next, err := c.follow(request.ctx, ended, request.word)
+			next, err := c.follow(request.ctx, ended, request.order)
 			request.result <- err
 			if next != nil {
 				return next
@@ -133,14 +133,15 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 		log.Warn("this mount is held, and refuses every change: end the tasks that it had, and then run paddock rejoin")
 	}
 	for resume := c.config.Resume; ; {
-		pardon, allowed := api.Pardon(0), resume
-		if !allowed {
-			pardon, allowed = ended.lease.AwaitRelease(ctx)
+		var o order
+		if !resume {
+			fence, released := ended.lease.AwaitRelease(ctx)
+			if !released {
+				return
+			}
+			o.fence = &fence
 		}
-		if !allowed {
-			return
-		}
-		err := c.rejoinReporting(ctx, ended, word{pardon: pardon})
+		err := c.rejoinReporting(ctx, ended, o)
 		switch {
 		case errors.Is(err, witness.ErrWentBack):
 			log.Warn("this mount stays held", "error", err)
@@ -158,7 +159,7 @@ func (c *Client) rejoinWhenAllowed(ctx context.Context, ended *life) {
 
 // rejoinReporting is rejoinAfter for a client that has stopped waiting for its release. Old calls may take
 // long to end, and its open files must not be freed meanwhile. A release that it hears of now will be repeated.
-func (c *Client) rejoinReporting(ctx context.Context, ended *life, w word) error {
+func (c *Client) rejoinReporting(ctx context.Context, ended *life, o order) error {
 	reporting, stop := context.WithCancel(ctx)
 	defer stop()
 	c.spawn(func() {
@@ -166,7 +167,7 @@ func (c *Client) rejoinReporting(ctx context.Context, ended *life, w word) error
 			ended.lease.AwaitRelease(reporting)
 		}
 	})
-	return c.rejoinAfter(ctx, ended, w)
+	return c.rejoinAfter(ctx, ended, o)
 }
 
 // Rejoin lets a fenced client change things again, under a new epoch. It does nothing if the servers
@@ -187,17 +188,17 @@ func (c *Client) RejoinAsOf(ctx context.Context, age func() time.Duration) error
 		}
 	}
 	if c.config.Resume {
-		return c.rejoinAfter(ctx, current, word{})
+		return c.rejoinAfter(ctx, current, order{})
 	}
-	return c.rejoinAfter(ctx, current, word{age: age})
+	return c.rejoinAfter(ctx, current, order{age: age})
 }
 
 // rejoinAfter names the life, so that a request which is slow to be served cannot undo a later fence.
-func (c *Client) rejoinAfter(ctx context.Context, ended *life, w word) error {
+func (c *Client) rejoinAfter(ctx context.Context, ended *life, o order) error {
 	ctx, cancel := c.patiently(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	request := rejoinRequest{ctx, w, make(chan error, 1)}
+	request := rejoinRequest{ctx, o, make(chan error, 1)}
 	select {
 	case ended.rejoins <- request:
 		return <-request.result
@@ -240,9 +241,9 @@ func (c *Client) drainCalls(ctx context.Context) error {
 //
 // The order is what keeps a call that began before the fence from taking effect:
 // the fence is recorded, then every call that is under way ends or is marked, and only then are changes let in.
-func (c *Client) follow(ctx context.Context, ended *life, w word) (*life, error) {
+func (c *Client) follow(ctx context.Context, ended *life, o order) (*life, error) {
 	began := time.Now()
-	pardon, err := w.leave(ctx, ended.lease)
+	fence, err := o.leave(ctx, ended.lease)
 	if err != nil {
 		return nil, err
 	}
@@ -257,7 +258,7 @@ func (c *Client) follow(ctx context.Context, ended *life, w word) (*life, error)
 	c.mu.Lock()
 	c.joining = joining
 	c.mu.Unlock()
-	next, err := c.join(ctx, ended.lease, pardon)
+	next, err := c.join(ctx, ended.lease, fence)
 	if err != nil {
 		return nil, err
 	}

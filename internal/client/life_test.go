@@ -78,7 +78,9 @@ func TestAHeldMountKeepsItsUnlinkedFiles(t *testing.T) {
 		"through a slow release": func(b bench) {
 			b.client.OnRejoin(func(ctx context.Context) error { wait.For(ctx, 10*time.Second); return nil }, func(context.Context) bool { return false })
 			admin, _ := b.Admin()
-			_, err := route.Call(b.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{b.client.Epoch()}})
+			left, err := route.Call(b.Context(), admin, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: b.client.Epoch()})
+			b.Must(err)
+			_, err = route.Call(b.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{b.client.Epoch()}, Fences: []api.FenceNumber{left.Fence}})
 			b.Must(err)
 		},
 	} {
@@ -190,5 +192,15 @@ func TestARejoinEndsOnlyOnceTheMountIsNoLongerListedAsHeld(t *testing.T) {
 		}
 		release()
 		b.Must(<-rejoined)
+	})
+}
+
+func TestAMountThatResumesComesBackFromEachFence(t *testing.T) {
+	run(t, func(b bench) {
+		for range 2 {
+			fenced := b.client.Epoch()
+			b.Must(b.Fence(fenced))
+			b.Await("the mount has a new epoch", time.Minute, func() bool { return b.client.Epoch() > fenced })
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -39,50 +40,22 @@ func (t *term) leave(ctx context.Context, request *api.LeaveRequest) (*api.Leave
 	if err != nil && !errors.Is(err, paddock.ErrFenced) {
 		return nil, err
 	}
-	var name string
-	var pardon api.Pardon
+	var record *schema.Epoch
+	var name schema.MountName
 	err = t.DB.View(ctx, paddock.Control, func(tx kv.Tx) error {
-		record := schema.GetEpoch(tx, request.Epoch)
-		if name = request.Name; record != nil {
-			name = record.Name
-		}
-		pardon = leastPardon(tx, record, name)
+		record = cmp.Or(schema.GetEpoch(tx, request.Epoch), &schema.Epoch{Name: request.Name})
+		name = schema.GetMountName(tx, record.Name)
 		return nil
 	})
-	return &api.LeaveReply{Pardon: pardon, FenceAge: t.fenceAge(request.Epoch, name, pardon)}, err
-}
-
-// A fenceTarget is what a fence is dated under: either one epoch, or every epoch of a name.
-type fenceTarget struct {
-	epoch paddock.Epoch
-	name  string
-}
-
-// dateFence must come before the stored date changes, so that no pardon is given with the age of an earlier fence.
-func (t *term) dateFence(target fenceTarget) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.fencedAt[target] = time.Now()
-}
-
-// fenceAge is never zero. It goes by the date only for an earlier leader's fence, since a clock may be set.
-// Nor is it more than rememberFor, since a fence before that may have been forgotten.
-func (t *term) fenceAge(e paddock.Epoch, name string, pardon api.Pardon) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	at := t.fencedAt[fenceTarget{epoch: e}]
-	if ofName := t.fencedAt[fenceTarget{name: name}]; ofName.After(at) {
-		at = ofName
+	if err != nil {
+		return nil, err
 	}
-	age := time.Since(at)
-	if at.IsZero() {
-		age = max(time.Since(time.Unix(0, int64(pardon))), time.Since(t.began))
-	}
-	return min(max(age, 1), rememberFor)
+	age := t.fenceAge(request.Epoch, record.Name, max(record.Ended, name.FencedAt))
+	return &api.LeaveReply{Fence: api.FenceNumber(name.Fence), FenceAge: age, Time: time.Now().UnixNano()}, nil
 }
 
 func (t *term) fenceOnRequest(ctx context.Context, request *api.FenceRequest) (*api.FenceReply, error) {
-	name, err := t.voidPardons(ctx, request.Epoch)
+	name, err := t.raiseFence(ctx, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +198,7 @@ func (t *term) record(e paddock.Epoch) error {
 }
 
 // forgetOldEpochs drops the records of epochs that are long fenced and hold no
-// arena, and the dates of old fences of names. Standings stay for good. A failure only leaves them for next time.
+// arena, and those of names that were fenced long ago. Standings stay for good. A failure only leaves them for next time.
 // It reports whether there may be more.
 func (t *term) forgetOldEpochs() (more bool) {
 	const atMost = 1000
@@ -245,8 +218,8 @@ func (t *term) forgetOldEpochs() (more bool) {
 				tx.Delete(key)
 			}
 		})
-		kv.ScanAll(tx, schema.FencedNames(), func(key kv.Key, date []byte) {
-			if forgotten < atMost && kv.Counter(date) <= cutoff {
+		eachName(tx, func(key kv.Key, name *schema.MountName) {
+			if forgotten < atMost && name.FencedAt <= cutoff {
 				forgotten++
 				tx.Delete(key)
 			}

@@ -59,7 +59,7 @@ func TestAFenceOverrulesAWordToRejoinBehindAnyNumberOfMounts(t *testing.T) {
 				f.fenceOnRequest(old)
 				time.Sleep(heldFor)
 				told := time.Now()
-				pardon, err := old.PardonAsOf(f.Context(), since(told))
+				fence, err := old.FenceAsOf(f.Context(), since(told))
 				if err != nil {
 					f.Fatal(err)
 				}
@@ -71,18 +71,18 @@ func TestAFenceOverrulesAWordToRejoinBehindAnyNumberOfMounts(t *testing.T) {
 				time.Sleep(time.Second)
 				f.fenceOnRequest(last)
 				for range 2 {
-					if _, err := old.PardonAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
+					if _, err := old.FenceAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
 						f.Errorf("a word from before the fence gave %v", err)
 					}
-					if _, err := lease.Take(f.Context(), node, lease.Request{Name: "node", Follows: old, Pardon: pardon}); !errors.Is(err, paddock.ErrFenced) {
-						f.Fatalf("a pardon from before the fence gave %v", err)
+					if _, err := lease.Take(f.Context(), node, lease.Request{Name: "node", Follows: old, Fence: fence}); !errors.Is(err, paddock.ErrFenced) {
+						f.Fatalf("a number from before the fence gave %v", err)
 					}
 					f.elect()
 				}
-				if pardon, err = old.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+				if fence, err = old.FenceAsOf(f.Context(), since(time.Now())); err != nil {
 					f.Fatalf("a word from after the fence gave %v", err)
 				}
-				f.take(node, lease.Request{Name: "node", Follows: old, Pardon: pardon})
+				f.take(node, lease.Request{Name: "node", Follows: old, Fence: fence})
 			})
 		})
 	}
@@ -95,11 +95,11 @@ func TestAWordToRejoinDoesNotOutlastTheRecordOfAFence(t *testing.T) {
 		time.Sleep(time.Second)
 		f.fenceOnRequest(old)
 		time.Sleep(2 * time.Hour)
-		if _, err := old.PardonAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
+		if _, err := old.FenceAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
 			f.Errorf("a word from before the fence gave %v", err)
 		}
 		f.View(f.Context(), paddock.Control, func(tx kv.Tx) error {
-			if len(tx.Scan(schema.FencedNames(), 1)) > 0 {
+			if len(tx.Scan(schema.MountNames.In(paddock.Control), 1)) > 0 {
 				f.Error("the date of the fence is still stored")
 			}
 			return nil
@@ -124,7 +124,7 @@ func TestAFenceOverrulesAWordToRejoinThatIsOnASlowLink(t *testing.T) {
 			time.Sleep(length)
 			answer := make(chan error)
 			go func() {
-				_, err := old.PardonAsOf(f.Context(), since(time.Now()))
+				_, err := old.FenceAsOf(f.Context(), since(time.Now()))
 				answer <- err
 			}()
 			time.Sleep(200 * time.Millisecond)
@@ -140,7 +140,7 @@ func TestAWordOnASlowLinkCountsOnceTheFenceHasWaitedARoundTrip(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		fenceAndAsk := func(l *lease.Lease, state string) {
 			time.Sleep(askAsAdmin(f, api.Fence, &api.FenceRequest{Epoch: l.Epoch()}).RoundTrip)
-			if _, err := l.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+			if _, err := l.FenceAsOf(f.Context(), since(time.Now())); err != nil {
 				f.Errorf("after the fence of a %s mount, a word gave %v", state, err)
 			}
 		}
@@ -162,13 +162,13 @@ func TestALinkThatSlowsOnlyAfterAFenceHidesNoOrder(t *testing.T) {
 		f.fenceOnRequest(l)
 		defer f.net.Delay("node", "meta1", time.Second)()
 		defer f.net.Delay("meta1", "node", time.Second)()
-		if _, err := l.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+		if _, err := l.FenceAsOf(f.Context(), since(time.Now())); err != nil {
 			f.Errorf("a word from after the fence gave %v", err)
 		}
 		told := time.Now()
 		time.Sleep(200 * time.Millisecond)
 		f.fenceOnRequest(l)
-		if _, err := l.PardonAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
+		if _, err := l.FenceAsOf(f.Context(), since(told)); !errors.Is(err, paddock.ErrFenced) {
 			f.Errorf("a word from before the fence gave %v", err)
 		}
 	})
@@ -183,7 +183,7 @@ func TestALinkThatSlowedJustBeforeAFenceHidesNoOrder(t *testing.T) {
 			defer f.net.Delay("meta1", "node", length/30)()
 			time.Sleep(slowFor)
 			time.Sleep(askAsAdmin(f, api.Fence, &api.FenceRequest{Epoch: l.Epoch()}).RoundTrip)
-			if _, err := l.PardonAsOf(f.Context(), since(time.Now())); err != nil {
+			if _, err := l.FenceAsOf(f.Context(), since(time.Now())); err != nil {
 				f.Errorf("after %v of a slow link, a word from after the fence gave %v", slowFor, err)
 			}
 		})
@@ -258,5 +258,74 @@ func TestAMountThatLostItsNameLongAgoIsNotListedAsHeld(t *testing.T) {
 		defer cancel()
 		old.AwaitRelease(ctx)
 		f.expectHeld()
+	})
+}
+
+func TestAMountThatGivesUpARejoinIsListedAsHeldAtOnce(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		node := f.router("node", paddock.RoleMount)
+		old, stop := f.hold(node, lease.Request{Name: "node"})
+		next := f.take(node, lease.Request{Name: "node", Follows: old})
+		stop()
+		next.Abandon()
+		ctx, cancel := context.WithTimeout(f.Context(), length/10)
+		defer cancel()
+		next.AwaitRelease(ctx)
+		f.expect(next, schema.Fenced)
+		f.expectHeld(next.Epoch())
+	})
+}
+
+func TestANewLeaderKnowsWhetherARejoinHasEnded(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		node := f.router("node", paddock.RoleMount)
+		old, stop := f.hold(node, lease.Request{Name: "node"})
+		stop()
+		next := f.take(node, lease.Request{Name: "node", Follows: old})
+		f.elect()
+		f.expectHeld(old.Epoch())
+		next.Announce()
+		next.AwaitAnnouncement(f.Context())
+		f.elect()
+		late, cancel := context.WithTimeout(f.Context(), length/100)
+		defer cancel()
+		old.AwaitRelease(late)
+		f.expectHeld()
+	})
+}
+
+func TestAFencedMountMayBeHeldUntilItsNextRenewalIsOverdue(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		f.lengthenLeases()
+		idle, dead := f.mount("idle"), f.mount("dead")
+		dead.Abandon()
+		f.fenceOnRequest(idle)
+		f.fenceOnRequest(dead)
+		rows := func() []api.EpochStatus { return askAsAdmin(f, api.Epochs, &wire.Empty{}).Epochs }
+		for ; idle.Context().Err() == nil; time.Sleep(length / 2) {
+			if f.elect(); !rows()[0].MayBeHeld {
+				f.Fatal("a release would pass over a mount that has yet to hear of its fence")
+			}
+		}
+		if time.Sleep(length); rows()[1].MayBeHeld {
+			f.Error("a release would still wait for a dead mount")
+		}
+	})
+}
+
+func TestAMountCannotEndAnothersEpochByCallingItHeld(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		node := f.router("node", paddock.RoleMount)
+		joined, err := f.join(node, api.JoinRequest{Nonce: 1})
+		if err != nil {
+			f.Fatal(err)
+		}
+		for nonce, caller := range []*route.Router{node, f.router("other", paddock.RoleMount)} {
+			route.Call(f.Context(), caller, paddock.Control, api.Held, &api.HeldRequest{Epoch: joined.Epoch, Name: "node", Nonce: uint64(nonce)})
+		}
+		time.Sleep(time.Second)
+		if row := askAsAdmin(f, api.Epochs, &wire.Empty{}).Epochs[0]; row.State != schema.Live.String() || row.MayBeHeld {
+			f.Errorf("it is listed as %+v", row)
+		}
 	})
 }

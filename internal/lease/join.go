@@ -25,8 +25,9 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	case t.crowdsList(peer.Name, request.Name):
 		return nil, fmt.Errorf("%s has too many mounts: %w", peer.Name, syscall.EUSERS)
 	}
-	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length)}
-	epoch, displaced, err := t.admitInTurn(ctx, record, request.Follows, request.Pardon)
+	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length),
+		Follows: request.Follows}
+	epoch, displaced, err := t.admitInTurn(ctx, record, request.Fence)
 	for err == nil && epoch == 0 {
 		// Until its fence is recorded, the earlier mount could undo what the new one does.
 		earlier := displaced[0]
@@ -34,17 +35,14 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 			return &api.JoinReply{InTheWay: earlier}, nil
 		}
 		if err = t.fenceNow(ctx, earlier, reasonReplaced); err == nil {
-			epoch, displaced, err = t.admitInTurn(ctx, record, request.Follows, request.Pardon)
+			epoch, displaced, err = t.admitInTurn(ctx, record, request.Fence)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if request.Follows != 0 {
-		t.noteRejoin(ctx, epoch, request.Follows)
-	}
-	if request.RoundTrip >= closeCall {
-		t.noteSlowLink(ctx, epoch, request.RoundTrip)
+	if request.Follows != 0 || request.RoundTrip >= closeCall {
+		t.meet(ctx, epoch, request.RoundTrip)
 	}
 	for _, old := range displaced {
 		fenced, err := t.startFence(ctx, old, reasonReplaced)
@@ -59,9 +57,10 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 		Time: time.Now().UnixNano(), SpaceIsLow: t.IsSpaceLow()}, nil
 }
 
-// noteSlowLink is for a fence that comes before the epoch's first renewal.
-func (t *term) noteSlowLink(ctx context.Context, e paddock.Epoch, roundTrip time.Duration) {
-	if tenant, err := t.find(ctx, e); err == nil {
+// meet makes the epoch a tenant at once, for a census or a fence that comes before its first renewal.
+func (t *term) meet(ctx context.Context, e paddock.Epoch, roundTrip time.Duration) {
+	tenant, err := t.find(ctx, e)
+	if err == nil && roundTrip >= closeCall {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		tenant.roundTrip = roundTrip
@@ -81,7 +80,7 @@ func (t *term) crowdsList(holder, name string) bool {
 	return bytes >= maxListBytesPerHolder
 }
 
-func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows paddock.Epoch, pardon api.Pardon) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, quoted api.FenceNumber) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	select {
 	case t.joining <- struct{}{}:
 		defer func() { <-t.joining }()
@@ -89,7 +88,7 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, follows pa
 		return 0, nil, ctx.Err()
 	}
 	err = t.DB.Update(ctx, paddock.Control, func(tx kv.Tx) (err error) {
-		epoch, displaced, err = admit(tx, record, follows, pardon)
+		epoch, displaced, err = admit(tx, record, quoted)
 		return err
 	})
 	return epoch, displaced, err
@@ -102,22 +101,22 @@ func keepsName(latest *schema.Epoch, nonce uint64) bool {
 
 // admit stores a new epoch, and returns it with those that must end to make way for it.
 // A mount gets none while the last epoch of its name is not fenced: only that one is returned.
-func admit(tx kv.Tx, record *schema.Epoch, follows paddock.Epoch, pardon api.Pardon) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+func admit(tx kv.Tx, record *schema.Epoch, quoted api.FenceNumber) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
 	latestKey := schema.LatestEpochKey(record.Holder, record.Name)
 	latest := paddock.Epoch(kv.Counter(tx.Get(latestKey)))
 	switch old := schema.GetEpoch(tx, latest); {
 	case old == nil:
-	case old.Nonce == record.Nonce && latest > follows && (old.State == schema.Live || follows != 0):
+	case old.Nonce == record.Nonce && latest > record.Follows && (old.State == schema.Live || record.Follows != 0):
 		// A repeated request. A mount that rejoins gets the same epoch even if that has ended, or it would step over a fence.
 		epoch = latest
-	case follows != 0 && keepsName(old, record.Nonce):
+	case record.Follows != 0 && keepsName(old, record.Nonce):
 		return 0, nil, fmt.Errorf("another mount has taken the name %s: %w", record.Name, syscall.EBUSY)
 	case old.State != schema.Fenced && record.Purpose == schema.ForMount:
 		return 0, []paddock.Epoch{latest}, nil
 	case old.State == schema.Live:
 		displaced = append(displaced, latest)
 	}
-	if epoch == 0 && pardon != 0 && pardon < leastPardon(tx, schema.GetEpoch(tx, follows), record.Name) {
+	if epoch == 0 && record.Follows != 0 && quoted < fenceNumber(tx, record.Name) {
 		return 0, nil, fmt.Errorf("%s was fenced again after it was told to rejoin: %w", record.Name, paddock.ErrFenced)
 	}
 	checker := paddock.Epoch(schema.Checker.Read(tx, paddock.Control))

@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -128,46 +127,12 @@ func eachEpoch(tx kv.Tx, from paddock.Epoch, visit func(paddock.Epoch, *schema.E
 	kv.ScanAll(tx, epochs, func(k kv.Key, value []byte) { visit(schema.Number[paddock.Epoch](k, 0), schema.EpochIn(value)) })
 }
 
-// The list of epochs must fit in one message, since "paddock fence" needs it.
-const (
-	// maxListBytes leaves room for the held mounts.
-	maxListBytes = wire.MaxMessageBytes / 2
-	// maxListBytesPerHolder is for the unfenced epochs of one credential: some 20,000 with usual names.
-	maxListBytesPerHolder = wire.MaxMessageBytes / 8
-)
-
-// listedBytes returns the most that an epoch takes in the list.
-func listedBytes(name string) int { return len(name) + 64 }
-
-func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error) {
-	reply := api.EpochsReply{HeldKnownIn: max(heldSilence-time.Since(t.began), 0)}
-	return &reply, t.DB.View(ctx, paddock.Control, func(tx kv.Tx) error {
-		reply.Epochs = nil
-		fencedNames := map[kv.Key]int64{}
-		kv.ScanAll(tx, schema.FencedNames(), func(key kv.Key, date []byte) { fencedNames[key] = kv.Counter(date) })
-		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
-			reply.Epochs = append(reply.Epochs, api.EpochStatus{
-				Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
-				Pardon: pardonAfter(record, fencedNames[schema.FencedNameKey(record.Name)]),
-			})
-		})
-		reply.Epochs = t.withHeld(tx, withoutOldest(reply.Epochs))
-		return nil
-	})
-}
-
-// withoutOldest leaves out fenced epochs, the oldest first, while the list is too long.
-func withoutOldest(epochs []api.EpochStatus) []api.EpochStatus {
-	excess := -maxListBytes
-	for _, e := range epochs {
-		excess += listedBytes(e.Name)
-	}
-	return slices.DeleteFunc(epochs, func(e api.EpochStatus) bool {
-		if excess <= 0 || e.State != schema.Fenced.String() {
-			return false
+// eachName visits the records of fenced names. It passes over a damaged one, which only keeps its own mounts from rejoining.
+func eachName(tx kv.Tx, visit func(kv.Key, *schema.MountName)) {
+	kv.ScanAll(tx, schema.MountNames.In(paddock.Control), func(k kv.Key, value []byte) {
+		if name := schema.Decoded[schema.MountName](value); name != nil {
+			visit(k, name)
 		}
-		excess -= listedBytes(e.Name)
-		return true
 	})
 }
 

@@ -28,7 +28,7 @@ const (
 	offlinePause = 500 * time.Millisecond
 	// longestHeldPause bounds how long a held mount takes to hear of its release.
 	longestHeldPause = time.Second
-	// A fence that may have followed a word to rejoin by closeCall or more overrules it. One round trip cannot
+	// A fence that may have followed an order to rejoin by closeCall or more overrules it. One round trip cannot
 	// tell that of a fence that came just before, so a quicker one is sought, datingTries times and for datingTime.
 	closeCall   = 50 * time.Millisecond
 	datingTries = 3
@@ -36,8 +36,8 @@ const (
 )
 
 var (
-	errOverruled = fmt.Errorf("the fence is newer than the word to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
-	errTooClose  = fmt.Errorf("the servers answer too slowly to tell whether the fence is newer than the word to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
+	errOverruled = fmt.Errorf("the fence is newer than the order to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
+	errTooClose  = fmt.Errorf("the servers answer too slowly to tell whether the fence is newer than the order to rejoin, so end its tasks and rejoin again: %w", paddock.ErrFenced)
 )
 
 // A Request says who wants an epoch, and what for.
@@ -54,7 +54,7 @@ type Request struct {
 	Log        *slog.Logger
 	// Follows is the last lease of a mount that is rejoining, or nil.
 	Follows *Lease
-	Pardon  api.Pardon
+	Fence   api.FenceNumber
 }
 
 // A Lease is the holder's side of an epoch.
@@ -92,7 +92,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	join := &api.JoinRequest{Name: request.Name, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:])}
 	if last := request.Follows; last != nil {
 		// The nonce tells the servers which epochs of the name are this process's own.
-		join.Nonce, join.Follows, join.Pardon = last.nonce, last.Epoch(), request.Pardon
+		join.Nonce, join.Follows, join.Fence = last.nonce, last.Epoch(), request.Fence
 		request.Follows = nil // or each lease would keep all earlier ones in memory
 	}
 	asked := time.Now()
@@ -173,7 +173,7 @@ func (l *Lease) IsAnnounced() bool {
 
 // AwaitRelease tells the servers that the mount of this ended lease is held, until an
 // administrator releases it. It reports false if ctx ends first.
-func (l *Lease) AwaitRelease(ctx context.Context) (pardon api.Pardon, released bool) {
+func (l *Lease) AwaitRelease(ctx context.Context) (fence api.FenceNumber, released bool) {
 	request := &api.HeldRequest{Epoch: l.Epoch(), Name: l.request.Name, Nonce: l.nonce}
 	var roll uint64
 	var rolledAt time.Time
@@ -189,7 +189,7 @@ func (l *Lease) AwaitRelease(ctx context.Context) (pardon api.Pardon, released b
 		asked := time.Now()
 		reply, err := route.Call(ctx, l.router, paddock.Control, api.Held, request)
 		if err == nil && reply.Released {
-			return reply.Pardon, true
+			return reply.Fence, true
 		}
 		if err == nil {
 			l.roundTrip.note(asked)
@@ -335,26 +335,26 @@ func (l *Lease) Leave(ctx context.Context) error {
 	return err
 }
 
-// LeaveToRejoin is Leave, and returns a pardon for the fences so far.
-func (l *Lease) LeaveToRejoin(ctx context.Context) (api.Pardon, error) {
+// LeaveToRejoin is Leave, and returns the present fence number.
+func (l *Lease) LeaveToRejoin(ctx context.Context) (api.FenceNumber, error) {
 	l.Abandon()
 	reply, err := route.Call(ctx, l.router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: l.Epoch(), Name: l.request.Name})
 	if err != nil {
 		return 0, err
 	}
-	return reply.Pardon, nil
+	return reply.Fence, nil
 }
 
-// PardonAsOf is LeaveToRejoin for a word to rejoin that may have waited, and whose age the function gives.
-func (l *Lease) PardonAsOf(ctx context.Context, age func() time.Duration) (api.Pardon, error) {
+// FenceAsOf is LeaveToRejoin for an order to rejoin that may have waited, and whose age the function gives.
+func (l *Lease) FenceAsOf(ctx context.Context, age func() time.Duration) (api.FenceNumber, error) {
 	l.Abandon()
-	return PardonAsOf(ctx, l.router, l.Epoch(), l.request.Name, age, l.leastLaggingNow)
+	return FenceAsOf(ctx, l.router, l.Epoch(), l.request.Name, age, l.leastLaggingNow)
 }
 
-// PardonAsOf returns the pardon for a word of the given age, or ErrFenced if a fence may have come since.
+// FenceAsOf returns the fence number for an order of the given age to quote, or ErrFenced if a fence may have come since.
 // The epoch must be the caller's, which it ends, or fenced already. The two machines compare ages, so their dates need not agree.
 // Only where the ages leave it open does serverTime count, which is as Lease.Now, or nil.
-func PardonAsOf(ctx context.Context, router *route.Router, e paddock.Epoch, name string, age func() time.Duration, serverTime func() time.Time) (api.Pardon, error) {
+func FenceAsOf(ctx context.Context, router *route.Router, e paddock.Epoch, name string, age func() time.Duration, serverTime func() time.Time) (api.FenceNumber, error) {
 	for try, first := 1, age(); ; try++ {
 		asked := age()
 		reply, err := route.Call(ctx, router, paddock.Control, api.Leave, &api.LeaveRequest{Epoch: e, Name: name})
@@ -363,14 +363,12 @@ func PardonAsOf(ctx context.Context, router *route.Router, e paddock.Epoch, name
 		}
 		late := lateness(reply, serverTime)
 		switch answered := age(); {
-		case reply.FenceAge == 0:
-			return reply.Pardon, nil
 		case reply.FenceAge < asked:
 			return 0, errOverruled
 		case answered-reply.FenceAge < closeCall:
-			return reply.Pardon, nil
+			return reply.Fence, nil
 		case answered-late-reply.FenceAge < closeCall && late <= answered-asked: // or else the leader's clock has gone back
-			return reply.Pardon, nil
+			return reply.Fence, nil
 		case try >= datingTries && answered-first >= datingTime:
 			return 0, errTooClose
 		}
@@ -382,7 +380,7 @@ func lateness(reply *api.LeaveReply, serverTime func() time.Time) time.Duration 
 	if serverTime == nil {
 		return 0
 	}
-	return serverTime().Sub(time.Unix(0, int64(reply.Pardon)).Add(reply.FenceAge))
+	return serverTime().Sub(time.Unix(0, reply.Time))
 }
 
 // report puts the open files in a renewal, as the answer to a roll that was heard at rolledAt.

@@ -357,33 +357,33 @@ func TestAFenceOverrulesAnEarlierWordToRejoin(t *testing.T) {
 			onFarm(t, func(f *farm) {
 				node, admin := f.router("node", paddock.RoleMount), f.router("admin", paddock.RoleAdmin)
 				old := f.take(node, lease.Request{Name: "node"})
-				leave := func() api.Pardon {
-					pardon, err := old.LeaveToRejoin(f.Context())
+				leave := func() api.FenceNumber {
+					fence, err := old.LeaveToRejoin(f.Context())
 					if err != nil {
 						f.Fatal(err)
 					}
-					return pardon
+					return fence
 				}
 				leave()
 				time.Sleep(age)
-				released := make(chan api.Pardon)
+				released := make(chan api.FenceNumber)
 				go func() {
-					pardon, _ := old.AwaitRelease(f.Context())
-					released <- pardon
+					fence, _ := old.AwaitRelease(f.Context())
+					released <- fence
 				}()
 				time.Sleep(time.Second)
-				_, err := route.Call(f.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{old.Epoch()}})
-				earlier := []api.Pardon{<-released, leave()}
+				_, err := route.Call(f.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{old.Epoch()}, Fences: []api.FenceNumber{leave()}})
+				earlier := []api.FenceNumber{<-released, leave()}
 				if _, fencing := route.Call(f.Context(), admin, paddock.Control, api.Fence, &api.FenceRequest{Epoch: old.Epoch()}); err != nil || fencing != nil {
 					f.Fatal(err, fencing)
 				}
 				f.elect()
-				for _, pardon := range earlier {
-					if _, err := lease.Take(f.Context(), node, lease.Request{Name: "node", Follows: old, Pardon: pardon}); !errors.Is(err, paddock.ErrFenced) {
+				for _, fence := range earlier {
+					if _, err := lease.Take(f.Context(), node, lease.Request{Name: "node", Follows: old, Fence: fence}); !errors.Is(err, paddock.ErrFenced) {
 						f.Fatalf("a rejoin from before the fence gave %v", err)
 					}
 				}
-				f.take(node, lease.Request{Name: "node", Follows: old, Pardon: leave()})
+				f.take(node, lease.Request{Name: "node", Follows: old, Fence: leave()})
 			})
 		})
 	}
@@ -392,13 +392,13 @@ func TestAFenceOverrulesAnEarlierWordToRejoin(t *testing.T) {
 func TestARepeatedReleaseKeepsItsDate(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		admin, old := f.router("admin", paddock.RoleAdmin), f.take(f.router("node", paddock.RoleMount), lease.Request{Name: "node"})
-		fenceAndList := func() api.Pardon {
+		fenceAndList := func() api.FenceNumber {
 			_, fencing := route.Call(f.Context(), admin, paddock.Control, api.Fence, &api.FenceRequest{Epoch: old.Epoch()})
 			list, err := route.Call(f.Context(), admin, paddock.Control, api.Epochs, &wire.Empty{})
 			if err != nil || fencing != nil {
 				f.Fatal(err, fencing)
 			}
-			return list.Epochs[len(list.Epochs)-1].Pardon
+			return list.Epochs[len(list.Epochs)-1].Fence
 		}
 		earlier, later := fenceAndList(), fenceAndList()
 		released := make(chan bool, 1)
@@ -407,8 +407,8 @@ func TestARepeatedReleaseKeepsItsDate(t *testing.T) {
 			released <- ok
 		}()
 		time.Sleep(time.Second)
-		for heard, pardon := range []api.Pardon{earlier, later} {
-			_, err := route.Call(f.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{old.Epoch()}, Pardons: []api.Pardon{pardon}})
+		for heard, fence := range []api.FenceNumber{earlier, later} {
+			_, err := route.Call(f.Context(), admin, paddock.Control, api.Release, &api.ReleaseRequest{Epochs: []paddock.Epoch{old.Epoch()}, Fences: []api.FenceNumber{fence}})
 			if time.Sleep(2 * time.Second); err != nil || len(released) != heard {
 				f.Fatalf("after release %d, the mount has heard of %d (%v)", heard+1, len(released), err)
 			}
@@ -459,7 +459,7 @@ func TestAFenceOverrulesAWordToRejoinThoughAnotherMountHasHadTheName(t *testing.
 		next.Leave(f.Context())
 		time.Sleep(time.Second)
 		fence(next)
-		if _, err := old.PardonAsOf(f.Context(), func() time.Duration { return time.Since(told) }); !errors.Is(err, paddock.ErrFenced) {
+		if _, err := old.FenceAsOf(f.Context(), func() time.Duration { return time.Since(told) }); !errors.Is(err, paddock.ErrFenced) {
 			f.Errorf("a rejoin from before the fence gave %v", err)
 		}
 	})
@@ -559,7 +559,7 @@ func TestAFenceOfALiveMountOverrulesAWordToAnEarlierOneOfItsName(t *testing.T) {
 			next := f.take(f.router(holder, paddock.RoleMount), lease.Request{Name: "node"})
 			time.Sleep(time.Second)
 			f.fenceOnRequest(next)
-			if _, err := old.PardonAsOf(f.Context(), func() time.Duration { return time.Since(told) }); !errors.Is(err, paddock.ErrFenced) {
+			if _, err := old.FenceAsOf(f.Context(), func() time.Duration { return time.Since(told) }); !errors.Is(err, paddock.ErrFenced) {
 				f.Errorf("behind a mount of %s, a rejoin from before the fence gave %v", holder, err)
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -26,6 +27,8 @@ type term struct {
 	ctx     context.Context
 	began   time.Time
 	joining chan struct{} // joins would all conflict on one counter, so they queue here
+	// lastFence is the last fence number that was drawn. None is given twice, even once its name has been forgotten.
+	lastFence atomic.Uint64
 
 	mu       sync.Mutex
 	tenants  map[paddock.Epoch]*tenant
@@ -50,8 +53,7 @@ type tenant struct {
 	partial      partialReport
 	sealThrough  paddock.Token
 	ending       bool
-	follows      paddock.Epoch // the last of a mount that has rejoined under this leader
-	inUse        bool          // its mount has told this leader that it takes changes
+	rejoining    atomic.Bool // its record has Follows
 	roundTrip    time.Duration
 	rejoinedAt   time.Time     // if not zero, its mount may have opened files under an earlier epoch
 	fenced       chan struct{} // closed once the fence is recorded
@@ -62,10 +64,11 @@ func newTerm(ctx context.Context, cfg Config) *term {
 		tenants: map[paddock.Epoch]*tenant{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
 }
 
-// open takes a range of roll numbers above any earlier leader's, and resumes unfinished fences.
+// open takes a range of roll and fence numbers above any earlier leader's, and resumes unfinished fences.
 func (t *term) open() error {
 	err := t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		t.roll = uint64(schema.LastKeeper.Next(tx, paddock.Control, 1)) << 32
+		t.lastFence.Store(t.roll)
 		return nil
 	})
 	if err != nil {
@@ -106,6 +109,10 @@ func (t *term) catchUp(ctx context.Context) error {
 		}
 		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, lease: time.Duration(record.LeaseNanoseconds), fenced: make(chan struct{}),
 			silentTicks: int(min(record.SilentQuarters, mostQuarters)) * ticksPerQuarter, noted: record.SilentQuarters}
+		if record.Follows != 0 {
+			t.tenants[e].rejoinedAt = time.Now()
+			t.tenants[e].rejoining.Store(true)
+		}
 		if record.State == schema.Fencing {
 			t.end(e, record.Reason)
 		}
@@ -169,7 +176,7 @@ func (t *term) find(ctx context.Context, e paddock.Epoch) (*tenant, error) {
 	return nil, fmt.Errorf("epoch %d: %w", e, paddock.ErrFenced)
 }
 
-// renew touches neither the log nor any queue.
+// renew touches neither the log nor any queue, unless it ends a rejoin.
 func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.RenewReply, error) {
 	request := &renewal.Request
 	tenant, err := t.find(ctx, request.Epoch)
@@ -184,12 +191,14 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 		return nil, err
 	}
 	spaceIsLow := t.IsSpaceLow()
+	if !request.Held && tenant.rejoining.Load() {
+		if err := t.noteRejoined(ctx, request.Epoch, tenant); err != nil {
+			return nil, err
+		}
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tenant.silentTicks, tenant.roundTrip = 0, request.RoundTrip
-	if !request.Held {
-		t.noteUse(tenant)
-	}
 	if request.Lease > 0 {
 		tenant.lease = min(tenant.lease, request.Lease)
 	}

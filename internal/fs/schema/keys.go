@@ -25,6 +25,7 @@
 //
 //	E epoch            Epoch     a life of a mount, and how far its fence has come
 //	L holder name      counter   the latest epoch of a mount
+//	M name             MountName the last fence that an administrator gave a name
 //	A arena            Arena     where its copies are, and who may append
 //	T epoch token      Tenure    a stretch of an arena that was lent to an epoch
 //	S arena            counter   present while the arena waits to be handed on
@@ -66,6 +67,7 @@ const (
 
 	Epochs       Table = 'E'
 	LatestEpochs Table = 'L'
+	MountNames   Table = 'M'
 	Arenas       Table = 'A'
 	Tenures      Table = 'T'
 	Spares       Table = 'S'
@@ -284,14 +286,6 @@ func EpochKey(e paddock.Epoch) kv.Key { return Epochs.key(paddock.Control, "", u
 func LatestEpochKey(holder, name string) kv.Key {
 	return LatestEpochs.key(paddock.Control, holder+"\x00"+name)
 }
-
-const fencedNames Counter = "fenced/"
-
-// FencedNameKey names the time at which an administrator last fenced a mount of that name, under any credential.
-func FencedNameKey(name string) kv.Key { return (fencedNames + Counter(name)).Key(paddock.Control) }
-
-// FencedNames returns all of those.
-func FencedNames() kv.Range { return kv.Prefix(fencedNames.Key(paddock.Control)) }
 
 // ArenaKey names an Arena.
 func ArenaKey(a paddock.ArenaID) kv.Key { return Arenas.key(paddock.Control, "", uint64(a)) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+	"strings"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -28,6 +29,10 @@ func toFormat2(k kv.Key, value []byte) []byte {
 		const hasHadCut = 17 // the place of a field that format 2 does without
 		value = dropField(value, hasHadCut)
 		return rewrite(value, func(i *Inode) { i.Sum, i.TimesSum = cmp.Or(i.Sum, i.sum()), cmp.Or(i.TimesSum, i.timesSum()) })
+	case Counters:
+		if strings.HasPrefix(string(k), string(Counter("fenced/").Key(k.Partition()))) {
+			return nil // it overruled orders to rejoin, and none outlives its mount's upgrade
+		}
 	case Xattrs:
 		return rewrite(value, func(x *Xattr) { x.Sum, x.NameSum = cmp.Or(x.Sum, crc32.ChecksumIEEE(x.Value)), nameSum(Name(k)) })
 	case ChangeTimes, Subdirectories:

@@ -207,6 +207,8 @@ type Epoch struct {
 	SilentQuarters uint8
 	// LeaseNanoseconds is the length that it was told at its join, or zero in a record from format 1.
 	LeaseNanoseconds int64
+	// Follows is the last epoch of a mount that is rejoining, until the mount says that it takes changes. Meanwhile that epoch is held.
+	Follows paddock.Epoch
 }
 
 // An Arena is an append-only stretch of file data.

@@ -483,8 +483,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
@@ -494,6 +494,11 @@ func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Ended)
 	o = msgp.AppendUint8(o, z.SilentQuarters)
 	o = msgp.AppendInt64(o, z.LeaseNanoseconds)
+	o, err = z.Follows.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Follows")
+		return
+	}
 	return
 }
 
@@ -586,6 +591,14 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Follows.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Follows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -600,7 +613,7 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Epoch) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + z.Follows.Msgsize()
 	return
 }
 

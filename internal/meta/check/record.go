@@ -44,6 +44,7 @@ var forms = [256]form{
 	schema.BlockServers:   {0, true, decodes[schema.BlockServer]},
 	schema.Sweeps:         {1, false, kv.IsCounter},
 	schema.Backups:        {0, false, decodes[schema.Backup]},
+	schema.MountNames:     {0, true, decodes[schema.MountName]},
 	schema.Scrubs:         {0, false, decodes[schema.Scrub]},
 }
 
@@ -52,7 +53,7 @@ var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes}
 	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Counters,
-		schema.Epochs, schema.LatestEpochs, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
+		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 
 func inodeOf(k kv.Key) paddock.Inode { return schema.Number[paddock.Inode](k, 0) }
