@@ -254,7 +254,7 @@ func TestDelegationThatIsStillBeingPublishedCanBeAcquiredAgainByItsHolder(t *tes
 		here, there := c.mapCounter(a, "counter"), c.mapCounter(b, "counter")
 		h := c.hold(a, "counter", delegation.Exclusive)
 		mend := c.Net.Partition([]string{a.Name}, Names(c.Blocks))
-		c.Must(h.WriteAt(c.ctx, []byte{1}, 7))
+		c.Must(h.WriteAt(c.ctx, binary.BigEndian.AppendUint64(nil, 1), 0))
 		a.Client().Return(h.Inode())
 		_, err := here.add(2)
 		c.Must(err)
