@@ -84,7 +84,8 @@ func (o Outcome) apply(r *record) {
 	r.calling = false
 	switch o {
 	case Unknown:
-		r.unsure = r.held == nil
+		// One that may have been released must not be lent again.
+		r.unsure, r.recalled = r.held == nil, r.held != nil
 	case NotHeld:
 		r.settle(None)
 	case HeldExclusively:

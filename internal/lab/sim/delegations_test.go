@@ -114,7 +114,7 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 	scenario(t, withMounts(4), func(c *Cluster, a, _ *Mount) {
 		c.Must(a.WriteFile("counter", make([]byte, 8)))
 		var adders sync.WaitGroup
-		var done atomic.Bool
+		var calm, done atomic.Bool
 		var last *mappedCounter
 		added, turns := make([]uint64, len(c.Mounts)), make([]int, len(c.Mounts))
 		for i, m := range c.Mounts {
@@ -122,11 +122,15 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 			last = counter
 			adders.Go(func() {
 				for ; !done.Load(); time.Sleep(20 * time.Millisecond) {
+					before := counter.loads
 					if _, err := counter.add(1); err != nil {
 						c.Error(err)
 						return
 					}
-					added[i], turns[i] = added[i]+1, counter.loads
+					added[i]++
+					if calm.Load() {
+						turns[i] += counter.loads - before
+					}
 				}
 			})
 		}
@@ -142,6 +146,10 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 			c.AwaitHealth()
 		}
 		stop()
+		// An election forgets the order, and mounts find the next leader at different times. So turns count only from now.
+		time.Sleep(4 * time.Second)
+		calm.Store(true)
+		time.Sleep(2 * time.Second)
 		done.Store(true)
 		adders.Wait()
 		var want uint64
@@ -151,7 +159,7 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 		if got, err := last.add(0); got != want || err != nil {
 			c.Errorf("the counter is %d after %d additions: %v", got, want, err)
 		}
-		if 2*slices.Min(turns)+3 < slices.Max(turns) {
+		if slices.Min(turns) == 0 || 2*slices.Min(turns) < slices.Max(turns) {
 			c.Errorf("the mounts had %v turns", turns)
 		}
 	})

@@ -103,7 +103,7 @@ func (a *Arbiter) claim(ctx context.Context, r *api.ClaimRequest) (*api.ClaimRep
 		return nil, err
 	}
 	ready, err := a.awaitTurn(ctx, q, c, r)
-	if err != nil {
+	if err != nil && ctx.Err() == nil { // a broken connection costs no place
 		q.leave(c)
 	}
 	return &api.ClaimReply{Ready: ready}, err
