@@ -27,6 +27,7 @@ func newTortureCommand() *cobra.Command {
 	var (
 		target target
 		output output
+		fenced = resume
 		config = torture.Config{Progress: os.Stderr}
 	)
 	command := &cobra.Command{
@@ -44,6 +45,7 @@ Do not use one whose files you need.`,
 			if !command.Flags().Changed("seed") {
 				config.Seed = rand.Uint64N(1e9)
 			}
+			config.Hold = fenced == hold
 			report, err := runTorture(command.Context(), &target, config)
 			if err != nil {
 				return err
@@ -60,6 +62,7 @@ Do not use one whose files you need.`,
 	flags.Uint64Var(&config.Seed, "seed", 0, "decides the faults and the load (default a new one)")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "for about how long to inject faults")
 	flags.IntVar(&config.Rate, "rate", 200, "files a second for the main job that runs beside the recorded load")
+	flags.Var(&fenced, "on-fence", "whether a fenced mount rejoins at once, or waits for the torture to run \"paddock release\"")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these `KINDS`: "+strings.Join(torture.Kinds(), ", "))
 	return command
 }
@@ -109,6 +112,9 @@ func describeTorture(w io.Writer, r *torture.Report) {
 	fmt.Fprintf(w, "It judged %d calls, of which %d had unknown outcomes, beside %d files of the main job.\n", r.Calls, r.Unknown, r.Files)
 	fmt.Fprintf(w, "Meanwhile the scrubber made %d passes by itself and %d on request, and compaction rewrote %d MB.\n",
 		r.Upkeep.ScrubberPasses, r.Scrubs, r.Upkeep.CompactedBytes/1e6)
+	if r.Releases > 0 {
+		fmt.Fprintf(w, "It released a held mount %d times.\n", r.Releases)
+	}
 	for _, omitted := range r.Omitted {
 		fmt.Fprintf(w, "Omitted: %s.\n", omitted)
 	}

@@ -51,6 +51,8 @@ const (
 	Replicas Mix = "replicas"
 	// Fences hurts mounts, and the servers that are fencing them.
 	Fences Mix = "fences"
+	// Holds is Fences with mounts that stay held until they are released, as they do by default.
+	Holds Mix = "holds"
 	// Rollbacks brings metadata servers back on disks that lack only their last moments.
 	Rollbacks Mix = "rollbacks"
 )
@@ -66,6 +68,8 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	shape.Mapped = float64(seed%3) / 4
 	switch mix {
 	case Anything, Fences, Rollbacks:
+	case Holds:
+		shape.Hold = true
 	case Rebuilds:
 		shape.Block, shape.Grace = max(shape.Block, 3), pick(random, time.Second, 3*time.Second)
 	case Replicas:
@@ -76,6 +80,9 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	}
 	t.Logf("%+v", shape)
 	Run(t, shape, func(c *Cluster) {
+		if shape.Hold {
+			defer c.releaseHeldMounts()()
+		}
 		s := &schedule{Cluster: c}
 		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() { s.storm(random, mix) })
 		c.AwaitHealth()
@@ -155,7 +162,7 @@ func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
 	case Rollbacks:
 		hurt := func(x *strike) { x.hurt(x.anyMeta().Node) }
 		return []func(*strike){(*strike).briefAmnesia, (*strike).briefAmnesia, hurt, pick(random, faults()...)}, 1 + random.IntN(4)
-	case Fences:
+	case Fences, Holds:
 		hurt := func(x *strike) { x.hurt(x.anyMount().Node) }
 		return []func(*strike){hurt, hurt, (*strike).interruptFence, (*strike).cutMountFromServers, (*strike).ambush, pick(random, faults()...)}, 5 + random.IntN(5)
 	case Rebuilds:

@@ -74,7 +74,9 @@ func (n *node) spawn(l *life) (detach func(), err error) {
 		// The longer outages of a server then start a rebuild, which races with its return.
 		flags = append(flags, "--rebuild-after", n.t.lease().String())
 	}
-	if n.Role == cluster.RoleMount {
+	if n.Role == cluster.RoleMount && n.t.Hold {
+		flags = append(flags, "--on-fence=hold")
+	} else if n.Role == cluster.RoleMount {
 		// No rejoin can come sooner than this one, which gives an old call the best chance to slip into the next epoch.
 		flags = append(flags, cluster.ResumeFlag)
 	}

@@ -39,7 +39,9 @@ type Config struct {
 	// Rate is the files a second of the main job that runs beside the recorded load.
 	Rate int
 	// Faults names the kinds to draw from. None means all that the cluster allows.
-	Faults   []string
+	Faults []string
+	// Hold keeps a fenced mount held until the torture releases it. Otherwise it resumes by itself.
+	Hold     bool
 	Progress io.Writer
 }
 
@@ -53,6 +55,8 @@ type Report struct {
 	// Scrubs counts the passes of "scrub --once", which run beside the servers' own.
 	Scrubs int    `json:"scrubs"`
 	Upkeep Upkeep `json:"upkeep"`
+	// Releases counts the held mounts that were let back in.
+	Releases int `json:"releases,omitempty"`
 	// Files were published by the main job.
 	Files int64 `json:"files"`
 	// Calls were judged. Of those, Unknown had no known outcome. Errors were excused by a fault, or are violations.
@@ -170,6 +174,9 @@ func (t *torture) play(ctx context.Context) error {
 		return err
 	}
 	defer restore()
+	if t.Hold {
+		defer t.releaseHeldMounts(ctx)()
+	}
 	random := rand.New(rand.NewPCG(t.Seed, 0))
 	for left := t.Duration; left > 0 && ctx.Err() == nil; {
 		began := time.Now()
