@@ -315,6 +315,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Servers without their disks and their notes founded a second filesystem](bug-late-disks-needed-a-note.md)
 - [A merge or a mend that was late for a drop left bytes behind](bug-late-merge-outlived-a-drop.md)
 - [A block server that was left out of a restore destroyed files](bug-left-out-server-deleted-restored-files.md)
+- [A lone survivor left block servers shut](bug-a-lone-survivor-left-block-servers-shut.md)
 - [A link said that a busy name was missing](bug-link-missed-a-busy-name.md)
 - [`listxattr` exhausted a metadata server](bug-listxattr-exhausted-a-server.md)
 - [The look-up before a create, rename or unlink was answered by guess](bug-look-ups-were-answered-by-guess.md)
@@ -416,7 +417,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [One start with a fast clock spoils a later restore](open-a-fast-clock-spoils-a-restore.md)
 - [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
 - [A killed `writev` leaves part of its record](open-a-killed-writev-is-torn.md)
-- [A lone survivor leaves block servers shut](open-a-lone-survivor-leaves-block-servers-shut.md)
 - [A map lags behind a read](open-a-map-lags-behind-a-read.md)
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)

@@ -7,7 +7,7 @@
   its links and open descriptors. A mount could only refuse the call. Upgrade the metadata servers first.
 
 **Since fixed:** [a backup taken disk by disk](bug-a-backup-of-block-servers-lacked-moved-files.md) and [a trial at a retired founder's address](bug-a-mount-trusted-a-retired-founders-address.md).
-A fix for [a lone survivor](open-a-lone-survivor-leaves-block-servers-shut.md) was undone.
+A fix for [a lone survivor](bug-a-lone-survivor-left-block-servers-shut.md) was undone.
 
 **Reproduced, and nothing was lost.**
 

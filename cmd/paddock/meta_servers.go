@@ -145,6 +145,7 @@ on their old disks, and run "paddock fsck --repair" afterwards.`,
 		if err != nil {
 			return metaResult{}, err
 		}
+		c.openBlockServers(ctx)
 		return metaResult{args[0], "the only replica", salvaged.Partitions}, nil
 	})
 	command.Flags().BoolVar(&accepted, "accept-loss", false, "go ahead, although confirmed changes may be lost")

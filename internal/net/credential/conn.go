@@ -23,6 +23,9 @@ type conn struct {
 	writing sync.Mutex
 	// dialled is the address that we called. onward is the one to which a caller wants its bytes passed on.
 	dialled, onward string
+	// survivor is whom a caller names. It counts only if isAuthority.
+	survivor    string
+	isAuthority bool
 }
 
 func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, accepted paddock.Role, protocols ...string) *conn {
@@ -36,7 +39,7 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 		DynamicRecordSizingDisabled: true,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			label, addr = cmp.Or(hello.SupportedProtos...), among(hello.SupportedProtos, addrPrefix)
-			c.onward = detourAsked(hello)
+			c.onward, c.survivor = detourAsked(hello), among(hello.SupportedProtos, survivorPrefix)
 			return &n.Credential().pair, nil
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.Credential().pair, nil },
@@ -44,6 +47,10 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			c.isAuthority = c.survivor != "" && state.PeerCertificates[0].Equal(n.own.Load().authority)
+			if c.isAuthority {
+				return nil
+			}
 			if c.peer, err = n.own.Load().vouchFor(state.PeerCertificates[0]); err == nil {
 				err = n.checkStanding(c.peer, accepted)
 			}

@@ -61,6 +61,7 @@ type Network struct {
 	// Dialled has the name at each address, and informants the names of those that have said what is revoked.
 	callers, dialled map[string]string
 	informants       map[string]bool
+	survivor         string // see survivor.go
 }
 
 // NewNetwork returns a network that shows the credential in the file at path.
@@ -149,6 +150,10 @@ func (l *listener) Accept() (net.Conn, error) {
 func (n *Network) Identify(ctx context.Context, accepted net.Conn) (wire.Peer, error) {
 	c := accepted.(*conn)
 	err := c.HandshakeContext(ctx)
+	if err == nil && c.isAuthority {
+		n.noteSurvivor(c.survivor)
+		err = errOnlyNames
+	}
 	if err == nil {
 		err = n.door.admit(c)
 	}

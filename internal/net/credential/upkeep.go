@@ -129,7 +129,7 @@ func (n *Network) withCallers(known []string) []string {
 func (n *Network) noteInformant(addr string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.informants[n.dialled[addr]] = true; len(n.informants) > 1 {
+	if n.informants[n.dialled[addr]] = true; len(n.informants) > 1 || n.survivor == survivorOf(n.dialled[addr], addr) {
 		n.inform()
 	}
 }
