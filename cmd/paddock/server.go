@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/meta/traffic"
 	"github.com/paddockfs/paddock/internal/net/credential"
@@ -152,6 +153,9 @@ func (b *boundNetwork) Accept() (net.Conn, error) {
 func (s *server) prepare(calls *wire.Server) {
 	s.network.Serve(calls)
 	traffic.Serve(calls)
+	api.GetBuild.Handle(calls, func(context.Context, *wire.Empty) (*api.BuildReply, error) {
+		return &api.BuildReply{Build: paddock.Build()}, nil
+	})
 	complaints := rate.Sometimes{First: 5, Interval: 10 * time.Second}
 	calls.Incompatible = func(peer wire.Peer, why error) {
 		complaints.Do(func() { s.log.Warn("refused a caller", "credential", peer.Name, "label", peer.Label, "why", why) })

@@ -34,6 +34,8 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 				return err
 			}
 			defer console.close()
+			inTime, cancel := context.WithTimeout(command.Context(), leaderTimeout+memberTimeout)
+			defer cancel()
 			surveyed, foundLoss := make(chan *status, 1), make(chan bool, 1)
 			go func() { foundLoss <- console.foundLoss(command.Context()) }()
 			go func() { surveyed <- settled(command.Context(), console.survey) }()
@@ -41,6 +43,7 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 				return err
 			}
 			status := <-surveyed
+			console.askVersions(inTime, status)
 			status.FoundLoss = <-foundLoss
 			if err := output.print(status, func(w io.Writer) { status.describe(w, allMounts) }); err != nil {
 				return err
@@ -97,6 +100,7 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 	}
 	fmt.Fprintf(w, "\nSpace:  %s of %s used\n", humanize.IBytes(s.UsedBytes), humanize.IBytes(s.CapacityBytes))
 	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d held, %d fenced lately\n", s.count(stateLive), s.count(stateFencing), len(held), s.count(stateFenced))
+	s.describeVersions(w)
 	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != stateFencing && !m.Held })
 	if len(shown) > 0 {
 		fmt.Fprintln(w)

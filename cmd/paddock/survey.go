@@ -71,10 +71,11 @@ type partitionStatus struct {
 }
 
 type mountStatus struct {
-	Name   string        `json:"name"`
-	Epoch  paddock.Epoch `json:"epoch"`
-	State  string        `json:"state"`
-	Reason string        `json:"reason,omitempty"`
+	Name    string        `json:"name"`
+	Epoch   paddock.Epoch `json:"epoch"`
+	State   string        `json:"state"`
+	Version string        `json:"version,omitempty"`
+	Reason  string        `json:"reason,omitempty"`
 	// Held is true of a fenced epoch whose mount still runs, and refuses changes until it rejoins.
 	Held bool `json:"held,omitempty"`
 
@@ -86,6 +87,7 @@ type serverStatus struct {
 	Name       string `json:"name"`
 	Role       string `json:"role"`
 	Addr       string `json:"addr"`
+	Version    string `json:"version,omitempty"`
 	Up         bool   `json:"up"`
 	CatchingUp bool   `json:"catching_up"`
 	Draining   bool   `json:"draining"`

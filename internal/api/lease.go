@@ -50,6 +50,8 @@ type JoinRequest struct {
 	Fence   FenceNumber
 	// RoundTrip is how long it took to find the leader. It stands for that of a RenewRequest until there is one.
 	RoundTrip time.Duration
+	// Build is the paddock.Build of the program that joins.
+	Build string
 }
 
 // A FenceNumber rises whenever an administrator fences a mount's name. An order to rejoin quotes one, so that a later fence overrules it.
@@ -182,6 +184,8 @@ type EpochStatus struct {
 	MayBeHeld bool
 	// Fence is what a release that is ordered now must quote.
 	Fence FenceNumber
+	// Build is as in the JoinRequest.
+	Build string
 }
 
 // A CensusRequest asks about one partition's inodes.

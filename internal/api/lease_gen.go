@@ -134,8 +134,8 @@ func (z *CensusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -152,6 +152,7 @@ func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Held)
 	o = msgp.AppendBool(o, z.MayBeHeld)
 	o = msgp.AppendUint64(o, uint64(z.Fence))
+	o = msgp.AppendString(o, z.Build)
 	return
 }
 
@@ -232,6 +233,14 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Build, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Build")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -246,7 +255,7 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EpochStatus) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Build)
 	return
 }
 
@@ -747,8 +756,8 @@ func (z *JoinReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o, err = z.Purpose.MarshalMsg(o)
@@ -768,6 +777,7 @@ func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Fence))
 	o = msgp.AppendDuration(o, z.RoundTrip)
+	o = msgp.AppendString(o, z.Build)
 	return
 }
 
@@ -840,6 +850,14 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Build, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Build")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -854,7 +872,7 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Uint64Size + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.StringPrefixSize + len(z.Build)
 	return
 }
 

@@ -18,14 +18,14 @@ const maxNameBytes = 1024
 func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinReply, error) {
 	peer := wire.PeerOf(ctx)
 	switch {
-	case request.Name == "" || len(request.Name) > maxNameBytes || request.Purpose > schema.ForCheck:
+	case request.Name == "" || max(len(request.Name), len(request.Build)) > maxNameBytes || request.Purpose > schema.ForCheck:
 		return nil, fmt.Errorf("malformed request to join: %w", syscall.EINVAL)
 	case request.Purpose != schema.ForMount && peer.Role == paddock.RoleMount:
 		return nil, fmt.Errorf("%s may only join as a mount: %w", peer.Name, paddock.ErrDenied)
 	case t.crowdsList(peer.Name, request.Name):
 		return nil, fmt.Errorf("%s has too many mounts: %w", peer.Name, syscall.EUSERS)
 	}
-	record := &schema.Epoch{Name: request.Name, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length),
+	record := &schema.Epoch{Name: request.Name, Build: request.Build, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length),
 		Follows: request.Follows}
 	epoch, displaced, err := t.admitInTurn(ctx, record, request.Fence)
 	for err == nil && epoch == 0 {

@@ -70,7 +70,7 @@ func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error
 		reply.Epochs = nil
 		for _, e := range slices.Sorted(maps.Keys(r.records)) {
 			record := r.records[e]
-			row := api.EpochStatus{Epoch: e, Name: record.Name, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
+			row := api.EpochStatus{Epoch: e, Name: record.Name, Build: record.Build, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
 				Fence: api.FenceNumber(fences[schema.MountNameKey(record.Name)])}
 			if r.awaitsRelease(e) {
 				row.Held, row.MayBeHeld = record.State == schema.Fenced, record.State != schema.Fenced

@@ -209,6 +209,8 @@ type Epoch struct {
 	LeaseNanoseconds int64
 	// Follows is the last epoch of a mount that is rejoining, until the mount says that it takes changes. Meanwhile that epoch is held.
 	Follows paddock.Epoch
+	// Build names the program that took it, for operators.
+	Build string
 }
 
 // An Arena is an append-only stretch of file data.

@@ -483,8 +483,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
@@ -499,6 +499,7 @@ func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Follows")
 		return
 	}
+	o = msgp.AppendString(o, z.Build)
 	return
 }
 
@@ -599,6 +600,14 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Build, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Build")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -613,7 +622,7 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Epoch) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + z.Follows.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + z.Follows.Msgsize() + msgp.StringPrefixSize + len(z.Build)
 	return
 }
 
