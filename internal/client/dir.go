@@ -5,11 +5,13 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"strings"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 )
 
 const (
@@ -31,6 +33,9 @@ var maxListedEntries int64 = 1 << 17
 // are numbered as they come, from "." and "..". Going back to a recent number finds the same
 // entry. Going back further counts forward from a bookmark, and going back to 0 starts afresh.
 type Dir struct {
+	// Omit, if not nil, is asked of each name as it is fetched.
+	Omit func(name string) bool
+
 	client *Client
 	inode  paddock.Inode
 
@@ -59,6 +64,24 @@ func (c *Client) OpenDir(ctx context.Context, who Caller, inode paddock.Inode) (
 	c.habits.listed(inode)
 	return &Dir{client: c, inode: inode}, nil
 }
+
+// MayExist reports whether a number from outside could be an inode's. A call for any other would wait for a partition that there is not.
+func (c *Client) MayExist(inode paddock.Inode) bool {
+	return inode != 0 && int(inode.Partition()) < c.router.Partitions()
+}
+
+// Parent returns a directory's "..".
+func (c *Client) Parent(ctx context.Context, dir paddock.Inode) (paddock.Inode, error) {
+	lastName := strings.Repeat("\xff", namespace.MaxNameBytes)
+	reply, err := ask(ctx, c, dir.Partition(), api.List, &api.ListRequest{Dir: dir, After: lastName})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Parent, nil
+}
+
+// Inode returns the directory's number.
+func (d *Dir) Inode() paddock.Inode { return d.inode }
 
 // Read returns some entries, starting with the one that has the given number, or none
 // at the end. They are valid until the next call.
@@ -137,6 +160,9 @@ func (d *Dir) fetch(ctx context.Context) error {
 	}
 	if n := len(reply.Entries); n > 0 {
 		d.after = reply.Entries[n-1].Name
+	}
+	if d.Omit != nil {
+		reply.Entries = slices.DeleteFunc(reply.Entries, func(entry api.Listed) bool { return d.Omit(entry.Name) })
 	}
 	d.entries, d.finished = append(d.entries, reply.Entries...), !reply.More
 	return nil

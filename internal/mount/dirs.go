@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,8 @@ import (
 type openDir struct {
 	*client.Dir
 	mu sync.Mutex
+	// began is when it was last read from its start.
+	began time.Time
 }
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -26,7 +29,10 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	r := fs.begin(cancel, &in.InHeader)
 	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
 	if err == nil {
-		out.Fh = fs.dirs.add(&openDir{Dir: dir})
+		open, inode := &openDir{Dir: dir, began: time.Now()}, r.inode
+		fs.listings.open(inode)
+		dir.Omit = func(name string) bool { return fs.listings.cameAfter(inode, name, open.began) }
+		out.Fh = fs.dirs.add(open)
 	} else {
 		fs.nodes.countOpens(in.NodeId, -1)
 	}
@@ -39,6 +45,9 @@ func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	dir := fs.dirs.get(in.Fh)
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
+	if in.Offset == 0 {
+		dir.began = time.Now()
+	}
 	entries, err := dir.Read(r.ctx, in.Offset)
 	given := 0
 	for _, entry := range entries {
@@ -69,5 +78,6 @@ func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) {
 		dir.mu.Lock()
 		defer dir.mu.Unlock()
 		dir.Close()
+		fs.listings.close(dir.Inode())
 	}
 }

@@ -5,6 +5,7 @@
 // xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
 // ordering.go publishes a file before a rename or a link gives it a name.
 // mount.go serves them, and mountpoint.go clears what an earlier mount has left. predecessor.go waits for its process.
+// export.go finds files by their handles, and listings.go keeps new names out of listings that are under way.
 // rejoin.go carries "paddock rejoin" to the mount's process, and takers.go remembers who holds locks for the next mount.
 //
 // The other files work around the kernel, which takes itself for the only one that changes

@@ -29,6 +29,7 @@ type filesystem struct {
 	dirs    table[*openDir]
 
 	admission admission
+	listings  listings
 
 	// What the kernel believes of names.
 	nodes     *nodes

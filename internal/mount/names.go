@@ -16,6 +16,9 @@ import (
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name == "." || name == ".." {
+		return fs.lookUpByHandle(cancel, in, name, out)
+	}
 	at := place{in.NodeId, name}
 	if v := fs.visitors.of(in); v != nil {
 		return fs.lookUpVisited(v, at, out)
@@ -59,6 +62,9 @@ func (fs *filesystem) find(r *request, name string) (answer client.Answer, err e
 		answer, err = fs.walkAndKeep(r, name)
 	} else {
 		answer, err = fs.client.Walk(r.ctx, r.caller, r.inode, name)
+	}
+	if errors.Is(err, syscall.ENOENT) {
+		fs.listings.missed(r.inode, name, r.ctx.began)
 	}
 	link := schema.Link{Dir: r.inode, Name: name}
 	if occupant := fs.retries.follow(r.thread(), link, answer.IsDir()); occupant != nil && errors.Is(err, syscall.ENOENT) {

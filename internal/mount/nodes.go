@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
@@ -15,10 +16,14 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 )
 
-// No inode number has either of these bits.
+// No inode number has any of these bits.
 const (
 	aliasBit = 1 << 62
 	twinBit  = 1 << 61
+	// A directory's aliases differ in their variant. If all of those are taken, it gets a serial number, which no handle outlasts.
+	variantBits  = 7 << variantShift
+	variantShift = 58
+	serialBit    = 1 << 63
 )
 
 const (
@@ -102,10 +107,14 @@ func (a alias) isAsideIn(parent uint64) bool {
 	return a.isAside && a.landed && a.aside.parent == parent
 }
 
+// isLoose reports whether it was found by a handle, and has yet to be found by name.
+func (a alias) isLoose() bool { return a.place == place{} }
+
 func newNodes() *nodes {
 	left, _ := lru.New[place, time.Time](watchedPlaces) // fails only for a size below 1
 	offered, _ := lru.New[place, offer](watchedPlaces)
-	return &nodes{aliases: map[uint64]*alias{}, placed: map[place]*alias{}, lastAt: map[place][]*alias{},
+	// Serial numbers start anywhere, so that a handle from an earlier mount finds no other file.
+	return &nodes{last: rand.Uint64N(1 << variantShift), aliases: map[uint64]*alias{}, placed: map[place]*alias{}, lastAt: map[place][]*alias{},
 		latest: map[paddock.Inode]*alias{}, open: map[paddock.Inode]*alias{}, left: left, offered: offered}
 }
 
@@ -113,6 +122,14 @@ func isAlias(node uint64) bool { return node&aliasBit != 0 }
 func isTwin(node uint64) bool  { return node&twinBit != 0 }
 
 func isDir(node uint64) bool { return node == uint64(paddock.Root) || isAlias(node) && !isTwin(node) }
+
+// inodeIn returns the inode that a node id names by itself, or 0.
+func inodeIn(node uint64) paddock.Inode {
+	if node&(twinBit|serialBit) != 0 || !isAlias(node) && node&variantBits != 0 {
+		return 0
+	}
+	return paddock.Inode(node &^ (aliasBit | variantBits))
+}
 
 func (n *nodes) inode(node uint64) paddock.Inode {
 	if !isAlias(node) {
@@ -137,7 +154,7 @@ func (n *nodes) found(attr *api.Attr, at place) uint64 {
 	if latest := n.latest[attr.Inode]; latest != nil && latest.roams && !latest.pinned {
 		a = latest
 		n.offered.Add(at, offer{node: a.id, when: time.Now()})
-	} else if latest != nil && latest.isAsideIn(at.parent) {
+	} else if latest != nil && (latest.isAsideIn(at.parent) || latest.isLoose()) {
 		a = latest
 	} else if a == nil || a.inode != attr.Inode {
 		a = n.add(attr.Inode, aliasBit)
@@ -150,6 +167,23 @@ func (n *nodes) foundAnew(attr *api.Attr, at place) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.give(n.add(attr.Inode, aliasBit), attr, at)
+}
+
+// foundByHandle is found for a reply that gives the directory no place. If node is 0, any of its aliases will do.
+func (n *nodes) foundByHandle(node uint64, attr *api.Attr) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a, latest := n.aliases[node], n.latest[attr.Inode]
+	if node == 0 {
+		a, node = latest, n.freeID(attr.Inode, aliasBit)
+	}
+	if a == nil {
+		a = &alias{id: node, inode: attr.Inode, vacated: true}
+		n.aliases[node], n.latest[attr.Inode] = a, cmp.Or(latest, a)
+	}
+	a.attr = *attr
+	a.held++
+	return a.id
 }
 
 func (n *nodes) give(a *alias, attr *api.Attr, at place) uint64 {
@@ -204,7 +238,7 @@ func (n *nodes) toBring(dir paddock.Inode, to place) alias {
 	defer n.mu.RUnlock()
 	latest, there := n.latest[dir], n.placed[to]
 	a := cmp.Or(n.open[dir], latest)
-	if a == nil || a == there || a.roams || a.pinned || latest != nil && (latest.roams || latest.pinned) {
+	if a == nil || a == there || a.isLoose() || a.roams || a.pinned || latest != nil && (latest.roams || latest.pinned) {
 		return alias{}
 	}
 	if there != nil && there.inode == dir && (there.opens > 0 || a.opens == 0) {
@@ -514,10 +548,19 @@ func (n *nodes) unlist(a *alias) {
 }
 
 func (n *nodes) add(inode paddock.Inode, kind uint64) *alias {
-	n.last++
-	a := &alias{id: kind | n.last, inode: inode}
+	a := &alias{id: n.freeID(inode, kind), inode: inode}
 	n.aliases[a.id] = a
 	return a
+}
+
+func (n *nodes) freeID(inode paddock.Inode, kind uint64) uint64 {
+	for variant := uint64(0); kind == aliasBit && variant <= variantBits; variant += 1 << variantShift {
+		if id := aliasBit | variant | uint64(inode); n.aliases[id] == nil {
+			return id
+		}
+	}
+	n.last++
+	return kind | serialBit | n.last
 }
 
 func (n *nodes) put(a *alias, at place) {
