@@ -11,7 +11,6 @@
 //
 // The handles on an inode share one file (file.go). It has windows on the extent map, which
 // reads go by (read.go), and a draft, in which written bytes wait until they are published (draft.go).
-// It also knows which of the kernel's pages are stale (pages.go).
 // Drafts and locks belong to one epoch, and a fence ends them all (life.go).
 package client
 

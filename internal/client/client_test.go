@@ -133,7 +133,7 @@ func TestAFileBehavesLikeASliceOfBytes(t *testing.T) {
 func TestNeitherTheTimerNorACloseShowsHalfACall(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
-		call := &client.Call{Thread: 7, Serial: 1, Returned: func(bool) bool { return false }}
+		call := &client.Call{Thread: 7, Serial: 1, Returned: func() bool { return false }}
 		b.Must(h.WritePart(ctx, client.Part{Data: []byte("first "), Call: call}))
 		b.client.Between(h.Inode(), 8)
 		flushed := make(chan error, 1)
@@ -155,7 +155,7 @@ func TestAWriteShowsWithinFiveSecondsOfItsReturn(t *testing.T) {
 		h := b.create("log", os.O_WRONLY)
 		var log []byte
 		for serial := range uint64(3) {
-			call := &client.Call{Thread: 7, Serial: serial, Returned: func(bool) bool { return true }}
+			call := &client.Call{Thread: 7, Serial: serial, Returned: func() bool { return true }}
 			b.Must(h.WritePart(b.Context(), client.Part{Data: []byte("line\n"), Append: true, Call: call}))
 			log = append(log, "line\n"...)
 			time.Sleep(4 * time.Second)
@@ -404,7 +404,7 @@ func TestACopyThatAnotherCallHasEndedTakesNoMoreParts(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
 		step := func(serial, offset uint64, data string) error {
-			call := &client.Call{Thread: 7, Serial: serial, Stepwise: true, Returned: func(bool) bool { return false }}
+			call := &client.Call{Thread: 7, Serial: serial, Stepwise: true, Returned: func() bool { return false }}
 			return h.WritePart(ctx, client.Part{Data: []byte(data), Offset: offset, Call: call})
 		}
 		b.Must(errors.Join(step(1, 0, "a"), step(1, 1, "b")))

@@ -13,7 +13,7 @@ import (
 func TestACallThatHadReturnedBeforeTheKernelWasCutOffIsPublished(t *testing.T) {
 	run(t, func(b bench) {
 		severed := false
-		call := &client.Call{Thread: 7, Returned: func(bool) bool { return true }, CutShort: func() bool { return severed }}
+		call := &client.Call{Thread: 7, Returned: func() bool { return true }, CutShort: func() bool { return severed }}
 		b.Must(b.create("f", os.O_WRONLY).WritePart(b.Context(), client.Part{Data: []byte("whole"), Call: call}))
 		b.client.NoteReturnedCalls()
 		severed = true
@@ -49,7 +49,7 @@ func TestASyncOfTheClientPublishesEveryFileAndReportsALossOnce(t *testing.T) {
 func TestAPartThatArrivesAfterTheKernelWasCutOffDoesNotEndTheOpenCall(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, h, severed := b.Context(), b.create("f", os.O_WRONLY), false
-		call := client.Call{Thread: 7, Returned: func(bool) bool { return true }, CutShort: func() bool { return severed }}
+		call := client.Call{Thread: 7, Returned: func() bool { return true }, CutShort: func() bool { return severed }}
 		b.Must(h.WriteAt(ctx, []byte("whole"), 0))
 		b.Must(h.WritePart(ctx, client.Part{Data: []byte("half"), Offset: 5, Call: new(call)}))
 		severed, call.Serial = true, 1

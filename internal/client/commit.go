@@ -37,7 +37,7 @@ func (d *draft) commit(author Caller, request *api.PublishRequest) error {
 		attr, err := d.commitOnce(author, *request)
 		switch {
 		case err == nil:
-			d.committed(attr, request.Writes)
+			d.committed(attr)
 			return nil
 		case errors.Is(err, api.ErrChanged) && !request.IsConditional():
 			return errOvertaken
@@ -98,10 +98,10 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 }
 
 // committed takes in a version of the draft's own making, and lets a pinned one go on past it.
-func (d *draft) committed(attr *api.Attr, writes []api.Write) {
+func (d *draft) committed(attr *api.Attr) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	d.file.learnOwn(attr, writes)
+	d.file.learn(attr)
 	if d.sent.version+1 == attr.Version {
 		d.sent.version++
 	}

@@ -17,7 +17,7 @@ var errCutShort = errors.New("the mount ended in the middle of a write")
 func (c *Client) NoteReturnedCalls() {
 	c.awaitOpenCalls()
 	for _, f := range c.files.all() {
-		if d, call := f.openCall(); call != nil && call.Returned(false) && !call.isCutShort() {
+		if d, call := f.openCall(); call != nil && call.Returned() && !call.isCutShort() {
 			f.mu.Lock()
 			if d.call == call {
 				d.call = nil
@@ -37,7 +37,7 @@ func (c *Client) awaitOpenCalls() {
 	for began := time.Now(); time.Since(began) < patience; time.Sleep(time.Millisecond) {
 		maps.DeleteFunc(open, func(f *file, call *Call) bool {
 			_, now := f.openCall()
-			return call == nil || now != call || call.Returned(false)
+			return call == nil || now != call || call.Returned()
 		})
 		if len(open) == 0 {
 			return
@@ -111,7 +111,7 @@ func (d *draft) storeHead(p *piece, length int) (*piece, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &piece{start: p.start, length: length, appended: p.appended, stores: p.stores, stored: p.stored,
+	return &piece{start: p.start, length: length, appended: p.appended, mapped: p.mapped, stored: p.stored,
 		write: &api.Write{Start: p.start, Append: p.appended, Token: write.Token, Piece: write.Piece}}, nil
 }
 

@@ -18,6 +18,9 @@ type publication struct {
 	ended   chan struct{} // closed once the draft is rid of the pieces
 }
 
+// A stretch is a range of a file's bytes.
+type stretch struct{ start, end uint64 }
+
 // doubtAbout returns what to wait for if the draft may misstate the file's size or these bytes, and otherwise nil. It needs f.mu.
 func (f *file) doubtAbout(r stretch) <-chan struct{} {
 	if f.draft == nil {

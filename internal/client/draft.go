@@ -32,7 +32,7 @@ type draft struct {
 	err       error
 	loss      *loss // nil unless its failure dropped something
 	pieces    []*piece
-	end       uint64 // the greatest offset that the pieces reach; see piece.reach
+	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
 	hasStores bool   // some of them may be of a map
 	author    Caller
@@ -96,7 +96,7 @@ func (d *draft) fail(cause error) {
 		d.file.draft = nil
 	}
 	if len(d.pieces) > 0 {
-		d.file.pages.Stale = d.file.pages.Loaded // they may show what is being dropped
+		d.file.recallPages()
 		d.file.drops.Add(1)
 		d.file.dropped = d
 		d.loss = c.losses.add(d.file.inode, d.err, d.desertedPieces == len(d.pieces))
@@ -125,8 +125,6 @@ func (d *draft) forget(n int) {
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
 	d.forgetDeserted(n)
 	d.layOut()
-	// They may have been dropped, or appended short of where the kernel put them.
-	d.file.pages.writtenTo = min(d.file.pages.writtenTo, d.file.visible().Size)
 	if len(d.pieces) == 0 && d.timer != nil {
 		d.timer.Stop()
 		d.timer = nil
@@ -147,6 +145,6 @@ func (d *draft) layOut() {
 		if p.appended {
 			p.start = max(d.file.attr.Size, d.end)
 		}
-		d.end, d.length = max(d.end, p.reach()), d.length+uint64(p.length)
+		d.end, d.length = max(d.end, p.end()), d.length+uint64(p.length)
 	}
 }

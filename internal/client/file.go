@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +22,6 @@ type file struct {
 	client *Client
 	inode  paddock.Inode
 	uses   int // guarded by openFiles.mu
-	// waitingReads counts the reads that wait for appends to be published, and pageReads those that keep pages locked.
-	waitingReads, pageReads atomic.Int32
 	// drops counts the drafts that have failed with pieces in them.
 	drops atomic.Uint64
 
@@ -39,9 +36,9 @@ type file struct {
 	confirmed uint64
 	// mappable are the open handles through which pages may be stored to.
 	mappable []*Handle
+	paged    bool // the kernel has loaded pages of it
 	// heldUnder is the life whose reports have kept the file from being freed.
 	heldUnder *life
-	pages     pageLog
 }
 
 // see takes note of a server's answer, and returns the attributes as this mount should show them.
@@ -59,26 +56,14 @@ func (f *file) learn(attr *api.Attr) (newest bool) {
 	}
 	if attr.Version > f.attr.Version {
 		f.client.noteVersion(attr)
-		f.windows, f.pages.Stale = nil, f.pages.Loaded
-	}
-	if attr.Size < f.attr.Size {
-		f.pages.writtenTo = min(f.pages.writtenTo, attr.Size)
+		f.windows = nil
 	}
 	f.attr = *attr
 	// During a publication the size may count some of the pieces already. Its end lays them out.
-	if f.draft != nil && len(f.draft.publishing) == 0 {
+	if f.draft != nil && f.draft.sent == nil {
 		f.draft.layOut()
 	}
 	return true
-}
-
-// learnOwn is learn for the answer to a publication. If the kernel has seen all that changed, its pages stay good.
-func (f *file) learnOwn(attr *api.Attr, writes []api.Write) {
-	stale, next := f.pages.Stale, attr.Version == f.attr.Version+1
-	f.learn(attr)
-	if next && !slices.ContainsFunc(writes, func(w api.Write) bool { return w.Append }) {
-		f.pages.Stale = stale
-	}
 }
 
 // visible returns the published attributes with the draft laid over them. It needs f.mu.

@@ -35,8 +35,6 @@ type Handle struct {
 	wrote  atomic.Bool // or truncated
 	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
 	owner atomic.Pointer[uint64]
-	// throughPages is guarded by file.mu. See WritesThroughPages.
-	throughPages bool
 }
 
 // Open opens a regular file. Of open(2)'s flags it heeds the access mode, O_TRUNC,
@@ -173,19 +171,21 @@ func (c *Client) OpenAttr(inode paddock.Inode) (attr api.Attr, open bool) {
 	return f.visible(), f.attr.Inode == inode // an open that is under way has none yet
 }
 
-// CheckedAt returns when a server last vouched for those attributes.
-func (h *Handle) CheckedAt() time.Time {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	return h.file.checkedAt
-}
-
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.
 func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
-	if err := h.err(); err != nil {
+	return h.read(ctx, into, offset, false)
+}
+
+// ReadDelegated is ReadAt for a caller that has acquired a delegation, and keeps it meanwhile.
+func (h *Handle) ReadDelegated(ctx context.Context, into []byte, offset uint64) (int, error) {
+	return h.read(ctx, into, offset, h.file.client.Delegation(h.Inode()) == api.Exclusive)
+}
+
+func (h *Handle) read(ctx context.Context, into []byte, offset uint64, placed bool) (int, error) {
+	if err := h.Err(); err != nil {
 		return 0, err
 	}
-	n, err := h.file.read(ctx, into, offset, &h.ahead)
+	n, err := h.file.read(ctx, into, offset, &h.ahead, placed)
 	if err == nil {
 		err = h.file.confirmLocks(ctx)
 	}
@@ -193,7 +193,7 @@ func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, e
 		return 0, err
 	}
 	h.file.client.metrics.readBytes.Add(float64(n))
-	return n, h.err()
+	return n, h.Err()
 }
 
 // WriteAt is one whole pwrite(2), or an append if the handle was opened with O_APPEND.
@@ -204,17 +204,12 @@ func (h *Handle) WriteAt(ctx context.Context, data []byte, offset uint64) error 
 // WritePart takes some or all of one call's bytes. Other mounts see them once
 // they are published: by Sync or Close, or within a few seconds of the call's end.
 func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
-	if part.Mapped {
-		defer func() { h.file.wroteBack(part.stretch(), err != nil) }()
-	}
 	switch {
 	case h.draft == nil:
 		return syscall.EBADF
 	case part.Offset > math.MaxInt64-uint64(len(part.Data)),
 		part.Append && h.LastAttr().Size > math.MaxInt64-uint64(len(part.Data)):
 		return syscall.EFBIG
-	case part.Mapped && h.file.hasStaleMapper():
-		return h.draft.abandon(errStaleMapping)
 	}
 	h.wrote.Store(true)
 	err = h.draft.write(ctx, part)
@@ -327,12 +322,12 @@ func (h *Handle) Release() {
 	}
 	c.spawn(func() {
 		defer c.files.release(h.file)
-		h.draft.markLeftovers()
 		h.draft.publishUnasked()
 	})
 }
 
-func (h *Handle) err() error {
+// Err returns why the handle is of no more use, or nil.
+func (h *Handle) Err() error {
 	if h.draft == nil {
 		return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool { return l.handle.Load() == h })
 	}

@@ -73,7 +73,7 @@ func (h *Handle) Lock(ctx context.Context, lock schema.Lock, interrupted <-chan 
 func (h *Handle) takeLock(ctx context.Context, lock schema.Lock) error {
 	c := h.file.client
 	under, err := c.live(ctx)
-	if err = cmp.Or(err, h.err()); err != nil {
+	if err = cmp.Or(err, h.Err()); err != nil {
 		return err
 	}
 	// If another thread's close overtakes the lock, that comes after it, with a new locker.

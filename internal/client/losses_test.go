@@ -77,7 +77,7 @@ func TestACloseOfTheClientDropsOnlyTheCallThatWasCutShort(t *testing.T) {
 			run(t, func(b bench) {
 				ctx, h, always := b.Context(), b.create("f", os.O_WRONLY|test.flags), func() bool { return true }
 				b.Must(h.WriteAt(ctx, noise(test.finished), 0))
-				call := &client.Call{Thread: 7, Returned: func(bool) bool { return true }, CutShort: always}
+				call := &client.Call{Thread: 7, Returned: func() bool { return true }, CutShort: always}
 				offset := test.finished
 				for data := range slices.Chunk(noise(test.cutShort), 700_000) {
 					b.Must(h.WritePart(ctx, client.Part{Data: data, Offset: uint64(offset), Append: test.flags != 0, Call: call}))
@@ -95,10 +95,10 @@ func TestAFailedHandleLeavesNoStoresToBePublishedLater(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(b bench) {
 				b.Must(b.Mounts[0].WriteFile("f", []byte("....")))
-				failed := b.mapOn(0, "f", 4)
-				b.loseWrites(func() { failed.store(0, "a") })
-				b.mapOn(0, "f", 4).store(1, "b") // the kernel writes back all maps through the latest
-				b.expectErrno("the call", call(failed.handle, b.Context()), syscall.EIO)
+				failed := b.create("f", os.O_RDWR)
+				b.loseWrites(func() { failed.WriteBack(b.Context(), []byte("a..."), 0) })
+				b.create("f", os.O_RDWR).WriteBack(b.Context(), []byte(".b.."), 0) // the kernel writes back all maps through the latest
+				b.expectErrno("the call", call(failed, b.Context()), syscall.EIO)
 				b.Must(b.Mounts[1].WriteFile("f", []byte("next")))
 				time.Sleep(10 * time.Second)
 				b.expectPublished("f", []byte("next"))
@@ -107,16 +107,24 @@ func TestAFailedHandleLeavesNoStoresToBePublishedLater(t *testing.T) {
 	}
 }
 
-func TestARefusedStoreIsNotPublishedWithALaterOne(t *testing.T) {
+func TestAWriteBackLengthensNothing(t *testing.T) {
 	run(t, func(b bench) {
 		b.Must(b.Mounts[0].WriteFile("f", []byte("....")))
-		failed := b.mapOn(0, "f", 4)
-		b.loseWrites(func() { failed.store(0, "a") })
-		m := b.mapOn(0, "f", 4)
-		m.pages[1] = 'b'
-		b.expectErrno("the write-back", failed.handle.WritePart(b.Context(), client.Part{Data: m.pages, Mapped: true}), syscall.EIO)
-		m.store(2, "c")
-		m.sync()
-		b.expectPublished("f", []byte("..c."))
+		mapper := b.create("f", os.O_RDWR)
+		mapper.WriteBack(b.Context(), []byte("a...\x00\x00"), 0)
+		b.Must(mapper.Sync(b.Context()))
+		b.expectPublished("f", []byte("a..."))
+	})
+}
+
+func TestPagesThatMayShowDroppedWritesAreRecalled(t *testing.T) {
+	run(t, func(b bench) {
+		recalled := make(chan paddock.Inode, 1)
+		b.Mounts[0].Client().OnDelegationRecall(func(inode paddock.Inode, _ bool) { recalled <- inode })
+		writer := b.create("f", os.O_RDWR)
+		b.loseWrites(func() { b.Must(writer.WriteAt(b.Context(), []byte("lost"), 0)) })
+		if inode := <-recalled; inode != writer.Inode() {
+			t.Errorf("inode %d was recalled", inode)
+		}
 	})
 }

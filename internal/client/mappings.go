@@ -21,27 +21,61 @@ func (h *Handle) WritesThroughPages() {
 	f := h.file
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if h.draft == nil {
-		return
-	}
-	if !f.isWrittenThrough() {
-		f.pages.settle()
-	}
-	if h.throughPages = true; !slices.Contains(f.mappable, h) {
+	if h.draft != nil && !slices.Contains(f.mappable, h) {
 		f.mappable = append(f.mappable, h)
 	}
 }
 
-// IsStoredToAndWrittenThrough reports whether both a map and a write(2) may be changing the file's pages.
-func (h *Handle) IsStoredToAndWrittenThrough() bool {
+// ReadPages is ReadDelegated for the kernel's pages.
+func (h *Handle) ReadPages(ctx context.Context, into []byte, offset uint64) (int, error) {
 	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	return h.file.isStorable() && h.file.isWrittenThrough()
+	h.file.paged = true
+	h.file.mu.Unlock()
+	return h.ReadDelegated(ctx, into, offset)
 }
 
-// isWrittenThrough needs f.mu.
-func (f *file) isWrittenThrough() bool {
-	return slices.ContainsFunc(f.mappable, func(h *Handle) bool { return h.throughPages })
+// WriteBack takes whole pages of a memory map, and reports whether it could. If not, the file's next syncs fail.
+func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (taken bool) {
+	f, err := h.file, errStaleMapping
+	if size := h.LastAttr().Size; offset >= size {
+		return true // a store never lengthens a file
+	} else if !f.hasStaleMapper() {
+		err = h.WritePart(ctx, Part{Data: pages[:min(uint64(len(pages)), size-offset)], Offset: offset, Mapped: true})
+	}
+	if err == nil || h.draft == nil {
+		return err == nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h.draft.fail(err); h.draft.loss == nil {
+		h.draft.loss = f.client.losses.add(f.inode, err, false)
+	}
+	return false
+}
+
+// recallPages has the kernel drop pages that may show writes which have been dropped.
+func (f *file) recallPages() {
+	if recall := f.client.recallDelegation.Load(); recall != nil {
+		go (*recall)(f.inode, false)
+	}
+}
+
+// IsDirty reports whether the file has bytes to publish.
+func (c *Client) IsDirty(inode paddock.Inode) bool {
+	f := c.files.find(inode)
+	return f != nil && f.dirty()
+}
+
+// Writes reports whether the file is open for writing under an epoch that stands, or has bytes to publish.
+func (c *Client) Writes(inode paddock.Inode) bool {
+	f := c.files.find(inode)
+	if f == nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d := f.draft
+	return d != nil && d.failure() == nil && (d.handles > 0 || len(d.pieces) > 0)
 }
 
 // isStorable reports whether a map of the file could be stored to. It needs f.mu.
@@ -79,7 +113,7 @@ func (h *Handle) outlastStores(ctx context.Context) {
 	f := h.file
 	f.mu.Lock()
 	later := f.draft
-	mayHave := later != nil && later != h.draft && h.flags&syscall.O_ACCMODE == syscall.O_RDWR && slices.ContainsFunc(later.pieces, (*piece).isMapped)
+	mayHave := later != nil && later != h.draft && h.flags&syscall.O_ACCMODE == syscall.O_RDWR && slices.ContainsFunc(later.pieces, func(p *piece) bool { return p.mapped })
 	f.mu.Unlock()
 	if mayHave {
 		_ = later.flush(ctx) // a failure is for its own handles

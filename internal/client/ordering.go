@@ -51,7 +51,7 @@ func (c *Client) PublishWhole(ctx context.Context, inode paddock.Inode) error {
 
 func (f *file) isPublished() bool {
 	f.mu.Lock()
-	mayHaveStores := f.isStorable() && f.pages.Loaded > 0
+	mayHaveStores := f.isStorable() && f.paged
 	f.mu.Unlock()
 	return !mayHaveStores && !f.dirty() && f.unreportedLoss() == nil
 }

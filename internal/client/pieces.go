@@ -17,10 +17,8 @@ type piece struct {
 	start    uint64
 	length   int
 	appended bool
+	mapped   bool
 	bytes    []byte
-	stores   *stores // nil unless it has filler
-	// left is nil unless its stores are leftovers.
-	left *leftover
 	// stored is nil while the piece is the tail. It closes once write is set, or the draft has failed.
 	stored chan struct{}
 	write  *api.Write
@@ -58,10 +56,7 @@ func (d *draft) startPiece(part *Part, buffer []byte) {
 		d.file.client.writeBuffers.giveBack(buffer)
 		return
 	}
-	p := &piece{start: part.Offset, appended: part.Append, bytes: buffer}
-	if part.stored != nil {
-		p.stores = &stores{load: part.load}
-	}
+	p := &piece{start: part.Offset, appended: part.Append, mapped: part.Mapped, bytes: buffer}
 	if p.appended {
 		p.start = max(d.file.attr.Size, d.end)
 	}
@@ -74,16 +69,13 @@ func (d *draft) fillTail(part *Part) {
 	if tail == nil {
 		return
 	}
-	if tail.appended == part.Append && tail.isMapped() == (part.stored != nil) && (part.Append || tail.end() == part.Offset) {
+	if tail.appended == part.Append && tail.mapped == part.Mapped && (part.Append || tail.end() == part.Offset) {
 		d.grow(tail, len(part.Data))
 		n := min(len(part.Data), cap(tail.bytes)-tail.length)
 		tail.bytes = append(tail.bytes, part.Data[:n]...)
-		if tail.isMapped() {
-			tail.stores.add(tail.length, part, n)
-		}
 		tail.length += n
 		part.Data, part.Offset = part.Data[n:], part.Offset+uint64(n)
-		d.end, d.length = max(d.end, tail.reach()), d.length+uint64(n)
+		d.end, d.length = max(d.end, tail.end()), d.length+uint64(n)
 	}
 	if len(part.Data) > 0 || tail.length == schema.MaxPieceBytes {
 		d.send(d.closeTail())

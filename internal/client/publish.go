@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
@@ -82,7 +81,7 @@ func (d *draft) awaitCut() error {
 		switch {
 		case done:
 			return nil
-		case open != nil && open != returned && open.Returned(d.file.waitingReads.Load() > 0 && d.file.pageReads.Load() > 0):
+		case open != nil && open != returned && open.Returned():
 			if !open.isCutShort() {
 				returned = open
 			} else if err := d.dropCall(open); err != nil {
@@ -130,11 +129,7 @@ func (d *draft) publishCut() error {
 	f.mu.Lock()
 	d.sent = &publication{pieces, f.attr.Version, make(chan struct{})}
 	f.mu.Unlock()
-	if slices.ContainsFunc(pieces, (*piece).isMapped) {
-		err = d.publishMapped(author, pieces)
-	} else {
-		err = d.publishWrites(author, &api.PublishRequest{Inode: f.inode, Writes: writes})
-	}
+	err = d.publishWrites(author, &api.PublishRequest{Inode: f.inode, Writes: writes})
 
 	f.mu.Lock()
 	defer f.mu.Unlock()

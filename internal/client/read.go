@@ -26,32 +26,32 @@ const (
 
 // read fills into from the draft and the published extents. If any of them turns
 // out to be stale it starts over, so it never mixes two states of the file that way.
-func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
+//
+// Appends are published first, unless they are placed: under the exclusive delegation they will land where they are.
+func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead, placed bool) (int, error) {
 	ctx, cancel := f.client.whileMoving(ctx)
 	defer cancel()
 	if _, err := f.recent(ctx); err != nil {
 		return 0, err
 	}
-	if f.appendsBefore(offset + uint64(len(into))) {
-		f.waitingReads.Add(1)
+	if !placed && f.appendsBefore(offset+uint64(len(into))) {
 		err := f.flush(ctx)
-		f.waitingReads.Add(-1)
 		// Appends that were refused are gone, and the error is for their writers.
 		if err != nil && f.appendsBefore(offset+uint64(len(into))) {
 			return 0, err
 		}
 	}
 	ahead.advance(f, offset, len(into))
-	return f.readAfresh(ctx, into, offset, ahead)
+	return f.readAfresh(ctx, span{offset, into}, ahead, placed)
 }
 
 // readAfresh takes new maps while bytes are gone. It fetches again only what has changed, or it might never outrun the file's writers.
-func (f *file) readAfresh(ctx context.Context, into []byte, offset uint64, ahead *readAhead) (int, error) {
+func (f *file) readAfresh(ctx context.Context, s span, ahead *readAhead, placed bool) (int, error) {
 	var last plan
 	var dropsBeforeLast uint64
 	for tries := 1; ; tries++ {
 		drops := f.drops.Load()
-		p, err := f.planOneState(ctx, span{offset, into})
+		p, err := f.planOneState(ctx, s, placed)
 		if err != nil {
 			return 0, err
 		}
@@ -82,15 +82,15 @@ func (f *file) appendsBefore(end uint64) bool {
 }
 
 // planOneState is planWhole for a single state of the file.
-func (f *file) planOneState(ctx context.Context, s span) (plan, error) {
+func (f *file) planOneState(ctx context.Context, s span, placed bool) (plan, error) {
 	flushBriefly := f.briefFlusher(ctx)
 	for walks := 1; ctx.Err() == nil; walks++ {
-		p, older, err := f.planWhole(ctx, s)
+		p, older, err := f.planWhole(ctx, s, placed)
 		if err != nil {
 			return plan{}, err
 		}
 		// A piece never comes back. So if the older part is still the same, it was so at the version of the rest.
-		again, _, err := f.planWhole(ctx, span{s.from, s.into[:older.length]})
+		again, _, err := f.planWhole(ctx, span{s.from, s.into[:older.length]}, placed)
 		if err != nil {
 			return plan{}, err
 		}
@@ -151,10 +151,10 @@ func planPublished(s span, reply *api.ExtentsReply) plan {
 
 // planWhole covers the span up to the end of the file, a window at a time. The file may change
 // meanwhile, so it also returns the start of the plan that is from older versions than the rest.
-func (f *file) planWhole(ctx context.Context, s span) (whole, older plan, err error) {
+func (f *file) planWhole(ctx context.Context, s span, placed bool) (whole, older plan, err error) {
 	for whole.length < len(s.into) {
 		rest := s.within(s.from+uint64(whole.length), s.end())
-		p, ok := f.plan(rest)
+		p, ok := f.plan(rest, placed)
 		if !ok {
 			if err := f.readyToPlan(ctx, rest); err != nil {
 				return plan{}, plan{}, err
@@ -168,7 +168,7 @@ func (f *file) planWhole(ctx context.Context, s span) (whole, older plan, err er
 			break
 		}
 		progressOf(ctx).mapped()
-		whole = plan{whole.length + p.length, p.version, append(whole.unclaimed, p.unclaimed...), append(whole.fetches, p.fetches...), append(whole.overlays, p.overlays...)}
+		whole = plan{whole.length + p.length, p.version, append(whole.unclaimed, p.unclaimed...), append(whole.fetches, p.fetches...)}
 	}
 	return whole, older, nil
 }
@@ -202,7 +202,6 @@ type plan struct {
 	version   uint64 // of the file
 	unclaimed []span
 	fetches   []fetch
-	overlays  []overlay // the newest first
 }
 
 // A fetch fills a span from the block servers.
@@ -218,7 +217,7 @@ func (f fetch) isLike(other fetch) bool {
 }
 
 // plan covers as much of the span as the file and one window do. It fails if it needs a window that is not at hand, or a commit's answer.
-func (f *file) plan(s span) (p plan, ok bool) {
+func (f *file) plan(s span, placed bool) (p plan, ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	end := f.attr.Size
@@ -228,10 +227,10 @@ func (f *file) plan(s span) (p plan, ok bool) {
 	}
 	var pieces []*piece
 	if f.draft != nil {
-		pieces = slices.DeleteFunc(slices.Clone(f.draft.pieces), func(p *piece) bool { return p.appended })
+		pieces = slices.DeleteFunc(slices.Clone(f.draft.pieces), func(p *piece) bool { return p.appended && !placed })
 	}
 	for _, piece := range pieces {
-		end = max(end, min(piece.reach(), f.roomOf(piece)))
+		end = max(end, piece.end())
 	}
 	if ok && w.through < f.attr.Size {
 		end = w.through
@@ -239,14 +238,7 @@ func (f *file) plan(s span) (p plan, ok bool) {
 	s = s.within(0, end)
 	p = plan{length: len(s.into), version: f.attr.Version, unclaimed: []span{s}}
 	for _, piece := range slices.Backward(pieces) {
-		room := f.roomOf(piece)
-		if room >= piece.end() && !f.hasStaleFiller(piece) {
-			p.claimForPiece(piece)
-			continue
-		}
-		for _, beneath := range p.unclaimed {
-			p.overlay(piece, beneath.within(0, room))
-		}
+		p.claimForPiece(piece)
 	}
 	for _, extent := range w.overlapping(s.from, s.end()) {
 		p.claimForExtent(extent)
@@ -299,16 +291,6 @@ func (p *plan) fetchAll() {
 }
 
 func (p *plan) carryOut(ctx context.Context, c *Client, ahead *readAhead) error {
-	err := p.fetch(ctx, c, ahead)
-	for _, o := range slices.Backward(p.overlays) {
-		if err == nil {
-			err = o.apply(ctx, c)
-		}
-	}
-	return err
-}
-
-func (p *plan) fetch(ctx context.Context, c *Client, ahead *readAhead) error {
 	for _, hole := range p.unclaimed {
 		clear(hole.into)
 	}

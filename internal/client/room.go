@@ -67,7 +67,7 @@ func (d *draft) refuse(part *Part, cause error) error {
 	d.file.mu.Lock()
 	continues := d.call != nil && !d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
-	if continues || !d.file.takeBack(part) {
+	if continues || part.Exposed {
 		return d.abandon(cause)
 	}
 	return cause

@@ -33,18 +33,8 @@ type Part struct {
 	Call *Call
 	// Mapped marks pages of a memory map. They belong to no call, and may come in the middle of one.
 	Mapped bool
-	// Cached marks a write(2) that the kernel has also put in its pages.
-	Cached bool
-	// Synced marks a write(2) whose descriptor has O_DSYNC. If it is Cached, a sync follows before it returns.
-	Synced bool
-	// Mended marks a Cached part whose caller drops the pages that have missed it, with no sync. See Pages.Missed.
-	Mended bool
-	// Exposed marks a Cached part whose pages a map may share. It has changed them already: see takeBack.
+	// Exposed marks a part that the kernel has put in pages which a map may share. It cannot simply be refused.
 	Exposed bool
-
-	// stored, unless it is nil, marks the bytes of a Mapped part that are not filler. That is no older than load. See stores.
-	stored []bool
-	load   uint64
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -53,8 +43,7 @@ type Call struct {
 	Thread uint32
 	Serial uint64
 	// Returned reports whether the call is known to be over. It may be slow, or leave it to a later Between to tell.
-	// awaited says that a read of the file's pages is waiting for the call, which may in turn be waiting for the read.
-	Returned func(awaited bool) bool
+	Returned func() bool
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
 	// Stepwise marks a copy within the kernel, which lets other calls in between its steps.
@@ -72,7 +61,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	case <-ctx.Done():
 		return gaveUp(ctx)
 	}
-	if d.isOfEndedCopy(&part) && d.file.takeBack(&part) {
+	if d.isOfEndedCopy(&part) && !part.Exposed {
 		return syscall.EINTR
 	}
 	if d.endCallBefore(&part) {
@@ -83,12 +72,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	if err := d.dropPrivileges(ctx, &part); err != nil {
 		return err
 	}
-	for _, part := range d.file.unspoilt(part) {
-		if err := d.accept(ctx, part); err != nil {
-			return err
-		}
-	}
-	return nil
+	return d.accept(ctx, part)
 }
 
 // endCall needs file.mu.
@@ -150,6 +134,13 @@ func (d *draft) overwritesMuch() bool {
 		}
 	}
 	return covered >= crowdedOverwriteBytes
+}
+
+// Continues reports whether the part may belong to a call that has begun.
+func (h *Handle) Continues(part *Part) bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.draft != nil && h.draft.call != nil && h.draft.mayContinue(part)
 }
 
 func (d *draft) mayContinue(part *Part) bool {
@@ -219,7 +210,6 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
-	d.file.pages.wrote(part, d.file.isStorable())
 	if !part.Mapped {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
 	}
@@ -241,9 +231,6 @@ func (c *Client) Between(inode paddock.Inode, thread uint32) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if thread == 0 {
-		f.pages.settle()
-	}
 	if d := f.draft; d != nil && d.call != nil && (thread == 0 || d.call.Thread == thread) {
 		d.endCall()
 	}

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -25,31 +24,13 @@ func appends(r *request, call proc.Call, descriptorFlags uint32) (bool, error) {
 	return callFlags&unix.RWF_APPEND != 0 || descriptorFlags&syscall.O_APPEND != 0 && callFlags&rwfNoAppend == 0, nil
 }
 
-// syncsThroughPages reports whether a file that is being opened must be written through the kernel's pages.
+// syncsThroughPages reports whether a file that is being opened is better written through the kernel's pages.
 //
-// Only a cached O_SYNC write is followed by an FSYNC, which marks its end exactly. But a cached append
-// is put in the pages at the wrong offset. So an appender is spared them if the ends of its calls can be seen in /proc.
+// Only a cached O_SYNC write is followed by an FSYNC, which marks its end exactly. But it changes the pages before it asks.
+// So it is only for a writer whose calls may not show in /proc (see syncedCall).
 func (fs *filesystem) syncsThroughPages(r *request, flags uint32) bool {
 	if flags&syscall.O_ACCMODE == syscall.O_RDONLY || flags&syscall.O_DSYNC == 0 {
 		return false
 	}
-	return flags&syscall.O_APPEND == 0 || !fs.seesOpener(r)
-}
-
-// loadBuffer touches all the memory of a long append before its first part is taken, since that may be a map of the file itself.
-// Once the call has begun, the file's last page can be loaded only by publishing what has come so far (see Handle.Faults).
-func (fs *filesystem) loadBuffer(r *request, f *openFile, call proc.Call, part *client.Part) {
-	if !part.Append || !f.direct || len(part.Data) < maxPartBytes || !call.IsCounted() || f.Pages().Loaded == 0 {
-		return
-	}
-	if last := f.loadedFor.Swap(part.Call); last != nil && last.Thread == part.Call.Thread && last.Serial == part.Call.Serial {
-		return
-	}
-	_ = fs.device.AsOutsider(func() error { // a fault is a request of our own; without this the call still works, in parts
-		write, buffer := r.thread().VectoredWrite(), make([]byte, maxPartBytes)
-		for done := uint64(len(part.Data)); done < write.Length(); done += maxPartBytes {
-			write.Read(buffer, done, 0)
-		}
-		return nil
-	})
+	return !fs.seesOpener(r) || flags&syscall.O_APPEND == 0 && r.thread().HasRings()
 }

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"math"
 	"syscall"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
 const (
@@ -22,8 +22,6 @@ const (
 	blockBytes       = 4 << 10
 	// There is no table of inodes to run out of, but programs expect a figure.
 	freeInodes = 1 << 40
-	// slowStat is how long a stat waits for its size before the mount looks at what its caller is doing.
-	slowStat = 20 * time.Millisecond
 )
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -33,9 +31,8 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
 		return fs.statVisited(v, &out.Attr)
-	}
-	if root, held := fs.heldRoots.Load(in.Pid); held && in.NodeId == fuse.FUSE_ROOT_ID {
-		out.Attr = root.(fuse.Attr)
+	} else if v != nil && v.root != nil {
+		out.Attr = *v.root
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
@@ -69,93 +66,53 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	return status
 }
 
-// stat returns attributes once the kernel can be trusted with their size.
-//
-// The kernel also asks in order to check a permission, and for some calls it then holds a lock that the
-// wait may need (see route). Those calls show no size, so they get the one that is held back.
+// stat returns attributes once the kernel has their size.
 func (fs *filesystem) stat(r *request) (client.Answer, error) {
 	fs.publishForWriter(r)
 	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return answer, err
 	}
-	fs.spareLockHolder(r, &answer.Attr)
-	ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
-	defer cancel()
-	ready := make(chan error, 1)
-	go func(attr api.Attr) { ready <- fs.readySize(ctx, attr) }(answer.Attr)
-	for slow := time.After(slowStat); ; {
-		select {
-		case err := <-ready:
-			return answer, err
-		case <-slow:
-			if call, _ := r.thread().AwaitBlocked(); call.ChecksUnderLock() {
-				answer.AttrLasts = 0
-				fs.tell(&answer.Attr)
-				return answer, nil
-			}
-		case <-ctx.Done():
-			return answer, paddock.ErrUnavailable
-		case <-r.ctx.Done():
-			return answer, paddock.ErrUnavailable
-		}
+	file := fs.inodes.Use(r.inode)
+	defer file.Done()
+	size, err := file.Show(r.ctx, answer.Size, false)
+	if size != answer.Size {
+		answer.Size, answer.AttrLasts = size, 0
 	}
+	return answer, err
 }
 
 // publishForWriter publishes a file if the thread that asks about it made its latest write.
 // A publication gives the file new times. Git notes those that it sees between its last write and its close.
 func (fs *filesystem) publishForWriter(r *request) {
-	if !fs.client.Writes(r.inode) || fs.sizes.of(r.inode).writer != r.thread() {
+	if !fs.client.Writes(r.inode) {
 		return
 	}
-	fs.client.Between(r.inode, uint32(r.thread())) // it may hold the file's lock, which a probe would wait for
-	fs.client.Publish(r.ctx, r.inode)
+	file := fs.inodes.Use(r.inode)
+	defer file.Done()
+	if file.Writer() == uint32(r.thread()) {
+		fs.client.Between(r.inode, uint32(r.thread())) // it may hold the file's lock, which a probe would wait for
+		fs.client.Publish(r.ctx, r.inode)
+	}
 }
 
-// statOpen is stat for a read of pages or a seek to the end. A seek holds the file's
-// lock, and a write may follow it, so an error is better than a size that is held back.
+// statOpen is stat for a read of pages or a seek to the end. Those go by the kernel's size, whatever the reply says.
 func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
 	if f.direct {
 		attr, err = fs.client.GetAttr(r.ctx, r.inode)
 	} else {
 		attr, err = f.Attr(r.ctx)
 	}
-	if err != nil {
-		return attr, err
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, fs.client.Patience())
-	defer cancel()
-	if fs.sizes.isBeyondChange(&attr) && r.thread().MayBeIn(unix.SYS_LSEEK) {
-		fs.sizes.landed(r.inode)
-	}
-	if err = fs.readySize(ctx, attr); err == nil && f.direct {
-		fs.lowerSize(f.Handle) // the kernel ignores this reply if another overtakes it, and seeks by the size that it has
+	if err == nil {
+		attr.Size, err = f.record.Show(r.ctx, attr.Size, true)
 	}
 	return attr, err
 }
 
-// readySize returns once the kernel holds neither a size nor pages that are older than the attributes.
-func (fs *filesystem) readySize(ctx context.Context, attr api.Attr) error {
-	for waits := 1; ; waits++ {
-		fs.awaitChange(ctx, &attr)
-		if err := fs.awaitSize(ctx, attr); err != nil {
-			return err
-		}
-		if err := fs.catchUp(ctx, &attr); err != nil || fs.tellReady(&attr, waits == maxChangeWaits && ctx.Err() == nil) {
-			return err
-		}
-		if ctx.Err() != nil {
-			return paddock.ErrUnavailable
-		}
-	}
-}
-
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if !isAlias(in.NodeId) {
-		fs.sizes.landed(paddock.Inode(in.NodeId))
-	}
-	if fs.visitors.of(&in.InHeader) != nil {
-		fs.client.Between(fs.nodes.inode(in.NodeId), 0)
+	fs.client.Between(fs.nodes.inode(in.NodeId), 0) // the kernel holds the inode's lock
+	if v := fs.visitors.of(&in.InHeader); v != nil {
+		v.locked()
 		return fuse.Status(errLockTaken)
 	}
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
@@ -163,40 +120,48 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	r.noteFsetid(in)
+	defer fs.truncators.Remove(r.thread())
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
-	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
-	defer fs.passTurn(&r, request.Set)
-	var newSpace uint64
-	if request.Set&api.SetSize != 0 {
-		defer fs.sizes.resizing(r.inode)()
-		newSpace = fs.newSpace(r.ctx, r.inode, in.Size)
-	} else if err := fs.takeStores(&r); err != nil { // or they would later undo the time or the mode
-		return r.end(err)
-	}
 	var attr api.Attr
 	var err error
-	if f := fs.files.get(in.Fh); f != nil && request.Set&api.SetSize != 0 {
-		attr, err = fs.truncate(&r, f, request)
-	} else {
+	if isDir(in.NodeId) {
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
-	}
-	if err == nil && request.Set&api.SetSize != 0 {
-		fs.allocated(r.inode, newSpace, in.Size, r.thread())
-		fs.extended(r.inode, in.Size, false)
-		attr.Size = min(attr.Size, in.Size) // it may have grown again, but the kernel must discard the pages that were cut off
-	} else if err == nil {
-		fs.raiseBeforeChange(r.inode)
+	} else {
+		attr, err = fs.setFileAttr(&r, fs.files.get(in.Fh), request)
 	}
 	if err == nil {
 		fs.holds.update(&attr)
 	}
-	fs.tellChanged(&attr, r.thread(), request.Set&api.SetSize != 0)
-	if err == nil && request.Set&api.SetSize == 0 {
-		fs.raiseToReply(&attr, fs.insist)
-	}
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
+}
+
+// setFileAttr is given the descriptor that the call was made through, if any.
+func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRequest) (api.Attr, error) {
+	apply := func() (api.Attr, error) { return fs.client.SetAttr(r.ctx, r.caller, request) }
+	switch {
+	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode
+		return fs.change(r, r.inode, vfs.Change{DropTo: math.MaxInt64}, apply)
+	case f != nil && fs.mayBeRollback(r, request.Size):
+		apply = func() (api.Attr, error) { return fs.refuseRollback(r, request.Size) }
+	case f != nil:
+		apply = func() (api.Attr, error) { return f.SetAttr(r.ctx, r.caller, request) }
+	}
+	attr, err := fs.change(r, r.inode, vfs.Change{Resizes: true}, apply)
+	return attr, f.ownError(err)
+}
+
+// change makes one whose reply has the file's attributes.
+func (fs *filesystem) change(r *request, inode paddock.Inode, c vfs.Change, apply func() (api.Attr, error)) (attr api.Attr, err error) {
+	file := fs.inodes.Use(inode)
+	defer file.Done()
+	c.Thread = uint32(r.thread())
+	err = file.Change(r.ctx, c, func() (_ uint64, err error) {
+		attr, err = apply()
+		return attr.Size, err
+	})
+	return attr, err
 }
 
 func fields(valid uint32) (set api.Field) {

@@ -24,8 +24,6 @@ const (
 const (
 	// Where the end of a call has to be guessed, it is taken to be this long after a full part.
 	fullPartSilence = 2 * time.Second
-	// And this long after a shorter one, if a read waits for it.
-	shortPartSilence = 50 * time.Millisecond
 	// procPatience is how long /proc may take to say whether a call is over, before a probe is tried as well.
 	procPatience = 250 * time.Millisecond
 	// maxProbes bounds the threads that wait for files' locks.
@@ -48,9 +46,9 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 	if short && (in.Number == unix.SYS_WRITE || in.Number == unix.SYS_PWRITE64) {
 		cutShort = nil
 	}
-	returned := func(awaited bool) bool {
+	returned := func() bool {
 		switch {
-		case err == nil && fs.countHasMoved(writer, count), awaited && heldUpByRead(writer, short, f.parts.silence()):
+		case err == nil && fs.countHasMoved(writer, count):
 			return true
 		case err == nil && in.IsCounted():
 			now, _, blocked := writer.BlockedIn()
@@ -66,12 +64,12 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 //
 // Reading about a thread in /proc blocks while it is in execve(2). Linux 6.1 closes its files in that time,
 // and those closes may be waiting for the calls of a second such thread, whose own closes are waiting for the first's.
-func unlessStuck(returned func(awaited bool) bool, instead func()) func(bool) bool {
+func unlessStuck(returned func() bool, instead func()) func() bool {
 	var asking singleflight.Group
 	var over atomic.Bool // an answer counts however late it is
-	return func(awaited bool) bool {
+	return func() bool {
 		select {
-		case <-asking.DoChan("", func() (any, error) { return over.CompareAndSwap(false, returned(awaited)), nil }):
+		case <-asking.DoChan("", func() (any, error) { return over.CompareAndSwap(false, returned()), nil }):
 		case <-time.After(procPatience):
 			instead()
 		}
@@ -98,20 +96,10 @@ func (fs *filesystem) probe(f *openFile) (works bool) {
 			defer f.probing.Store(false)
 			fs.probes <- struct{}{}
 			defer func() { <-fs.probes }()
-			f.unreachable.Store(fs.takeLock(f.Handle, func(proc.Thread) {}) != nil)
+			f.unreachable.Store(!kernel{fs}.Lock(f.Inode(), f.record.Locked))
 		}()
 	}
 	return !f.unreachable.Load()
-}
-
-// heldUpByRead reports whether the writer has sent its last part, and cannot return.
-// A direct write ends by dropping the cached pages that it covers, and for that it
-// sleeps until no READ has one locked. With a signal pending, waiting for us is as deep a sleep.
-func heldUpByRead(writer proc.Thread, short bool, silence time.Duration) bool {
-	if writer == 0 {
-		return short && silence > shortPartSilence || silence > fullPartSilence
-	}
-	return (short || silence > fullPartSilence) && writer.AwaitsLock()
 }
 
 // A partClock knows for how long a writer has sent no part. The time that we take over one does not count.

@@ -10,12 +10,9 @@ import (
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
-func TestAMountThatGetsNoAnswerKeepsOnlyThePagesThatAreMapped(t *testing.T) {
+func TestAMountThatGetsNoAnswerDropsItsPages(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("the mount must open files by handle")
-	}
-	c := smallCluster(t)
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
 	put(t, c.Mount(2), "sent", []byte("old"))
 	put(t, c.Mount(2), "mapped", []byte("old"))
 	sentFile := open(t, c.Mount(1), "sent", os.O_RDWR)
@@ -36,7 +33,5 @@ func TestAMountThatGetsNoAnswerKeepsOnlyThePagesThatAreMapped(t *testing.T) {
 	c.Pause("meta1")
 	defer c.Resume("meta1")
 	clustertest.Eventually(t, "the page that was sent is gone", func() bool { return !isHeld(sent) })
-	if !isHeld(mapped) {
-		t.Error("the page that is mapped is gone too")
-	}
+	clustertest.Eventually(t, "the page that is mapped is gone", func() bool { return !isHeld(mapped) })
 }

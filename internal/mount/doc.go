@@ -35,28 +35,23 @@
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
 //	links.go     link(2) is not refused unasked, nor because its source has just been replaced
 //
-// # The kernel keeps pages and sizes that another mount has made stale
+// # The kernel keeps pages and sizes, and uses them without asking
 //
-//	pages.go     only maps and splices use pages, and stale ones are dropped before anything is answered
-//	followed.go  the files that are likeliest to be read without a request are looked at most often
-//	cutoff.go    a splice is not served for long from pages that no server vouches for
-//	unsent.go    a store that the kernel has yet to mark dirty is found before a sync, a close or a read
-//	targets.go   a read into a memory map is not lost when that map's pages are dropped
-//	growth.go    a greater size is held back until no page is padded short of it
-//	changes.go   and until the reply to a chmod or the like has landed, which would take it back
-//	newspace.go  the zeros that the kernel puts in its pages as it lengthens a file are not published
-//	sizes.go     a stat waits while the kernel might prefer an older size to ours
-//	ends.go      a read of pages waits until the kernel knows where the file ends
-//	refusals.go  the error of a refused page is kept from programs that open the file later
-//	visitors.go  our own threads open a file to drop its pages, stat it to see its size, or take its lock to see a write end
-//	attempts.go  how such a thread is given up on, if it needs a lock that the request's caller holds
+// Package vfs keeps those true, under file delegations. These files serve it:
+//
+//	kernel.go    what it does to the kernel
+//	visitors.go  our own threads open a file to drop its pages, stat it to set its size, or take its lock
 //	routes.go    how they get to it without a lock that a program may hold
+//	attempts.go  how such a thread is given up on, if it needs a lock that the request's caller holds
+//	followed.go  the sizes of files that are open for reading and have no delegation
+//	stores.go    what has been stored to maps is fetched before a rename, a syncfs or a stop
+//	targets.go   a read into a memory map is not lost when that map's pages are dropped
 //
 // # Rules for a new request
 //
-//   - The attributes of a file that may have bytes pass through tell or stat before they go into a reply.
+//   - The attributes of a file that may have bytes pass through tell, stat or change before they go into a reply.
 //   - A reply that puts an inode at a name is made by fillEntry, so that nodes hears of it.
 //   - A node id becomes an inode only through nodes.inode.
-//   - A request that holds a kernel lock on a file or a directory never waits for a visitor without a deadline.
+//   - A request that holds a kernel lock on a file or a directory never waits for a visitor to find its file without a deadline.
 //   - A request that changes anything ends with endChange, and never says EINTR.
 package mount

@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
 // A filesystem answers FUSE requests. What it lacks a method for gets ENOSYS.
@@ -42,18 +43,16 @@ type filesystem struct {
 	moves     moves
 
 	// What it believes of pages and sizes.
-	growth   growth
-	followed *lru.Cache[paddock.Inode, *followedFile]
-	sizes    *sizes
-	visitors visitors
-	refused  sync.Map // by inode; see clearRefusal
-	// heldRoots has, by visitor, the fuse.Attr that it is to be told of the root. See enterRootUnasked.
-	heldRoots sync.Map
+	inodes     *vfs.Table
+	followed   *lru.Cache[paddock.Inode, *followedFile]
+	truncators truncators
+	visitors   visitors
 
 	mountpoint string // absolute, and through no symbolic link
 	number     uint64 // of its device
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O, and drops the pages that a direct write covers.
 	mapsDirectFiles bool
+	ignoresRaises   atomic.Bool // see probeRaises
 	loans           loans
 }
 
@@ -68,7 +67,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		trails:        newTrails(),
 		retries:       newRetries(),
 		linked:        newLinked(),
-		sizes:         newSizes(),
+		truncators:    newTruncators(),
 		followed:      newFollowed(),
 	}
 }
@@ -78,6 +77,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.mountpoint, fs.number = resolve(config.Mountpoint), number
 	fs.device, device.Overdue, device.Admit = device, cache.Slack, fs.admitCaller
 	fs.mapsDirectFiles = device.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	fs.inodes = fs.newInodes()
 	if device.Prune() {
 		fs.holds.client = fs.client
 	}

@@ -6,27 +6,33 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// Maps and splices use the kernel's pages without asking, and asynchronous reads stop at its size. To keep those as fresh
-// as a read takes twenty calls a second for each file, which is too many for all that are open (see watch).
-// So that is spent on the few that have last had pages loaded, or been found to have changed lately.
+// Splices, faults and asynchronous reads stop at the kernel's size without asking. A reader that has no pages holds no delegation,
+// so that it never delays a writer, and the mount looks at its file instead: at each in turn, and often at the few that are likeliest to grow.
 
 const (
 	followPause = 50 * time.Millisecond
 	maxFollowed = 32
 	// lately is how long after its last change a file is followed, if it has had no pages.
 	lately = time.Minute
+	// watchPause is the time between two rounds of the open files, and watchSpacing that between two files, which bounds the load on the servers.
+	watchPause, watchSpacing = 400 * time.Millisecond, 2 * time.Millisecond
+	// watchPatience is how long one file may hold up the next round.
+	watchPatience = 2 * time.Second
+	// parallelFiles is how many are seen to at once.
+	parallelFiles = 64
 )
 
 type followedFile struct {
-	handle *client.Handle
-	since  time.Time
-	busy   atomic.Bool
+	inode paddock.Inode
+	since time.Time
+	busy  atomic.Bool
 }
 
 func newFollowed() *lru.Cache[paddock.Inode, *followedFile] {
@@ -34,38 +40,77 @@ func newFollowed() *lru.Cache[paddock.Inode, *followedFile] {
 	return files
 }
 
-func (fs *filesystem) isWorthFollowing(handle *client.Handle) bool {
-	return handle.Pages().Loaded > 0 || fs.client.Age(handle.LastAttr().Mtime) < lately
+func (fs *filesystem) isWorthFollowing(file *vfs.File) bool {
+	read, paged := file.IsRead()
+	attr, _ := fs.client.OpenAttr(file.Inode())
+	return read && (paged || fs.client.Age(attr.Mtime) < lately)
 }
 
-// follow does nothing unless the file is open for reading, and worth it.
-func (fs *filesystem) follow(inode paddock.Inode) {
-	fs.growth.update(inode, func(f *paddedFile) {
-		if _, already := fs.followed.Get(inode); !already && fs.isWorthFollowing(f.handle) {
-			fs.followed.Add(inode, &followedFile{handle: f.handle, since: time.Now()})
-		}
-	})
+func (fs *filesystem) follow(file *vfs.File) {
+	if !fs.isWorthFollowing(file) {
+		fs.followed.Remove(file.Inode())
+	} else if _, already := fs.followed.Get(file.Inode()); !already {
+		fs.followed.Add(file.Inode(), &followedFile{inode: file.Inode(), since: time.Now()})
+	}
 }
 
 // watchFollowed runs until ctx ends.
 func (fs *filesystem) watchFollowed(ctx context.Context) {
 	for wait.For(ctx, followPause) {
 		for _, f := range fs.followed.Values() {
-			switch {
-			case !fs.isWorthFollowing(f.handle):
-				fs.followed.Remove(f.handle.Inode())
-			case time.Since(f.since) > followPause/2 && !f.busy.Swap(true): // many files are closed at once
-				go fs.catchUpWith(ctx, f)
+			if time.Since(f.since) < followPause/2 || f.busy.Swap(true) { // many files are closed at once
+				continue
 			}
+			go func() {
+				defer f.busy.Store(false)
+				file := fs.inodes.Use(f.inode)
+				defer file.Done()
+				fs.refresh(ctx, file)
+			}()
 		}
 	}
 }
 
-func (fs *filesystem) catchUpWith(ctx context.Context, f *followedFile) {
-	defer f.busy.Store(false)
+// watch runs until ctx ends.
+func (fs *filesystem) watch(ctx context.Context) {
+	var seen map[paddock.Inode]bool
+	for wait.For(ctx, watchPause) {
+		before := seen
+		seen = map[paddock.Inode]bool{}
+		var round errgroup.Group
+		round.SetLimit(parallelFiles)
+		for _, file := range fs.inodes.UseAll() {
+			seen[file.Inode()] = true
+			file.Rest()
+			if !before[file.Inode()] || !file.MayLag() || !wait.For(ctx, watchSpacing) { // most files are closed before their second round
+				file.Done()
+				continue
+			}
+			round.Go(func() error {
+				defer file.Done()
+				fs.refresh(ctx, file)
+				return nil
+			})
+		}
+		_ = round.Wait()
+	}
+}
+
+// refresh leaves a failure to the next round.
+func (fs *filesystem) refresh(ctx context.Context, file *vfs.File) {
 	ctx, cancel := context.WithTimeout(ctx, watchPatience)
 	defer cancel()
-	if attr, err := fs.client.GetAttr(ctx, f.handle.Inode()); err == nil {
-		_ = fs.readySize(ctx, attr) // the next round tries again
+	known, _ := fs.client.OpenAttr(file.Inode())
+	changed := false
+	if file.MayLag() {
+		attr, err := fs.client.GetAttr(ctx, file.Inode())
+		if err != nil {
+			return
+		}
+		changed = attr.Version != known.Version
+		_ = file.Extend(ctx)
+	}
+	if changed || !fs.isWorthFollowing(file) {
+		fs.follow(file)
 	}
 }

@@ -45,6 +45,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 		fs.client.Between(r.inode, in.Pid)
 	}
 	f := fs.files.get(in.Fh)
+	f.record.Heard(in.Pid)
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return r.endChange(f.Unlock(r.ctx, lockOf(in)))
 	}
@@ -65,9 +66,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	}
 	if err == nil {
 		// The last holder's bytes must not hide behind the kernel's pages, or its size.
-		if fs.readySize(r.ctx, f.LastAttr()) == nil {
-			fs.lowerSize(f.Handle) // FIONREAD goes by the kernel's size, and never asks
-		}
+		_, _ = f.record.Show(r.ctx, 0, true) // the lock is taken, so the call can no longer fail
 	}
 	return r.endChange(err)
 }

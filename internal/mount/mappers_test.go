@@ -4,10 +4,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 // startMapper returns a process that has mapped the file, closed it, and stored "dead".
@@ -21,6 +24,15 @@ func startMapper(t *testing.T, path string) *exec.Cmd {
 	_, err = stored.Read(make([]byte, 1))
 	must(t, err)
 	return task
+}
+
+// truncateAcrossAnOutage ends the outage once the truncation has had time to recall the other node's delegation.
+func truncateAcrossAnOutage(t *testing.T, c *clustertest.Cluster, f *os.File, size int64) {
+	truncated := make(chan error, 1)
+	go func() { truncated <- f.Truncate(size) }()
+	time.Sleep(time.Second)
+	c.Resume("block1")
+	must(t, <-truncated)
 }
 
 func TestAKilledProcessSparesTheStoresOfANeighbourThatTookNoFault(t *testing.T) {
@@ -37,8 +49,7 @@ func TestAKilledProcessSparesTheStoresOfANeighbourThatTookNoFault(t *testing.T) 
 	must(t, task.Process.Kill())
 	time.Sleep(time.Second) // in which the mount must not give the stores up
 
-	must(t, table.Truncate(9))
-	c.Resume("block1")
+	truncateAcrossAnOutage(t, c, table, 9)
 	_ = task.Wait()
 	must(t, unix.Msync(pages, unix.MS_SYNC))
 	expectContent(t, c.Mount(2), "table", []byte("deadlive\x00"))
@@ -51,27 +62,21 @@ func TestAKilledProcessSparesTheWritesOfANeighbour(t *testing.T) {
 			c := smallCluster(t)
 			table := open(t, c.Mount(2), "table", os.O_CREATE|os.O_WRONLY)
 			must(t, table.Truncate(8))
-			var neighbour *os.File
-			if !writtenBack {
-				neighbour = open(t, c.Mount(1), "table", os.O_WRONLY)
-			}
+			neighbour := open(t, c.Mount(1), "table", os.O_WRONLY)
 			task := startMapper(t, c.Mount(1, "table"))
 			c.Pause("block1")
 			if writtenBack {
-				neighbour = open(t, c.Mount(1), "table", os.O_WRONLY) // which has the kernel write back and drop the pages
+				must(t, unix.SyncFileRange(int(neighbour.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 			}
 			_, err := neighbour.WriteAt([]byte("live"), 1<<20)
 			must(t, err)
 			must(t, task.Process.Kill())
 			time.Sleep(time.Second) // in which the mount must not give the write up
 
-			must(t, table.Truncate(9))
-			c.Resume("block1")
+			truncateAcrossAnOutage(t, c, table, 1<<20+5)
 			_ = task.Wait()
 			must(t, neighbour.Close())
-			if size := stat(t, c.Mount(2), "table").Size(); size != 1<<20+4 {
-				t.Errorf("the file has %d bytes", size)
-			}
+			expectContent(t, c.Mount(2), "table", slices.Concat([]byte("dead"), make([]byte, 1<<20-4), []byte("live\x00")))
 		})
 	}
 }

@@ -21,8 +21,8 @@ import (
 
 const (
 	subtype = "paddock"
-	// maxBackground bounds the kernel's read-ahead and write-back requests.
-	maxBackground = 64
+	// maxBackground bounds the kernel's read-ahead and write-back requests. Reads that wait for a delegation must not crowd out the write-backs of a recall.
+	maxBackground = 1024
 	// lingerFor is how long Run waits for the kernel to let go of a mount that it has detached.
 	lingerFor = cache.LongestLoan
 	// "umount -f" ends the connection first. It is given unmountLooks of unmountPause to take the mount away too.

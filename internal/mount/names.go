@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
 func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -75,7 +76,7 @@ func (fs *filesystem) find(r *request, name string) (answer client.Answer, err e
 
 // fillFound gives no timeouts to an answer that is bent for one thread, since the kernel would give it to others.
 func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twin bool, out *fuse.EntryOut) {
-	if fs.tell(&answer.Attr) {
+	if !fs.tell(&answer.Attr) {
 		answer.AttrLasts = 0
 	}
 	fs.fillEntry(r, out, &answer.Attr, at)
@@ -90,6 +91,15 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	}
 }
 
+// tell readies attributes for a reply that cannot wait, and reports whether the kernel will have their size.
+func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
+	if attr.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return true
+	}
+	attr.Size, isTrue = fs.inodes.Found(attr.Inode, attr.Size)
+	return isTrue
+}
+
 // fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
@@ -98,7 +108,6 @@ func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, 
 }
 
 func (fs *filesystem) Forget(node, replies uint64) {
-	fs.refused.Delete(paddock.Inode(node))
 	fs.holds.forget(node, replies)
 	fs.nodes.forget(node, replies)
 	fs.admission.looped.Delete(node)
@@ -132,16 +141,15 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	second := !fs.retries.renew(r.thread())
-	fs.sizes.landed(fs.nodes.inode(in.Oldnodeid))
-	if err := fs.publishLocked(&r, fs.nodes.inode(in.Oldnodeid)); err != nil {
+	source := fs.nodes.inode(in.Oldnodeid)
+	if err := fs.publishLocked(&r, source); err != nil {
 		return r.endChange(err)
 	}
-	attr, err := fs.link(&r, fs.nodes.inode(in.Oldnodeid), name)
+	attr, err := fs.change(&r, source, vfs.Change{}, func() (api.Attr, error) { return fs.link(&r, source, name) })
 	if second && errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
 	}
 	if err == nil {
-		fs.tellChanged(&attr, r.thread(), false)
 		fs.fillEntry(&r, out, &attr, place{in.NodeId, name})
 	}
 	return r.endChange(err)

@@ -55,15 +55,15 @@ func TestASyncTellsOfALossThatNoCloseHasReported(t *testing.T) {
 // The lock waits for a page whose read waits for the block server.
 func TestAKillEndsALocksWaitForPages(t *testing.T) {
 	t.Parallel()
-	c := smallCluster(t)
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
 	put(t, c.Mount(2), "f", []byte("bytes"))
 	f, rival := open(t, c.Mount(1), "f", os.O_RDONLY), open(t, c.Mount(2), "f", os.O_RDWR)
 	c.Pause("block1")
 	defer c.Resume("block1")
 	clustertest.Eventually(t, "the block server has stopped", func() bool { return isStopped(c.Node("block1").Pid()) })
 	must(t, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_WILLNEED))
-	time.Sleep(time.Second) // if the read has not arrived by then, the test only shows less
-	must(t, rival.Truncate(1))
+	time.Sleep(time.Second)    // if the read has not arrived by then, the test only shows less
+	must(t, rival.Truncate(1)) // once the delegation has been revoked
 	taker := command(t, "exec flock 3")
 	taker.ExtraFiles = []*os.File{f}
 	must(t, taker.Start())

@@ -49,9 +49,8 @@ func TestCachedPages(t *testing.T) {
 		"a kept mtime hides no overwrite":    keptMtimeHidesNoOverwrite,
 		"a store follows a synced write":     storeFollowsSyncedWrite,
 		"a lock refreshes a map":             lockRefreshesMap,
-		"so does growth after a truncation":  growthAfterATruncationWaitsForStalledReaders,
 		"an extending write is sent whole":   extendingWriteIsSentWhole,
-		"pages are soon dropped":             pagesAreSoonDropped,
+		"maps on two nodes are coherent":     mapsOnTwoNodesAreCoherent,
 		"a closed handle shrinks nothing":    closedHandleShrinksNothing,
 		"a truncation leaves no zeros":       truncationElsewhereLeavesNoZeros,
 	})
@@ -64,23 +63,8 @@ func growthWaitsForStalledReaders(t *testing.T, here, there string) {
 	began := time.Now()
 	write(t, open(t, here, "f", os.O_WRONLY|os.O_APPEND|os.O_SYNC), []byte("new"))
 	clustertest.Eventually(t, "the reader sees the new bytes", func() bool { return sent(t, reader) == "oldnew" })
-	if waited := time.Since(began); waited < cache.Slack {
+	if waited := time.Since(began); waited < 100*time.Millisecond {
 		t.Fatalf("a read that had the padded page in hand got only %v to finish", waited)
-	}
-}
-
-// An empty file has no last page, unless a read that went by its old size has made one.
-func growthAfterATruncationWaitsForStalledReaders(t *testing.T, here, there string) {
-	putStill(t, here, "f", []byte("old"))
-	reader := open(t, there, "f", os.O_RDONLY)
-	writer := open(t, here, "f", os.O_WRONLY|os.O_TRUNC|os.O_SYNC)
-	time.Sleep(100 * time.Millisecond) // an open file may lag by so much
-	_, err := unix.Sendfile(int(open(t, t.TempDir(), "copy", os.O_CREATE|os.O_WRONLY).Fd()), int(reader.Fd()), nil, 100)
-	must(t, err)
-	began := time.Now()
-	write(t, writer, []byte("new"))
-	if size := stat(t, there, "f").Size(); size != int64(len("new")) || time.Since(began) < cache.Slack {
-		t.Fatalf("the size became %d after only %v", size, time.Since(began))
 	}
 }
 
@@ -115,38 +99,27 @@ func openSeesGrowthBesideReaders(t *testing.T, here, there string) {
 	expectContent(t, scratch, "copy", []byte("oldnew"))
 }
 
-// The mount gives up on the kernel's size if it gets no CPU for half a second, so one whole file among a few will do.
 func extendingWriteIsSentWhole(t *testing.T, here, there string) {
-	var got string
-	for _, name := range []string{"a", "b", "c", "d"} {
-		put(t, here, name, []byte("old"))
-		reader := open(t, there, name, os.O_RDONLY)
-		sent(t, reader)
-		write(t, open(t, here, name, os.O_WRONLY|os.O_SYNC), []byte("new and longer"))
-		clustertest.Eventually(t, "the reader sees the new bytes", func() bool { got = sent(t, reader); return got != "old" })
-		if got == "new and longer" {
-			return
-		}
+	put(t, here, "f", []byte("old"))
+	reader := open(t, there, "f", os.O_RDONLY)
+	sent(t, reader)
+	write(t, open(t, here, "f", os.O_WRONLY|os.O_SYNC), []byte("new and longer"))
+	if got := sent(t, reader); got != "new and longer" {
+		t.Fatalf("the reader got %q", got)
 	}
-	t.Fatalf("the reader got %q", got)
 }
 
-// Each write follows the last drop at once, so the round of all open files would always come too late. A busy machine may be late too, but not every time.
-func pagesAreSoonDropped(t *testing.T, here, there string) {
-	put(t, here, "f", []byte("00"))
-	reader, writer := open(t, there, "f", os.O_RDONLY), open(t, here, "f", os.O_WRONLY|os.O_SYNC)
-	sent(t, reader)
-	for round := 1; round < 100; round++ {
-		want := fmt.Sprintf("%02d", round)
-		_, err := writer.WriteAt([]byte(want), 0)
-		must(t, err)
-		written := time.Now()
-		clustertest.Eventually(t, "the reader sees the new bytes", func() bool { return sent(t, reader) == want })
-		if round > 1 && time.Since(written) < 200*time.Millisecond {
-			return
-		}
+func mapsOnTwoNodesAreCoherent(t *testing.T, here, there string) {
+	put(t, here, "f", []byte{0})
+	first, _ := mapShared(t, open(t, here, "f", os.O_RDWR))
+	second, _ := mapShared(t, open(t, there, "f", os.O_RDWR))
+	for range 10 {
+		first[0]++
+		second[0]++
 	}
-	t.Fatal("the old page always stayed for over 0.2 s")
+	if first[0] != 20 {
+		t.Fatalf("20 increments have left %d", first[0])
+	}
 }
 
 func truncationElsewhereLeavesNoZeros(t *testing.T, here, there string) {
@@ -272,7 +245,7 @@ func lockRefreshesMap(t *testing.T, here, there string) {
 func TestAMountThatIsKilledWhileItDropsPagesExits(t *testing.T) {
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
 	putStill(t, c.Mount(1), "f", []byte("content"))
-	reader := int(open(t, c.Mount(2), "f", os.O_RDONLY).Fd())
+	reader := int(open(t, c.Mount(2), "f", os.O_RDWR).Fd())
 	defer unix.Unmount(c.Mount(2), unix.MNT_FORCE) // frees a mount that does not exit
 	c.Pause("block1")
 	defer c.Resume("block1")
@@ -281,8 +254,7 @@ func TestAMountThatIsKilledWhileItDropsPagesExits(t *testing.T) {
 	go unix.Sendfile(sink, reader, nil, 10) // locks the page until the block server answers
 	clustertest.Eventually(t, "the read waits", func() bool { return anyThreadWaitsIn(os.Getpid(), "folio_wait") })
 	pid := c.Node("mount2").Pid()
-	must(t, os.Truncate(c.Mount(1, "f"), 100)) // makes the page stale
-	go syscall.Flock(reader, syscall.LOCK_SH)
+	go unix.Futimes(reader, make([]unix.Timeval, 2)) // for which the mount drops the page
 	clustertest.Eventually(t, "the mount waits for the page", func() bool { return anyThreadWaitsIn(pid, "folio_wait") })
 	c.Node("mount2").Signal(syscall.SIGKILL)
 	clustertest.Eventually(t, "the mount has exited", func() bool { return c.Node("mount2").Pid() != pid })

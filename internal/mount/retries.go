@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"syscall"
@@ -28,8 +27,6 @@ const (
 	maxLinks = 40
 	// keptFor is how long a second try may be held up between finding a file and using it.
 	keptFor = 10 * time.Second
-	// sizePatience ends a create's wait for a size, which may in turn be waiting for the create's directory.
-	sizePatience = 5 * time.Second
 )
 
 // retries makes the kernel's one retry of a call count.
@@ -126,17 +123,6 @@ func (fs *filesystem) walkAndKeep(r *request, name string) (client.Answer, error
 		}
 		vanished = answer.Inode
 	}
-}
-
-// awaitCreatedSize is for a create that has found a file whose size is held back, on what may be the kernel's last try.
-// It reports whether the size was admitted.
-//
-// That takes a visitor, which may need the root's lock, and a create holds its directory's. So it is not
-// done in the root, and elsewhere the wait must end in case the root's holder wants the directory.
-func (fs *filesystem) awaitCreatedSize(r *request, attr api.Attr) bool {
-	ctx, cancel := context.WithTimeout(r.ctx, sizePatience)
-	defer cancel()
-	return r.inode != paddock.Root && fs.awaitSize(ctx, attr) == nil
 }
 
 // linkIn returns the symbolic link that stopped a create, if one did.

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 )
 
@@ -24,8 +23,8 @@ import (
 type route func(flags int) (fd int, err error)
 
 const (
-	// lobbyNode is neither an inode number nor an alias.
-	lobbyNode = twinBit
+	// These are neither inode numbers nor aliases.
+	lobbyNode, probeNode = twinBit, twinBit + 1
 	// lobbyPatience is how long a new mount waits for the kernel to learn of the lobby.
 	lobbyPatience = time.Second
 	// fuseHandleType is FILEID_INO64_GEN: the halves of a node id, and a generation.
@@ -49,6 +48,20 @@ func (fs *filesystem) enterRoot() (leave func(), err error) {
 		return nil, unix.EXDEV // after "umount -l" the place may be another mount's
 	}
 	return leave, nil
+}
+
+// heldRoot returns the attributes that the kernel holds for the root, or nil if it has none or the mount is not in its place.
+func (fs *filesystem) heldRoot() *fuse.Attr {
+	var held unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, fs.mountpoint, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &held)
+	if err != nil || unix.Mkdev(held.Dev_major, held.Dev_minor) != fs.number || held.Size == 0 {
+		return nil
+	}
+	root := &fuse.Attr{Ino: held.Ino, Size: held.Size, Blocks: held.Blocks, Blksize: held.Blksize, Mode: uint32(held.Mode), Nlink: held.Nlink,
+		Owner: fuse.Owner{Uid: held.Uid, Gid: held.Gid}}
+	when := func(t unix.StatxTimestamp) *time.Time { return new(time.Unix(t.Sec, int64(t.Nsec))) }
+	root.SetTimes(when(held.Atime), when(held.Mtime), when(held.Ctime))
+	return root
 }
 
 func openByHandle(inode paddock.Inode, flags int) (int, error) {
@@ -84,10 +97,10 @@ func lobbyAttr() fuse.Attr { return fuse.Attr{Ino: lobbyNode, Mode: unix.S_IFDIR
 
 // findLobby has the kernel learn the lobby's name, before any program can hold the root's lock.
 func (fs *filesystem) findLobby() {
-	found := make(chan error, 1) // if it fails, the first visitor that comes by name does it
+	found := make(chan struct{}) // if it fails, the first visitor that comes by name does it
 	go func() {
-		noFile := func() (api.Attr, error) { return api.Attr{}, unix.ENOENT }
-		found <- fs.asVisitor(noFile, func() error { return unix.Stat(fs.lobby(), new(unix.Stat_t)) })
+		defer close(found)
+		fs.probeRaises()
 	}()
 	select {
 	case <-found:

@@ -278,7 +278,7 @@ func (fs *filesystem) moveToLobby(dir alias, tried func()) {
 	}
 	spot := spotOf(dir.id)
 	for began := time.Now(); ; tried() {
-		err := fs.asVisitor(func() (api.Attr, error) { return dir.attr, nil },
+		err := fs.asVisitor(&visit{attr: func() (api.Attr, error) { return dir.attr, nil }},
 			func() error { return touch(filepath.Join(fs.lobby(), spot.name)) })
 		time.Sleep(stragglerPause)
 		switch {
@@ -312,7 +312,7 @@ func (fs *filesystem) sweepLobby(ctx context.Context) {
 // evict has a visitor find a parked directory gone, and reports whether it did.
 func (fs *filesystem) evict(dir alias) bool {
 	gone := func() (api.Attr, error) { return api.Attr{}, syscall.ENOENT }
-	return errors.Is(fs.asVisitor(gone, func() error { return touch(fs.pathTo(dir.place)) }), syscall.ENOENT)
+	return errors.Is(fs.asVisitor(&visit{attr: gone}, func() error { return touch(fs.pathTo(dir.place)) }), syscall.ENOENT)
 }
 
 func spotOf(node uint64) place { return place{lobbyNode, strconv.FormatUint(node, 10)} }

@@ -1,19 +1,15 @@
 package mount
 
 import (
-	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// A syncedCall is a direct write that must be published before it returns: an append with O_DSYNC, or any write with RWF_DSYNC.
+// A syncedCall is a direct write that must be published before it returns: one with O_DSYNC or RWF_DSYNC.
 //
 // No FSYNC follows it, and if one part fails the kernel reports the earlier ones as written. So no part may be answered before it
 // is published, and yet the call must be published whole. Its first part therefore fetches the rest from the caller's memory,
@@ -43,8 +39,8 @@ func (fs *filesystem) takeSynced(r *request, f *openFile, part client.Part) (err
 	s := &f.synced
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if part.Call == nil && s.arrived == 0 {
-		return f.WritePart(r.ctx, part)
+	if part.Call == nil && s.arrived == 0 || part.Call != nil && part.Call.Stepwise {
+		return f.take(r, part, false)
 	}
 	serial, _ := fs.threads.WritesBefore(r.thread())
 	if id := (partID{r.thread(), serial, part.Offset}); s.arrived == 0 || s.next != id {
@@ -55,9 +51,9 @@ func (fs *filesystem) takeSynced(r *request, f *openFile, part client.Part) (err
 	if s.taken < s.arrived {
 		part.Data, part.Offset, part.Call = part.Data[s.taken-from:], part.Offset+s.taken-from, nil
 		if s.write.Length() > s.arrived {
-			err = fs.takeRest(r.ctx, f, part)
+			err = fs.takeRest(r, f, part)
 		} else {
-			err, s.taken = f.WritePart(r.ctx, part), s.arrived
+			err, s.taken = f.take(r, part, false), s.arrived
 		}
 	}
 	if err != nil || s.arrived >= s.write.Length() {
@@ -67,14 +63,11 @@ func (fs *filesystem) takeSynced(r *request, f *openFile, part client.Part) (err
 }
 
 // takeRest writes the part, and what follows it in the caller's memory, as one call. It needs f.synced.mu.
-func (fs *filesystem) takeRest(ctx context.Context, f *openFile, part client.Part) error {
+func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error {
 	s := &f.synced
-	// The call is this thread's, since it is the one that faults if the memory is a map of the file. See Handle.Faults.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	var returned, whole atomic.Bool
 	defer returned.Store(true)
-	part.Call = &client.Call{Thread: uint32(unix.Gettid()), Returned: func(bool) bool { return returned.Load() },
+	part.Call = &client.Call{Thread: uint32(r.thread()), Serial: s.next.serial, Returned: func() bool { return returned.Load() },
 		CutShort: func() bool { return returned.Load() && !whole.Load() }}
 
 	// A filesystem that is stacked on this one may be writing other bytes than its caller's.
@@ -85,7 +78,7 @@ func (fs *filesystem) takeRest(ctx context.Context, f *openFile, part client.Par
 			whole.Store(true)
 			return nil
 		}
-		if err := f.WritePart(ctx, part); err != nil {
+		if err := f.take(r, part, false); err != nil {
 			return err
 		}
 		s.taken, part.Offset = s.taken+uint64(len(part.Data)), part.Offset+uint64(len(part.Data))

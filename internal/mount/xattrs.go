@@ -14,7 +14,7 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 		return fs.rejoin(&r, asked, into)
 	}
 	if name == capabilityAttribute {
-		defer fs.noteTruncator(&r)
+		fs.truncators.Add(r.thread(), announcement{r.inode, r.ctx.began})
 	}
 	value, err := fs.client.GetXattr(r.ctx, r.caller, r.inode, name)
 	if copy(into, value) < len(value) {

@@ -285,7 +285,7 @@ func TestFenceHoldsWhenAServerDiesAtAnyStep(t *testing.T) {
 func TestUnfinishedWriteIsNeverPublished(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		handle := c.beginWriting(a, "frame").(*openFile).handle
-		unfinished := &client.Call{Thread: 2, Returned: func(bool) bool { return false }}
+		unfinished := &client.Call{Thread: 2, Returned: func() bool { return false }}
 		for part := range uint64(3) {
 			c.Must(handle.WritePart(c.ctx, client.Part{Data: bytes.Repeat([]byte{1}, 1<<20), Offset: 77 + part<<20, Call: unfinished}))
 		}

@@ -166,7 +166,7 @@ func (k *kernel) newCall(returned func() bool) (*client.Call, *rand.Rand) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.calls++
-	return &client.Call{Thread: 1, Serial: k.calls, Returned: func(bool) bool { return returned() }}, rand.New(rand.NewPCG(k.random.Uint64(), 0))
+	return &client.Call{Thread: 1, Serial: k.calls, Returned: func() bool { return returned() }}, rand.New(rand.NewPCG(k.random.Uint64(), 0))
 }
 
 type openFile struct {

@@ -106,8 +106,9 @@ type Device struct {
 	idle    atomic.Int32
 	workers sync.WaitGroup
 
-	inHand   inHand
-	draining atomic.Pointer[drain] // nil unless Drain is running
+	inHand     inHand
+	writeBacks inHand                // which numbers every request alike
+	draining   atomic.Pointer[drain] // nil unless Drain is running
 
 	retrievals retrievals
 	stopped    chan struct{} // closed once Serve reads no more
@@ -165,6 +166,10 @@ func (d *Device) greet(fd int) error {
 	}
 	greeting := (*fuse.InitIn)(unsafe.Pointer(buffer))
 	d.offered, d.minor = greeting.Flags64(), greeting.Minor
+	if d.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
+		// Only read(2) through the pages needs this, and it has every new mtime drop them.
+		greeting.Flags &^= fuse.CAP_AUTO_INVAL_DATA
+	}
 	d.answer(request{frame: buffer[:n], borrowed: buffer}, make([]byte, smallBytes))
 	return nil
 }
@@ -230,6 +235,7 @@ func (d *Device) dispatch(r request) {
 		return
 	}
 	r.serial = d.inHand.add(r.header(), d.isPlainRead(r))
+	d.writeBacks.add(r.header(), !r.isWriteBack())
 	select {
 	case d.work <- r:
 	default:
@@ -243,6 +249,7 @@ func (d *Device) answerFrom(r request) {
 	for more := true; more; {
 		d.answer(r, scratch)
 		d.inHand.remove(r.serial)
+		d.writeBacks.remove(r.serial)
 		if more = d.idle.Add(1) <= maxIdleWorkers; more {
 			r, more = <-d.work
 		}

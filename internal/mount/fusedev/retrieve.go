@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
-	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // retrievals are the calls of ReadCache that wait for the kernel.
@@ -19,7 +21,7 @@ type retrievals struct {
 
 // ReadCache copies what the kernel's pages of the node hold, up to the first that is missing, and at most one write's worth.
 // It loads, locks and drops none of them.
-func (d *Device) ReadCache(ctx context.Context, node, offset uint64, into []byte) (n int, err error) {
+func (d *Device) ReadCache(node, offset uint64, into []byte) int {
 	const padding = 0
 	number, reply := d.retrievals.last.Add(1), make(chan request, 1)
 	d.retrievals.waiting.Store(number, reply)
@@ -29,19 +31,35 @@ func (d *Device) ReadCache(ctx context.Context, node, offset uint64, into []byte
 	body = binary.NativeEndian.AppendUint64(body, offset)
 	body = binary.NativeEndian.AppendUint32(body, uint32(len(into)))
 	if !d.notify(-fuse.NOTIFY_RETRIEVE_CACHE, binary.NativeEndian.AppendUint32(body, padding)) {
-		return 0, nil
+		return 0
 	}
 	select {
 	case r := <-reply:
 		if r.borrowed != nil {
 			defer d.giveBack(r.borrowed)
 		}
-		return copy(into, r.frame[unsafe.Sizeof(fuse.NotifyRetrieveIn{}):]), nil
+		return copy(into, r.frame[unsafe.Sizeof(fuse.NotifyRetrieveIn{}):])
 	case <-d.stopped:
-		return 0, syscall.ENOTCONN
-	case <-ctx.Done():
-		return 0, ctx.Err()
+		return 0
 	}
+}
+
+// AwaitWriteBacks returns once the node's write-backs that had begun have been answered, or ctx ends.
+// Before Linux 6.16 each is of a copy, which can outlast its page, and may have one more waiting behind it.
+func (d *Device) AwaitWriteBacks(ctx context.Context, node uint64) {
+	const pause = 200 * time.Microsecond
+	isOfNode := func(h *fuse.InHeader) bool { return h.NodeId == node }
+	for range 2 {
+		d.ReadCache(node, 0, nil) // whose answer is queued behind them
+		oldest, upTo := d.writeBacks.oldest(isOfNode)
+		for oldest != 0 && oldest <= upTo && wait.For(ctx, pause) {
+			oldest, _ = d.writeBacks.oldest(isOfNode)
+		}
+	}
+}
+
+func (r request) isWriteBack() bool {
+	return r.header().Opcode == opWrite && (*fuse.WriteIn)(unsafe.Pointer(&r.frame[0])).WriteFlags&fuse.WRITE_CACHE != 0
 }
 
 func (rs *retrievals) deliver(r request) {

@@ -90,6 +90,12 @@ func (t Thread) InSharedMaps(targets []Target, device uint64) (mapped []Target) 
 	return mapped
 }
 
+// HasRings reports whether the thread's process has set up io_uring or Linux AIO.
+func (t Thread) HasRings() bool {
+	maps := t.unlessDeadlocked(func() []byte { return t.read("maps") })
+	return bytes.Contains(maps, []byte("[io_uring]")) || bytes.Contains(maps, []byte("/[aio]"))
+}
+
 var errNotKept = errors.New("a memory map did not keep the bytes that were read into it")
 
 // Fill stores the bytes in the thread's memory, until they are seen to be there. That may fault pages in.

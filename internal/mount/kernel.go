@@ -1,0 +1,188 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
+)
+
+// spliceSlack is vfs.Table's slack where only maps and splices use pages. Where read(2) does too, it is longer.
+const spliceSlack = 100 * time.Millisecond
+
+// keepingVisit marks a visitor's open that is to leave the file's pages as they are. It means nothing else to a reader.
+const keepingVisit = unix.O_APPEND
+
+// kernel implements vfs.Kernel. Whatever may wait for one of our own answers is done by a visitor.
+type kernel struct{ *filesystem }
+
+// holder implements vfs.Client.
+type holder struct{ *client.Client }
+
+func (fs *filesystem) newInodes() *vfs.Table {
+	slack := spliceSlack
+	if !fs.mapsDirectFiles {
+		slack = cache.Slack
+	}
+	inodes := vfs.NewTable(kernel{fs}, holder{fs.client}, slack)
+	fs.client.OnDelegationRecall(func(inode paddock.Inode, _ bool) { inodes.Recall(inode) })
+	return inodes
+}
+
+func (h holder) Size(inode paddock.Inode) (uint64, bool) {
+	attr, open := h.OpenAttr(inode)
+	return attr.Size, open
+}
+
+func (k kernel) Expire(inode paddock.Inode) { k.device.ForgetAttributes(uint64(inode)) }
+
+func (k kernel) Raise(inode paddock.Inode, size, from uint64) bool {
+	return !k.ignoresRaises.Load() && k.device.RaiseSize(uint64(inode), size, from)
+}
+
+func (k kernel) Offer(inode paddock.Inode, size uint64) uint64 {
+	held, err := k.peek(inode, &visit{attr: func() (attr api.Attr, err error) {
+		attr, open := k.client.OpenAttr(inode)
+		if !open {
+			attr, err = k.client.GetAttr(context.Background(), inode)
+		}
+		attr.Size = size
+		return attr, err
+	}})
+	if err != nil {
+		return size // there is no way to look, and the next reply will offer it
+	}
+	return held
+}
+
+func (k kernel) Invalidate(inode paddock.Inode) {
+	err := k.reopen(inode, 0, func(int) {})
+	if _, open := k.client.OpenAttr(inode); err != nil && open {
+		k.log.Warn("a file could not be opened through the mount point", "inode", inode, "error", err)
+		k.device.DropPages(uint64(inode))
+	}
+}
+
+func (k kernel) WriteBack(inode paddock.Inode) {
+	// The caller goes by the pages, and not by errors.
+	_ = k.reopen(inode, keepingVisit, func(fd int) { _ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+}
+
+func (k kernel) AwaitWriteBacks(ctx context.Context, inode paddock.Inode) error {
+	if k.device.AwaitWriteBacks(ctx, uint64(inode)); ctx.Err() != nil {
+		return paddock.ErrUnavailable
+	}
+	return nil
+}
+
+// Missing knows of none where the visitor's own stat could wait for a page.
+func (k kernel) Missing(inode paddock.Inode, pages []uint64) (missing []uint64) {
+	if !k.mapsDirectFiles {
+		return nil
+	}
+	_ = k.reopen(inode, keepingVisit, func(fd int) {
+		var found unix.Cachestat_t
+		for _, index := range pages {
+			if unix.Cachestat(uint(fd), &unix.CachestatRange{Off: index * uint64(unix.Getpagesize()), Len: 1}, &found, 0) == nil && found.Cache == 0 {
+				missing = append(missing, index)
+			}
+		}
+	})
+	return missing
+}
+
+func (k kernel) ReadCache(inode paddock.Inode, offset uint64, into []byte) int {
+	return k.device.ReadCache(uint64(inode), offset, into)
+}
+
+// Lock asks for a change of nothing, which the kernel sends under the lock.
+func (k kernel) Lock(inode paddock.Inode, locked func()) (taken bool) {
+	v := k.unchanged(inode)
+	v.locked = locked
+	return errLockTaken == k.approach(inode, v, func(fd int) (err error) {
+		if fd < 0 {
+			if fd, err = k.byName(unix.O_PATH); err != nil {
+				return err
+			}
+			defer unix.Close(fd)
+		}
+		return unix.Fchownat(fd, "", -1, -1, unix.AT_EMPTY_PATH)
+	})
+}
+
+func (kernel) HasLeft(thread uint32) bool { return proc.Thread(thread).HasLeftChange() }
+
+// unchanged is a visit to an open file that leaves the kernel's size as it is.
+func (fs *filesystem) unchanged(inode paddock.Inode) *visit {
+	return &visit{attr: func() (api.Attr, error) {
+		attr, open := fs.client.OpenAttr(inode)
+		if !open {
+			return attr, unix.ENOENT
+		}
+		fs.tell(&attr)
+		return attr, nil
+	}}
+}
+
+// reopen has a visitor open the file, which drops its pages unless the flags have keepingVisit.
+func (fs *filesystem) reopen(inode paddock.Inode, flags int, use func(fd int)) error {
+	done := make(chan error, 2)
+	go func() {
+		done <- fs.visit(inode, fs.unchanged(inode), func(open route) error {
+			fd, err := open(unix.O_RDONLY | flags)
+			if err != nil {
+				return err
+			}
+			use(fd)
+			if fs.device.AlwaysFlushes() {
+				done <- nil // the close takes the file's lock, whose holder may be waiting for us
+			}
+			return unix.Close(fd)
+		})
+	}()
+	return <-done
+}
+
+// peek offers the kernel a file's attributes, and returns the size that it then holds.
+func (fs *filesystem) peek(inode paddock.Inode, v *visit) (size uint64, err error) {
+	var held unix.Statx_t
+	err = fs.visit(inode, v, func(open route) error {
+		fd, err := open(unix.O_PATH)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
+	})
+	if err != nil {
+		return 0, err // and the visitor may still be on its way
+	}
+	return held.Size, nil
+}
+
+// probeRaises tries Device.RaiseSize, which rests on nothing that is documented, on a file that only this visitor finds.
+func (fs *filesystem) probeRaises() {
+	const size = 5000
+	var held unix.Statx_t
+	empty := &visit{attr: func() (api.Attr, error) { return api.Attr{Inode: probeNode, Mode: unix.S_IFREG, Links: 1}, nil }}
+	err := fs.asVisitor(empty, func() error {
+		fd, err := fs.byName(unix.O_PATH)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		fs.device.RaiseSize(probeNode, size, 0)
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
+	})
+	if err == nil && held.Size != size {
+		fs.ignoresRaises.Store(true)
+		fs.log.Warn("this kernel takes no size from a notice, so the mount refuses to resize a file that is open for reading and has just grown on another node")
+	}
+}

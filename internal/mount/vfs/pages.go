@@ -1,0 +1,241 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client/delegation"
+)
+
+const (
+	// grace is how long a call on the kernel may take before it is suspected of waiting for a parked load.
+	grace = time.Millisecond
+	// maxTracked bounds the memory for all files' pages. A file that takes the mount beyond it has its pages dropped.
+	maxTracked = 1 << 20
+	fewPages   = 1 << 10
+)
+
+var pageBytes = uint64(os.Getpagesize())
+
+// A span is a run of pages, by index.
+type span struct{ from, to uint64 }
+
+var everyPage = pagesOf(0, math.MaxInt64)
+
+func pagesOf(offset, end uint64) span {
+	return span{offset / pageBytes, (end + pageBytes - 1) / pageBytes}
+}
+
+func (s span) has(index uint64) bool { return s.from <= index && index < s.to }
+
+// A page is one that the kernel may have. Its fields are values of File.serial, but for the sum.
+type page struct {
+	load, writeBack uint64
+	sum             uint64 // of what the client has for it, or 0 until that has been read
+}
+
+// A load is a read into pages, which the kernel keeps locked and empty until it is answered.
+type load struct {
+	span
+	serial uint64
+	// through says that it must be answered at once, since a drop may be waiting for its pages.
+	through bool
+	hurry   context.CancelFunc
+}
+
+// Load runs read, which fills into for the kernel's pages at the offset.
+func (f *File) Load(ctx context.Context, offset uint64, into []byte, read func() (int, error)) (n int, err error) {
+	f.mu.Lock()
+	defer f.unlock()
+	parking, hurry := context.WithCancel(ctx)
+	defer hurry()
+	f.serial++
+	l := &load{span: pagesOf(offset, offset+uint64(len(into))), serial: f.serial, hurry: hurry}
+	f.paged, f.parked = true, append(f.parked, l)
+	for _, index := range f.pagesIn(l.span) {
+		f.forgetPage(index)
+	}
+	served := false
+	unpark := func() { f.parked = slices.DeleteFunc(f.parked, func(other *load) bool { return other == l }) }
+	defer unpark()
+	serve := func() (err error) {
+		unpark()
+		f.admit(l)
+		f.unlocked(func() { n, err = read() })
+		f.loaded(l, into[:n])
+		served = true
+		return err
+	}
+	err = f.under(parking, forPages, func() error {
+		if _, err := f.settle(parking, 0); err != nil {
+			return err
+		}
+		return serve()
+	})
+	if !served && l.through {
+		err = serve()
+	}
+	return n, err
+}
+
+func (f *File) admit(l *load) {
+	if f.held != delegation.Exclusive && !l.through {
+		f.untracked = max(f.untracked, l.serial)
+		return
+	}
+	for index := l.from; index < l.to; index++ {
+		f.setPage(index, page{load: l.serial})
+	}
+	if f.held == delegation.Exclusive {
+		f.markStorable()
+	}
+}
+
+func (f *File) loaded(l *load, data []byte) {
+	for _, index := range f.pagesIn(l.span) {
+		f.setPage(index, page{load: l.serial, sum: sumOf(data, index-l.from)})
+	}
+	if f.turnEnds.IsZero() {
+		f.turnEnds = time.Now().Add(f.turn)
+	}
+	if f.table.tracked.Load() > maxTracked && len(f.pages) > fewPages {
+		f.recall()
+	}
+}
+
+func (f *File) hasPages() bool { return f.untracked != 0 || len(f.pages) > 0 }
+
+// pagesIn returns the tracked ones, in order.
+func (f *File) pagesIn(s span) (indices []uint64) {
+	if s.to-s.from > uint64(len(f.pages)) {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(f.pages)), func(index uint64) bool { return !s.has(index) })
+	}
+	for index := s.from; index < s.to; index++ {
+		if _, ok := f.pages[index]; ok {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}
+
+func (f *File) setPage(index uint64, p page) {
+	if f.pages == nil {
+		f.pages = map[uint64]page{}
+	}
+	before := len(f.pages)
+	f.pages[index] = p
+	f.table.tracked.Add(int64(len(f.pages) - before))
+}
+
+func (f *File) forgetPage(index uint64) {
+	delete(f.pages, index)
+	f.table.tracked.Add(-1)
+}
+
+// forgetPages notes that the pages of every load up to that one are gone.
+func (f *File) forgetPages(serial uint64) {
+	for index, p := range f.pages {
+		if p.load <= serial {
+			f.forgetPage(index)
+		}
+	}
+	if len(f.pages) == 0 {
+		f.pages = nil
+	}
+	if f.untracked <= serial {
+		f.untracked = 0
+	}
+}
+
+// Drop returns once the kernel has written back and dropped the pages.
+func (f *File) Drop(ctx context.Context) error {
+	f.mu.Lock()
+	defer f.unlock()
+	if !f.hasPages() {
+		return nil
+	}
+	return f.alone(ctx, func() error { return f.drop(ctx, everyPage) })
+}
+
+// drop returns once the kernel has no page in the span, and the client has all that was stored to them. It needs busy.
+//
+// The kernel stops at each page that a parked load has locked, so those loads are answered, and their pages go as it passes.
+// One that comes later may lie behind it or ahead. If the kernel is slow, the last of them goes first, as the likeliest to lie ahead.
+func (f *File) drop(ctx context.Context, s span) (err error) {
+	if s.from >= s.to || !f.storable && !f.hasPages() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.table.client.Patience())
+	defer cancel()
+	if s != everyPage {
+		f.forgetMissing(s) // the kernel drops those that a write covers by itself
+	}
+	var suspects []*load
+	for patience := grace; f.mayHavePages(s); {
+		if !f.invalidating {
+			f.invalidate()
+			patience = min(2*patience, time.Second)
+		}
+		if f.awaitFor(ctx, patience, func() bool { return !f.invalidating }) {
+			f.forgetMissing(s)
+			continue
+		}
+		if ctx.Err() != nil {
+			return paddock.ErrUnavailable
+		}
+		if suspects = slices.DeleteFunc(suspects, func(l *load) bool { return !slices.Contains(f.parked, l) }); len(suspects) == 0 {
+			suspects = slices.SortedFunc(slices.Values(f.parked), func(a, b *load) int { return cmp.Compare(b.from, a.from) })
+		}
+		if len(suspects) > 0 {
+			f.letThrough(suspects[0])
+		}
+	}
+	if f.storable {
+		f.unlocked(func() { err = f.table.kernel.AwaitWriteBacks(ctx, f.inode) })
+	}
+	return err
+}
+
+func (f *File) letThrough(l *load) {
+	l.through = true
+	l.hurry()
+	f.admit(l)
+}
+
+func (f *File) invalidate() {
+	serial := f.serial
+	f.invalidating = true
+	f.spawn(func() { f.table.kernel.Invalidate(f.inode) }, func() {
+		f.invalidating = false
+		f.forgetPages(serial)
+	})
+	for _, l := range f.parked {
+		f.letThrough(l)
+	}
+}
+
+// forgetMissing asks the kernel about the span's pages if they are few.
+func (f *File) forgetMissing(s span) {
+	if f.untracked != 0 || min(s.to-s.from, uint64(len(f.pages))) > fewPages {
+		return
+	}
+	asked, indices := f.serial, f.pagesIn(s)
+	if len(indices) > 0 {
+		f.unlocked(func() { indices = f.table.kernel.Missing(f.inode, indices) })
+	}
+	for _, index := range indices {
+		if p, ok := f.pages[index]; ok && p.load <= asked {
+			f.forgetPage(index)
+		}
+	}
+}
+
+func (f *File) mayHavePages(s span) bool {
+	return f.untracked != 0 || s == everyPage && len(f.pages) > 0 || len(f.pagesIn(s)) > 0
+}

@@ -1,0 +1,190 @@
+package vfs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+const (
+	// maxOffers bounds the tries to lower a size, whose pauses double from grace. The kernel takes none while one of its own calls is resizing the file.
+	maxOffers = 11
+	// A Raise can lock any of the file's last raisePages pages.
+	raisePages = 1 << 10
+)
+
+// size returns the latest that is known, which is the given one unless the file is open.
+func (f *File) size(known uint64) uint64 {
+	if size, open := f.table.client.Size(f.inode); open {
+		return size
+	}
+	return known
+}
+
+func (f *File) has(size uint64) bool { return f.least == size && f.most == size }
+
+// isPlain reports whether a reply may change the size. Its caller might not cut the pages there until a new reader has mapped them.
+func (f *File) isPlain() bool { return f.readers == 0 && f.serial == 0 }
+
+// mayHave notes that the kernel may come to have the size, even after a reply that is on its way.
+func (f *File) mayHave(size uint64) {
+	f.least, f.most = min(f.least, size), max(f.most, size)
+	if r := f.unlanded; r != nil && r.answered && size != r.size {
+		r.overtaken = true
+	}
+}
+
+// Found is for the reply to a look-up, which must not wait. It returns the size to give, and whether the kernel may keep the attributes.
+func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool) {
+	f := t.use(inode, size, size)
+	defer f.Done()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case f.isPlain():
+		f.mayHave(size)
+		return size, f.unlanded == nil || f.has(size)
+	case f.least != f.most:
+		t.kernel.Expire(inode)
+	}
+	return f.least, f.has(size)
+}
+
+// Show is for a stat, an open, a seek or a lock. It gives the kernel the file's size, which is no older than known, and returns it.
+func (f *File) Show(ctx context.Context, known uint64, seeks bool) (size uint64, err error) {
+	f.mu.Lock()
+	defer f.unlock()
+	return f.show(ctx, known, seeks)
+}
+
+// show lets the reply lower the size if no page can be loaded, unless the caller goes by the kernel's own.
+func (f *File) show(ctx context.Context, known uint64, seeks bool) (size uint64, err error) {
+	if err := f.outlastLoss(ctx); err != nil {
+		return 0, err
+	}
+	if size = f.size(known); f.most <= size || f.isPlain() && !seeks {
+		if size, err = f.extend(ctx, known); err != nil || f.has(size) || f.isPlain() && !seeks {
+			f.mayHave(size)
+			return size, err
+		}
+	}
+	settle := func() (err error) {
+		size, err = f.settle(ctx, known)
+		return err
+	}
+	if f.readers == f.opening {
+		err = settle()
+		f.awaitFor(ctx, offerPatience, func() bool { return f.offers == 0 })
+	} else {
+		err = f.under(ctx, forPages, settle)
+	}
+	return size, err
+}
+
+// Extend is Show, if the file has grown.
+func (f *File) Extend(ctx context.Context) error {
+	f.mu.Lock()
+	size := f.size(0)
+	behind := f.least < size || f.isLost()
+	f.mu.Unlock()
+	if !behind {
+		return nil
+	}
+	_, err := f.Show(ctx, size, false)
+	return err
+}
+
+// outlastLoss returns once the kernel has no pages from a delegation that has been lost.
+func (f *File) outlastLoss(ctx context.Context) error {
+	f.heedLoss()
+	return f.await(ctx, func() bool { return !f.isLost() || f.needsLock() })
+}
+
+// extend raises the size if that can be done without a delegation.
+func (f *File) extend(ctx context.Context, known uint64) (size uint64, err error) {
+	if size = f.size(known); f.least >= size {
+		return size, nil
+	}
+	err = f.alone(ctx, func() error {
+		f.awaitSlack(ctx)
+		size = f.size(known)
+		f.raise(size, false)
+		return nil
+	})
+	return size, err
+}
+
+func (f *File) awaitSlack(ctx context.Context) {
+	if f.readers > 0 && f.least < f.size(0) {
+		f.grows = true
+		f.sleepUntil(ctx, f.mayRise)
+	}
+}
+
+// raise keeps the notice off the pages that parked loads have locked, unless it must insist. It needs busy.
+func (f *File) raise(size uint64, insist bool) {
+	if f.least >= size {
+		return
+	}
+	last := (size - 1) / pageBytes
+	first := last - min(last, raisePages-1)
+	free := first
+	for free <= last && slices.ContainsFunc(f.parked, func(l *load) bool { return l.has(free) }) {
+		free++
+	}
+	if free > last && !insist {
+		return
+	}
+	f.mayHave(size)
+	var raised bool
+	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size, min(free, last)*pageBytes) })
+	if raised {
+		f.least = size
+	}
+}
+
+// settle returns once the kernel has the latest size, and nothing is changing the file.
+func (f *File) settle(ctx context.Context, known uint64) (size uint64, err error) {
+	for try := 0; ; try++ {
+		if r := f.unlanded; r != nil && r.isWrite && r.size > f.size(known) {
+			// Its caller may be waiting for the very page that is to be loaded.
+			_ = f.awaitLanding(ctx, r, overshotPatience)
+		}
+		err = f.alone(ctx, func() error {
+			f.awaitSlack(ctx)
+			size = f.size(known)
+			if f.raise(size, try > 0); !f.has(size) {
+				f.offer(ctx, size, grace<<try)
+			}
+			return nil
+		})
+		if err != nil || f.has(size) || try == maxOffers {
+			return size, err
+		}
+		if ctx.Err() != nil {
+			return size, paddock.ErrUnavailable
+		}
+		f.sleepUntil(ctx, time.Now().Add(grace<<try/16))
+	}
+}
+
+// offer makes one try to set the size. The stat that succeeds may sleep on a parked load's page, and it takes a second to see that it has. It needs busy.
+func (f *File) offer(ctx context.Context, size uint64, patience time.Duration) {
+	f.mayHave(size)
+	var answered, taken bool
+	for range 2 {
+		var has uint64
+		f.offers++
+		f.spawn(func() { has = f.table.kernel.Offer(f.inode, size) }, func() {
+			f.offers, answered, taken = f.offers-1, true, taken || has == size
+		})
+		if f.awaitFor(ctx, patience, func() bool { return answered }) {
+			break
+		}
+	}
+	if taken {
+		f.least, f.most = size, size
+	}
+}

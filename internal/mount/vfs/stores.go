@@ -1,0 +1,153 @@
+package vfs
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client/delegation"
+)
+
+const (
+	// comparedPages is how many of the kernel's pages are read at once.
+	comparedPages = 128
+	// A page that differs is waited for at growing intervals to become dirty, and is then dropped.
+	firstDirtyPause, lastDirtyPause = 50 * time.Microsecond, 100 * time.Millisecond
+	// lockedPagePatience ends a drop for a write through the pages, which keeps its last page locked if that had not been loaded.
+	lockedPagePatience = 100 * time.Millisecond
+)
+
+var seed = maphash.MakeSeed()
+
+// sumOf returns the sum of the nth page of data, which is never 0. It leaves out padding.
+func sumOf(data []byte, n uint64) uint64 {
+	length := uint64(len(data))
+	return maphash.Bytes(seed, bytes.TrimRight(data[min(n*pageBytes, length):min((n+1)*pageBytes, length)], "\x00")) | 1
+}
+
+// WroteBack notes pages that the client has taken, or refused. The kernel takes refused ones for clean, so they must go.
+func (f *File) WroteBack(offset uint64, data []byte, taken bool) {
+	f.mu.Lock()
+	defer f.unlock()
+	f.serial++
+	s := pagesOf(offset, offset+uint64(len(data)))
+	for _, index := range f.pagesIn(s) {
+		f.setPage(index, page{load: f.pages[index].load, writeBack: f.serial, sum: sumOf(data, index-s.from)})
+	}
+	if !taken {
+		f.recall()
+	}
+}
+
+// TakeStores returns once the client has all that was stored to maps of the range.
+//
+// Before a sync, a close or a direct read the kernel writes back the pages that are dirty. But a fault makes a page writable before it
+// marks it dirty, and another thread can store to it in between. To drop the pages would find those, but a disk may be reading into them.
+func (f *File) TakeStores(ctx context.Context, offset, end uint64) error {
+	f.mu.Lock()
+	defer f.unlock()
+	s, since := pagesOf(offset, end), f.serial
+	suspects := f.pagesIn(s)
+	for pause := time.Duration(0); ; pause = max(2*pause, firstDirtyPause) {
+		switch suspects = f.differing(suspects, since); {
+		case len(suspects) == 0:
+			return nil
+		case ctx.Err() != nil:
+			return paddock.ErrUnavailable
+		case pause > lastDirtyPause:
+			return f.alone(ctx, func() error { return f.drop(ctx, s) })
+		}
+		f.sleepUntil(ctx, time.Now().Add(pause))
+		done := false
+		f.spawn(func() { f.table.kernel.WriteBack(f.inode) }, func() { done = true })
+		if err := f.await(ctx, func() bool { return done }); err != nil {
+			return err
+		}
+	}
+}
+
+// MayHaveStores reports whether TakeStores has anything to look at.
+func (f *File) MayHaveStores() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.pages) > 0
+}
+
+// differing returns those of the pages that the kernel has with other bytes than the client, and has not written back since then.
+func (f *File) differing(indices []uint64, since uint64) (left []uint64) {
+	buffer := make([]byte, uint64(min(len(indices), comparedPages))*pageBytes)
+	for len(indices) > 0 {
+		run, n := 1, 0
+		for run < min(len(indices), comparedPages) && indices[run] == indices[0]+uint64(run) {
+			run++
+		}
+		f.unlocked(func() { n = f.table.kernel.ReadCache(f.inode, indices[0]*pageBytes, buffer[:uint64(run)*pageBytes]) })
+		got := pagesOf(0, uint64(n)).to
+		for i, index := range indices[:got] {
+			if p := f.pages[index]; p.sum != 0 && max(p.load, p.writeBack) <= since && p.sum != sumOf(buffer[:n], uint64(i)) {
+				left = append(left, index)
+			}
+		}
+		indices = indices[max(got, 1):]
+	}
+	return left
+}
+
+// MayShare reports whether a map may have any of the pages of the range.
+func (f *File) MayShare(offset, end uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.paged && len(f.pagesIn(pagesOf(offset, end))) > 0
+}
+
+// reconcile comes before the client takes a write through the pages. It reports false if a page may be left without the write. It needs busy.
+//
+// The kernel unlocks a page between its copy and its request. So the page may since have been stored to, and those
+// bytes are the later ones. Or it may have been dropped and loaded again without the write, and must go once more.
+func (f *File) reconcile(ctx context.Context, w Write) bool {
+	end, held := w.Offset+uint64(len(w.Data)), make([]byte, pageBytes)
+	s, missed := pagesOf(w.Offset, end), false
+	for _, index := range f.pagesIn(s) {
+		from, n := max(w.Offset, index*pageBytes), 0
+		written := w.Data[from-w.Offset : min(end, (index+1)*pageBytes)-w.Offset]
+		f.unlocked(func() { n = f.table.kernel.ReadCache(f.inode, from, held[:len(written)]) })
+		if p, ok := f.pages[index]; ok && p.load <= f.copiedAfter {
+			copy(written, held[:n])
+		} else if ok && (n == 0 || !bytes.HasPrefix(written, held[:n])) {
+			missed = true
+		}
+	}
+	if !missed {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockedPagePatience)
+	defer cancel()
+	return f.drop(ctx, s) == nil
+}
+
+// wroteThrough notes the pages of such a write. They are wrong if it was refused, or was an append that belongs elsewhere.
+func (f *File) wroteThrough(w Write, right bool) {
+	f.serial++
+	f.copiedAfter = f.serial
+	end := w.Offset + uint64(len(w.Data))
+	for s, index := pagesOf(w.Offset, end), w.Offset/pageBytes; index < s.to; index++ {
+		if start := index * pageBytes; start >= w.Offset && start+pageBytes <= end {
+			f.setPage(index, page{load: f.serial, sum: sumOf(w.Data[start-w.Offset:], 0)})
+		} else if _, loaded := f.pages[index]; loaded {
+			f.setPage(index, page{load: f.serial})
+		}
+	}
+	f.markStorable()
+	if !right || f.held == delegation.None {
+		f.recall()
+	}
+}
+
+func (f *File) markStorable() {
+	if !f.storable && f.readers > 0 {
+		f.storable = true
+		f.table.storable.Add(1)
+	}
+}

@@ -1,0 +1,136 @@
+// Package vfs keeps what one kernel believes of regular files true: their pages and their sizes.
+//
+// It has one record for each inode, a File, and does no I/O of its own. The rules:
+//
+//  1. The kernel holds a file's pages only under a delegation, which is exclusive while the file is open for writing.
+//     A recall writes them back and drops them before the delegation goes (delegation.go).
+//  2. No page is loaded until the kernel has the true size (sizes.go).
+//  3. While a file is open for reading, a reply only repeats the size that the kernel has. One that changed it would cut
+//     or clear pages whenever its caller next ran. A reply that the kernel cannot ignore is made under a delegation,
+//     which is kept until it has landed (changes.go).
+//  4. A write first drops the pages that it covers, so that no older page is written back over it (pages.go).
+//
+// A file that is only written, or only read with read(2), needs no delegation here.
+//
+// Table.mu is never held with a File's mutex, and neither is held during a call that may wait.
+package vfs
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client/delegation"
+)
+
+// A Kernel is all that the rules ever do to the kernel.
+type Kernel interface {
+	// Expire makes it ask again for the attributes, and ignore the replies to stats and look-ups that are under way. It never waits.
+	Expire(paddock.Inode)
+	// Raise returns once the size is no less than this, and changes no byte. It goes on to lock the page at from, and reports false if it cannot be done.
+	Raise(inode paddock.Inode, size, from uint64) bool
+	// Offer is a stat that is answered with the size, and returns the one that the kernel then has. If it is taken, it waits for the pages that it cuts.
+	Offer(inode paddock.Inode, size uint64) uint64
+	// Invalidate writes back and drops every page, from the first to the last. It waits for each that is locked.
+	Invalidate(paddock.Inode)
+	// WriteBack writes back the dirty pages, and leaves them.
+	WriteBack(paddock.Inode)
+	// AwaitWriteBacks returns once those that had begun have been answered.
+	AwaitWriteBacks(context.Context, paddock.Inode) error
+	// Missing returns those of the pages that are known to be neither there nor on their way.
+	Missing(inode paddock.Inode, pages []uint64) []uint64
+	// ReadCache copies pages, up to the first that is missing or not yet filled. It locks none.
+	ReadCache(inode paddock.Inode, offset uint64, into []byte) int
+	// Lock runs locked while it holds the inode's lock. It reports false if there is no way to the file.
+	Lock(inode paddock.Inode, locked func()) bool
+	// HasLeft reports whether the thread is seen to be done with the change that was last answered.
+	HasLeft(thread uint32) bool
+}
+
+// A Client holds the delegations, and the bytes that are not yet published.
+type Client interface {
+	Acquire(context.Context, paddock.Inode, delegation.Mode) error
+	Delegation(paddock.Inode) delegation.Mode
+	Return(paddock.Inode)
+	// Size is the latest that is known of an open file, and is true under a delegation.
+	Size(paddock.Inode) (size uint64, open bool)
+	// Writes reports whether the file is open for writing, or has bytes to publish.
+	Writes(paddock.Inode) bool
+	IsDirty(paddock.Inode) bool
+	Publish(context.Context, paddock.Inode)
+	Between(inode paddock.Inode, thread uint32)
+	Patience() time.Duration
+}
+
+// idleFilesKept is how many records outlast their use, for the sake of the sizes that look-ups have given.
+const idleFilesKept = 1 << 14
+
+// A Table has the records of one mount.
+type Table struct {
+	kernel Kernel
+	client Client
+	// slack passes between the drop of a file's pages and a rise of its size. A reader takes a page and then
+	// looks at the size, under no lock, so one that lost its processor in between would get the last page's padding.
+	slack time.Duration
+
+	// These count the pages whose sums are kept, the files that may have been stored to, and those that wait for a delegation.
+	tracked, storable, acquiring atomic.Int64
+
+	mu   sync.Mutex
+	used map[paddock.Inode]*File
+	idle *simplelru.LRU[paddock.Inode, *File]
+}
+
+// NewTable returns an empty one. See Table.slack.
+func NewTable(kernel Kernel, client Client, slack time.Duration) *Table {
+	idle, _ := simplelru.NewLRU[paddock.Inode, *File](idleFilesKept, nil) // fails only for a size below 1
+	return &Table{kernel: kernel, client: client, slack: slack, used: map[paddock.Inode]*File{}, idle: idle}
+}
+
+// Use returns the inode's record, which is kept at least until Done.
+func (t *Table) Use(inode paddock.Inode) *File { return t.use(inode, 0, math.MaxUint64) }
+
+func (t *Table) use(inode paddock.Inode, least, most uint64) *File {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f := t.used[inode]
+	if f == nil {
+		if f, _ = t.idle.Peek(inode); f == nil {
+			f = &File{table: t, inode: inode, least: least, most: most}
+		}
+		t.idle.Remove(inode)
+		t.used[inode] = f
+	}
+	f.uses++
+	return f
+}
+
+// Done ends one Use.
+func (f *File) Done() {
+	t := f.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if f.uses--; f.uses == 0 {
+		delete(t.used, f.inode)
+		t.idle.Add(f.inode, f)
+	}
+}
+
+// UseAll is Use for each record that is in use already.
+func (t *Table) UseAll() (files []*File) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range t.used {
+		f.uses++
+		files = append(files, f)
+	}
+	return files
+}
+
+// HasStorableMaps reports whether any memory map on the mount could be stored to.
+func (t *Table) HasStorableMaps() bool { return t.storable.Load() > 0 }

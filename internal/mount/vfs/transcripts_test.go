@@ -1,0 +1,271 @@
+package vfs_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client/delegation"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
+)
+
+// In a transcript, each line at the margin is an event (see world.do). The indented lines after it are all that
+// the record does in the next step of virtual time. Blank lines and those that start with # are left out.
+const step = 300 * time.Millisecond
+
+const inode = 7
+
+var (
+	pageBytes = uint64(os.Getpagesize())
+	modeNames = map[delegation.Mode]string{delegation.Shared: "shared", delegation.Exclusive: "exclusive"}
+)
+
+func TestTranscripts(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.txt")
+	if len(paths) == 0 {
+		t.Fatal("there are none")
+	}
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want := slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool { return line == "" || line[0] == '#' })
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if got := play(t.Context(), want); !slices.Equal(got, want) {
+					t.Errorf("it went:\n%s", strings.Join(got, "\n"))
+				}
+			})
+		})
+	}
+}
+
+func play(ctx context.Context, transcript []string) []string {
+	w := &world{size: 10, kernelSize: 10, pages: map[uint64][]byte{}, locked: map[uint64]bool{}}
+	w.changed = sync.NewCond(&w.mu)
+	w.table = vfs.NewTable(w, w, step+step/2)
+	w.table.Found(inode, w.size)
+	w.file = w.table.Use(inode)
+	for _, line := range transcript {
+		if line[0] != '\t' {
+			w.with(func() { w.log = append(w.log, line) })
+			go w.do(ctx, append(strings.Fields(line), "", ""))
+			time.Sleep(step)
+			synctest.Wait()
+		}
+	}
+	return w.log
+}
+
+// A world is a kernel and a client, with one file of 10 bytes.
+type world struct {
+	table *vfs.Table
+	file  *vfs.File
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	log     []string
+
+	kernelSize uint64
+	pages      map[uint64][]byte
+	locked     map[uint64]bool
+	stored     bool   // to the first page
+	landing    func() // of the reply whose caller holds the inode's lock
+
+	size      uint64
+	held      delegation.Mode
+	elsewhere bool // another node has the delegation
+	writers   int
+}
+
+func (w *world) with(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
+	w.changed.Broadcast()
+}
+
+func locked[T any](w *world, get func() T) (got T) {
+	w.with(func() { got = get() })
+	return got
+}
+
+func (w *world) until(ready func() bool) {
+	for !ready() {
+		w.changed.Wait()
+	}
+}
+
+func (w *world) say(words ...any) {
+	w.with(func() { w.log = append(w.log, "\t"+strings.TrimSpace(fmt.Sprintln(words...))) })
+}
+
+func (w *world) do(ctx context.Context, words []string) {
+	const thread = 1
+	n, _ := strconv.ParseUint(words[1], 10, 64)
+	reads, writes := strings.Contains(words[1], "r"), strings.Count(words[1], "w")
+	var err error
+	switch words[0] {
+	case "open":
+		w.with(func() { w.writers += writes })
+		var keep bool
+		keep, err = w.file.Open(ctx, reads, writes > 0)
+		w.say("opened, and", map[bool]string{true: "keeps", false: "drops"}[keep], "pages")
+	case "flush":
+		w.file.Flush()
+	case "release":
+		w.with(func() { w.writers -= writes })
+		w.file.Close(reads)
+	case "lookup":
+		told, _ := w.table.Found(inode, locked(w, func() uint64 { return w.size }))
+		w.say("size", told)
+	case "stat":
+		n, err = w.file.Show(ctx, 0, false)
+		w.say("size", n)
+	case "fault":
+		err = w.fault(ctx, n)
+	case "store":
+		w.with(func() { w.pages[0][0], w.stored = 's', true })
+	case "sync":
+		err = w.file.TakeStores(ctx, 0, math.MaxInt64)
+		w.say("synced")
+	case "write":
+		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Ordered: words[2] != "", Begun: words[2] == "continued"}, func() error {
+			w.with(func() { w.size, w.landing = max(w.size, n+1), func() { w.kernelSize = max(w.kernelSize, n+1) } })
+			w.say("written")
+			return nil
+		})
+	case "chmod", "truncate":
+		err = w.file.Change(ctx, vfs.Change{Thread: thread, Resizes: words[0] == "truncate"}, func() (uint64, error) {
+			if words[0] == "chmod" {
+				n, _ = w.Size(inode)
+			}
+			w.with(func() { w.size, w.landing = n, func() { w.kernelSize = n } })
+			w.say("changed, with size", n)
+			return n, nil
+		})
+	case "reply": // lands
+		w.with(func() { w.landing(); w.landing = nil })
+	case "recall":
+		w.table.Recall(inode)
+	case "fence":
+		w.with(func() { w.held = delegation.None })
+	case "taken": // by another node
+		w.with(func() { w.elsewhere = true })
+	case "resized": // by another node, which then lets go
+		w.with(func() { w.size, w.elsewhere = n, false })
+	default:
+		w.say("there is no such event")
+	}
+	if err != nil {
+		w.say(err)
+	}
+}
+
+func (w *world) fault(ctx context.Context, index uint64) error {
+	w.with(func() { w.locked[index] = true })
+	page := make([]byte, pageBytes)
+	defer w.with(func() { w.pages[index] = page; delete(w.locked, index) })
+	_, err := w.file.Load(ctx, index*pageBytes, page, func() (int, error) {
+		w.say("load", index, "at size", locked(w, func() uint64 { return w.kernelSize }))
+		return copy(page, "bytes"), nil
+	})
+	return err
+}
+
+func (w *world) Expire(paddock.Inode) { w.say("expire") }
+
+func (w *world) Raise(_ paddock.Inode, size, from uint64) bool {
+	w.say("raise to", size, "by page", from/pageBytes)
+	w.with(func() { w.kernelSize = max(w.kernelSize, size) })
+	return true
+}
+
+func (w *world) Offer(_ paddock.Inode, size uint64) uint64 {
+	w.say("offer", size)
+	w.with(func() {
+		if w.kernelSize != size {
+			w.kernelSize = size
+			w.until(func() bool { return !w.locked[size/pageBytes] })
+		}
+	})
+	return size
+}
+
+func (w *world) Invalidate(paddock.Inode) {
+	indices := locked(w, func() []uint64 { return slices.AppendSeq(slices.Collect(maps.Keys(w.pages)), maps.Keys(w.locked)) })
+	for _, index := range slices.Sorted(slices.Values(indices)) {
+		w.with(func() { w.until(func() bool { return !w.locked[index] }) })
+		w.WriteBack(inode)
+		w.with(func() { delete(w.pages, index) })
+	}
+	w.say("dropped")
+}
+
+func (w *world) WriteBack(paddock.Inode) {
+	if locked(w, func() bool { return w.stored }) {
+		w.say("written back")
+		w.file.WroteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), true)
+	}
+}
+
+func (w *world) AwaitWriteBacks(context.Context, paddock.Inode) error { return nil }
+
+func (w *world) Missing(_ paddock.Inode, pages []uint64) []uint64 {
+	return locked(w, func() []uint64 {
+		return slices.DeleteFunc(pages, func(index uint64) bool { return w.locked[index] || w.pages[index] != nil })
+	})
+}
+
+func (w *world) ReadCache(_ paddock.Inode, offset uint64, into []byte) int {
+	return locked(w, func() int { return copy(into, w.pages[offset/pageBytes]) })
+}
+
+func (w *world) Lock(_ paddock.Inode, held func()) bool {
+	w.with(func() { w.until(func() bool { return w.landing == nil }) })
+	w.say("locked")
+	held()
+	return true
+}
+
+func (w *world) HasLeft(uint32) bool { return false }
+
+func (w *world) Acquire(_ context.Context, _ paddock.Inode, mode delegation.Mode) error {
+	w.say("acquire", modeNames[mode])
+	w.with(func() {
+		w.until(func() bool { return !w.elsewhere })
+		w.held = mode
+	})
+	return nil
+}
+
+func (w *world) Delegation(paddock.Inode) delegation.Mode {
+	return locked(w, func() delegation.Mode { return w.held })
+}
+
+func (w *world) Return(paddock.Inode) {
+	w.say("return")
+	w.with(func() { w.held = delegation.None })
+}
+
+func (w *world) Size(paddock.Inode) (uint64, bool) {
+	return locked(w, func() uint64 { return w.size }), true
+}
+
+func (w *world) Writes(paddock.Inode) bool              { return locked(w, func() bool { return w.writers > 0 }) }
+func (w *world) IsDirty(paddock.Inode) bool             { return false }
+func (w *world) Publish(context.Context, paddock.Inode) { w.say("publish") }
+func (w *world) Between(paddock.Inode, uint32)          { w.say("end the call") }
+func (w *world) Patience() time.Duration                { return time.Minute }
