@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [partitions.md](partitions.md) | What partitions buy, and what they cost |
 | [commits.md](commits.md) | Where a commit's time goes, and what shortened it |
 | [amnesia.md](amnesia.md) | How a server learns that its disk is old |
+| [founding-and-restoring.md](founding-and-restoring.md) | Why founding and restoring are commands, boots in place of clocks, and where rows are migrated |
 | [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
 | [fence-numbers.md](fence-numbers.md) | Ordering fences, rejoins and releases, and knowing which mounts are held |
 | [permissions.md](permissions.md) | Why the servers check permissions |

@@ -8,3 +8,5 @@ The mount does not notice, and writes under a lock that the servers have forgott
 **Cause.** Inferred from the code. While marks are ahead of the clock, a start raises one by exactly `startLeap`. So the lost history's start and the restored one take the same mark, and what the mount saw lies above the gap, not in it.
 
 **Tried.** No fix has been tried. Stop every mount before a restore, as the runbook says.
+
+Closed since, by [a random ID for each boot](founding-and-restoring.md).

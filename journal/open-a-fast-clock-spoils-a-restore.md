@@ -9,3 +9,5 @@ they were left out of a restore, which is false. Started again, they leave every
 and since `cbb6303` one recorded mark in a gap shows an abandoned history (`witness/recorded.go`). That lasts for as long as the marks are ahead of the clock.
 
 **Tried.** No fix was built. No size of `startLeap` would cure it, and to undo `cbb6303` would again let one restored server's abandoned history go unnoticed, which is worse than a false stop.
+
+Closed since, by [a random ID for each boot](founding-and-restoring.md).

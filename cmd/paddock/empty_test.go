@@ -7,42 +7,16 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
-func TestEitherTheDescriptionOrANoteSaysThatAServerHasRun(t *testing.T) {
-	t.Parallel()
-	config := &cluster.Config{Path: filepath.Join(t.TempDir(), cluster.ConfigName), Filesystem: "farm", Meta: []cluster.Server{{Name: "meta1"}, {Name: "meta2"}}}
-	if must(t, config.NoteJoined("meta1")); !config.HasJoined("meta1") || config.HasJoined("meta2") {
-		t.Error("the notes do not decide")
-	}
-	if config.Founded = true; !config.HasJoined("meta2") || config.HasJoined("added") {
-		t.Error("the description does not speak for the founders alone")
-	}
-}
-
 func TestServersThatAllStartBeforeTheirDisksAreMountedLoseNothing(t *testing.T) {
-	t.Parallel()
-	for name, forget := range map[string]func(*clustertest.Cluster) error{
-		"with only the description": func(c *clustertest.Cluster) error { return os.RemoveAll(filepath.Join(c.Dir(), "joined")) },
-		"with only the notes": func(c *clustertest.Cluster) error {
-			config := *c.Config
-			config.Founded = false
-			return config.Save()
-		},
-	} {
-		t.Run(name, func(t *testing.T) { startBeforeTheDisks(t, forget) })
-	}
-}
-
-func startBeforeTheDisks(t *testing.T, forget func(*clustertest.Cluster) error) {
 	t.Parallel()
 	c := startWithFile(t)
 	servers := []string{"meta1", "meta2", "meta3", "block1", "block2"}
 	c.Kill(append(servers, "mount1")...)
-	must(t, forget(c))
+	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
 	for _, name := range servers {
 		must(t, os.Rename(c.Node(name).Data, c.Node(name).Data+".unmounted"))
 	}
@@ -95,14 +69,11 @@ func TestABlockServerTakesNoOrdersFromASecondFounding(t *testing.T) {
 	metas, blocks := []string{"meta1", "meta2", "meta3"}, []string{"block1", "block2"}
 	c.Kill(slices.Concat(metas, blocks, []string{"mount1"})...)
 	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
-	config, err := cluster.Load(filepath.Join(c.Dir(), cluster.ConfigName))
-	must(t, err)
-	config.Founded = false
-	must(t, config.Save())
 	for _, name := range metas {
 		must(t, os.Rename(c.Node(name).Data, c.Node(name).Data+".unmounted"))
 	}
 	c.Restart(metas...)
+	c.Must("format")
 	clustertest.Eventually(t, "the second filesystem has a leader", func() bool { return c.Run("status").Code == 0 })
 	for _, name := range blocks {
 		_, err := c.Node(name).Start()

@@ -91,6 +91,7 @@ func describeNextSteps(config *cluster.Config) {
 	for _, s := range config.Block {
 		fmt.Fprintf(os.Stderr, "  paddock block --dir DIR --name %s --data PATH   # on %s\n", s.Name, s.Addr)
 	}
+	fmt.Fprintln(os.Stderr, "  paddock format --dir DIR   # once, here")
 	fmt.Fprintln(os.Stderr, "  paddock mount --dir DIR MOUNTPOINT   # on every render node")
 }
 

@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newMetaCommand(),
 		newBlockCommand(),
+		newFormatCommand(),
 		newMountCommand(),
 		newCredentialCommand(),
 	)
@@ -41,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newReleaseCommand(),
 		newFsckCommand(),
 		newScrubCommand(),
+		newRestoreCommand(),
 	)
 	addGroup(root, "Load and faults:",
 		newBenchCommand(),

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,7 +41,8 @@ func newMetaCommand() *cobra.Command {
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
-					HasJoined: s.config.HasJoined(self.Name), Joined: s.noteJoined, Peers: slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
+					HighWater: store.HighWater(s.config.HighWater(self.Name)), NoteHighWater: s.highWaterKeeper(),
+					Peers:       slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
 					TooFewHosts: len(byDomain(s.config.Block)) < s.config.Copies, DomainOf: metaDomainIn(s.config),
 				}
 				for _, founder := range s.config.Meta {
@@ -64,10 +66,15 @@ func newMetaCommand() *cobra.Command {
 	return command
 }
 
-// noteJoined only warns of a failure, since the cluster's directory need not be writable.
-func (s *server) noteJoined() {
-	if err := s.config.NoteJoined(s.name); err != nil {
-		s.log.Warn("cannot note that this server has run, so if every server starts without its disk they will take the filesystem for new; "+
-			"make this directory, and let the server write to it", "dir", filepath.Dir(s.config.JoinedPath(s.name)), "err", err)
+// highWaterKeeper only warns of a failure, since the cluster's directory need not be writable.
+func (s *server) highWaterKeeper() func(store.HighWater) {
+	var warning sync.Once
+	return func(note store.HighWater) {
+		if err := s.config.NoteHighWater(s.name, cluster.HighWater(note)); err != nil {
+			warning.Do(func() {
+				s.log.Warn("cannot note how far this server has got, so if every server is put back to an older disk none will know; "+
+					"make this directory, and let the server write to it", "dir", filepath.Dir(s.config.HighWaterPath(s.name)), "err", err)
+			})
+		}
 	}
 }

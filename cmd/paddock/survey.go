@@ -111,6 +111,22 @@ func (s *status) leaderless() (ids []int) {
 	return ids
 }
 
+const awaitsOrder = `Most metadata servers have an empty or old disk. If their own are not mounted, stop them and mount those. ` +
+	`If the disks were put back on purpose, run "paddock restore". If the filesystem is new, run "paddock format".`
+
+// awaitsOrder reports whether so many metadata servers stand by that waiting will not help.
+func (s *status) awaitsOrder() bool {
+	lead := 0
+	for _, server := range s.Servers {
+		if server.standingBy {
+			lead++
+		} else if server.Role == cluster.RoleMeta {
+			lead--
+		}
+	}
+	return lead > 0 && len(s.leaderless()) > 0
+}
+
 // count returns how many mounts are in the state.
 func (s *status) count(state string) (n int) {
 	for _, m := range s.Mounts {
@@ -331,6 +347,9 @@ func (c *console) memberViews(ctx context.Context) map[string]*store.Status {
 // diagnose lists the problems, gravest first.
 func (c *console) diagnose(s *status, leaderErr error) {
 	report := func(format string, args ...any) { s.Problems = append(s.Problems, fmt.Sprintf(format, args...)) }
+	if s.awaitsOrder() {
+		report(awaitsOrder)
+	}
 	if leaderless := s.leaderless(); len(leaderless) > 0 {
 		report("Partitions %v have no leader that answers, so calls on their files wait. Bring back a majority of their metadata servers.", leaderless)
 	}

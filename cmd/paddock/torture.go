@@ -87,7 +87,7 @@ func runTorture(ctx context.Context, target *target, config torture.Config) (_ *
 		return nil, err
 	}
 	if config.Cluster, err = cluster.Load(path); errors.Is(err, fs.ErrNotExist) {
-		config.Cluster, err = torture.NewCluster(path, config.Program)
+		config.Cluster, err = newTortureCluster(ctx, path, config.Program)
 	}
 	if err != nil {
 		return nil, err
@@ -145,4 +145,23 @@ func newTortureLoadCommand() *cobra.Command {
 	}
 	target.addFlags(command)
 	return command
+}
+
+func newTortureCluster(ctx context.Context, path, program string) (*cluster.Config, error) {
+	config, err := torture.NewCluster(path, program)
+	if err != nil {
+		return nil, err
+	}
+	console, err := (&target{config: path}).open()
+	if err != nil {
+		return nil, err
+	}
+	defer console.close()
+	ctx, cancel := context.WithTimeout(ctx, upTimeout)
+	defer cancel()
+	stop, err := startServers(ctx, *config)
+	if err != nil {
+		return nil, err
+	}
+	return config, errors.Join(format(ctx, console), stop())
 }

@@ -107,10 +107,6 @@ func (u *up) start(ctx context.Context) (*cluster.Config, error) {
 	if err := u.launch(ctx, missing, isNew); err != nil {
 		return nil, errors.Join(err, cluster.StopAll(missing))
 	}
-	if !config.Founded {
-		config.Founded = true
-		return config, config.Save()
-	}
 	return config, nil
 }
 
@@ -216,6 +212,11 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 		return err
 	}
 	defer console.close()
+	if isNew {
+		if err := format(ctx, console); err != nil {
+			return err
+		}
+	}
 	for {
 		if dead := cluster.Stopped(started); len(dead) > 0 {
 			return fmt.Errorf("%s stopped: %w", dead[0].Name, cluster.LastWords(dead[0].Log))
@@ -223,6 +224,9 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 		status := console.survey(ctx)
 		if status.serves(started, isNew) {
 			return nil
+		}
+		if !isNew && status.awaitsOrder() {
+			return errors.New(status.Problems[0])
 		}
 		if !wait.For(ctx, 20*time.Millisecond) {
 			return fmt.Errorf("%w: %s", context.Cause(ctx), status.Problems[0])

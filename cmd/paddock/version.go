@@ -20,10 +20,11 @@ type version struct {
 func newVersionCommand() *cobra.Command {
 	var output output
 	command := &cobra.Command{
-		Use:   "version",
-		Short: "Print this program's version",
-		Long:  `Version prints this program's version, and the numbers of its format and its protocol. "paddock status" has each node's version.`,
-		Args:  cobra.NoArgs,
+		Use:     "version",
+		Short:   "Print this program's version",
+		Long:    `Version prints this program's version, and the numbers of its format and its protocol. "paddock status" has each node's version.`,
+		Example: "  paddock version --json",
+		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			v := version{paddock.Build(), paddock.Format, paddock.Protocol, runtime.Version()}
 			return output.print(v, func(w io.Writer) {

@@ -4,6 +4,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -126,7 +127,7 @@ type Description struct {
 	ReserveBytes uint64
 	// Rollback and Marks are the Evidence of the server's witness.
 	Rollback uint64
-	Marks    map[string]uint64
+	Marks    witness.Recorded
 	// Floor is the greatest token that the server would refuse for a new arena.
 	Floor paddock.Token
 	// Backup is the one that the disk is pinned for, or zero.

@@ -281,10 +281,10 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Origin)
 	o = msgp.AppendUint64(o, z.ReserveBytes)
 	o = msgp.AppendUint64(o, z.Rollback)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Marks)))
-	for za0001, za0002 := range z.Marks {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendUint64(o, za0002)
+	o, err = z.Marks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Marks")
+		return
 	}
 	o, err = z.Floor.MarshalMsg(o)
 	if err != nil {
@@ -385,38 +385,10 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+		bts, err = z.Marks.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Marks")
 			return
-		}
-		if zb0002 > za60609bdlimitMaps {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.Marks == nil {
-			z.Marks = make(map[string]uint64, zb0002)
-		} else if len(z.Marks) > 0 {
-			clear(z.Marks)
-		}
-		var field []byte
-		_ = field
-		for zb0002 > 0 {
-			var za0002 uint64
-			zb0002--
-			var za0001 string
-			za0001, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Marks")
-				return
-			}
-			za0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Marks", za0001)
-				return
-			}
-			z.Marks[za0001] = za0002
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -459,14 +431,7 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Description) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.MapHeaderSize
-	if z.Marks != nil {
-		for za0001, za0002 := range z.Marks {
-			_ = za0002
-			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
-		}
-	}
-	s += z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -5,7 +5,7 @@
 //
 //	cluster.json          the Config
 //	credentials/NAME.pem  the authority, and a credential for each server, for mounts and for administrators
-//	joined/NAME           written once, when a metadata server first runs
+//	joined/NAME           how far a metadata server has got
 //	data/NAME/            all that a server changes while it runs
 //
 // and, if the cluster was started by "paddock up":
@@ -52,8 +52,6 @@ type Config struct {
 	// RootUID and RootGID are the first owners of the top directory: those of whoever made the filesystem.
 	RootUID uint32 `json:"root_uid"`
 	RootGID uint32 `json:"root_gid"`
-	// Founded says that the metadata servers above have all run, so none may take an empty directory for a new filesystem.
-	Founded bool `json:"founded"`
 	// Nodes are the processes that "paddock up" runs. A cluster on many machines has none.
 	Nodes []Node `json:"nodes,omitempty"`
 

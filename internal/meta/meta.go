@@ -53,9 +53,9 @@ type Config struct {
 	BlockServers, SpreadBlockServers []string
 	// Peers are as in store.Config.
 	Peers []string
-	// HasJoined and Joined keep an empty directory from founding a second filesystem. See store.Config.
-	HasJoined bool
-	Joined    func()
+	// HighWater and NoteHighWater show a disk to be old when no witness can. See store.Config.
+	HighWater     store.HighWater
+	NoteHighWater func(store.HighWater)
 	// Grace is how long a server may be down before its replicas or copies are rebuilt. Zero means the default.
 	Grace time.Duration
 
@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
-		Peers: cfg.Peers, HasJoined: cfg.HasJoined, Joined: cfg.Joined, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
+		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
 	})
 	if err != nil {
 		return err

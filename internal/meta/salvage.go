@@ -11,9 +11,11 @@ import (
 
 // salvaged is part of the step that takes a partition back in time, so it is done before any leader runs.
 // Other partitions, block servers and mounts still remember what the lost history gave out.
-func salvaged(tx kv.Tx, p paddock.Partition, leap kv.Leap) {
+func salvaged(tx kv.Tx, p paddock.Partition, leap kv.Leap, uneven bool) {
 	namespace.LeapSerials(tx, p)
-	schema.Salvaged.Set(tx, p, 1)
+	if uneven {
+		schema.Salvaged.Set(tx, p, 1)
+	}
 	if p == paddock.Control {
 		lease.Salvaged(tx, leap)
 		arena.Salvaged(tx, leap)

@@ -1,11 +1,49 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// declaredOrNot runs a test twice. Servers that keep their notes need the restore declared. Where whole machines are put back, they cannot insist.
+func declaredOrNot(t *testing.T, test func(*testing.T, *cluster)) {
+	for name, keepsNotes := range map[string]bool{"declared": true, "undeclared": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+				c.keepsNotes = keepsNotes
+				test(t, c)
+			})
+		})
+	}
+}
+
+func (c *cluster) declareRestore() {
+	if c.keepsNotes {
+		_, err := c.restore()
+		c.must(err)
+		c.eventually("both servers voted", func() bool { return len(c.status(c.leader(0)).Partitions[0].Replicas) == 2 })
+	}
+}
+
+// awaitGivingUp returns once a running server has given up its disk, and has stopped.
+func (c *cluster) awaitGivingUp(late *server) {
+	if c.keepsNotes {
+		c.eventually("it stood by, or was refilled", func() bool {
+			return late.count("snapshots") > 0 || slices.ContainsFunc(c.status(late).Members, func(m MemberStatus) bool { return m.StandingBy })
+		})
+		c.stop(late)
+		return
+	}
+	select {
+	case <-late.life.Load().done:
+		late.life.Store(nil)
+	case <-time.After(time.Minute):
+		c.t.Fatal("it runs on with the abandoned history")
+	}
+}
 
 // restoreAllBut puts the other servers and the witness back to before some changes and elections, and has them confirm a new change.
 func (c *cluster) restoreAllBut(late *server) {
@@ -38,13 +76,14 @@ func (c *cluster) restoreWithout(late *server, end func()) {
 		s.fs = backup
 	}
 	c.start(restored...)
+	c.declareRestore()
 	c.put(key(0, "new"), "v")
 }
 
 func TestAServerLeftOutOfARestoreGivesUpItsLaterHistory(t *testing.T) {
 	t.Parallel()
 	for i := range 3 {
-		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		declaredOrNot(t, func(t *testing.T, c *cluster) {
 			c.boot()
 			late := c.servers[i]
 			c.restoreAllBut(late)
@@ -61,7 +100,7 @@ func TestAServerLeftOutOfARestoreGivesUpItsLaterHistory(t *testing.T) {
 
 func TestAServerLeftOutOfARestoreMakesNoMajority(t *testing.T) {
 	t.Parallel()
-	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+	declaredOrNot(t, func(t *testing.T, c *cluster) {
 		c.boot()
 		late, away := c.servers[0], c.servers[1]
 		c.restoreAllBut(late)
@@ -81,7 +120,7 @@ func TestAServerLeftOutOfARestoreMakesNoMajority(t *testing.T) {
 func TestAServerThatRanThroughARestoreStopsAndIsRefilled(t *testing.T) {
 	t.Parallel()
 	for i := range 3 {
-		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		declaredOrNot(t, func(t *testing.T, c *cluster) {
 			c.boot()
 			late := c.servers[i]
 			var mend func()
@@ -90,13 +129,7 @@ func TestAServerThatRanThroughARestoreStopsAndIsRefilled(t *testing.T) {
 				c.crash(c.except(late)...)
 			})
 			mend()
-			l := late.life.Load()
-			select {
-			case <-l.done:
-				late.life.Store(nil)
-			case <-time.After(time.Minute):
-				t.Fatal("it runs on with the abandoned history")
-			}
+			c.awaitGivingUp(late)
 			c.expect(key(0, "new"), "v")
 			c.start(late)
 			time.Sleep(20 * time.Second)
@@ -110,7 +143,7 @@ func TestAServerThatRanThroughARestoreStopsAndIsRefilled(t *testing.T) {
 
 func TestAServerLeftOutOfARestoreGivesUpItsLaterRoster(t *testing.T) {
 	t.Parallel()
-	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+	declaredOrNot(t, func(t *testing.T, c *cluster) {
 		c.boot()
 		late := c.servers[0]
 		c.restoreWithout(late, func() {
@@ -154,6 +187,7 @@ func (c *cluster) restoreBesideAnIdleServer(idle, restored, late *server, end fu
 	c.startWitness()
 	restored.fs = backup
 	c.start(idle, restored)
+	c.declareRestore()
 	c.put(key(0, "new"), "v")
 }
 
@@ -168,7 +202,7 @@ func (c *cluster) expectOnlyTheNewHistory(without *server) {
 
 func TestOneRestoredServerShowsALateOneThatItsHistoryIsAbandoned(t *testing.T) {
 	t.Parallel()
-	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+	declaredOrNot(t, func(t *testing.T, c *cluster) {
 		c.boot()
 		idle, restored, late := c.servers[0], c.servers[1], c.servers[2]
 		c.restoreBesideAnIdleServer(idle, restored, late, func() { c.crash(restored, late) })
@@ -182,7 +216,7 @@ func TestOneRestoredServerShowsALateOneThatItsHistoryIsAbandoned(t *testing.T) {
 
 func TestAServerThatWasIdleIgnoresOneThatRanThroughARestore(t *testing.T) {
 	t.Parallel()
-	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+	declaredOrNot(t, func(t *testing.T, c *cluster) {
 		c.boot()
 		idle, restored, late := c.servers[0], c.servers[1], c.servers[2]
 		var mend func()
@@ -192,13 +226,10 @@ func TestAServerThatWasIdleIgnoresOneThatRanThroughARestore(t *testing.T) {
 		})
 		c.crash(restored)
 		mend()
-		select {
-		case <-late.life.Load().done:
-			late.life.Store(nil)
-		case <-time.After(time.Minute):
-			t.Fatal("it runs on with the abandoned history")
-		}
-		c.start(restored, late)
+		c.expectSilence()
+		c.start(restored)
+		c.awaitGivingUp(late)
+		c.start(late)
 		c.expectOnlyTheNewHistory(restored)
 	})
 }

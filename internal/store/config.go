@@ -31,11 +31,9 @@ type Config struct {
 	SpreadBlockServers []string
 	// Peers are addresses that other servers have had. They are asked for copies if the store is too damaged to name them.
 	Peers []string
-	// HasJoined says that this server has been part of the filesystem, so an empty directory must not found another.
-	HasJoined bool
-	// Joined, if not nil, is called at each start before the server votes. It should
-	// note, somewhere other than in Dir, that HasJoined is true from now on.
-	Joined func()
+	// HighWater is what NoteHighWater was last given. That, if not nil, should keep it somewhere other than in Dir.
+	HighWater     HighWater
+	NoteHighWater func(HighWater)
 	// DomainOf, if not nil, returns a server's failure domain. A partition's replicas are kept in different ones, if there are enough.
 	DomainOf func(name, addr string) string
 	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.
@@ -57,7 +55,8 @@ type Config struct {
 	Busy func(paddock.Partition) bool
 
 	// Salvaged, if not nil, makes changes to a partition in the same step as its salvage. It can reach no other.
-	Salvaged func(kv.Tx, paddock.Partition, kv.Leap)
+	// A restore is a salvage of every partition, and is uneven only if their copies are of different moments.
+	Salvaged func(_ kv.Tx, _ paddock.Partition, _ kv.Leap, uneven bool)
 	// MigrateRow, if not nil, returns the value that a row of an older format has in paddock.Format. It must be a pure function.
 	MigrateRow func(from int, k kv.Key, value []byte) []byte
 

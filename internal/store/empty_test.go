@@ -79,11 +79,10 @@ func TestAQuickStartOnEmptyDirectoriesDoesNotMakeTheRealDisksOld(t *testing.T) {
 	})
 }
 
-func TestServersThatHaveRunFoundNothingThoughEveryDirectoryIsEmpty(t *testing.T) {
+func TestAStartFoundsNothingThoughEveryDirectoryIsEmptyAndNoNoteIsLeft(t *testing.T) {
 	t.Parallel()
 	for _, founders := range []int{1, 3} {
 		simulate(t, founders, 2, func(t *testing.T, c *cluster) {
-			c.keepsNotes = true
 			c.boot()
 			c.put(key(0, "k"), "v")
 			mounts := c.bootWithoutDisks(c.servers...)
@@ -130,53 +129,76 @@ func TestAStartOnTheWrongDiskDoesNotMakeTheRightOneOld(t *testing.T) {
 	}
 }
 
-func TestAnOperatorMayFoundWithoutOneFounderWhichVotesWhenItComes(t *testing.T) {
+func TestAFormatThatWasCutShortFoundsTheSameFilesystemOnTheRest(t *testing.T) {
 	t.Parallel()
-	for late := range 3 {
-		simulate(t, 3, 3, func(t *testing.T, c *cluster) {
-			early := c.except(c.servers[late])
-			c.start(early...)
-			time.Sleep(7 * time.Second)
-			c.vouch(early...)
-			c.put(key(0, "k"), "v")
-			c.crash(early[0])
-			c.start(c.servers[late])
-			time.Sleep(7 * time.Second)
-			c.vouch(c.servers[late])
-			c.expect(key(0, "k"), "v")
+	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.formatted = true
+		c.start(c.servers...)
+		c.must(c.servers[1].store().Found(t.Context(), 7))
+		c.expectSilence()
+		c.must(c.format())
+		c.put(key(0, "k"), "v")
+		c.crash(c.servers[1])
+		c.expect(key(0, "k"), "v")
+	})
+}
+
+func TestAFormatIsRefusedIfAnythingKnowsOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]func(c *cluster) (mounts []func()){
+		"every disk": func(*cluster) []func() { return nil },
+		"one disk": func(c *cluster) []func() {
+			defer c.start(c.servers[2])
+			return c.bootWithoutDisks(c.servers[:2]...)
+		},
+		"one disk that is down": func(c *cluster) []func() { return c.bootWithoutDisks(c.servers[:2]...) },
+		"the notes":             func(c *cluster) []func() { return c.bootWithoutDisks(c.servers...) },
+		"a block server": func(c *cluster) (mounts []func()) {
+			c.crash(c.servers...)
+			for _, s := range c.servers {
+				mounts = append(mounts, c.unmount(s))
+			}
+			c.start(c.servers...)
+			return mounts
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+				c.keepsNotes = name == "the notes"
+				c.boot()
+				c.put(key(0, "k"), "v")
+				mounts := forget(c)
+				if c.format() == nil {
+					t.Fatal("it was formatted again")
+				}
+				for _, mount := range mounts {
+					mount()
+				}
+				c.expect(key(0, "k"), "v")
+			})
 		})
 	}
 }
 
-// Without their notes, servers that all start on empty directories cannot know better than to found another filesystem.
+// Without their notes, servers that all start on empty directories cannot know better than to be formatted again.
 func TestASecondFoundingOverwritesNoDiskOfTheFirst(t *testing.T) {
 	t.Parallel()
-	// A founding that is vouched for draws no identity, like one by an older release.
-	for _, drawn := range []bool{true, false} {
-		simulate(t, 3, 2, func(t *testing.T, c *cluster) {
-			if !drawn {
-				c.start(c.servers[1:]...)
-				time.Sleep(time.Second)
-				c.vouch(c.servers[1:]...)
-				c.put(key(0, "k"), "first")
-				c.start(c.servers[0])
-				c.awaitHealth()
-			} else {
-				c.boot()
-			}
-			c.put(key(0, "k"), "first")
-			mounts := c.bootWithoutDisks(c.servers...)
-			for range 10 {
-				c.put(key(0, "k"), "second")
-			}
-			for _, mount := range mounts {
-				mount()
-				time.Sleep(20 * time.Second)
-			}
-			c.expect(key(0, "k"), "first")
-			c.awaitHealth()
-		})
-	}
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.put(key(0, "k"), "first")
+		c.keepsNotes = true
+		mounts := c.bootWithoutDisks(c.servers...)
+		c.must(c.format())
+		for range 100 {
+			c.put(key(0, "k"), "second")
+		}
+		for _, mount := range mounts {
+			mount()
+			time.Sleep(20 * time.Second)
+		}
+		c.expect(key(0, "k"), "first")
+		c.awaitHealth()
+	})
 }
 
 func TestADiskThatIsReallyNewJoinsOnceTheOthersHaveTheirsBack(t *testing.T) {

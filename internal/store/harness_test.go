@@ -27,6 +27,7 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 // A cluster is some servers on a simulated network, with a witness to stand for the block servers.
@@ -39,6 +40,8 @@ type cluster struct {
 	// prepare, if set, sees each store before it runs.
 	prepare    func(*server, *Store)
 	keepsNotes bool
+	// Until it is formatted, a cluster is as soon as every founder runs.
+	formatted bool
 
 	admin       *wire.Pool
 	router      *route.Router
@@ -74,8 +77,8 @@ type server struct {
 	ledgerSync                slowness
 	// stateIsFull leaves room for the log alone, as a full disk does while the log reuses its files.
 	stateIsFull atomic.Bool
-	// joined is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
-	joined atomic.Bool
+	// highWater is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
+	highWater atomic.Pointer[HighWater]
 }
 
 type life struct {
@@ -85,6 +88,7 @@ type life struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	done    chan struct{}
+	crashed atomic.Bool
 	err     error // what Run returned
 }
 
@@ -196,14 +200,33 @@ func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
 		c.must(c.tryStart(s))
 	}
+	if !c.formatted && !slices.ContainsFunc(c.servers[:len(c.config.Founders)], func(s *server) bool { return s.life.Load() == nil }) {
+		c.formatted = true
+		c.must(c.format())
+	}
 }
+
+func (c *cluster) founders() (addrs []string) {
+	for _, m := range c.config.Founders {
+		addrs = append(addrs, m.Addr)
+	}
+	return addrs
+}
+
+func (c *cluster) format() error { return host.Format(within(c.t, time.Minute), c.admin, c.founders()) }
 
 func (c *cluster) tryStart(s *server) (err error) {
 	l := &life{node: c.net.Node(s.name, paddock.RoleServer), metrics: prometheus.NewRegistry(), done: make(chan struct{})}
 	config := c.config
 	config.Name, config.FS, config.Metrics = s.name, sizedFS{errorfs.Wrap(s.fs, s), s}, l.metrics
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
-	config.HasJoined, config.Joined = s.joined.Load(), func() { s.joined.Store(c.keepsNotes) }
+	if c.keepsNotes {
+		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater) {
+			if !l.crashed.Load() {
+				s.highWater.Store(&note)
+			}
+		}
+	}
 	if os.Getenv("PADDOCK_LOG") != "" {
 		config.Log = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("server", s.name)
 	}
@@ -255,6 +278,7 @@ func (c *cluster) stop(s *server) {
 func (c *cluster) crash(servers ...*server) {
 	for _, s := range servers {
 		if l := s.life.Load(); l != nil {
+			l.crashed.Store(true)
 			l.node.Vanish()
 		}
 	}

@@ -22,12 +22,12 @@ const (
 )
 
 // salvaged lets Config.Salvaged add to the batch that makes a partition's copy the only one.
-func (s *Store) salvaged(p paddock.Partition, batch *pebble.Batch, term uint64) error {
+func (s *Store) salvaged(p paddock.Partition, batch *pebble.Batch, term uint64, uneven bool) error {
 	if s.config.Salvaged == nil {
 		return nil
 	}
 	tx := &batchTx{batch: batch}
-	s.config.Salvaged(tx, p, func(counter int64) int64 { return max(counter+leastLeap, int64(term>>floorShift)) })
+	s.config.Salvaged(tx, p, func(counter int64) int64 { return max(counter+leastLeap, int64(term>>floorShift)) }, uneven)
 	return tx.err
 }
 

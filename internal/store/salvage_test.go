@@ -127,7 +127,9 @@ func TestTwoSalvagesOfOneBackupLeapToDifferentNumbers(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		counter := key(0, "counter")
-		c.config.Salvaged = func(tx kv.Tx, _ paddock.Partition, leap kv.Leap) { tx.Max(counter, leap(kv.Counter(tx.Get(counter)))) }
+		c.config.Salvaged = func(tx kv.Tx, _ paddock.Partition, leap kv.Leap, _ bool) {
+			tx.Max(counter, leap(kv.Counter(tx.Get(counter))))
+		}
 		c.boot()
 		c.put(key(0, "k"), "v")
 		time.Sleep(time.Second)

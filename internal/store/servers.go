@@ -8,6 +8,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
@@ -29,6 +30,14 @@ type (
 	MemberStatus    = host.MemberStatus
 	PartitionStatus = host.PartitionStatus
 )
+
+// A HighWater says how far a server has got.
+type HighWater = host.HighWater
+
+// Found makes this server a founder of a new filesystem. It is one server's part in host.Format, and needs Run.
+func (s *Store) Found(ctx context.Context, founding witness.Founding) error {
+	return s.host.Found(ctx, founding)
+}
 
 var rosterKey = ownKey(paddock.Control, rosterTable)
 

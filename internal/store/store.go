@@ -70,7 +70,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	var err error
 	s.host, err = host.Open(ctx, host.Config{
 		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
-		SpreadBlockServers: config.SpreadBlockServers, Peers: config.Peers, HasJoined: config.HasJoined, Joined: config.Joined,
+		SpreadBlockServers: config.SpreadBlockServers, Peers: config.Peers, HighWater: config.HighWater, NoteHighWater: config.NoteHighWater,
 		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},
 		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead, Salvaged: s.salvaged, MigrateRow: s.migrateRow, Busy: config.Busy,
 		ChunkBytes: config.ChunkBytes, Seed: config.Seed, Log: config.Log, Metrics: config.Metrics, DomainOf: config.DomainOf,
@@ -99,7 +99,7 @@ func (s *Store) Partitions() int { return s.config.Partitions }
 // Origin returns the founding that this server's disk belongs to, or zero.
 func (s *Store) Origin() witness.Founding { return s.host.Origin() }
 
-// RollbackPast returns the latest start of a server from before one of the marks, or zero. See package witness.
+// RollbackPast returns this server's boot if it has lost its mark among those, or else zero.
 func (s *Store) RollbackPast(marks witness.Recorded) uint64 { return s.host.RollbackPast(marks) }
 
 // Router returns a router that this server keeps up to date.

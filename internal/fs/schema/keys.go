@@ -38,6 +38,7 @@ package schema
 import (
 	"encoding/binary"
 	"math"
+	"strconv"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -236,8 +237,6 @@ const (
 	// The arena numbers after SkippedAfter, through SkippedThrough, may have been used in a history that was lost.
 	SkippedAfter   Counter = "skipped after"
 	SkippedThrough Counter = "skipped through"
-	// LastRollback is the latest start on a backup that a block server has shown, and that Salvaged was set for.
-	LastRollback Counter = "rollback"
 	// LastKeeper counts the leaders that have kept the leases.
 	LastKeeper Counter = "keeper"
 	// Checker is the epoch that has closed the filesystem to all others, if there is one.
@@ -315,3 +314,6 @@ func ScrubKey() kv.Key { return Scrubs.key(paddock.Control, "") }
 // SweepKey names the request to sweep an arena. Whoever may have left orphans in
 // it adds one, so that a sweep that is already under way cannot clear the request.
 func SweepKey(a paddock.ArenaID) kv.Key { return Sweeps.key(paddock.Control, "", uint64(a)) }
+
+// RollbackNoted is set once a block server has shown a mark that a metadata server's boot had lost, and Salvaged was set for that.
+func RollbackNoted(boot uint64) Counter { return Counter("rollback " + strconv.FormatUint(boot, 16)) }

@@ -69,6 +69,7 @@ func onFarm(t *testing.T, test func(*farm)) {
 				Name: "meta", Addr: "meta", Filesystem: "farm", Founders: []store.Member{{Name: "meta", Addr: "meta"}},
 				Partitions: 2, Replicas: 1, Copies: 1, Lease: time.Hour,
 				Network: network, FS: vfs.NewMem(), Dir: "store", Log: slog.New(slog.DiscardHandler), Prepare: prepare,
+				Opened: func(s *store.Store) { go s.Found(t.Context(), 1) },
 			})
 		})
 		start("block", func(network wire.Network) error {

@@ -30,6 +30,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 const (
@@ -124,6 +125,7 @@ func Run(t *testing.T, shape Shape, test func(*Cluster)) {
 		for _, n := range c.Nodes() {
 			n.start()
 		}
+		c.Must(host.Format(ctx, c.pool, Names(c.Metas[:shape.Meta])))
 		c.AwaitMounts()
 		test(c)
 	})

@@ -12,7 +12,9 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 // Open returns a store of one server that is not yet running, so that the test
@@ -35,7 +37,7 @@ func Open(t testing.TB, partitions int, options ...func(*store.Config)) *store.S
 	return s
 }
 
-// Run runs s until the test ends, and returns once it leads every partition.
+// Run formats s if it is new, runs it until the test ends, and returns once it leads every partition.
 func Run(t testing.TB, s *store.Store) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -47,6 +49,9 @@ func Run(t testing.TB, s *store.Store) {
 			t.Errorf("store: %v", err)
 		}
 	})
+	if err := s.Found(ctx, witness.NewFounding()); err != nil && !errors.Is(err, host.ErrFormatted) {
+		t.Fatal(err)
+	}
 	deadline := time.Now().Add(time.Minute)
 	for p := range paddock.Partition(s.Partitions()) {
 		for !s.Leads(p) {

@@ -69,6 +69,7 @@ func inFarm(t *testing.T, servers, copies int, test func(*farm)) {
 			time.Sleep(time.Minute) // for the calls that are still waiting to give up
 		}()
 		f.startMeta()
+		f.expect(f.store.Found(f.Context(), 1), nil)
 		for i := range servers {
 			f.start(fmt.Sprint("block", i+1), memdisk.New(diskBytes))
 		}

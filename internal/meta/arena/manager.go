@@ -120,9 +120,9 @@ type term struct {
 	healer    healer
 	// restored is the last backup that the filesystem was restored from, or zero.
 	restored uint64
-	// lastRollback is one that is known to be stored.
-	lastRollback atomic.Uint64
-	lowSpace     atomic.Pointer[spaceVerdict]
+	// rollbacks are those that are known to be stored.
+	rollbacks sync.Map
+	lowSpace  atomic.Pointer[spaceVerdict]
 
 	mu      sync.Mutex
 	running sync.WaitGroup

@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -36,8 +37,8 @@ func NoteRollback(ctx context.Context, s *store.Store, said *block.Description, 
 		return nil
 	}
 	err := s.Update(ctx, paddock.Control, func(tx kv.Tx) error {
-		if isNews = rollback > uint64(schema.LastRollback.Read(tx, paddock.Control)); isNews {
-			schema.LastRollback.Set(tx, paddock.Control, int64(rollback))
+		if isNews = schema.RollbackNoted(rollback).Read(tx, paddock.Control) == 0; isNews {
+			schema.RollbackNoted(rollback).Set(tx, paddock.Control, 1)
 			schema.Salvaged.Set(tx, paddock.Control, everyPartition)
 			Salvaged(tx, func(counter int64) int64 { return max(counter+leastLeap, clockFloor(time.Now())) })
 		}
@@ -51,13 +52,13 @@ func NoteRollback(ctx context.Context, s *store.Store, said *block.Description, 
 }
 
 func rollbackShown(s *store.Store, said *block.Description) uint64 {
-	return max(said.Rollback, s.RollbackPast(said.Marks))
+	return cmp.Or(s.RollbackPast(said.Marks), said.Rollback)
 }
 
 // noteRollback asks the store once in a term, since a block server shows its latest rollback for good.
 func (t *term) noteRollback(ctx context.Context, said *block.Description) error {
 	rollback := rollbackShown(t.Store, said)
-	if rollback <= t.lastRollback.Load() {
+	if _, noted := t.rollbacks.Load(rollback); noted || rollback == 0 {
 		return nil
 	}
 	err := NoteRollback(ctx, t.Store, said, t.Log)
@@ -65,7 +66,7 @@ func (t *term) noteRollback(ctx context.Context, said *block.Description) error 
 		err = t.reload(ctx) // every server may have to catch up again
 	}
 	if err == nil {
-		t.lastRollback.Store(rollback)
+		t.rollbacks.Store(rollback, true)
 	}
 	return err
 }

@@ -286,6 +286,13 @@ func (r *Router) Learn(m *Map) {
 	}
 }
 
+// ForgetLeaders lets the router believe the next that it hears of, whatever their terms.
+func (r *Router) ForgetLeaders() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.leads)
+}
+
 // learnSite is called with mu held.
 func (r *Router) learnSite(m *Map) {
 	for _, seed := range r.seeds {

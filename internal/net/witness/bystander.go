@@ -23,20 +23,24 @@ var ErrWentBack = fmt.Errorf("the servers have been put back to a time before wh
 // Confront shows a metadata server what a Bystander has seen. It is answered once the server has judged its disk.
 var Confront = wire.Method[Sighting, Verdict]{ID: 801, Name: "witness.Confront", Roles: paddock.AnyRole}
 
-// Judge answers Confront for the named server. Only the control partition's leader gives newer marks.
-func (w *Witness) Judge(seen *Sighting, self string, leads bool) (*Verdict, error) {
-	known := w.latest.Load()
+// Judge answers Confront for this witness's own server. Only the control partition's leader gives newer marks.
+func (w *Witness) Judge(seen *Sighting, leads bool) (*Verdict, error) {
+	known, s := w.latest.Load(), w.self.Load()
 	switch {
-	case known.founding().Conflicts(Founding(seen.Founding)):
-		return nil, fmt.Errorf("%s has a disk from another founding: %w", self, paddock.ErrUnavailable)
-	case known.abandons(seen.Marks):
+	case s == nil:
+		return nil, fmt.Errorf("the server is starting again: %w", paddock.ErrUnavailable)
+	case w.Founding().Conflicts(Founding(seen.Founding)):
+		return nil, fmt.Errorf("%s has a disk from another founding: %w", s.name, paddock.ErrUnavailable)
+	case len(seen.Marks) > 0 && seen.Incarnation < known.Incarnation || s.lineage.Abandons(seen.Marks[s.name]):
 		return &Verdict{WentBack: true}, nil
+	case seen.Incarnation > known.Incarnation:
+		return nil, fmt.Errorf("%s has yet to hear of a restore: %w", s.name, paddock.ErrUnavailable)
 	case !leads:
 		return &Verdict{}, nil
 	}
-	marks := Recorded{self: w.recorded.Load()}
-	maps.Copy(marks, known.Recorded)
-	return &Verdict{Newer: Sighting{Founding: uint64(known.founding()), Marks: marks}}, nil
+	marks := Recorded{s.name: s.mark()}
+	maps.Copy(marks, known.Seen)
+	return &Verdict{Newer: Sighting{known.Founding, known.Incarnation, marks}}, nil
 }
 
 // A Bystander is a mount's memory of the recorded marks. If all servers are put back together, only it knows better.
@@ -71,7 +75,7 @@ func (b *Bystander) Follow(ctx context.Context) {
 	}
 }
 
-// Greet is a wire.Greeting. A trial of a backup and its original each skip marks that the other reaches, so neither judges the other's mounts.
+// Greet is a wire.Greeting. A trial of a backup and its original each lack boots that the other has, so neither judges the other's mounts.
 func (b *Bystander) Greet(ctx context.Context, server *wire.Client) error {
 	seen := b.sighting()
 	if len(seen.Marks) == 0 {
@@ -82,7 +86,7 @@ func (b *Bystander) Greet(ctx context.Context, server *wire.Client) error {
 	}
 	_, err := b.confront(ctx, server, seen)
 	if errors.Is(err, paddock.ErrBusy) {
-		return nil // it runs an older release
+		return nil // a block server has a founder's address now
 	}
 	return err
 }
@@ -109,7 +113,9 @@ func (b *Bystander) note(newer Sighting) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for server, mark := range b.seen.Marks {
-		newer.Marks[server] = max(newer.Marks[server], mark)
+		if mark.Count > newer.Marks[server].Count {
+			newer.Marks[server] = mark
+		}
 	}
 	b.seen = newer
 }

@@ -33,7 +33,7 @@ func TestOnlyAServerOfItsOwnSiteJudgesABystander(t *testing.T) {
 			router := route.New(pool, []string{"meta1"})
 			router.Learn(&route.Map{Site: []string{"meta1"}, Servers: []string{"meta1", "added"}})
 			b := NewBystander(router, func() {})
-			b.note(Sighting{Marks: Recorded{"meta1": 7}})
+			b.note(Sighting{Marks: Recorded{"meta1": {1, 7}}})
 			if err := b.Greet(t.Context(), pool.To("added")); !errors.Is(err, want) || confronted != (want == ErrWentBack) {
 				t.Errorf("a server whose site is %q gave %v; confronted: %v", site, err, confronted)
 			}
@@ -55,7 +55,7 @@ func TestABystanderMayCallABlockServerWhereAMetadataServerWas(t *testing.T) {
 		router.Learn(&route.Map{Site: founders, Servers: founders})
 		router.Learn(&route.Map{Site: founders, Servers: founders[:1]})
 		b := NewBystander(router, func() {})
-		b.note(Sighting{Marks: Recorded{"meta1": 7}})
+		b.note(Sighting{Marks: Recorded{"meta1": {1, 7}}})
 		if err := b.Greet(t.Context(), pool.To("meta2")); err != nil {
 			t.Error(err)
 		}

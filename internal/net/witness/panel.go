@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,11 +30,16 @@ const (
 //
 // A Panel is for one goroutine.
 type Panel struct {
-	pool    *wire.Pool
-	name    string
-	blocks  []string
-	spread  []string
-	known   testimony
+	pool   *wire.Pool
+	name   string
+	blocks []string
+	spread []string
+	known  testimony
+	// abandoned means that a witness has abandoned what this server saw of it.
+	abandoned bool
+	// While the disk is being judged, disk is its own side of any fork, and rivals are the witnesses that have seen another.
+	disk    View
+	rivals  map[string]bool
 	missing atomic.Pointer[[]string]
 	// Peers are the addresses of the metadata servers that have seats. They may change
 	// between calls, a few at a time, since every call tells them all every mark.
@@ -54,32 +60,66 @@ func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
 // AlsoSeat names a second choice of block servers, which a Recorder may use instead of the first.
 func (p *Panel) AlsoSeat(blocks []string) { p.spread = blocks }
 
-// Ask returns once a quorum has said what it knows.
-func (p *Panel) Ask(ctx context.Context) error { return p.consult(ctx, p.isQuorum, grace) }
+// Ask returns once a quorum has said what it knows, or the disk is known to be abandoned.
+func (p *Panel) Ask(ctx context.Context) error {
+	_, err := p.ask(ctx)
+	return err
+}
 
-// AskEveryPeer returns once every other metadata server has said what it knows, or any witness has heard of this one.
-func (p *Panel) AskEveryPeer(ctx context.Context) error {
-	return p.consult(ctx, func(answered map[string]bool) bool {
-		return p.Highest() > 0 || !slices.ContainsFunc(p.Peers, func(addr string) bool { return !answered[addr] })
-	}, grace)
+func (p *Panel) ask(ctx context.Context) (answered map[string]bool, _ error) {
+	p.abandoned = false
+	return p.consult(ctx, func(answered map[string]bool) bool { return p.IsAbandoned() || p.isQuorum(answered) }, grace)
+}
+
+// Judge is Ask, and reports whether the server has run on a later disk than the one with that lineage and mark.
+// A witness that has seen another history of it counts for neither, so a quorum of the rest must find the disk current.
+func (p *Panel) Judge(ctx context.Context, lineage Lineage, mark uint64) (isOld bool, _ error) {
+	if len(lineage) > 0 {
+		p.disk = View{Recorded{p.name: {lineage[len(lineage)-1].ID, mark}}, map[string]Lineage{p.name: lineage}}
+	}
+	p.rivals = map[string]bool{}
+	answered, err := p.ask(ctx)
+	p.disk = View{}
+	maps.DeleteFunc(answered, func(addr string, _ bool) bool { return p.rivals[addr] })
+	return p.Highest() > mark || len(p.rivals) > 0 && !p.isQuorum(answered), err
 }
 
 // Highest returns the highest mark that any witness has been heard to have for
 // this server. If that is zero after Ask, the server has never run.
 func (p *Panel) Highest() uint64 { return p.known.Marks[p.name] }
 
-// Recall takes up what this server's own disk knows, and the mark that is on it, before any other witness is believed.
-func (p *Panel) Recall(ctx context.Context, mark uint64) {
-	p.known.absorb(p.Own.latest.Load())
-	p.known.Marks[p.name] = max(p.Highest(), mark)
-	p.keepFounding(ctx)
+// Incarnation returns the latest that any witness has been heard to know of. Highest is a mark of that one.
+func (p *Panel) Incarnation() uint64 { return p.known.Incarnation }
+
+// IsAbandoned reports, after Ask, whether another metadata server has carried on from before what this one saw of it.
+func (p *Panel) IsAbandoned() bool { return p.abandoned || p.Own != nil && p.Own.IsAbandoned() }
+
+// Recall takes up what this server's own witness knows, and the mark that is on its disk, before any other witness is believed.
+func (p *Panel) Recall(incarnation, mark uint64) {
+	p.known.absorb(p.Own.latest.Load().tell(nil))
+	p.known.absorb(&statement{Testimony: testimony{Incarnation: incarnation, Marks: map[string]uint64{p.name: mark}}})
+}
+
+// Forget drops what this server's own witness has seen, once the server has given up the replicas that saw the same.
+func (p *Panel) Forget(ctx context.Context) error {
+	if p.IsAbandoned() {
+		p.known.Marks = map[string]uint64{p.name: p.Highest()}
+	}
+	_, err := p.Own.update(ctx, func(t *testimony) bool {
+		had := t.Abandoned || len(t.Seen) > 0
+		if p.abandoned && !t.Abandoned {
+			t.Marks = map[string]uint64{}
+		}
+		t.Seen, t.Lineages, t.Abandoned = nil, nil, false
+		return had
+	})
+	return err
 }
 
 // Record returns once a quorum has recorded the mark, which must be on this server's disk already.
 func (p *Panel) Record(ctx context.Context, mark uint64) error {
 	p.known.Marks[p.name] = max(p.Highest(), mark)
-	p.keepFounding(ctx)
-	err := p.consult(ctx, p.isQuorum, 0)
+	_, err := p.consult(ctx, p.isQuorum, 0)
 	if err == nil && p.Own != nil {
 		p.Own.noteRecorded(mark)
 	}
@@ -96,17 +136,17 @@ func (p *Panel) Missing() []string {
 
 type answer struct {
 	addr string
-	said *testimony // nil if the call failed
+	said *statement // nil if the call failed
 }
 
 // consult exchanges marks with every witness. It returns when a quorum has
 // answered, and each of the rest has answered, failed or had time to linger.
-func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]bool) bool, linger time.Duration) error {
+func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]bool) bool, linger time.Duration) (map[string]bool, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	told, answers := p.known.tell(p.name, p.Own), make(chan answer)
+	told, answers := p.known.tell(p.Own), make(chan answer)
 	everyone := union(p.Peers, slices.Concat(p.OtherPeers...), p.blocks, p.spread)
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })
@@ -123,12 +163,12 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 		case a := <-answers:
 			answered[a.addr] = p.hear(ctx, a)
 		case <-enough:
-			return nil
+			return answered, nil
 		case <-ctx.Done():
-			return ctx.Err()
+			return answered, ctx.Err()
 		}
 	}
-	return nil
+	return answered, nil
 }
 
 // hear takes in an answer, and reports whether it counts.
@@ -136,29 +176,42 @@ func (p *Panel) hear(ctx context.Context, a answer) bool {
 	if a.said == nil {
 		return false
 	}
-	if p.known.founding().Conflicts(a.said.founding()) {
+	if p.known.isForeign(&a.said.Testimony) {
 		if p.Foreign != nil {
 			p.Foreign(a.addr)
 		}
 		return false
 	}
-	if p.Own != nil && p.Own.latest.Load().countSkipped(p.name, a.said.Gaps) > 0 {
-		p.Own.exchange(ctx, a.said) // nobody may ever call this witness
+	p.abandoned = p.abandoned || a.said.Abandons
+	if p.Own != nil && p.Own.latest.Load().forks(&a.said.Testimony) {
+		return false
 	}
-	p.known.absorb(a.said)
-	p.keepFounding(ctx)
+	if theirs := &a.said.Testimony; theirs.Incarnation == p.known.Incarnation && p.disk.Forks(theirs.view()) {
+		p.rivals[a.addr] = true
+		return true
+	}
+	p.known.absorb(a.said.Testimony.tell(nil))
+	// Nobody may ever call this server's own witness. If that has no room, a later answer tries again.
+	if p.Own != nil && (uint64(p.Own.Founding()) < p.known.Founding || p.Own.Incarnation() < p.known.Incarnation) {
+		p.Own.exchange(ctx, p.known.tell(nil))
+	}
 	return true
 }
 
-// call tries until the witness answers for the founding that it is told of.
-func (p *Panel) call(ctx context.Context, addr string, told *testimony, answers chan<- answer) {
+// isTakenBy reports whether the witness that gave the reply has recorded what it was told.
+func (told *statement) isTakenBy(said *statement) bool {
+	return !told.Testimony.isForeign(&said.Testimony) && !told.Testimony.forks(&said.Testimony)
+}
+
+// call tries until the witness takes what it is told.
+func (p *Panel) call(ctx context.Context, addr string, told *statement, answers chan<- answer) {
 	for ctx.Err() == nil {
 		said, err := exchange.Call(ctx, p.pool.To(addr), told)
 		select {
 		case answers <- answer{addr, said}:
 		case <-ctx.Done():
 		}
-		if err == nil && !told.founding().Conflicts(said.founding()) {
+		if err == nil && told.isTakenBy(said) {
 			return
 		}
 		wait.For(ctx, retryPause)

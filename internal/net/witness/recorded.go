@@ -1,70 +1,148 @@
 package witness
 
-import "maps"
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
+)
 
 // A mark is *recorded* once so many witnesses have it that every later start of its server must hear of it.
-// A server may skip a mark that was not, and lose nothing by that. If it has skipped a recorded one, it went back
-// together with its witnesses, and has forgotten what it confirmed. So one such mark shows an abandoned history.
+// A server that has lost such a mark went back together with its witnesses, and has forgotten what it confirmed.
+// Whoever was left out of that can still show it, so each witness keeps the last recorded mark that each server told it.
 //
-// Each server tells its witnesses which of its marks was last recorded. They do not pass that on, since it is
-// evidence against whoever has it: hearsay would condemn a server that never took part in that history.
+// Only a mark's own server judges it, by its Lineage, and only after it has been shown the mark. So no verdict
+// comes from a lineage that is older than the mark, and a witness keeps the mark of one boot until the next has judged it.
 
-// vouchedKey is where a testimony has the mark of the server's last start that did not wait for its witnesses.
-// Such a start may skip any mark by itself, and the others then know better than it does.
-func vouchedKey(server string) string { return "/vouched/" + server }
+const (
+	// A server introduces itself to each witness once in introductionInterval, since any may have come back on an older disk.
+	introductionInterval = 10 * time.Second
+	introductionPause    = 500 * time.Millisecond
+)
 
-// tell returns a copy of t, as the named server sends it. Own may be nil.
-func (t *testimony) tell(name string, own *Witness) *testimony {
-	told := &testimony{Marks: maps.Clone(t.Marks), Gaps: t.Gaps}
-	if own != nil {
-		told.Teller, told.TellersRecorded = name, own.recorded.Load()
-	}
-	return told
+// A self is the metadata server that a witness belongs to, once that has judged its disk.
+type self struct {
+	name     string
+	lineage  Lineage
+	recorded atomic.Uint64
 }
+
+func (s *self) mark() Mark { return Mark{s.lineage[len(s.lineage)-1].ID, s.recorded.Load()} }
+
+// SpeakFor has the witness answer for its own server, whose boot has just had that mark recorded.
+func (w *Witness) SpeakFor(name string, lineage Lineage, recorded uint64) {
+	s := &self{name: name, lineage: lineage}
+	s.recorded.Store(recorded)
+	w.self.Store(s)
+}
+
+// FallSilent undoes SpeakFor.
+func (w *Witness) FallSilent() { w.self.Store(nil) }
 
 // noteRecorded takes the news that a mark of this witness's own server has been recorded.
 func (w *Witness) noteRecorded(mark uint64) {
-	for last := w.recorded.Load(); last < mark && !w.recorded.CompareAndSwap(last, mark); {
-		last = w.recorded.Load()
+	s := w.self.Load()
+	for s != nil {
+		if last := s.recorded.Load(); last >= mark || s.recorded.CompareAndSwap(last, mark) {
+			return
+		}
 	}
 }
 
-// takeRecorded keeps what the teller says of itself, and drops what has served as evidence.
-func (t *testimony) takeRecorded(told *testimony) {
-	next := Recorded{}
-	maps.Copy(next, t.Recorded)
-	if told.TellersRecorded > next[told.Teller] {
-		next[told.Teller] = told.TellersRecorded
+// tell returns what the server whose witness is own passes on of t. Own may be nil.
+func (t *testimony) tell(own *Witness) *statement {
+	told := &statement{Testimony: testimony{Founding: t.Founding, Incarnation: t.Incarnation, Marks: maps.Clone(t.Marks)}}
+	if own == nil {
+		return told
 	}
-	maps.DeleteFunc(next, func(server string, mark uint64) bool { return isSkipped(t.Gaps, server, mark) })
-	t.Recorded = next
+	if s := own.self.Load(); s != nil {
+		told.Teller, told.Recorded = s.name, s.mark()
+	}
+	view := own.View()
+	told.Testimony.Seen, told.Testimony.Lineages = view.Seen, view.Lineages
+	return told
 }
 
-// Recorded returns what the other servers have told this witness. It must not be changed.
-func (w *Witness) Recorded() Recorded { return w.latest.Load().Recorded }
-
-// Abandons reports whether the witness knows that a server has carried on from before one of the marks.
-func (w *Witness) Abandons(marks Recorded) bool { return w.latest.Load().abandons(marks) }
-
-func (t *testimony) abandons(marks Recorded) bool {
-	if len(marks) == 0 {
+// takeRecorded keeps what the teller says of itself, and reports whether that is worth a save.
+func (t *testimony) takeRecorded(told *statement) (mustSave bool) {
+	seen, known := t.Seen[told.Teller]
+	isJudged := known && seen == told.Judged
+	if told.Recorded.Count == 0 || known && !isJudged && (seen.Boot != told.Recorded.Boot || seen.Count >= told.Recorded.Count) {
 		return false
 	}
-	for i, g := range t.Gaps {
-		if g.has(marks[g.Server]) && g.Before > t.Marks[vouchedKey(g.Server)] && !anyUndoes(t.Gaps, i) {
-			return true
-		}
+	if isJudged && told.Abandons {
+		t.Marks = map[string]uint64{} // they would make the disks of the live history count as old
 	}
-	return false
+	next := Recorded{}
+	if isJudged && told.Lost {
+		t.Rollback, t.Abandoned, t.Lineages = told.Recorded.Boot, t.Abandoned || told.Abandons, nil
+	} else {
+		maps.Copy(next, t.Seen)
+	}
+	next[told.Teller], t.Seen = told.Recorded, next
+	return isJudged || !known
 }
 
-// anyUndoes reports whether one of the newest few starts carried on from a mark that its server had once skipped.
-// A second restore has then brought back what the first abandoned, and older gaps show nothing.
-func anyUndoes(gaps []gap, newest int) bool {
-	for i, start := range gaps[:newest] {
-		if isSkipped(gaps[i+1:], start.Server, start.After) {
-			return true
+// KeepIntroduced has this witness's server judge what the others have seen of its earlier boots, until ctx ends. It follows SpeakFor.
+func (w *Witness) KeepIntroduced(ctx context.Context, pool *wire.Pool, addrs func() []string) {
+	for ctx.Err() == nil {
+		round, cancel := context.WithTimeout(ctx, introductionInterval)
+		var calls sync.WaitGroup
+		for _, addr := range union(addrs()) {
+			calls.Go(func() {
+				for !w.introduce(round, pool.To(addr)) && wait.For(round, introductionPause) {
+				}
+			})
+		}
+		<-round.Done()
+		calls.Wait()
+		cancel()
+	}
+}
+
+func (w *Witness) introduce(ctx context.Context, other *wire.Client) (done bool) {
+	s, told := w.self.Load(), w.latest.Load().tell(w)
+	told.Lineage = s.lineage[max(len(s.lineage)-toldBoots, 0):]
+	said, err := exchange.Call(ctx, other, told)
+	if err != nil || told.Recorded.Count == 0 {
+		return false
+	}
+	if seen, known := said.Testimony.Seen[s.name]; known && seen.Boot != told.Recorded.Boot {
+		told.Judged, told.Lost, told.Abandons = seen, s.lineage.Lost(seen), s.lineage.Abandons(seen)
+		if said, err = exchange.Call(ctx, other, told); err != nil {
+			return false
 		}
 	}
-	return false
+	if theirs := &said.Testimony; !told.Testimony.forks(theirs) && theirs.Marks[s.name] > s.recorded.Load() {
+		w.exchange(ctx, theirs.tell(nil)) // the server must pass that mark, and nobody may ever call its witness
+	}
+	return true
+}
+
+// Abandons reports whether whoever has seen that mark of this witness's own server took part in a history that the server has abandoned.
+func (w *Witness) Abandons(m Mark) bool {
+	s := w.self.Load()
+	return s != nil && s.lineage.Abandons(m)
+}
+
+// IsAbandoned reports whether another server has abandoned a history that this witness took part in.
+func (w *Witness) IsAbandoned() bool { return w.latest.Load().Abandoned }
+
+// Evidence returns what a block server can show of a rollback of the metadata servers: the boot that last
+// admitted one, or zero, and the marks that may have yet to be judged. Its arenas may be of the history that was lost.
+func (w *Witness) Evidence() (rollback uint64, seen Recorded) {
+	known := w.latest.Load()
+	return known.Rollback, known.Seen
+}
+
+// RollbackPast returns the present boot of this witness's own server if that has lost its mark among those, or else zero.
+func (w *Witness) RollbackPast(seen Recorded) uint64 {
+	if s := w.self.Load(); s != nil && s.lineage.Lost(seen[s.name]) {
+		return s.mark().Boot
+	}
+	return 0
 }

@@ -69,7 +69,7 @@ func (r *Recorder) Record(ctx context.Context, mark uint64, seatings ...[]string
 		case a := <-r.answers:
 			r.calling[a.addr] = false
 			if a.said != nil {
-				r.has[a.addr] = a.said.Marks[r.name]
+				r.has[a.addr] = a.said.Testimony.Marks[r.name]
 			}
 		case <-ctx.Done():
 			return missing
@@ -88,10 +88,10 @@ func (r *Recorder) isEnough(seatings [][]string, has func(addr string) bool) boo
 func (r *Recorder) call(addr string, mark uint64) {
 	ctx, cancel := context.WithTimeout(r.life, callTimeout)
 	defer cancel()
-	told := r.own.latest.Load().tell(r.name, r.own)
-	told.Marks[r.name] = mark
+	told := r.own.latest.Load().tell(r.own)
+	told.Testimony.Marks[r.name] = mark
 	said, err := exchange.Call(ctx, r.pool.To(addr), told)
-	if err != nil || told.founding().Conflicts(said.founding()) {
+	if err != nil || !told.isTakenBy(said) {
 		said = nil
 		wait.For(r.life, retryPause)
 	}

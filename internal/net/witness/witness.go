@@ -22,69 +22,39 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
-//go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:limit maps:65536 arrays:65536
-//msgp:tuple gap
-//msgp:ignore Ledger Witness sentry
-
-// testimony is the highest known mark of each metadata server, by name.
-type testimony struct {
-	Marks map[string]uint64
-	// Gaps is never changed in place. An older program passes over it.
-	Gaps []gap
-	// Recorded is what a witness has been told first hand, and is never changed in place. A message from a
-	// metadata server has its name and its own part of that instead. An older program passes over all three.
-	Recorded        Recorded `msg:",omitempty"`
-	Teller          string   `msg:",omitempty"`
-	TellersRecorded uint64   `msg:",omitempty"`
-	// Rollback is the latest that Recorded has shown, kept once those marks are overwritten. It is never passed on. See rollback.go.
-	Rollback uint64 `msg:",omitempty"`
-}
-
-// Recorded has a recorded mark of some metadata servers, by name. See recorded.go.
-type Recorded map[string]uint64
-
-// A Sighting is what a Bystander has seen.
-type Sighting struct {
-	Founding uint64
-	Marks    Recorded
-}
-
-// A Verdict says whether the servers have abandoned what was seen. If not, it may bring that up to date.
-type Verdict struct {
-	WentBack bool
-	Newer    Sighting
-}
-
-// A gap is the marks between two that a server skipped at a start. See gaps.go.
-type gap struct {
-	Server        string
-	After, Before uint64
-}
-
 func (t *testimony) clone() *testimony {
-	return &testimony{Marks: maps.Clone(t.Marks), Gaps: t.Gaps, Recorded: t.Recorded, Rollback: t.Rollback}
+	next := *t
+	next.Marks = maps.Clone(t.Marks)
+	return &next
 }
 
 // exchange tells a witness some marks, and returns all that it has durably recorded.
 // Callers pass on every mark that they know, so a witness that lost its own disk soon knows them again.
-var exchange = wire.Method[testimony, testimony]{ID: 800, Name: "witness.Exchange", Roles: paddock.RoleServer}
+var exchange = wire.Method[statement, statement]{ID: 800, Name: "witness.Exchange", Roles: paddock.RoleServer}
 
-// absorb raises t's marks to other's, adds its gaps, and reports whether that changed anything. It takes nothing from another founding.
-func (t *testimony) absorb(other *testimony) (rose bool) {
-	if t.founding().Conflicts(other.founding()) {
+// absorb raises t's marks to those that it is told, and reports whether that is worth a save.
+// It takes nothing from another founding, or from an earlier incarnation.
+func (t *testimony) absorb(told *statement) (rose bool) {
+	other := &told.Testimony
+	if t.isForeign(other) || other.Incarnation < t.Incarnation {
 		return false
+	}
+	if other.Founding > t.Founding {
+		t.Founding, rose = other.Founding, true
+	}
+	if other.Incarnation > t.Incarnation {
+		t.Incarnation, t.Marks, t.Lineages, rose = other.Incarnation, map[string]uint64{}, nil, true
+	}
+	tookMark := t.takeRecorded(told)
+	tookLineage := t.takeLineage(told)
+	if rose = rose || tookMark || tookLineage; t.forks(other) {
+		return rose
 	}
 	for name, mark := range other.Marks {
 		if mark > t.Marks[name] {
 			t.Marks[name], rose = mark, true
 		}
 	}
-	if len(other.Gaps) > 0 && !slices.Equal(other.Gaps, t.Gaps) {
-		merged := mergeGaps(t.Gaps, other.Gaps)
-		t.Gaps, rose = merged, rose || !slices.Equal(merged, t.Gaps)
-	}
-	t.takeRecorded(other) // it is not worth a save of its own
 	return rose
 }
 
@@ -103,14 +73,12 @@ type Witness struct {
 	known chan *testimony
 	// latest is the same, for those who must not wait for the disk.
 	latest atomic.Pointer[testimony]
-	sentry atomic.Pointer[sentry]
-	// recorded is the last mark of this witness's own server that is known to be.
-	recorded atomic.Uint64
+	self   atomic.Pointer[self]
 
 	mu sync.Mutex
 	// news is what the waiting calls have brought. One save takes it all, since a queue of
 	// saves would grow without end on a disk that is slower than the marks come.
-	news []*testimony
+	news []*statement
 }
 
 // Serve makes the server a witness. A ledger that fails its checksum counts as empty.
@@ -126,10 +94,29 @@ func Serve(server *wire.Server, ledger Ledger) (*Witness, error) {
 	return w, nil
 }
 
-func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, error) {
+// Heard returns the highest mark that the witness has for each server. It must not be changed.
+func (w *Witness) Heard() map[string]uint64 { return w.latest.Load().Marks }
+
+func (w *Witness) exchange(ctx context.Context, told *statement) (*statement, error) {
 	ctx = wire.Lasting(ctx) // the teller leaves once enough others have answered, and one more witness is still worth having
 	w.addNews(told)
 	defer w.dropNews(told)
+	known, err := w.update(ctx, func(next *testimony) bool {
+		rose := next.absorb(told)
+		if rose {
+			w.shareNews(next)
+		}
+		return rose
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := w.self.Load()
+	return &statement{Testimony: *known, Abandons: s != nil && s.lineage.Abandons(told.Testimony.Seen[s.name])}, nil
+}
+
+// update lets change alter a copy of the testimony, and saves that if it reports true.
+func (w *Witness) update(ctx context.Context, change func(*testimony) bool) (*testimony, error) {
 	var known *testimony
 	select {
 	case known = <-w.known:
@@ -137,12 +124,7 @@ func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 		return nil, ctx.Err()
 	}
 	defer func() { w.known <- known }()
-	if next := known.clone(); next.absorb(told) {
-		w.shareNews(next)
-		next.Rollback = max(known.Rollback, next.rollbackPast(known.Recorded))
-		if err := w.warn(ctx, known, next); err != nil {
-			return nil, err
-		}
+	if next := known.clone(); change(next) {
 		if err := w.ledger.Save(encode(next)); err != nil {
 			return nil, err
 		}
@@ -152,16 +134,16 @@ func (w *Witness) exchange(ctx context.Context, told *testimony) (*testimony, er
 	return known, nil
 }
 
-func (w *Witness) addNews(told *testimony) {
+func (w *Witness) addNews(told *statement) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.news = append(w.news, told)
 }
 
-func (w *Witness) dropNews(told *testimony) {
+func (w *Witness) dropNews(told *statement) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.news = slices.DeleteFunc(w.news, func(t *testimony) bool { return t == told })
+	w.news = slices.DeleteFunc(w.news, func(s *statement) bool { return s == told })
 }
 
 // shareNews adds to next what the waiting calls have brought, so that they find it saved.
@@ -183,5 +165,6 @@ func decode(saved []byte) *testimony {
 	if end := len(saved) - crc32.Size; end > 0 && crc32.ChecksumIEEE(saved[:end]) == binary.BigEndian.Uint32(saved[end:]) {
 		t.UnmarshalMsg(saved[:end])
 	}
+	t.migrate()
 	return t
 }

@@ -138,8 +138,8 @@ func TestCallsThatWaitForASlowLedgerShareOneSave(t *testing.T) {
 		for mark := range uint64(50) {
 			calls.Go(func() {
 				began := time.Now()
-				said, err := w.exchange(t.Context(), &testimony{Marks: map[string]uint64{"meta1": mark + 1}})
-				if took := time.Since(began); err != nil || took < time.Second || took > 2*time.Second || said.Marks["meta1"] <= mark {
+				said, err := w.exchange(t.Context(), &statement{Testimony: testimony{Marks: map[string]uint64{"meta1": mark + 1}}})
+				if took := time.Since(began); err != nil || took < time.Second || took > 2*time.Second || said.Testimony.Marks["meta1"] <= mark {
 					t.Errorf("mark %d took %v and gave %v, %v", mark+1, took, said, err)
 				}
 			})

@@ -10,78 +10,120 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// An empty directory may be a new disk, or only the mount point of one that is late. So a start on it
-// must do nothing that the real disk's return could not undo, unless the store has shown that it can do without that disk:
-//
-//   - It founds no filesystem if this server has ever run, or until every other founder has said that it has not.
-//   - It records no mark, which would make the real disk count as old, until every partition has a leader.
-//
-// The second holds for an old copy too, which may have been attached by mistake. And should a second
-// filesystem be founded all the same, its servers and the first one's ignore each other: see witness.Founding.
+// An empty directory may be a new disk, or only the mount point of one that is late, and an old copy may have been attached
+// by mistake. So a start on either does nothing that the right disk's return could not undo. It founds no filesystem, and it records
+// no mark, which would make the right disk count as old, until every partition has a leader. Only an operator's order changes that.
 
 // A diskKind is what a start takes its disk for.
 type diskKind int
 
 const (
-	// A currentDisk is the one that the server last ran on, or the first of a server that is being added.
+	// A currentDisk is the one that the server last ran on.
 	currentDisk diskKind = iota
-	// A foundingDisk is the first of a founder.
+	// A foundingDisk is the first of a founder, and a restoredDisk was put back on purpose. Only an order makes either.
 	foundingDisk
-	// A replacementDisk is empty or old, and the server has run on another.
+	restoredDisk
+	// A replacementDisk is empty or old.
 	replacementDisk
 	// An abandonedDisk has a history that the others have given up. Without its roster it is a replacementDisk.
 	abandonedDisk
 )
 
-const wentBack = "the other metadata servers were put back to a time before this disk's, and have carried on from there"
+const wentBack = "the other metadata servers were put back to a backup without this one, and have carried on from there"
 
-// judgeDisk asks the witnesses about a disk with that mark. If ctx ends, it goes by those that have answered.
-func (n *node) judgeDisk(ctx context.Context, mark uint64, heard []byte) diskKind {
-	n.panel.Recall(n.ctx, mark)
-	unanswered := n.consult(ctx, n.panel.Ask)
-	isNew := mark == 0 && !n.HasJoined && !n.behind && unanswered == nil
-	if isNew && n.panel.Highest() == 0 {
-		n.awaitFounding(ctx)
+// judgeDisk asks the witnesses about the disk, and chooses the node's incarnation. If ctx ends, it goes by those that have answered.
+func (n *node) judgeDisk(ctx context.Context, found past) diskKind {
+	n.incarnation.Store(found.incarnation)
+	n.restoring.Store(found.restoring)
+	n.panel.Recall(found.incarnation, found.mark)
+	isOld := false
+	n.consult(ctx, func(ctx context.Context) (err error) {
+		isOld, err = n.panel.Judge(ctx, found.lineage, found.mark)
+		return err
+	})
+	n.incarnation.Store(n.panel.Incarnation())
+	if kind, ordered := n.orderedKind(found); ordered {
+		return kind
 	}
 	switch {
-	case n.panel.IsAbandoned(heard):
-		n.Log.Error(wentBack + ", so what only this disk has is given up")
+	case found.mark != 0 && (n.panel.Incarnation() > found.incarnation || n.panel.IsAbandoned()):
+		n.Log.Warn(wentBack + ", so what only this disk has is given up")
 		return abandonedDisk
-	case n.panel.Highest() > mark || n.behind || mark == 0 && !isNew:
+	case found.mark == 0 || isOld || n.behind || n.highWater.Load().outdates(found, n.Origin()):
 		return replacementDisk
-	case isNew:
-		return foundingDisk
 	}
 	return currentDisk
 }
 
-// stopIfServing ends a server that has run through a restore of the others, and leaves the evidence for its next start.
-// All that the process remembers is of the abandoned history, down to who leads.
-func (h *Host) stopIfServing(ctx context.Context, ledger []byte) error {
-	n := h.node.Load()
-	serving, err := ask(ctx, n, func() bool {
-		if n.mark.Load() == 0 {
-			return false // this start has yet to judge its disk
+// orderedKind answers at once an order that cannot, or need not, be carried out.
+func (n *node) orderedKind(found past) (kind diskKind, ordered bool) {
+	var refusal error
+	switch {
+	case n.ctx.Err() != nil:
+		return 0, false
+	case n.order.found != nil:
+		// The other founders may have been so quick that they have begun to refill this one.
+		if refusal = n.mayFound(found); refusal == nil && found.mark == 0 {
+			return foundingDisk, true
 		}
-		n.disk.Fail(cmp.Or(n.disk.Log.Set(heardKey, ledger, pebble.Sync), errors.New(wentBack+"; start this one again, and it will be refilled")))
-		return true
-	})
-	if serving {
-		<-n.stopped
+	case n.order.restore != nil:
+		if refusal = n.mayRestore(found); refusal == nil {
+			return restoredDisk, true
+		}
 	}
-	return err
+	n.answerOrder(refusal)
+	return 0, false
 }
 
-// confront waits until this start has told the witnesses which marks it skipped.
+// prepareDisk returns once a disk of that kind may boot with the batch.
+func (n *node) prepareDisk(ctx context.Context, kind diskKind, batch *pebble.Batch) (err error) {
+	switch kind {
+	case currentDisk:
+		return nil
+	case foundingDisk:
+		return n.foundReplicas(batch)
+	case restoredDisk:
+		err = n.reincarnate(batch)
+	case abandonedDisk:
+		if err = n.replaceRoster(n.Founding); err == nil {
+			err = n.standBy()
+		}
+	case replacementDisk:
+		err = n.standBy()
+	}
+	if err == nil {
+		err = n.givenRoom(n.ctx, func() error { return n.panel.Forget(n.ctx) })
+	}
+	if err == nil && kind != restoredDisk {
+		n.consult(ctx, n.panel.Ask) // the witnesses may all have been empty when they were first asked
+	}
+	return cmp.Or(err, n.ctx.Err())
+}
+
+// heedWitness runs at each tick, for a server that has run through a restore of the others.
+func (n *node) heedWitness() {
+	switch own := n.panel.Own; {
+	case !n.started:
+	case own.Incarnation() > n.incarnation.Load():
+		n.restarting = true
+	case n.standingBy:
+	case own.IsAbandoned():
+		// Nobody declared that restore, so no number has leapt, and all that this process remembers will be given out again.
+		n.disk.Fail(errors.New(wentBack + "; start this one again, and it will be refilled"))
+	case n.isOvertaken():
+		n.written.Ring()
+	}
+}
+
+// confront waits until this start has judged its disk.
 func (h *Host) confront(ctx context.Context, seen *witness.Sighting) (*witness.Verdict, error) {
 	n := h.node.Load()
 	if _, err := await(ctx, n, n.marked); err != nil {
 		return nil, err
 	}
-	verdict, err := h.panel.Own.Judge(seen, h.Name, n.slots[paddock.Control].term.Load() != nil)
+	verdict, err := h.panel.Own.Judge(seen, n.slots[paddock.Control].term.Load() != nil)
 	if err == nil && verdict.WentBack {
 		h.confronted.Do(func() {
 			h.Log.Error("a mount has seen changes that the servers no longer have: they were put back to older disks; if that was not meant, stop them all and mount the right ones",
@@ -91,46 +133,19 @@ func (h *Host) confront(ctx context.Context, seen *witness.Sighting) (*witness.V
 	return verdict, err
 }
 
-// forgetRoster goes back to the description, as on an empty disk.
-func (n *node) forgetRoster() error {
+// replaceRoster takes up a roster whatever its version.
+func (n *node) replaceRoster(roster *Roster) error {
 	saved, err := ask(n.ctx, n, func() error {
-		n.useRoster(n.Founding)
-		return n.saveRoster(n.Founding, pebble.Sync)
+		n.useRoster(roster)
+		return n.saveRoster(roster, pebble.Sync)
 	})
 	return cmp.Or(err, saved)
-}
-
-// awaitFounding asks every other founder, since a quorum may all have started on empty directories too. If none
-// has run, the first draws the founding and the others wait to hear of it. An operator may vouch for going ahead without.
-func (n *node) awaitFounding(ctx context.Context) {
-	if n.Founding.idOf(n.Name) != 0 {
-		n.Log.Info("no filesystem has been made yet, and none is until every metadata server in the description has started")
-		if n.consult(ctx, n.panel.AskEveryPeer) != nil {
-			return
-		}
-	}
-	// Some of those answers may be old by now. A server that is to be added waits too, since its mark must be of the founding.
-	for n.consult(ctx, n.panel.Ask) == nil && !n.panel.IsFounded() {
-		if n.Founding.idOf(n.Name) == 1 {
-			n.panel.Found(n.ctx)
-			return
-		}
-		wait.For(ctx, tickInterval)
-	}
-}
-
-// learnFounding waits for a witness that knows the founding, which this start's mark must be of.
-func (n *node) learnFounding(ctx context.Context) {
-	n.panel.Recall(n.ctx, 0)
-	for !n.panel.IsFounded() && wait.For(ctx, tickInterval) {
-		n.consult(ctx, n.panel.Ask)
-	}
 }
 
 // Origin returns the founding that this server's disk belongs to, or zero.
 func (h *Host) Origin() witness.Founding { return h.panel.Own.Founding() }
 
-// RollbackPast returns the latest start of a server from before one of the marks, or zero. See package witness.
+// RollbackPast returns this server's boot if it has lost its mark among those, or else zero.
 func (h *Host) RollbackPast(marks witness.Recorded) uint64 { return h.panel.Own.RollbackPast(marks) }
 
 func (h *Host) complainOfFounding(addr string) {
@@ -140,11 +155,16 @@ func (h *Host) complainOfFounding(addr string) {
 }
 
 // standBy starts empty replicas that no leader is told of, and returns once the disk may take the last one's place.
-func (n *node) standBy(mark uint64) error {
-	n.Log.Warn("this disk is empty or out of date, so its replicas will be copied afresh before they vote, once every partition has a leader; " +
-		"if the right disk was not mounted, stop this server and mount it")
+func (n *node) standBy() error {
+	if n.panel.Highest() == 0 && n.highWater.Load().Mark == 0 && n.incarnation.Load() == 0 {
+		n.Log.Info(`this disk is empty, so the server waits for "paddock format" if the filesystem is new, or for "paddock meta add" if only the server is; ` +
+			"if its disk was not mounted, stop it and mount that")
+	} else {
+		n.Log.Warn("this disk is empty or out of date, so its replicas will be copied afresh before they vote, once every partition has a leader; " +
+			`if the right disk was not mounted, stop this server and mount it; if all disks were put back on purpose, run "paddock restore"`)
+	}
 	batch := n.disk.Log.NewBatch()
-	if err := n.retireReplicas(batch, max(mark, n.panel.Highest())); err != nil {
+	if err := n.retireReplicas(batch); err != nil {
 		return err
 	}
 	if err := n.disk.Log.Commit(batch, pebble.Sync); err != nil {
@@ -160,7 +180,7 @@ func (n *node) standBy(mark uint64) error {
 // considerReplacing runs at each tick. A partition whose leader has a majority can do without this server's last disk.
 // The claim alone does not show that, since a leader is slow to learn that its followers are gone.
 func (n *node) considerReplacing() {
-	if !n.standingBy {
+	if !n.started || !n.standingBy && !n.restoring.Load() {
 		return
 	}
 	for p := range paddock.Partition(len(n.slots)) {
@@ -169,6 +189,9 @@ func (n *node) considerReplacing() {
 		}
 	}
 	n.replace.Ring()
+	if n.restoring.Load() {
+		n.endRestoring()
+	}
 }
 
 // hearsMajority reports whether most of the voters have told this start that their servers still hold them.

@@ -14,7 +14,8 @@
 //	an election   peers.go, election.go
 //	a wrong row   compare.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
-//	an old disk   mark.go, empty.go, attest.go, wary.go, salvage.go, lastcopy.go
+//	an old disk   mark.go, empty.go, highwater.go, attest.go, wary.go, lastcopy.go
+//	a command     survey.go, orders.go, format.go, restore.go, salvage.go
 package host
 
 import (
@@ -27,6 +28,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -51,11 +53,11 @@ type Config struct {
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice for that seat.
 	SpreadBlockServers []string
-	// DomainOf, Peers, HasJoined and Joined are as in store.Config.
-	DomainOf  func(name, addr string) string
-	Peers     []string
-	HasJoined bool
-	Joined    func()
+	// DomainOf, Peers, HighWater and NoteHighWater are as in store.Config.
+	DomainOf      func(name, addr string) string
+	Peers         []string
+	HighWater     HighWater
+	NoteHighWater func(HighWater)
 
 	Disk   disk.Config
 	Pool   *wire.Pool
@@ -65,7 +67,8 @@ type Config struct {
 	// Lead runs in a goroutine of its own for each term that this server leads.
 	Lead func(*Term)
 	// Salvaged adds to the batch that makes this server's copy of a partition the only one, in the given term.
-	Salvaged func(_ paddock.Partition, _ *pebble.Batch, term uint64) error
+	// Uneven means that the other partitions may be of other moments.
+	Salvaged func(_ paddock.Partition, _ *pebble.Batch, term uint64, uneven bool) error
 	// MigrateRow is given each row on a disk of an older format.
 	MigrateRow disk.Rewrite
 	// Busy is as in store.Config.
@@ -92,8 +95,9 @@ type Host struct {
 	metrics     *metrics
 	node        atomic.Pointer[node]
 	salvaging   atomic.Bool
-	// heard is the ledger as this process found it.
-	heard []byte
+	// pending is an order that no node has answered yet.
+	pending   atomic.Pointer[order]
+	highWater atomic.Pointer[HighWater]
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -116,10 +120,8 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	files := config.Disk.FS
 	h.panel.Foreign = h.complainOfFounding
 	h.ledger.File = disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}
-	own := ledger{&h.ledger, h}
-	if h.heard, err = own.Load(); err == nil {
-		h.panel.Own, err = witness.Serve(config.Server, own)
-	}
+	h.highWater.Store(&config.HighWater)
+	h.panel.Own, err = witness.Serve(config.Server, ledger{&h.ledger, h})
 	if err == nil {
 		err = h.openNode(ctx, false)
 	}
@@ -131,7 +133,6 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		h.lock.Close()
 		return nil, err
 	}
-	h.panel.Own.OnAbandoned(h.Name, h.stopIfServing)
 	h.handle()
 	return h, nil
 }
@@ -190,8 +191,12 @@ func (h *Host) Run(ctx context.Context) error {
 	defer h.lock.Close()
 	defer h.ledger.Close()
 	for {
-		err := h.node.Load().run(ctx)
+		n := h.node.Load()
+		err := n.run(ctx)
 		switch {
+		case errors.Is(err, errRestart):
+			h.Router.ForgetLeaders() // their terms may be of a history that is abandoned
+			err = h.openNode(ctx, n.behind && n.mark.Load() == 0)
 		case errors.Is(err, errBehind):
 			err = h.openNode(ctx, true)
 		case errors.Is(err, paddock.ErrCorrupt):
@@ -230,6 +235,16 @@ func (h *Host) handle() {
 	askDigest.Handle(h.Server, func(_ context.Context, r *digestRequest) (*digest, error) {
 		return h.node.Load().lastDigest(r.Partition), nil
 	})
+	orderFound.Handle(h.Server, func(ctx context.Context, r *foundRequest) (*wire.Empty, error) {
+		return nil, h.Found(ctx, witness.Founding(r.Founding))
+	})
+	orderRestore.Handle(h.Server, func(ctx context.Context, r *restoreRequest) (*wire.Empty, error) {
+		if r.Roster == nil || len(r.Roster.Placement) != len(h.Founding.Placement) {
+			return nil, fmt.Errorf("the roster is not of this filesystem: %w", syscall.EINVAL)
+		}
+		return nil, h.obey(ctx, &order{restore: r})
+	})
+	orderTakeOver.Handle(h.Server, func(ctx context.Context, r *takeOverRequest) (*wire.Empty, error) { return nil, h.takeOver(ctx, r) })
 	askEndings.Handle(h.Server, func(ctx context.Context, _ *wire.Empty) (*endings, error) {
 		return h.node.Load().endings(ctx)
 	})

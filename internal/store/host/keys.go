@@ -14,7 +14,9 @@ import (
 // The keys of the log database:
 //
 //	m                              the mark that the witnesses know this disk by
-//	w                              this server's own ledger as a witness, as it was before a start that is not yet judged
+//	b                              the boots that led to it
+//	i                              the incarnation that its replicas belong to
+//	j                              whether the restore that began that incarnation has yet to finish
 //	x 0 or 1                       the servers that attestations may be doing without: see seats.go
 //	r                              the newest roster
 //	a                              the founders' addresses, as described when it was saved
@@ -28,8 +30,10 @@ var (
 	markKey   = []byte{'m'}
 	rosterKey = []byte{'r'}
 
-	describedKey = []byte{'a'}
-	heardKey     = []byte{'w'}
+	describedKey   = []byte{'a'}
+	lineageKey     = []byte{'b'}
+	incarnationKey = []byte{'i'}
+	restoringKey   = []byte{'j'}
 )
 
 func numbered(p paddock.Partition, prefix ...byte) []byte {

@@ -4,20 +4,21 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/net/witness"
 )
 
 const (
 	// A server raises its mark with each write to its log. It tells the witnesses at once, but only once
 	// in markInterval, unless a commit depends on it: see attest.go.
 	markInterval = time.Second
-	// A start raises the mark by at least startLeap, past any that another copy of the disk reached and did not tell.
-	// As nanoseconds it is less than a restart takes, or a crash loop would use up marks that a start after a restore will take.
+	// A start raises the mark by startLeap, past any that another copy of the disk reached and did not tell.
+	// It tells the witnesses the disk's mark first, so no disk is ever more than one leap ahead of them.
 	startLeap = 1 << 26
 	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
 	reminderInterval = 10 * time.Second
@@ -33,6 +34,10 @@ func (n *node) keepMark() error {
 	if err := n.takeOath(); err != nil {
 		return err
 	}
+	n.workers.Go(n.keepHighWater)
+	n.workers.Go(func() {
+		n.panel.Own.KeepIntroduced(n.ctx, n.Pool, func() []string { return slices.Concat(n.witnessesWithout(nil), n.BlockServers, n.SpreadBlockServers) })
+	})
 	for remind := time.After(reminderInterval); ; {
 		raised := false
 		select {
@@ -41,6 +46,11 @@ func (n *node) keepMark() error {
 		case <-remind:
 		case <-n.ctx.Done():
 			return nil
+		}
+		if n.isOvertaken() {
+			if _, err := n.raiseMark(); err != nil {
+				return err
+			}
 		}
 		round, cancel := context.WithTimeout(n.ctx, markInterval)
 		n.panel.Peers, remind = n.witnessesWithout(nil), time.After(reminderInterval)
@@ -56,78 +66,98 @@ func (n *node) keepMark() error {
 	}
 }
 
+// isOvertaken reports whether a witness has come up with a higher mark than the disk's, from a history that this
+// server has left. Unless the server passes that mark, its next start takes the disk for an old one.
+func (n *node) isOvertaken() bool { return n.panel.Own.Heard()[n.Name] > n.mark.Load() }
+
+// raiseMark has the log's writer store a mark above any that is known.
+func (n *node) raiseMark() (uint64, error) {
+	raised := make(chan uint64, 1)
+	select {
+	case n.raises <- raised:
+	case <-n.ctx.Done():
+		return 0, n.ctx.Err()
+	}
+	return await(n.ctx, n, raised)
+}
+
+// A past is what a disk says of where it has been.
+type past struct {
+	incarnation, mark uint64
+	lineage           witness.Lineage
+	restoring         bool
+}
+
+func (n *node) loadPast() (found past, _ error) {
+	stored := make(numbers, 3)
+	log := n.disk.Log
+	err := errors.Join(load(log, incarnationKey, stored[:1]), load(log, markKey, stored[1:2]), load(log, restoringKey, stored[2:]), load(log, lineageKey, &found.lineage))
+	found.incarnation, found.mark, found.restoring = stored[0], stored[1], stored[2] != 0
+	if found.mark != 0 && len(found.lineage) == 0 {
+		found.lineage = witness.Format1Lineage()
+	}
+	return found, err
+}
+
 // takeOath starts replicas that have forgotten nothing. It returns once
 // the witnesses could tell this start from any before it.
 func (n *node) takeOath() error {
 	ctx, cancel := n.untilVouched()
 	defer cancel()
-	mark, err := loadNumber(n.disk.Log, markKey)
-	if err != nil {
-		return err
-	}
-	heard, err := n.keepHeard()
+	found, err := n.loadPast()
 	if err != nil {
 		return err
 	}
 	if n.excusedBefore, err = n.loadExcused(); err != nil {
 		return err
 	}
-	batch := n.disk.Log.NewBatch()
-	batch.Delete(heardKey, nil)
-	batch.Delete(excusedKey(0), nil)
-	batch.Delete(excusedKey(1), nil)
-	kind := n.judgeDisk(ctx, mark, heard)
+	kind := n.judgeDisk(ctx, found)
 	n.excusedBefore, n.panel.OtherPeers = nil, nil
 	if n.ctx.Err() != nil {
 		return n.ctx.Err()
 	}
-	switch kind {
-	case foundingDisk:
-		n.foundReplicas(batch)
-	case abandonedDisk:
-		if err := n.forgetRoster(); err != nil {
-			return err
-		}
-		kind = replacementDisk
-		fallthrough
-	case replacementDisk:
-		if err := n.standBy(mark); err != nil {
-			return err
-		}
-		n.learnFounding(ctx) // the witnesses may all have been empty when they were first asked
-	}
-	found := mark
-	if mark, err = n.raiseMark(batch, max(mark, n.panel.Highest())); err != nil {
+	batch := n.disk.Log.NewBatch()
+	if err := n.prepareDisk(ctx, kind, batch); err != nil {
 		return err
 	}
-	if kind == currentDisk {
-		n.panel.Skip(n.ctx, found, mark, ctx.Err() != nil)
+	standsBy := kind == replacementDisk || kind == abandonedDisk
+	if standsBy {
+		found.lineage = nil // the others will refill the disk, so the server loses nothing that they have
 	}
-	n.mark.Store(mark)
-	// This fails only if the operator has vouched, or the node has stopped.
-	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })
-	if n.ctx.Err() != nil {
-		return n.ctx.Err()
+	if err := n.boot(ctx, found, batch); err != nil {
+		return err
 	}
-	if n.Joined != nil {
-		n.Joined()
-	}
-	if kind != replacementDisk {
+	if !standsBy {
 		err = n.startReplicas(false)
 	}
 	n.post(func() { n.standingBy, n.announce = false, true })
 	close(n.marked)
+	n.answerOrder(err)
 	return err
 }
 
-// keepHeard returns what this server had heard of the others when it last took part. The others overwrite
-// its ledger as soon as it starts, so a copy is kept until a start has judged the disk by it.
-func (n *node) keepHeard() ([]byte, error) {
-	kept, err := disk.Get(n.disk.Log, heardKey)
-	if err != nil || len(kept) > 0 || len(n.heard) == 0 {
-		return kept, err
+// boot commits the batch with a new boot and its first mark, and has the witnesses record that.
+func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error {
+	n.panel.Recall(found.incarnation, found.mark)
+	mark, lineage := max(found.mark, n.panel.Highest())+startLeap, found.lineage.Next(found.mark, ctx.Err() != nil)
+	batch.Set(markKey, encode(numbers{mark}), nil)
+	batch.Set(lineageKey, encode(lineage), nil)
+	batch.Set(incarnationKey, encode(numbers{n.incarnation.Load()}), nil)
+	batch.Delete(excusedKey(0), nil)
+	batch.Delete(excusedKey(1), nil)
+	if err := n.disk.Log.Commit(batch, pebble.Sync); err != nil {
+		return err
 	}
-	return n.heard, n.disk.Log.Set(heardKey, n.heard, pebble.Sync)
+	n.mark.Store(mark)
+	recorded := mark
+	if n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) }) != nil {
+		recorded = 0 // the operator has vouched, or the node has stopped
+	}
+	if n.ctx.Err() == nil {
+		n.noteHighWater()
+		n.panel.Own.SpeakFor(n.Name, lineage, recorded)
+	}
+	return n.ctx.Err()
 }
 
 // consult begins again whenever the roster changes. An old or empty disk may name
@@ -179,32 +209,11 @@ func (n *node) complainOfWitnesses() {
 	}
 }
 
-// raiseMark commits the batch with a new mark. Taking the time into account
-// makes two copies of one disk differ even if each is started just once.
-func (n *node) raiseMark(batch *pebble.Batch, above uint64) (uint64, error) {
-	mark := startingMark(above, n.panel.MarkBase(), time.Now())
-	batch.Set(markKey, encode(numbers{mark}), nil)
-	return mark, n.disk.Log.Commit(batch, pebble.Sync)
-}
-
-func startingMark(above, base uint64, now time.Time) uint64 {
-	return max(above+startLeap, base+uint64(now.UnixNano()))
-}
-
-func (n *node) foundReplicas(batch *pebble.Batch) {
-	self := n.Founding.idOf(n.Name)
-	for i := range n.slots {
-		if p := paddock.Partition(i); n.Founding.places(p, self) {
-			batch.Set(slotKey(p), encode(numbers{self.foundingReplica()}), nil)
-		}
-	}
-}
-
 // retireReplicas gives each replica's slot to a new, empty one. The old replica's
 // votes and acknowledgements are then simply those of a member that has died.
 // Its data stays until a snapshot replaces it, in case there is nothing better left.
-func (n *node) retireReplicas(batch *pebble.Batch, seed uint64) error {
-	random := rand.New(rand.NewPCG(seed, uint64(time.Now().UnixNano())))
+func (n *node) retireReplicas(batch *pebble.Batch) error {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	for i := range n.slots {
 		key := slotKey(paddock.Partition(i))
 		old, err := loadNumber(n.disk.Log, key)

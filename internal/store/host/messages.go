@@ -5,13 +5,14 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 )
 
 // The limit on arrays is also the limit on the bytes of an entry.
 //
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:16777216 maps:65536
-//msgp:vartuple envelope message entry report holding claim probe question chunk chunkReceipt digestRequest digest endings position progress membership Roster Server
+//msgp:vartuple envelope message entry report holding claim probe question chunk chunkReceipt digestRequest digest endings HighWater foundRequest restoreRequest takeOverRequest position progress membership Roster Server
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
 //msgp:replace pb.EntryType with:int32
@@ -21,8 +22,12 @@ var (
 	askTerms   = wire.Method[probe, wire.Empty]{ID: 111, Name: "host.AskTerms", Roles: paddock.RoleServer}
 	tellTerms  = wire.Method[probe, wire.Empty]{ID: 112, Name: "host.TellTerms", Roles: paddock.RoleServer}
 	sendChunk  = wire.Method[chunk, chunkReceipt]{ID: 113, Name: "host.SendChunk", Roles: paddock.RoleServer}
-	askEndings = wire.Method[wire.Empty, endings]{ID: 114, Name: "host.AskEndings", Roles: paddock.RoleServer}
+	askEndings = wire.Method[wire.Empty, endings]{ID: 114, Name: "host.AskEndings", Roles: paddock.RoleServer | paddock.RoleAdmin}
 	askDigest  = wire.Method[digestRequest, digest]{ID: 119, Name: "host.AskDigest", Roles: paddock.RoleServer}
+
+	orderFound    = wire.Method[foundRequest, wire.Empty]{ID: 140, Name: "host.Found", Roles: paddock.RoleAdmin}
+	orderRestore  = wire.Method[restoreRequest, wire.Empty]{ID: 141, Name: "host.Restore", Roles: paddock.RoleAdmin}
+	orderTakeOver = wire.Method[takeOverRequest, wire.Empty]{ID: 142, Name: "host.TakeOver", Roles: paddock.RoleAdmin}
 )
 
 // A ServerID is a server's place in the roster, counting from 1.
@@ -57,15 +62,16 @@ type envelope struct {
 	Roster *Roster
 	// Attested is news of how far the sender's replicas have attested.
 	Attested []holding
-	// Origin is the sender's witness.Founding. An older program sends none.
-	Origin uint64
-	// Addr is the sender's, in its roster of that version. An older program sends none.
+	// Origin is the sender's witness.Founding.
+	Origin, Incarnation uint64
+	// Addr is the sender's, in its roster of that version.
 	Addr          string
 	RosterVersion uint64
-	// Heard is the receiver's mark, as the sender's witness has it. An older program sends none.
-	Heard uint64
-	// Recorded is the sender's witness.Recorded. It goes only with a report, or to a server that has been silent. An older program sends none.
-	Recorded map[string]uint64
+	// Seen is the receiver's last recorded mark, as the sender's witness has it.
+	Seen witness.Mark
+	// View is that witness's. Its marks go with each report, and its lineages once a second, or to a server that has been silent.
+	View      witness.View
+	WholeView bool
 }
 
 // A holding says where a replica's log ends.
@@ -134,13 +140,48 @@ func (a position) isAfter(b position) bool {
 	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
 }
 
-// endings has the last entry of a server's copy of each partition, whether or not that copy still votes.
+// endings is what a server holds, for a format, a salvage or a restore.
 type endings struct {
+	// Last has the last entry of its copy of each partition, whether or not that copy still votes.
 	Last []position
 	// Runs has, for each partition, the last entry that is known to be committed, and then the last entry of each term that follows.
 	Runs [][]position
 	// Salvaging says that the server has begun a salvage, and not finished it.
 	Salvaging bool
+	// Voters are each partition's, as of its last entry.
+	Voters [][]uint64
+
+	Name string
+	// Site is as in route.Map.
+	Site   []string
+	Roster *Roster
+	// Judged says that the witnesses have spoken, and Current that the disk takes part as it is.
+	Judged, Current bool
+	// These are on the disk.
+	Mark, Incarnation uint64
+	Lineage           witness.Lineage
+	// These are what the server's witness knows.
+	Founding, LatestIncarnation uint64
+	Heard                       map[string]uint64
+	Seen                        witness.Recorded
+
+	HighWater HighWater
+}
+
+// A HighWater says how far a server has got. It is zero for one that has never run. See highwater.go.
+type HighWater struct{ Founding, Incarnation, Mark uint64 }
+
+type foundRequest struct{ Founding uint64 }
+
+type restoreRequest struct {
+	Incarnation uint64
+	Roster      *Roster
+}
+
+type takeOverRequest struct {
+	Incarnation uint64
+	Partitions  []paddock.Partition
+	Uneven      bool
 }
 
 // progress is stored among a partition's keys, and changes in the same batch as they do.

@@ -15,6 +15,68 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z HighWater) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Founding)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendUint64(o, z.Mark)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Founding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HighWater) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -670,8 +732,8 @@ func (z digestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
 		// array header, size 2
@@ -690,6 +752,53 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Salvaging)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0004 := range z.Voters {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Voters[za0004])))
+		for za0005 := range z.Voters[za0004] {
+			o = msgp.AppendUint64(o, z.Voters[za0004][za0005])
+		}
+	}
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Site)))
+	for za0006 := range z.Site {
+		o = msgp.AppendString(o, z.Site[za0006])
+	}
+	if z.Roster == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Roster.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Roster")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Judged)
+	o = msgp.AppendBool(o, z.Current)
+	o = msgp.AppendUint64(o, z.Mark)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Founding)
+	o = msgp.AppendUint64(o, z.LatestIncarnation)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Heard)))
+	for za0007, za0008 := range z.Heard {
+		o = msgp.AppendString(o, za0007)
+		o = msgp.AppendUint64(o, za0008)
+	}
+	o, err = z.Seen.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seen")
+		return
+	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.HighWater.Founding)
+	o = msgp.AppendUint64(o, z.HighWater.Incarnation)
+	o = msgp.AppendUint64(o, z.HighWater.Mark)
 	return
 }
 
@@ -829,6 +938,242 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters")
+			return
+		}
+		if zb0007 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Voters) >= int(zb0007) {
+			z.Voters = (z.Voters)[:zb0007]
+		} else {
+			z.Voters = make([][]uint64, zb0007)
+		}
+		for za0004 := range z.Voters {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voters", za0004)
+				return
+			}
+			if zb0008 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Voters[za0004]) >= int(zb0008) {
+				z.Voters[za0004] = (z.Voters[za0004])[:zb0008]
+			} else {
+				z.Voters[za0004] = make([]uint64, zb0008)
+			}
+			for za0005 := range z.Voters[za0004] {
+				z.Voters[za0004][za0005], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voters", za0004, za0005)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Site")
+			return
+		}
+		if zb0009 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Site) >= int(zb0009) {
+			z.Site = (z.Site)[:zb0009]
+		} else {
+			z.Site = make([]string, zb0009)
+		}
+		for za0006 := range z.Site {
+			z.Site[za0006], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Site", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Roster = nil
+		} else {
+			if z.Roster == nil {
+				z.Roster = new(Roster)
+			}
+			bts, err = z.Roster.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roster")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Judged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Judged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Current, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Current")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Lineage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Founding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LatestIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatestIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0010 > z2c18a699limitMaps {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Heard == nil {
+			z.Heard = make(map[string]uint64, zb0010)
+		} else if len(z.Heard) > 0 {
+			clear(z.Heard)
+		}
+		var field []byte
+		_ = field
+		for zb0010 > 0 {
+			var za0008 uint64
+			zb0010--
+			var za0007 string
+			za0007, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard")
+				return
+			}
+			za0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard", za0007)
+				return
+			}
+			z.Heard[za0007] = za0008
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seen.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HighWater")
+			return
+		}
+		for zb0011 > 0 {
+			z.HighWater.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighWater", "Founding")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.HighWater.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighWater", "Incarnation")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.HighWater.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighWater", "Mark")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			for ; zb0011 > 0; zb0011-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -843,11 +1188,31 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *endings) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Last) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.ArrayHeaderSize + (len(z.Last) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Runs {
 		s += msgp.ArrayHeaderSize + (len(z.Runs[za0002]) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Voters {
+		s += msgp.ArrayHeaderSize + (len(z.Voters[za0004]) * (msgp.Uint64Size))
+	}
+	s += msgp.StringPrefixSize + len(z.Name) + msgp.ArrayHeaderSize
+	for za0006 := range z.Site {
+		s += msgp.StringPrefixSize + len(z.Site[za0006])
+	}
+	if z.Roster == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Roster.Msgsize()
+	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Lineage.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.MapHeaderSize
+	if z.Heard != nil {
+		for za0007, za0008 := range z.Heard {
+			_ = za0008
+			s += msgp.StringPrefixSize + len(za0007) + msgp.Uint64Size
+		}
+	}
+	s += z.Seen.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -940,8 +1305,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Founding)
 	o = msgp.AppendUint16(o, uint16(z.From))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
@@ -979,14 +1344,20 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Origin)
+	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendUint64(o, z.RosterVersion)
-	o = msgp.AppendUint64(o, z.Heard)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Recorded)))
-	for za0003, za0004 := range z.Recorded {
-		o = msgp.AppendString(o, za0003)
-		o = msgp.AppendUint64(o, za0004)
+	o, err = z.Seen.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seen")
+		return
 	}
+	o, err = z.View.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "View")
+		return
+	}
+	o = msgp.AppendBool(o, z.WholeView)
 	return
 }
 
@@ -1115,6 +1486,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Addr, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Addr")
@@ -1131,46 +1510,26 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Heard, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Seen.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Heard")
+			err = msgp.WrapError(err, "Seen")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+		bts, err = z.View.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Recorded")
+			err = msgp.WrapError(err, "View")
 			return
 		}
-		if zb0005 > z2c18a699limitMaps {
-			err = msgp.ErrLimitExceeded
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WholeView, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WholeView")
 			return
-		}
-		if z.Recorded == nil {
-			z.Recorded = make(map[string]uint64, zb0005)
-		} else if len(z.Recorded) > 0 {
-			clear(z.Recorded)
-		}
-		var field []byte
-		_ = field
-		for zb0005 > 0 {
-			var za0004 uint64
-			zb0005--
-			var za0003 string
-			za0003, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Recorded")
-				return
-			}
-			za0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Recorded", za0003)
-				return
-			}
-			z.Recorded[za0003] = za0004
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1207,13 +1566,51 @@ func (z *envelope) Msgsize() (s int) {
 	for za0002 := range z.Attested {
 		s += z.Attested[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.Uint64Size + msgp.MapHeaderSize
-	if z.Recorded != nil {
-		for za0003, za0004 := range z.Recorded {
-			_ = za0004
-			s += msgp.StringPrefixSize + len(za0003) + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + z.Seen.Msgsize() + z.View.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z foundRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Founding)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *foundRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Founding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z foundRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }
 
@@ -2134,5 +2531,168 @@ func (z *report) Msgsize() (s int) {
 		s += z.Claims[za0002].Msgsize()
 	}
 	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	if z.Roster == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Roster.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Roster")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Roster = nil
+		} else {
+			if z.Roster == nil {
+				z.Roster = new(Roster)
+			}
+			bts, err = z.Roster.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roster")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *restoreRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	if z.Roster == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Roster.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *takeOverRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
+	for za0001 := range z.Partitions {
+		o = msgp.AppendUint16(o, uint16(z.Partitions[za0001]))
+	}
+	o = msgp.AppendBool(o, z.Uneven)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *takeOverRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Partitions) >= int(zb0002) {
+			z.Partitions = (z.Partitions)[:zb0002]
+		} else {
+			z.Partitions = make([]paddock.Partition, zb0002)
+		}
+		for za0001 := range z.Partitions {
+			{
+				var zb0003 uint16
+				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Partitions", za0001)
+					return
+				}
+				z.Partitions[za0001] = paddock.Partition(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Uneven, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uneven")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *takeOverRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Partitions) * (msgp.Uint16Size)) + msgp.BoolSize
 	return
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,12 +29,16 @@ const (
 	longAgo = -1000 * second
 )
 
+var errStopped = fmt.Errorf("%w: the store has stopped", paddock.ErrUnavailable)
+
 // A node is a host at work on one opening of its disk.
 type node struct {
 	*Host
 	disk *disk.Disk
 	// behind means that the disk is known to be out of date, whatever the witnesses say.
 	behind bool
+	// order is the one that this start carries out. It has no request if there is none.
+	order *order
 	// logBytes is how much log each replica keeps for peers that fall behind.
 	logBytes int
 
@@ -53,6 +58,9 @@ type node struct {
 	marked chan struct{}
 	// mark is the newest mark on the disk, and zero until this start has made its own. From then on only the log's writer raises it.
 	mark atomic.Uint64
+	// incarnation is the one that this node takes part in. While restoring, the restore that began it has not finished.
+	incarnation atomic.Uint64
+	restoring   atomic.Bool
 	// attestRounds takes a round to the goroutine that calls the witnesses. Awaited names those that keep one waiting.
 	attestRounds chan attestRound
 	awaited      atomic.Pointer[[]string]
@@ -81,6 +89,10 @@ type node struct {
 	startedAt tick
 	// standingBy means that the disk is empty or old and has no mark yet, so its replicas are kept from the leaders.
 	standingBy bool
+	// restarting ends the loop, so that a new node judges the disk again.
+	restarting bool
+	// latestIncarnation is the latest that an envelope has had.
+	latestIncarnation uint64
 	// logWrites wait for the next sync. The last one began at syncBeganAt.
 	logWrites   []logWrite
 	syncBeganAt tick
@@ -99,7 +111,7 @@ type node struct {
 func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
 	partitions := len(h.Founding.Placement)
 	n := &node{
-		Host: h, disk: d, behind: behind, stopped: make(chan struct{}),
+		Host: h, disk: d, behind: behind, order: cmp.Or(h.pending.Load(), &order{}), stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions), replace: wait.NewBell(), marked: make(chan struct{}),
@@ -146,13 +158,17 @@ func (n *node) run(ctx context.Context) error {
 	for p := range n.slots {
 		n.slots[p].dropArrival(0)
 	}
-	return n.disk.Close()
+	n.panel.Own.FallSilent()
+	if err := n.disk.Close(); err != nil || !n.restarting {
+		return err
+	}
+	return errRestart
 }
 
 // work runs a task that touches the disk. Its error is the disk's.
 func (n *node) work(task func() error) {
 	n.workers.Go(func() {
-		if err := task(); err != nil && n.ctx.Err() == nil {
+		if err := task(); err != nil && n.ctx.Err() == nil && !errors.Is(err, errStopped) {
 			n.disk.Fail(err)
 		}
 	})
@@ -180,7 +196,7 @@ func await[T any](ctx context.Context, n *node, result <-chan T) (none T, _ erro
 	case r := <-result:
 		return r, nil
 	case <-n.stopped:
-		return none, fmt.Errorf("%w: the store has stopped", paddock.ErrUnavailable)
+		return none, errStopped
 	case <-ctx.Done():
 		return none, errors.Join(paddock.ErrUnavailable, ctx.Err())
 	}
@@ -195,7 +211,7 @@ func (n *node) loop() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var events []func()
-	for n.disk.Err() == nil {
+	for n.disk.Err() == nil && !n.restarting {
 		ticked := false
 		select {
 		case <-n.inbox.Bell:
@@ -221,6 +237,8 @@ func (n *node) tick() {
 	n.now++
 	n.announce = true
 	n.judgePeers()
+	n.heedOrders()
+	n.heedWitness()
 	n.considerReplacing()
 	n.repeatAttestations()
 	for i := range n.slots {

@@ -38,8 +38,8 @@ type peer struct {
 	report  report
 	heardAt tick
 	up      bool
-	// abandoned lasts until a report shows otherwise.
-	abandoned bool
+	// forked means that it has, or may have, seen another history of a third server than this one has.
+	forked bool
 	// wellSince is when it last came up with a working disk, or zero while it is unwell.
 	wellSince, probation tick
 	outbox               []message
@@ -204,9 +204,13 @@ func (n *node) sendEnvelopes() {
 
 func (n *node) sendEnvelope(to *peer, news *report) {
 	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
-	e.Heard = n.panel.Own.Heard(to.name)
-	if news != nil || !to.up {
-		e.Recorded = n.panel.Own.Recorded()
+	view := n.panel.Own.View()
+	e.Incarnation, e.Seen = n.incarnation.Load(), view.Seen[to.name]
+	e.WholeView = !to.up || news != nil && n.now%second == 0
+	if e.WholeView {
+		e.View = view
+	} else if news != nil {
+		e.View.Seen = view.Seen
 	}
 	if n.self != 0 {
 		e.Addr, e.RosterVersion = n.roster.Servers[n.self-1].Addr, n.roster.Version
@@ -260,7 +264,8 @@ func (n *node) receive(e *envelope) {
 	if n.Origin().Conflicts(witness.Founding(e.Origin)) {
 		return
 	}
-	if n.isOfAbandonedHistory(e) {
+	n.hearOfIncarnation(e)
+	if !n.sharesHistory(e) {
 		return
 	}
 	if e.Roster != nil {
@@ -269,6 +274,14 @@ func (n *node) receive(e *envelope) {
 	from := n.peer(e.From)
 	// A server that was removed has the ID of any other that has been added under its name.
 	if from == nil || e.Addr != "" && e.Addr != from.addr && e.RosterVersion < n.roster.Version {
+		return
+	}
+	if view := n.panel.Own.View(); e.WholeView {
+		from.forked = view.Forks(e.View)
+	} else if !from.up {
+		from.forked = from.forked || view.Doubts(e.View)
+	}
+	if from.forked && !n.standingBy {
 		return
 	}
 	from.heardAt, from.up = n.now, true
@@ -286,14 +299,11 @@ func (n *node) receive(e *envelope) {
 	}
 }
 
-// isOfAbandonedHistory reports whether the sender took part in a history that was abandoned, and has yet to hear of that.
-func (n *node) isOfAbandonedHistory(e *envelope) bool {
-	abandoned := n.panel.Own.Abandons(e.Recorded)
-	if from := n.peer(e.From); from != nil {
-		from.abandoned = abandoned || from.abandoned && e.Report == nil
-		abandoned = from.abandoned
-	}
-	return abandoned || n.panel.Own.Skipped(n.Name, e.Heard)
+// sharesHistory reports false if either server has abandoned a history that the other took part in.
+// One that has yet to judge its disk listens to a later incarnation, since it may need its roster to find any witness.
+func (n *node) sharesHistory(e *envelope) bool {
+	ours := n.incarnation.Load()
+	return (e.Incarnation == ours || e.Incarnation > ours && !n.started) && !n.panel.Own.Abandons(e.Seen)
 }
 
 func (n *node) noteClaims(claims []claim) {

@@ -23,7 +23,8 @@ import (
 //
 //	generation (34 bits) | server (8 bits) | zero (22 bits)
 //
-// The generation is the time in seconds, unless some copy has got further than that. Whoever comes back
+// The generation is above every one that a running server has stored, and no less than the time in seconds,
+// which is all that orders two leaps of which nothing stored knows both. Whoever comes back
 // must then follow this replica, and take a snapshot. Two salvages leap to different places, even if they
 // start from one backup or cannot see each other, and the later one's history replaces the other's whole.
 const (
@@ -62,7 +63,7 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 	generation := nextGeneration(survivors)
 	for p := range paddock.Partition(len(n.slots)) {
 		latest := latestHolder(survivors, p)
-		lost, found, err := n.salvageIfLost(ctx, p, generation, latest == h.Name)
+		lost, found, err := n.salvageIfLost(ctx, p, generation, latest == h.Name, true)
 		switch {
 		case err != nil:
 			return salvaged, err
@@ -84,7 +85,7 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 
 // salvageIfLost reports whether p is here without a majority, and whether it was salvaged.
 // Once it has begun it outlasts ctx, so that no step is under way when this server says that it is not salvaging.
-func (n *node) salvageIfLost(ctx context.Context, p paddock.Partition, generation uint64, isLatest bool) (lost, found bool, _ error) {
+func (n *node) salvageIfLost(ctx context.Context, p paddock.Partition, generation uint64, isLatest, uneven bool) (lost, found bool, _ error) {
 	if ctx.Err() != nil {
 		return false, false, paddock.Interrupted(ctx)
 	}
@@ -97,7 +98,7 @@ func (n *node) salvageIfLost(ctx context.Context, p paddock.Partition, generatio
 		}
 		self, replica := n.self, n.self.newReplica(n.random)
 		leap := generation<<generationShift | uint64(uint8(self))<<leaperShift
-		return n.reopen(p, func() (err error) { isFound, err = n.salvage(p, self, replica, leap); return err })
+		return n.reopen(p, func() (err error) { isFound, err = n.salvage(p, self, replica, leap, uneven); return err })
 	})
 	if done != nil {
 		_, err = await(ctx, n, done)
@@ -106,12 +107,6 @@ func (n *node) salvageIfLost(ctx context.Context, p paddock.Partition, generatio
 		return false, false, err
 	}
 	return isLost, isFound, nil
-}
-
-// A survivor is a running server, and what it holds.
-type survivor struct {
-	name string
-	*endings
 }
 
 // surveyAlone returns the running servers, this one first, as they were while no other was salvaging.
@@ -124,11 +119,11 @@ func (n *node) surveyAlone(ctx context.Context) ([]survivor, error) {
 		if err != nil {
 			return nil, err
 		}
-		at := slices.IndexFunc(survivors, func(s survivor) bool { return s.Salvaging && s.name != n.Name })
+		at := slices.IndexFunc(survivors, func(s survivor) bool { return s.Salvaging && s.Name != n.Name })
 		if at < 0 {
 			return survivors, nil
 		}
-		rival := survivors[at].name
+		rival := survivors[at].Name
 		if rival < n.Name || time.Since(began) > rivalPatience || !wait.For(ctx, tickInterval) {
 			return nil, fmt.Errorf("%s is salvaging; try again when it has finished", rival)
 		}
@@ -144,7 +139,7 @@ func (n *node) survey(ctx context.Context) ([]survivor, error) {
 	if err != nil {
 		return nil, err
 	}
-	survivors := []survivor{{n.Name, own}}
+	survivors := []survivor{{endings: own}}
 	for _, other := range status.Members {
 		if !other.Up || other.Name == n.Name {
 			continue
@@ -154,7 +149,7 @@ func (n *node) survey(ctx context.Context) ([]survivor, error) {
 			return nil, fmt.Errorf("asking %s what it holds: %w", other.Name, err)
 		}
 		if len(theirs.Last) == len(n.slots) && len(theirs.Runs) == len(n.slots) {
-			survivors = append(survivors, survivor{other.Name, theirs})
+			survivors = append(survivors, survivor{other.Addr, theirs})
 		}
 	}
 	return survivors, nil
@@ -163,6 +158,7 @@ func (n *node) survey(ctx context.Context) ([]survivor, error) {
 func nextGeneration(survivors []survivor) uint64 {
 	generation := uint64(min(max(time.Now().Unix(), 0), latestGeneration))
 	for _, s := range survivors {
+		generation = max(generation, max(s.LatestIncarnation, s.Incarnation, s.HighWater.Incarnation)+1)
 		for _, last := range s.Last {
 			generation = max(generation, Generation(max(last.Term, last.Index))+leastGenerations)
 		}
@@ -188,63 +184,13 @@ func latestHolder(survivors []survivor, p paddock.Partition) string {
 			latest = s
 		}
 	}
-	return latest.name
+	return latest.Name
 }
 
 // has reports whether the copy has an entry that is at least as late as any it knows to be committed.
 func (e *endings) has(p paddock.Partition, entry position) bool {
 	at := slices.IndexFunc(e.Runs[p], func(end position) bool { return end.Index >= entry.Index })
 	return at >= 0 && e.Runs[p][at].Term == entry.Term
-}
-
-// endings reads the disk and not the groups, since a retired replica has none.
-func (n *node) endings(ctx context.Context) (*endings, error) {
-	// This comes first: if it is false, the disk shows all that an earlier salvage has done.
-	all := &endings{Salvaging: n.salvaging.Load()}
-	self, err := ask(ctx, n, func() ServerID { return n.self })
-	if err == nil {
-		err = n.disk.Hold()
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer n.disk.Release()
-	for p := range paddock.Partition(len(n.slots)) {
-		runs, err := n.loadRuns(p, self)
-		if err != nil {
-			return nil, err
-		}
-		all.Last, all.Runs = append(all.Last, runs[len(runs)-1]), append(all.Runs, runs)
-	}
-	return all, nil
-}
-
-// loadRuns returns p's element of endings.Runs. The replica may be at work meanwhile.
-func (n *node) loadRuns(p paddock.Partition, self ServerID) ([]position, error) {
-	state, last, err := n.loadCopy(p, self)
-	runs := []position{state.Applied}
-	if err != nil || last == state.Applied {
-		return runs, err
-	}
-	log, hard := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}, make(numbers, 3)
-	if err := load(n.disk.Log, log.keys.hardState(), hard); err != nil {
-		return nil, err
-	}
-	commit := min(hard[2], last.Index)
-	for next := max(commit, state.Applied.Index+1); next <= last.Index; {
-		entries, err := log.read(next, last.Index+1, lazyBytes)
-		if err != nil {
-			return nil, fmt.Errorf("partition %d's log has changed or cannot be read: %v", p, err)
-		}
-		for _, e := range entries {
-			if e.GetIndex() == commit || len(runs) > 1 && runs[len(runs)-1].Term == e.GetTerm() {
-				runs = runs[:len(runs)-1]
-			}
-			runs = append(runs, position{e.GetIndex(), e.GetTerm()})
-		}
-		next += uint64(len(entries))
-	}
-	return runs, nil
 }
 
 // loadCopy returns the progress of p's state, and the last entry that its log can bring it to.
@@ -275,7 +221,7 @@ func (n *node) mayRecover(p paddock.Partition) bool {
 //
 // The new replica takes the slot first, and the state then changes in one batch. A crash between
 // the two leaves a retired replica with all its data, which the next salvage takes up.
-func (n *node) salvage(p paddock.Partition, self ServerID, replica, leap uint64) (found bool, _ error) {
+func (n *node) salvage(p paddock.Partition, self ServerID, replica, leap uint64, uneven bool) (found bool, _ error) {
 	state, last, err := n.loadCopy(p, self)
 	if err != nil || last.Index <= 1 {
 		return false, err
@@ -286,7 +232,7 @@ func (n *node) salvage(p paddock.Partition, self ServerID, replica, leap uint64)
 	}
 	at := position{leap, leap}
 	batch.Set(progressKey(p), encode(&progress{replica, at, membership{Index: at.Index, Voters: []uint64{replica}}, true}), nil)
-	if err = n.Salvaged(p, batch, leap); err == nil {
+	if err = n.Salvaged(p, batch, leap, uneven); err == nil {
 		err = n.assign(p, replica)
 	}
 	if err != nil {

@@ -3,7 +3,7 @@ package host
 import "testing"
 
 func copyOf(name string, runs ...position) survivor {
-	return survivor{name, &endings{Last: runs[len(runs)-1:], Runs: [][]position{runs}}}
+	return survivor{name, &endings{Name: name, Last: runs[len(runs)-1:], Runs: [][]position{runs}}}
 }
 
 func TestTheLatestCopyHasEveryEntryThatIsKnownToBeCommitted(t *testing.T) {

@@ -129,15 +129,8 @@ func (n *node) excuse(present, next numbers) error {
 
 // outdateCopies returns once the witnesses would take any copy of the disk from before the call for old.
 func (n *node) outdateCopies() error {
-	raised := make(chan uint64, 1)
-	select {
-	case n.raises <- raised:
-	case <-n.ctx.Done():
-		return n.ctx.Err()
-	}
-	mark, err := await(n.ctx, n, raised)
+	mark, err := n.raiseMark()
 	if err != nil {
-		<-n.ctx.Done() // the node is stopping, which is no fault of the disk's
 		return err
 	}
 	recorder := n.newRecorder()

@@ -26,7 +26,7 @@ func (n *node) writeLogs(ctx context.Context) {
 		select {
 		case writes = <-n.syncs:
 		case raised := <-n.raises:
-			mark := n.mark.Load() + 1
+			mark := max(n.mark.Load(), n.panel.Own.Heard()[n.Name]) + 1
 			if n.disk.Log.Set(markKey, encode(numbers{mark}), pebble.Sync) != nil {
 				return
 			}

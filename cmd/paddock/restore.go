@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock/internal/store/host"
+)
+
+func newRestoreCommand() *cobra.Command {
+	var (
+		order  order
+		output output
+	)
+	command := &cobra.Command{
+		Use:   "restore --dir DIR",
+		Short: "Declare that the servers' disks were put back on purpose",
+		Long: `Servers that find their disks older than they should be wait for the right ones. Restore has them carry on
+from those that they have, and gives up all that came later. Stop every node, put the disks back, start
+the servers, and run it. It needs a majority of each partition's servers; the others are refilled when
+they start. A mount that was left running refuses every call until it is mounted again.`,
+		Example: "  paddock restore --dir /etc/paddock",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return order.give(command.Context(), func(ctx context.Context, c *console) error {
+				restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs())
+				if err != nil {
+					return err
+				}
+				return output.print(restored, func(w io.Writer) {
+					fmt.Fprintf(w, "The filesystem is restored from %s.\n", english.OxfordWordSeries(restored.Servers, "and"))
+					if restored.Uneven {
+						fmt.Fprintln(w, `Their disks are of different moments, so run "paddock fsck --repair" before any mount starts.`)
+					}
+				})
+			})
+		},
+	}
+	order.addFlags(command)
+	output.addFlags(command)
+	return command
+}

@@ -1,0 +1,39 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// A HighWater is a metadata server's note of how far it has got. It is zero if the server has never run.
+type HighWater struct{ Founding, Incarnation, Mark uint64 }
+
+// HighWaterPath is outside the server's data, because the note must outlast that disk's being put back, or failing to mount.
+func (c *Config) HighWaterPath(name string) string { return c.path("joined", name) }
+
+// HighWater returns the named server's note. One that has no numbers, or cannot be read, still shows that the server has run.
+func (c *Config) HighWater(name string) HighWater {
+	text, err := os.ReadFile(c.HighWaterPath(name))
+	var filesystem string
+	var note HighWater
+	_, unreadable := fmt.Sscanf(string(text), "%s\n%d %d %d\n", &filesystem, &note.Founding, &note.Incarnation, &note.Mark)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || filesystem != "" && filesystem != c.Filesystem:
+		return HighWater{}
+	case unreadable != nil:
+		return HighWater{Mark: 1}
+	}
+	return note
+}
+
+// NoteHighWater replaces the named server's note, durably.
+func (c *Config) NoteHighWater(name string, note HighWater) error {
+	path := c.HighWaterPath(name)
+	if err := os.Mkdir(filepath.Dir(path), 0o755); err == nil {
+		syncDir(c.Dir())
+	}
+	return WriteFile(path, fmt.Appendf(nil, "%s\n%d %d %d\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark), 0o644)
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host"
+)
+
+func (c *cluster) restore() (*host.Restored, error) {
+	return host.Restore(within(c.t, 20*time.Second), c.admin, c.founders())
+}
+
+func (c *cluster) mustRestore() {
+	c.t.Helper()
+	if restored, err := c.restore(); err != nil || restored.Uneven {
+		c.t.Fatalf("the restore gave %+v, %v", restored, err)
+	}
+}
+
+func (c *cluster) putEverywhere(value string) {
+	c.t.Helper()
+	for p := range paddock.Partition(c.config.Partitions) {
+		c.put(key(p, "k"), value)
+	}
+}
+
+func (c *cluster) expectEverywhere(value string) {
+	c.t.Helper()
+	for p := range paddock.Partition(c.config.Partitions) {
+		c.expect(key(p, "k"), value)
+	}
+}
+
+// backUp copies every disk at one moment. PutBack stops every server, and gives some their copies and the block server an empty disk.
+func (c *cluster) backUp() (putBack func(...*server)) {
+	running, copies := c.running(), map[*server]*server{}
+	c.crash(running...)
+	for _, s := range c.servers {
+		copies[s] = &server{fs: s.copyDisk()}
+	}
+	c.start(running...)
+	return func(servers ...*server) {
+		c.crash(c.servers...)
+		c.stopWitness()
+		c.startWitness()
+		for _, s := range servers {
+			s.fs = copies[s].copyDisk()
+		}
+	}
+}
+
+// withBackup runs a test on servers that keep notes, and have carried on since a backup.
+func withBackup(t *testing.T, founders, partitions int, test func(t *testing.T, c *cluster, putBack func(...*server))) {
+	simulate(t, founders, partitions, func(t *testing.T, c *cluster) {
+		c.keepsNotes = true
+		c.boot()
+		c.putEverywhere("saved")
+		putBack := c.backUp()
+		c.putEverywhere("undone")
+		test(t, c, putBack)
+	})
+}
+
+func TestDisksThatAllWentBackWaitForTheRightOnes(t *testing.T) {
+	t.Parallel()
+	withBackup(t, 3, 2, func(t *testing.T, c *cluster, putBack func(...*server)) {
+		c.crash(c.servers...)
+		var mounts []func()
+		for _, s := range c.servers {
+			mounts = append(mounts, c.unmount(s))
+		}
+		putBack(c.servers...)
+		c.start(c.servers...)
+		c.expectSilence()
+		for _, mount := range mounts {
+			mount()
+		}
+		c.expectEverywhere("undone")
+	})
+}
+
+func TestARestoreByABareMajorityTakesTheLatestCopyAndRefillsTheLateServer(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.keepsNotes = true
+		c.boot()
+		lagging, whole, late := c.servers[0], c.servers[1], c.servers[2]
+		c.crash(lagging)
+		c.putEverywhere("saved")
+		putBack := c.backUp()
+		c.putEverywhere("undone")
+		putBack(c.servers...)
+		c.start(lagging, whole)
+		c.mustRestore()
+		c.expectEverywhere("saved")
+		c.putEverywhere("new")
+		c.start(late)
+		c.awaitHealth()
+		c.crash(whole)
+		c.expectEverywhere("new")
+	})
+}
+
+func TestARestoreChangesNothingWhileAPartitionLacksItsMajority(t *testing.T) {
+	t.Parallel()
+	withBackup(t, 5, 5, func(t *testing.T, c *cluster, putBack func(...*server)) {
+		putBack(c.servers...)
+		c.start(c.servers[:3]...)
+		if _, err := c.restore(); err == nil || !strings.Contains(err.Error(), "start meta") {
+			t.Fatalf("the restore gave %v", err)
+		}
+		c.start(c.servers[3:]...)
+		c.expectSilence()
+		c.mustRestore()
+		c.expectEverywhere("saved")
+		c.awaitHealth()
+	})
+}
+
+func TestARestoreRefusesARunningServerThatWasNotPutBack(t *testing.T) {
+	t.Parallel()
+	withBackup(t, 3, 1, func(t *testing.T, c *cluster, putBack func(...*server)) {
+		time.Sleep(time.Second)
+		putBack(c.servers[:2]...)
+		c.start(c.servers...)
+		if _, err := c.restore(); err == nil || !strings.Contains(err.Error(), "meta3 has not been put back") {
+			t.Fatalf("the restore gave %v", err)
+		}
+		c.stop(c.servers[2])
+		c.servers[2].fs = vfs.NewCrashableMem()
+		c.start(c.servers[2])
+		c.mustRestore()
+		c.expectEverywhere("saved")
+		c.awaitHealth()
+	})
+}
+
+func TestASecondRestoreOutranksTheFirstThoughItsDisksKnowNothingOfIt(t *testing.T) {
+	t.Parallel()
+	withBackup(t, 3, 2, func(t *testing.T, c *cluster, putBack func(...*server)) {
+		c.crash(c.servers...)
+		c.servers[0].highWater.Load().Incarnation = uint64(time.Now().Add(time.Hour).Unix()) // the first restore is ahead of the clock
+		for i, restored := range [][]*server{c.servers, c.servers[1:]} {
+			putBack(restored...)
+			c.start(restored...)
+			c.mustRestore()
+			c.putEverywhere(fmt.Sprint("restore ", i+1))
+		}
+		c.start(c.servers[0])
+		c.awaitHealth()
+		c.crash(c.servers[1])
+		c.expectEverywhere("restore 2")
+	})
+}
+
+func TestARestoreThatAPowerCutEndsAnywhereCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	for after, ended := time.Duration(0), false; !ended && !t.Failed(); after += 2 * time.Millisecond {
+		withBackup(t, 3, 2, func(t *testing.T, c *cluster, putBack func(...*server)) {
+			putBack(c.servers...)
+			c.start(c.servers...)
+			time.Sleep(time.Second)
+			c.slowSyncs(time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), after)
+			defer cancel()
+			_, err := host.Restore(ctx, c.admin, c.founders())
+			ended = err == nil
+			c.crash(c.servers...)
+			c.start(c.servers...)
+			time.Sleep(time.Second)
+			_, err = c.restore()
+			c.must(err)
+			c.expectEverywhere("saved")
+			c.awaitHealth()
+		})
+	}
+}
