@@ -24,7 +24,7 @@ lint:
 	go tool staticcheck ./...
 
 tools:
-	@.ci/needs cc:build-essential fio:fio git:git rsync:rsync sqlite3:sqlite3 promtool:prometheus spin:spin \
+	@.ci/needs cc:build-essential fio:fio git:git rsync:rsync setfacl:acl sqlite3:sqlite3 promtool:prometheus spin:spin \
 		ip:iproute2 nft:nftables python3:python3 setfacl:acl strace:strace
 
 fuse:

@@ -121,6 +121,8 @@ type Attr struct {
 	EmptiedAt uint64
 	// Writer has the exclusive delegation, unless it is 0 or has been fenced.
 	Writer paddock.Epoch
+	// ACL and DefaultACL are as in schema.Inode.
+	ACL, DefaultACL string
 }
 
 // IsDir reports whether the inode is a directory.
@@ -205,6 +207,8 @@ type MakeRequest struct {
 	OrFind bool
 	// Acquire asks for the exclusive delegation of a regular file that is made.
 	Acquire bool
+	// Umask is taken from Mode, unless the directory has a default ACL.
+	Umask uint32
 }
 
 // A MakeReply describes the node.

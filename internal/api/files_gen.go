@@ -208,8 +208,8 @@ func (z *AllocateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -233,6 +233,8 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Writer")
 		return
 	}
+	o = msgp.AppendString(o, z.ACL)
+	o = msgp.AppendString(o, z.DefaultACL)
 	return
 }
 
@@ -365,6 +367,22 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ACL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DefaultACL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DefaultACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -379,7 +397,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize()
+	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL)
 	return
 }
 
@@ -1549,8 +1567,8 @@ func (z *MakeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MakeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -1574,6 +1592,7 @@ func (z *MakeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Target)
 	o = msgp.AppendBool(o, z.OrFind)
 	o = msgp.AppendBool(o, z.Acquire)
+	o = msgp.AppendUint32(o, z.Umask)
 	return
 }
 
@@ -1676,6 +1695,14 @@ func (z *MakeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Umask, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Umask")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1690,7 +1717,7 @@ func (z *MakeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MakeRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

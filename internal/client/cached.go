@@ -20,7 +20,7 @@ type Answer struct {
 	api.Attr
 	// AttrLasts holds unless the function given to OnRecall is told otherwise. It must start to run within cache.Slack of the call.
 	AttrLasts time.Duration
-	partial   bool // see Walk
+	Partial   bool // see Walk
 }
 
 // Caches reports whether the client may assume anything of time. See Config.NoCache.
@@ -73,7 +73,7 @@ func (c *Client) walkCached(who Caller, dir paddock.Inode, name string) (answer 
 		if answer.Attr, err = call.Record(child); err != nil {
 			return err
 		}
-		if answer.partial = answer.Attr.IsDir(); !answer.partial {
+		if answer.Partial = answer.Attr.IsDir(); !answer.Partial {
 			answer.AttrLasts = tx.Lasts(schema.InodeKey(child))
 		}
 		return nil
@@ -98,7 +98,7 @@ func (c *Client) stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 	var answer Answer
 	hit, err := c.fromCache(Caller{}, new(api.Caller), func(call *namespace.Call, tx *cache.Tx) error {
 		attr, err := call.GetAttr(request)
-		// A directory's are never lent, since Walk may overwrite them with less.
+		// A directory's are lent only by StillDir, since Walk may overwrite them with less.
 		if err == nil {
 			if answer.Attr = *attr; !attr.IsDir() {
 				answer.AttrLasts = tx.Lasts(schema.InodeKey(inode))
@@ -120,8 +120,22 @@ func (c *Client) stat(ctx context.Context, inode paddock.Inode) (Answer, error) 
 	return answer, err
 }
 
-// cachedRecord returns enough of the attributes to check permissions, if the inode is cached and has a name.
-func (c *Client) cachedRecord(inode paddock.Inode) (attr api.Attr, ok bool) {
+// StillDir returns a directory's whole attributes for a loan, if they are cached.
+func (c *Client) StillDir(dir paddock.Inode) (answer Answer, ok bool) {
+	hit, err := c.fromCache(Caller{}, new(api.Caller), func(call *namespace.Call, tx *cache.Tx) error {
+		attr, err := call.GetAttr(&api.InodeRequest{Inode: dir})
+		if err == nil {
+			answer.Attr = *attr
+			answer.AttrLasts = min(tx.Lasts(schema.InodeKey(dir)), tx.Lasts(schema.ChangeTimeKey(dir)), tx.Lasts(schema.SubdirectoriesKey(dir)))
+		}
+		return err
+	})
+	answer, err = c.seenFor(answer, err)
+	return answer, hit && err == nil
+}
+
+// CachedRecord returns enough of the attributes to check permissions, if the inode is cached and has a name.
+func (c *Client) CachedRecord(inode paddock.Inode) (attr api.Attr, ok bool) {
 	hit, err := c.fromCache(Caller{}, new(api.Caller), func(call *namespace.Call, _ *cache.Tx) (err error) {
 		attr, err = call.Record(inode)
 		return err

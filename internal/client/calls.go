@@ -19,6 +19,8 @@ type Caller struct {
 	UID, GID uint32
 	// LacksFsetid is as in api.Caller. It need be known only for the calls that may clear those bits.
 	LacksFsetid bool
+	// Umask need be known only for the calls that make a node.
+	Umask uint32
 	// Groups finds its supplementary groups, if a permission turns out to depend on them. Nil means none.
 	Groups func() []uint32
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.

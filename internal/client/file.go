@@ -104,7 +104,7 @@ func (f *file) checked(asked time.Time) {
 
 // open asks whether the caller may use the file, and learns its present state.
 func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) error {
-	if attr, ok := f.client.cachedRecord(f.inode); ok && want&access.Write == 0 {
+	if attr, ok := f.client.CachedRecord(f.inode); ok && want&access.Write == 0 {
 		f.see(&attr) // the extents can wait for a read
 		return f.client.May(who, &attr, want)
 	}

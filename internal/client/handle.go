@@ -115,7 +115,8 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	c.habits.wrote(dir)
 	defer c.files.creating(dir.Partition())()
 	reply, err := c.sendCreate(ctx, under, who, &api.MakeRequest{
-		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, OrFind: flags&syscall.O_EXCL == 0, Acquire: c.willAcquire(flags)})
+		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, Umask: who.Umask,
+		OrFind: flags&syscall.O_EXCL == 0, Acquire: c.willAcquire(flags)})
 	if err != nil {
 		return nil, 0, err
 	}

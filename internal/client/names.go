@@ -15,7 +15,7 @@ import (
 // Lookup returns what a name in dir refers to.
 func (c *Client) Lookup(ctx context.Context, who Caller, dir paddock.Inode, name string) (api.Attr, error) {
 	answer, err := c.Walk(ctx, who, dir, name)
-	if err != nil || !answer.partial {
+	if err != nil || !answer.Partial {
 		return answer.Attr, err
 	}
 	attr, err := c.GetAttr(ctx, answer.Inode)
@@ -44,7 +44,7 @@ func (c *Client) seen(attr *api.Attr, err error) (api.Attr, error) {
 
 // Access is access(2). Want has the bits of package access.
 func (c *Client) Access(ctx context.Context, who Caller, inode paddock.Inode, want uint32) error {
-	attr, ok := c.cachedRecord(inode)
+	attr, ok := c.CachedRecord(inode)
 	if !ok {
 		var err error
 		if attr, err = c.GetAttr(ctx, inode); err != nil {
@@ -62,6 +62,7 @@ func (c *Client) May(who Caller, attr *api.Attr, want uint32) error {
 
 // Make is mkdir(2), mknod(2) or symlink(2), by the type in the request's mode.
 func (c *Client) Make(ctx context.Context, who Caller, request api.MakeRequest) (api.Attr, error) {
+	request.Umask = who.Umask
 	reply, err := change(ctx, c, who, request.Dir.Partition(), api.Make, &request)
 	if err != nil {
 		return api.Attr{}, err

@@ -54,7 +54,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	if err == nil && isDir(in.NodeId) {
 		fs.step(&r, &in.InHeader, &answer.Attr)
+		fs.lendDir(in.NodeId, &answer)
 	}
+	fs.acls.note(&answer.Attr, r.ctx.began)
 	fillAttr(&out.Attr, &answer.Attr)
 	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0

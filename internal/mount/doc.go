@@ -30,6 +30,9 @@
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
 //	pins.go      the same, while this mount renames the directory
 //	trails.go    each thread's last look-ups, which show a rename
+//	acls.go      it keeps no ACL beyond the attributes that it was lent
+//	dirloans.go  still directories are lent, to pay for its requests for their ACLs
+//	steps.go     what stands in for the steps that are then not heard
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
 //	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE

@@ -32,7 +32,11 @@ type filesystem struct {
 	admission admission
 	listings  listings
 
-	// What the kernel believes of names.
+	// What the kernel believes of permissions.
+	acls     *acls
+	dirLoans dirLoans
+
+	// What it believes of names.
 	nodes     *nodes
 	retries   retries
 	trails    trails
@@ -63,6 +67,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		log:           log,
 		threads:       proc.NewThreads(),
 		probes:        make(chan struct{}, maxProbes),
+		acls:          newACLs(),
 		nodes:         newNodes(),
 		trails:        newTrails(),
 		retries:       newRetries(),
@@ -84,7 +89,8 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.takers = newTakers(fs.mountpoint, number, fs.log)
 	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(fs.drain, fs.inOldCall)
-	fs.client.OnRecall(func(inode paddock.Inode) bool { return device.ForgetAttributes(uint64(inode)) })
+	fs.dirLoans.notify = device.ForgetAttributes
+	fs.client.OnRecall(fs.recallAttributes)
 }
 
 // A table gives numbers to the handles that the kernel holds.

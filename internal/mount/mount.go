@@ -130,10 +130,12 @@ func options(config Config, log *slog.Logger) *fuse.MountOptions {
 		MaxWrite:           maxPartBytes,
 		MaxBackground:      maxBackground,
 		EnableLocks:        true,
+		EnableAcl:          true,
 		DisableReadDirPlus: true,
 		// CAP_ATOMIC_O_TRUNC is left out: the kernel holds back the pages of memory maps only for a truncation of its own.
 		// The servers clear setuid bits, which spares each write a request for security.capability.
-		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2 |
+		// They also apply the umask, since a default ACL replaces it.
+		ExtraCapabilities: fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2 |
 			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_EXPORT_SUPPORT,
 		// Passthrough is never used, and would take one of the two levels to which filesystems can be stacked.
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,

@@ -20,6 +20,14 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if name == "." || name == ".." {
 		return fs.lookUpByHandle(cancel, in, name, out)
 	}
+	status := fs.lookUp(cancel, in, name, out)
+	if status == fuse.Status(errTryAgain) {
+		fs.hearSteps(in.NodeId) // only a step shows that the next try began later
+	}
+	return status
+}
+
+func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	at := place{in.NodeId, name}
 	if v := fs.visitors.of(in); v != nil {
 		return fs.lookUpVisited(v, at, out)
@@ -36,13 +44,13 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	r := fs.begin(cancel, in)
 	answer, err := fs.find(&r, name)
-	if p := fs.pins.crossed(at, fs.pickedAfter(&r)); p != nil {
+	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
 		fs.trails.leave(r.thread())
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
 	}
-	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target}
-	source, how := fs.trails.follow(r.thread(), now), undisguised
-	if err == nil {
+	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target, when: r.ctx.began}
+	source, how := fs.renameSource(&r, now)
+	if err == nil && how == undisguised {
 		how = fs.disguise(&r, source, now, &answer.Attr)
 	}
 	if how == hidden {
@@ -79,6 +87,13 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	if !fs.tell(&answer.Attr) {
 		answer.AttrLasts = 0
 	}
+	if answer.IsDir() {
+		fs.fillDir(r, at, answer, out)
+		return
+	}
+	if fs.acls.mayBeStale(&answer.Attr) {
+		answer.AttrLasts = 0
+	}
 	fs.fillEntry(r, out, &answer.Attr, at)
 	switch {
 	case twin:
@@ -104,30 +119,36 @@ func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
 	fs.holds.found(attr, r.ctx.began)
+	fs.acls.note(attr, r.ctx.began)
 	fillAttr(&out.Attr, attr)
 }
 
 func (fs *filesystem) Forget(node, replies uint64) {
 	fs.holds.forget(node, replies)
+	inode := fs.nodes.inode(node)
 	fs.nodes.forget(node, replies)
+	if fs.nodes.inode(node) == 0 {
+		fs.dirLoans.forget(inode, node)
+	}
+	fs.acls.forget(node)
 	fs.admission.looped.Delete(node)
 }
 
 func (fs *filesystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.make(cancel, &in.InHeader, api.MakeRequest{Name: name, Mode: syscall.S_IFDIR | in.Mode&0o7777}, out)
+	return fs.make(cancel, &in.InHeader, in.Umask, api.MakeRequest{Name: name, Mode: syscall.S_IFDIR | in.Mode&0o7777}, out)
 }
 
 func (fs *filesystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.make(cancel, &in.InHeader, api.MakeRequest{Name: name, Mode: in.Mode, Rdev: in.Rdev}, out)
+	return fs.make(cancel, &in.InHeader, in.Umask, api.MakeRequest{Name: name, Mode: in.Mode, Rdev: in.Rdev}, out)
 }
 
 func (fs *filesystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.make(cancel, in, api.MakeRequest{Name: name, Mode: syscall.S_IFLNK | 0o777, Target: target}, out)
+	return fs.make(cancel, in, 0, api.MakeRequest{Name: name, Mode: syscall.S_IFLNK | 0o777, Target: target}, out)
 }
 
-func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, node api.MakeRequest, out *fuse.EntryOut) fuse.Status {
+func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, umask uint32, node api.MakeRequest, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
-	node.Dir = r.inode
+	node.Dir, r.caller.Umask = r.inode, umask
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
 	if err == nil {
 		fs.fillEntry(&r, out, &attr, place{in.NodeId, node.Name})

@@ -125,6 +125,7 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target}, bearer)
 	fs.nodes.setPinned(bearer, source.id, target.id)
 	defer fs.nodes.setPinned(false, source.id, target.id)
+	fs.hearSteps(from.parent, to.parent)
 	deadline := time.Now().Add(stepPatience)
 	for walker, stepped := range fs.trails.walkers(from.parent, to.parent) {
 		fs.awaitThread(walker, deadline, func() bool {

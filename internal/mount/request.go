@@ -28,7 +28,7 @@ type request struct {
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {
 	caller := proc.Thread(header.Pid)
 	fs.census.Load().Heard(caller)
-	if !fusedev.IsLookup(header) {
+	if !fusedev.MayFollowStep(header) {
 		fs.trails.leave(caller)
 	}
 	return request{

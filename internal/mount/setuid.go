@@ -1,12 +1,15 @@
 package mount
 
-import "github.com/hanwen/go-fuse/v2/fuse"
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
 
 // The servers clear the setuid and setgid bits in the kernel's stead, so they must know if root lacks CAP_FSETID.
 // The kernel says so of a write and of a truncation, and of nothing else.
 
 func (r *request) findFsetid() {
-	r.caller.LacksFsetid = r.caller.UID == 0 && !r.thread().HasFsetid()
+	r.caller.LacksFsetid = r.caller.UID == 0 && !r.thread().Has(unix.CAP_FSETID)
 }
 
 // noteFsetid leaves out chmod(2), whose mode the kernel has limited already.

@@ -138,7 +138,7 @@ func (fs *filesystem) spareBearers(r *request, at place, had alias, found paddoc
 	if had.id == 0 && failure == nil {
 		failure = fs.spareStray(r, at, found)
 	}
-	if fs.isParking(fs.nodes.at(at)) || fs.nodes.leftSince(at, fs.pickedAfter(r)) {
+	if fs.isParking(fs.nodes.at(at)) || fs.nodes.leftSince(at, fs.pickedAfter(r, at)) {
 		return errTryAgain // it may be the check of a name that has gone to the lobby, and the answer would follow it there
 	}
 	return failure
@@ -154,15 +154,19 @@ func (fs *filesystem) spareStray(r *request, at place, found paddock.Inode) erro
 		fs.park(dir)
 		return errTryAgain
 	}
-	if fs.isParking(dir) || fs.nodes.miss(at).After(fs.pickedAfter(r)) {
+	if fs.isParking(dir) || fs.nodes.miss(at).After(fs.pickedAfter(r, at)) {
 		return errTryAgain
 	}
 	return nil
 }
 
 // pickedAfter returns a time before which the kernel cannot have picked the name that a look-up checks.
-func (fs *filesystem) pickedAfter(r *request) time.Time {
-	if stepped := fs.trails.of(r.thread()).steppedAt; !stepped.IsZero() {
+func (fs *filesystem) pickedAfter(r *request, at place) time.Time {
+	stepped := fs.trails.of(r.thread()).steppedAt
+	if lent := fs.dirLoans.of(r.inode, at.parent).since; lent.After(stepped) {
+		return lent // its last step may not have been heard
+	}
+	if !stepped.IsZero() {
 		return stepped
 	}
 	return r.ctx.began
@@ -276,6 +280,7 @@ func (fs *filesystem) moveToLobby(dir alias, tried func()) {
 	if fs.nodes.get(dir.id).place != dir.place {
 		return // another look-up has seen to it
 	}
+	fs.hearSteps(dir.place.parent)
 	spot := spotOf(dir.id)
 	for began := time.Now(); ; tried() {
 		err := fs.asVisitor(&visit{attr: func() (api.Attr, error) { return dir.attr, nil }},

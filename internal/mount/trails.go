@@ -20,7 +20,7 @@ const stepLasts = 5 * time.Second
 
 // trails has each thread's last look-ups, which show whether it is in a rename.
 //
-// Before each step along a path the kernel asks for the directory's attributes, to check a permission.
+// Before each step along a path the kernel asks for the directory's attributes, to check a permission, unless those are lent (see steps.go).
 // Only a rename looks up two names with no such request between them: its source, and then its target.
 type trails struct {
 	threads *lru.Cache[proc.Thread, trail]
@@ -46,6 +46,7 @@ type sighting struct {
 	kind  uint32        // the type in its mode
 	// target is a symbolic link's.
 	target string
+	when   time.Time
 }
 
 func newTrails() trails {

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/acl"
 )
 
 func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, into []byte) (uint32, fuse.Status) {
@@ -16,7 +17,13 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	if name == capabilityAttribute {
 		fs.truncators.Add(r.thread(), announcement{r.inode, r.ctx.began})
 	}
-	value, err := fs.client.GetXattr(r.ctx, r.caller, r.inode, name)
+	var value []byte
+	var err error
+	if acl.IsName(name) {
+		value, err = fs.getACL(&r, in, name)
+	} else {
+		value, err = fs.client.GetXattr(r.ctx, r.caller, r.inode, name)
+	}
 	if copy(into, value) < len(value) {
 		err = syscall.ERANGE
 	}
@@ -38,6 +45,9 @@ func (fs *filesystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, into 
 
 func (fs *filesystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	if name == acl.AccessName {
+		r.findFsetid() // it sets the mode too
+	}
 	return r.endChange(fs.client.SetXattr(r.ctx, r.caller, api.SetXattrRequest{Inode: r.inode, Name: name, Value: value, Flags: in.Flags}))
 }
 

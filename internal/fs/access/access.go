@@ -31,7 +31,7 @@ const (
 	nobody = 65534
 )
 
-// Check is access(2). It returns nil if the mode gives the caller all that it wants, or else EACCES.
+// Check is access(2). It returns nil if the mode and the ACL give the caller all that it wants, or else EACCES.
 func Check(a *api.Attr, c *api.Caller, want uint32) error {
 	owner, group, others := a.Mode>>6&want == want, a.Mode>>3&want == want, a.Mode&want == want
 	switch {
@@ -39,6 +39,8 @@ func Check(a *api.Attr, c *api.Caller, want uint32) error {
 		return allow(want&Execute == 0 || a.IsDir() || a.Mode&0o111 != 0, syscall.EACCES)
 	case c.UID == a.UID:
 		return allow(owner, syscall.EACCES)
+	case a.ACL != "" && a.Mode&syscall.S_IRWXG != 0: // Linux ignores an ACL whose mask is empty
+		return checkACL(a, c, want)
 	case group == others:
 		return allow(others, syscall.EACCES)
 	}
@@ -158,7 +160,7 @@ func SquashRoot(c api.Caller) api.Caller {
 // WriteSquashed says whether a mount whose root is squashed may change a file's bytes. Servers keep nothing
 // of an open, and the mount may claim to be any other user, so it is refused just what root alone could have opened.
 func WriteSquashed(a *api.Attr) error {
-	return allow(a.UID != root || a.Mode&syscall.S_IWOTH != 0 || a.GID != root && a.Mode&syscall.S_IWGRP != 0, syscall.EACCES)
+	return allow(a.UID != root || a.Mode&syscall.S_IWOTH != 0 || a.Mode&syscall.S_IWGRP != 0 && hasWriterBesidesRoot(a), syscall.EACCES)
 }
 
 // withoutPrivileges clears the bits that would run a program as someone else.

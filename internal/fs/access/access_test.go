@@ -48,7 +48,7 @@ func TestRefusals(t *testing.T) {
 		"a FIFO has no user attributes":          {Xattr(inode(syscall.S_IFIFO|0o666), owner, "user.a", Write), syscall.EPERM},
 		"sticky guards a directory's attributes": {Xattr(sticky, stranger, "user.a", Write), syscall.EPERM},
 		"trusted attributes are hidden":          {Xattr(inode(file|0o666), owner, "trusted.a", Read), syscall.ENODATA},
-		"ACLs are not kept":                      {Xattr(inode(file), superuser, "system.posix_acl_access", Write), syscall.EOPNOTSUPP},
+		"capabilities are not kept":              {Xattr(inode(file), superuser, "security.capability", Write), syscall.EOPNOTSUPP},
 	} {
 		if test.got != test.want {
 			t.Errorf("%s: got %v, want %v", name, test.got, test.want)

@@ -7,14 +7,14 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 )
 
-// The namespaces of xattr(7) that Paddock stores. The others hold ACLs,
+// The namespaces of xattr(7) that Paddock stores as they come. Besides ACLs, the others hold
 // capabilities and labels, which it would keep but not enforce.
 const (
 	userXattrs    = "user."
 	trustedXattrs = "trusted."
 )
 
-// StoredXattr reports whether any inode can have an extended attribute of this name.
+// StoredXattr reports whether any inode can have an extended attribute of this name, other than an ACL.
 func StoredXattr(name string) bool {
 	return strings.HasPrefix(name, userXattrs) || strings.HasPrefix(name, trustedXattrs)
 }

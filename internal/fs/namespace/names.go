@@ -60,6 +60,7 @@ func (c *Call) newRecord(dir node, r *api.MakeRequest) (_ *schema.Inode, err err
 		return nil, syscall.EINVAL
 	}
 	record.Mode, record.GID, err = access.NewNode(dir.attr(), &c.Caller, record.Mode)
+	inherit(record, dir.DefaultACL, r.Umask)
 	return record, err
 }
 

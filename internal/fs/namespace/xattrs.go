@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/acl"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -20,7 +21,7 @@ const (
 	maxXattrs = 256
 )
 
-// GetXattr is getxattr(2).
+// GetXattr is getxattr(2), but not of an ACL: see ACLXattr.
 func (c *Call) GetXattr(r *api.XattrRequest) (*api.XattrReply, error) {
 	_, xattr, err := c.findXattr(r.Inode, r.Name, access.Read)
 	switch {
@@ -38,7 +39,7 @@ func (c *Call) ListXattrs(r *api.XattrRequest) (*api.XattrNames, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.XattrNames{}
+	reply := &api.XattrNames{Names: n.aclNames()}
 	for _, key := range n.xattrKeys(c.Tx) {
 		if name := schema.Name(key); access.ListsXattr(&c.Caller, name) {
 			reply.Names = append(reply.Names, name)
@@ -49,6 +50,9 @@ func (c *Call) ListXattrs(r *api.XattrRequest) (*api.XattrNames, error) {
 
 // SetXattr is setxattr(2).
 func (c *Call) SetXattr(r *api.SetXattrRequest) (*api.Attr, error) {
+	if acl.IsName(r.Name) {
+		return c.setACL(r.Inode, r.Name, r.Value)
+	}
 	n, old, err := c.findXattr(r.Inode, r.Name, access.Write)
 	switch {
 	case err != nil:
@@ -74,6 +78,9 @@ func (c *Call) SetXattr(r *api.SetXattrRequest) (*api.Attr, error) {
 
 // RemoveXattr is removexattr(2).
 func (c *Call) RemoveXattr(r *api.SetXattrRequest) (*api.Attr, error) {
+	if acl.IsName(r.Name) {
+		return c.setACL(r.Inode, r.Name, nil)
+	}
 	n, old, err := c.findXattr(r.Inode, r.Name, access.Write)
 	switch {
 	case err != nil:

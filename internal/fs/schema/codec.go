@@ -85,15 +85,17 @@ const (
 	fnvPrime uint32 = 16777619
 )
 
-// sum covers the permissions, the owners, the device and the target, which no other row repeats. They
+// sum covers the permissions, the ACLs, the owners, the device and the target, which no other row repeats. They
 // could be damaged in memory before the disk's checksum is taken. Fsck can mend the type and the size without one.
 func (i *Inode) sum() uint32 {
 	sum := fnvBasis
 	for _, word := range [...]uint32{i.Mode & 0o7777, i.UID, i.GID, i.Rdev} {
 		sum = (sum ^ word) * fnvPrime
 	}
-	for at := range len(i.Target) {
-		sum = (sum ^ uint32(i.Target[at])) * fnvPrime
+	for field, text := range [...]string{i.Target, i.ACL, i.DefaultACL} {
+		for at := range len(text) {
+			sum = (sum ^ uint32(field)<<8 ^ uint32(text[at])) * fnvPrime
+		}
 	}
 	return sum
 }

@@ -15,12 +15,12 @@ import (
 
 func TestAFlippedBitInWhatNoOtherRowRepeatsIsNoticed(t *testing.T) {
 	t.Parallel()
-	link := &Inode{Mode: 0o120777, UID: 0x1111, GID: 0x2222, Rdev: 0x3333, Target: "version-2"}
+	link := &Inode{Mode: 0o120777, UID: 0x1111, GID: 0x2222, Rdev: 0x3333, Target: "version-2", ACL: "access", DefaultACL: "default"}
 	value := Encode(link)
 	if got := Decoded[Inode](value); got == nil || got.Target != link.Target {
 		t.Fatalf("it decodes as %+v", got)
 	}
-	for _, field := range []string{"\xa1\xff", "\x11\x11", "\x22\x22", "\x33\x33", link.Target} {
+	for _, field := range []string{"\xa1\xff", "\x11\x11", "\x22\x22", "\x33\x33", link.Target, link.ACL, link.DefaultACL} {
 		damaged := bytes.Clone(value)
 		damaged[bytes.Index(value, []byte(field))+len(field)-1] ^= 1
 		if err := Decode(damaged, new(Inode)); !errors.Is(err, paddock.ErrCorrupt) {

@@ -43,6 +43,8 @@ type Inode struct {
 	TimesSum uint32
 	// Writer has the exclusive delegation of a regular file, unless it is 0 or has been fenced.
 	Writer paddock.Epoch
+	// ACL is what acl.Split leaves of its access control list. DefaultACL is the whole list that a directory hands down.
+	ACL, DefaultACL string
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

@@ -732,8 +732,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -776,6 +776,8 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Writer")
 		return
 	}
+	o = msgp.AppendString(o, z.ACL)
+	o = msgp.AppendString(o, z.DefaultACL)
 	return
 }
 
@@ -1036,6 +1038,22 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ACL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DefaultACL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DefaultACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1060,7 +1078,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + z.Writer.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL)
 	return
 }
 

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/fs/acl"
 )
 
 // A call is a system call with its arguments drawn. It returns its answer as text.
@@ -27,11 +29,15 @@ type dice struct {
 	model string
 	// usesHeld is false on two mounts, which need not see writes that the other has yet to sync.
 	usesHeld bool
+	usesACLs bool
 }
 
 func pick[T any](d *dice, choices ...T) T { return choices[d.IntN(len(choices))] }
 
 func (d *dice) call() call {
+	if d.usesACLs && d.IntN(5) == 0 {
+		return d.acl()
+	}
 	return pick(d, d.create, d.create, d.create, d.rename, d.rename, d.remove, d.setAttr, d.setAttr,
 		d.look, d.look, d.look, d.xattr, d.use, d.use, d.use, d.use)()
 }
@@ -192,7 +198,7 @@ func listXattrs(path string) string {
 	into := make([]byte, 1024)
 	n, err := unix.Llistxattr(path, into)
 	// The machine may label its own files.
-	names := slices.DeleteFunc(strings.Split(string(into[:max(n, 0)]), "\x00"), func(name string) bool { return !strings.HasPrefix(name, "user.") })
+	names := slices.DeleteFunc(strings.Split(string(into[:max(n, 0)]), "\x00"), func(name string) bool { return !strings.HasPrefix(name, "user.") && !acl.IsName(name) })
 	slices.Sort(names)
 	return fmt.Sprint(names, err)
 }

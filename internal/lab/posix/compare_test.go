@@ -94,7 +94,16 @@ func (s *side) openUp() (restore func()) {
 
 // Odd seeds use one mount, and also use files that they keep open between calls. Even seeds send
 // each call through either of two, which must then be as good as one.
-func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) {
+func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) { compareSeeds(t, false) }
+
+func TestRandomCallsAmongACLsGetTheLocalFilesystemsAnswers(t *testing.T) {
+	if !keepsACLs(clustertest.TempDir(t)) {
+		t.Skip("the local filesystem has no ACLs")
+	}
+	compareSeeds(t, true)
+}
+
+func compareSeeds(t *testing.T, usesACLs bool) {
 	t.Parallel()
 	c := clustertest.Start(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
@@ -103,19 +112,23 @@ func TestRandomCallsGetTheLocalFilesystemsAnswers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			local, ours := newSide(t, filepath.Join(clustertest.TempDir(t), name)), newSide(t, roots[0])
-			compare(t, local, ours, roots[:2-seed%2], rand.New(rand.NewPCG(seed, 0)))
+			d := &dice{Rand: rand.New(rand.NewPCG(seed, 0)), model: local.root, usesHeld: seed%2 == 1, usesACLs: usesACLs}
+			compare(t, local, ours, roots[:2-seed%2], d)
 		})
 	}
 }
 
-func compare(t *testing.T, local, ours *side, roots []string, random *rand.Rand) {
+func compare(t *testing.T, local, ours *side, roots []string, d *dice) {
 	runtime.LockOSThread() // for good: the thread has been other users
-	d := &dice{Rand: random, model: local.root, usesHeld: len(roots) == 1}
+	expect(t, "a umask of its own", unix.Unshare(unix.CLONE_FS), nil)
 	var story []string
 	succeeded := 0
 	for range *calls {
-		who, call := users[max(random.IntN(len(users)+2)-2, 0)], d.call()
-		ours.root = roots[random.IntN(len(roots))]
+		who, call := users[max(d.IntN(len(users)+2)-2, 0)], d.call()
+		ours.root = roots[d.IntN(len(roots))]
+		if d.usesACLs {
+			unix.Umask(pick(d, 0, 0o002, 0o022, 0o077))
+		}
 		who.become()
 		want, got := call.run(local), call.run(ours)
 		users[0].become()
@@ -148,7 +161,7 @@ func refusesPermission(answer string) bool {
 
 func survey(root string) (lines []string) {
 	filepath.WalkDir(root, func(path string, entry os.DirEntry, err error) error {
-		line := fmt.Sprint(path[len(root):], " ", lstat(path), " ", listXattrs(path), " ", err != nil)
+		line := fmt.Sprint(path[len(root):], " ", lstat(path), " ", listXattrs(path), " ", getACLs(path), " ", err != nil)
 		if err == nil && entry.Type().IsRegular() {
 			line += " " + withFile(path, unix.O_RDONLY, func(fd int) string { return read(fd, 0, 1<<22) })
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/acl"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
@@ -89,6 +90,17 @@ var damages = []damage{
 	{name: "wrong count of subdirectories", kind: check.WrongCount, plant: func(f *farm) { f.add(schema.SubdirectoriesKey(f.inodes["d"]), 3) }},
 	{name: "wrong count of attributes", kind: check.WrongCount, plant: func(f *farm) {
 		edit(f, f.inodeKey("top"), func(i *schema.Inode) { i.Xattrs = 0 })
+	}},
+	{name: "ACL that makes no sense", kind: check.BadRecord, plant: func(f *farm) {
+		edit(f, f.inodeKey("top"), func(i *schema.Inode) { i.ACL = string(garbage) })
+	}},
+	{name: "default ACL that makes no sense", kind: check.BadRecord, plant: func(f *farm) {
+		edit(f, f.inodeKey("d"), func(i *schema.Inode) { i.DefaultACL = string(garbage) })
+	}},
+	{name: "default ACL of a file", kind: check.BadRecord, plant: func(f *farm) {
+		edit(f, f.inodeKey("top"), func(i *schema.Inode) {
+			i.DefaultACL = acl.Encode(acl.Entry{Tag: acl.Owner}, acl.Entry{Tag: acl.OwningGroup}, acl.Entry{Tag: acl.Other})
+		})
 	}},
 	{name: "attribute under another name", kind: check.BadRecord, plant: func(f *farm) {
 		f.put(schema.XattrKey(f.inodes["top"], "user.take"), schema.NewXattr("user.tape", []byte("3")))

@@ -134,6 +134,7 @@ func (q *inquiry) shape(n *node) (whole bool) {
 	q.placement(n)
 	q.checksums(n)
 	q.counts(n)
+	q.acls(n)
 	return true
 }
 

@@ -234,7 +234,7 @@ func (d *Device) dispatch(r request) {
 		d.retrievals.deliver(r)
 		return
 	}
-	r.serial = d.inHand.add(r.header(), d.isPlainRead(r))
+	r.serial = d.inHand.add(new(r.countsAs()), d.isPlainRead(r))
 	d.writeBacks.add(r.header(), !r.isWriteBack())
 	select {
 	case d.work <- r:
@@ -274,8 +274,8 @@ func (d *Device) giveBack(buffer *large) {
 	}
 }
 
-// IsLookup reports whether a request is for a name.
-func IsLookup(h *fuse.InHeader) bool { return h.Opcode == opLookup }
+// MayFollowStep reports whether a request is one that comes after a directory's attributes along a path: for its ACL, or a name in it.
+func MayFollowStep(h *fuse.InHeader) bool { return h.Opcode == opLookup || h.Opcode == opGetXattr }
 
 func isBulky(opcode uint32) bool {
 	switch opcode {

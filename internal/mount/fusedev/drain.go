@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"syscall"
@@ -10,13 +11,14 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/fs/acl"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
 	roundPause = 2 * time.Millisecond
-	// Paths have been walked after walkRounds, or after idleRounds in which nobody was walking.
-	walkRounds = 512
+	// Paths have been walked after walkRounds, three for each part, or after idleRounds in which nobody was walking.
+	walkRounds = 768
 	idleRounds = 256
 	// What is left of a path behind a queue gets fewer. A program with many threads makes it seem that there is one queue after another.
 	laterWalkRounds = 64
@@ -113,6 +115,15 @@ func (dr *drain) awaitWalks(await round, most int) error {
 
 // mayHoldUp leaves out only GETXATTR, which holds no lock, and is how a drain is asked for.
 func mayHoldUp(h *fuse.InHeader) bool { return h.Opcode != opGetXattr }
+
+// countsAs returns the header by which a drain judges a request. One for an ACL is part of a check of permissions, as a GETATTR is.
+func (r request) countsAs() fuse.InHeader {
+	h := *r.header()
+	if h.Opcode == opGetXattr && bytes.HasSuffix(r.frame, []byte(acl.AccessName+"\x00")) {
+		h.Opcode = opGetAttr
+	}
+	return h
+}
 
 // isPlainRead reports whether no change can follow the request in its call, or be waiting behind it. A drain need not wait for such a read.
 //

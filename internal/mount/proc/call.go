@@ -129,6 +129,12 @@ func (c Call) IsCopy() bool {
 	return c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_COPY_FILE_RANGE || runtime.GOARCH == "amd64" && slices.Contains(i386, c.Number)
 }
 
+// IsRename reports whether a call that is looking up a name is a rename.
+func (c Call) IsRename() bool {
+	i386 := []int{38, 302, 353} // no call of amd64 that takes a path has these
+	return c.Number == unix.SYS_RENAMEAT2 || runtime.GOARCH == "amd64" && slices.Contains(i386, c.Number)
+}
+
 // TakesPOSIXLock reports whether the call is an fcntl(2) for a lock that belongs to its process.
 func (c Call) TakesPOSIXLock() bool {
 	command := uint32(c.Args[1])

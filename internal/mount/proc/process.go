@@ -52,3 +52,10 @@ func Identify(path string) (device, inode uint64, err error) {
 	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO, &stat)
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, err
 }
+
+// InFirstNamespace reports whether no process can be outside this one's PID namespace.
+func InFirstNamespace() bool {
+	const firstNamespace = "pid:[4026531836]" // on every machine
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return namespace == firstNamespace
+}

@@ -1,0 +1,132 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/fs/acl"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// recentFiles is more files than are asked about during one check of permissions.
+const recentFiles = 4096
+
+// acls keeps the kernel's copies of ACLs right.
+//
+// The kernel asks for a node's ACL when it checks anyone but the owner. It drops its copy when it checks
+// a name again, asks for the attributes, or is told to forget those. So a copy lasts no longer than a loan of attributes.
+type acls struct {
+	// root has what the kernel was last given for the root.
+	root atomic.Pointer[api.Attr]
+
+	mu sync.Mutex
+	// recent has the newest attributes that the kernel was given for each file. They spare the check of an uncached file a call.
+	recent *lru.Cache[paddock.Inode, recentAttr]
+	// given has what the kernel may hold for each file's node.
+	given map[uint64]givenACL
+}
+
+type recentAttr struct {
+	api.Attr
+	asked time.Time
+}
+
+type givenACL struct {
+	list    string
+	several bool
+}
+
+func newACLs() *acls {
+	recent, _ := lru.New[paddock.Inode, recentAttr](recentFiles) // fails only for a size below 1
+	return &acls{recent: recent, given: map[uint64]givenACL{}}
+}
+
+// note is for the attributes in a reply.
+func (as *acls) note(attr *api.Attr, asked time.Time) {
+	if attr.Inode == paddock.Root {
+		as.root.Store(new(*attr))
+	}
+	if attr.IsDir() {
+		return
+	}
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	if last, _ := as.recent.Peek(attr.Inode); asked.After(last.asked) {
+		as.recent.Add(attr.Inode, recentAttr{*attr, asked})
+	}
+}
+
+func (as *acls) give(node uint64, list string) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	last, known := as.given[node]
+	as.given[node] = givenACL{list, last.several || known && last.list != list}
+}
+
+// mayBeStale reports whether a look-up must not lend a file's attributes. One of a name that is new to the kernel leaves its ACL as it was.
+func (as *acls) mayBeStale(attr *api.Attr) bool {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	last, known := as.given[uint64(attr.Inode)]
+	return known && last != givenACL{list: attr.ACL}
+}
+
+func (as *acls) forget(node uint64) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	delete(as.given, node)
+}
+
+var overridesPermissions = sync.OnceValue(func() bool { return proc.Self().Has(unix.CAP_DAC_OVERRIDE) })
+
+// getACL serves both getxattr(2) and the kernel's checks.
+func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte, error) {
+	switch own := fs.visitors.of(in) != nil || fs.isEchoed(in); {
+	case own && overridesPermissions():
+		return nil, syscall.EACCES // the kernel keeps no refusal, and lets them pass anyway
+	case r.inode == 0: // one of the mount's own nodes
+		return nil, syscall.ENODATA
+	}
+	attr, err := fs.permissions(r, in)
+	switch {
+	case err != nil:
+		return nil, err
+	case name == acl.DefaultName:
+	case attr.IsDir():
+		fs.checkedDir(r, in.NodeId)
+	default:
+		fs.acls.give(in.NodeId, attr.ACL)
+	}
+	return namespace.ACLXattr(&attr, name)
+}
+
+// permissions returns attributes whose mode and ACLs are no older than the caller's system call. A visitor gets the last that are known.
+func (fs *filesystem) permissions(r *request, in *fuse.InHeader) (api.Attr, error) {
+	if attr, ok := fs.client.CachedRecord(r.inode); ok {
+		return attr, nil
+	}
+	switch v, root := fs.visitors.of(in), fs.acls.root.Load(); {
+	case v != nil && r.inode != paddock.Root:
+		return v.attr()
+	case v != nil && root != nil:
+		return *root, nil
+	}
+	if last, ok := fs.acls.recent.Peek(r.inode); ok && time.Since(last.asked) < cache.Slack {
+		if call, _ := fs.threads.Call(r.thread()); call.Number == unix.SYS_OPENAT || call.AsksAccess() != 0 {
+			return last.Attr, nil // the kernel has just asked for them
+		}
+	}
+	attr, err := fs.client.GetAttr(r.ctx, r.inode)
+	attr, err = fs.holds.outlast(r.inode, attr, err)
+	return fs.nodes.outlast(in.NodeId, attr, err)
+}

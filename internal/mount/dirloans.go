@@ -1,0 +1,121 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/cache"
+)
+
+// withheldFor is how long a directory is not lent after somebody has needed to hear every step into it.
+const withheldFor = 10 * time.Second
+
+// dirLoans knows which directories' attributes the kernel may be using without a request.
+//
+// Each step along a path takes a look-up and a request for attributes. For anyone but the directory's owner it takes a third, for the ACL,
+// even if there is none. So a directory that has been asked for that is lent while it lies still, which saves the second.
+// Others are not, since that request is also how the mount hears of a step. See steps.go.
+type dirLoans struct {
+	// notify makes the kernel forget a node's attributes, and void those on their way. It reports false if the node is not known there.
+	notify func(node uint64) bool
+	// recalls counts them. Attributes are not lent if one has come since they were read.
+	recalls atomic.Uint64
+
+	mu    sync.Mutex
+	byDir map[paddock.Inode]*dirLoan
+}
+
+// A dirLoan is for only one of its directory's nodes.
+type dirLoan struct {
+	node          uint64
+	wanted        bool
+	withheldUntil time.Time
+	// attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
+	attr                 api.Attr
+	since, until, endsBy time.Time
+}
+
+// of returns the zero dirLoan if the node has none.
+func (ls *dirLoans) of(dir paddock.Inode, node uint64) dirLoan {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := ls.byDir[dir]; l != nil && l.node == node {
+		return *l
+	}
+	return dirLoan{}
+}
+
+// update does nothing while another node of the directory is lent.
+func (ls *dirLoans) update(dir paddock.Inode, node uint64, change func(*dirLoan)) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.byDir == nil {
+		ls.byDir = map[paddock.Inode]*dirLoan{}
+	}
+	if l := ls.byDir[dir]; l == nil || l.node != node && time.Since(l.endsBy) > withheldFor {
+		ls.byDir[dir] = &dirLoan{node: node}
+	}
+	if l := ls.byDir[dir]; l.node == node {
+		change(l)
+	}
+}
+
+// lend returns the timeout for a directory's attributes, which were read after so many recalls.
+func (ls *dirLoans) lend(node uint64, answer *client.Answer, recalls uint64) time.Duration {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l, now := ls.byDir[answer.Inode], time.Now()
+	if l == nil || l.node != node || !l.wanted || now.Before(l.withheldUntil) || answer.AttrLasts == 0 || ls.recalls.Load() != recalls {
+		return 0
+	}
+	if l.attr != answer.Attr || l.until.IsZero() {
+		l.attr, l.since = answer.Attr, now
+	}
+	if until := now.Add(answer.AttrLasts); until.After(l.until) {
+		l.until, l.endsBy = until, until.Add(cache.Slack)
+	}
+	return answer.AttrLasts
+}
+
+// recall reports whether the inode is a directory that has a dirLoan, and if so whether the kernel has surely stopped using its attributes.
+func (ls *dirLoans) recall(inode paddock.Inode) (known, heeded bool) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.recalls.Add(1)
+	l := ls.byDir[inode]
+	return l != nil, l != nil && ls.end(l)
+}
+
+// withhold ends the node's loan, and makes no other for a while. It reports whether there was one.
+func (ls *dirLoans) withhold(dir paddock.Inode, node uint64) (wasLent bool) {
+	ls.update(dir, node, func(l *dirLoan) {
+		wasLent, l.withheldUntil = time.Now().Before(l.endsBy), time.Now().Add(withheldFor)
+		ls.end(l)
+	})
+	return wasLent
+}
+
+// end sends no needless notice, since a call whose reply that voids is checked by the mode from before.
+func (ls *dirLoans) end(l *dirLoan) (heeded bool) {
+	if !time.Now().Before(l.endsBy) {
+		l.until = time.Time{}
+		return true
+	}
+	if heeded = ls.notify(l.node); heeded {
+		l.until, l.endsBy = time.Time{}, time.Now()
+	}
+	return heeded
+}
+
+// forget is for a node that the kernel no longer has.
+func (ls *dirLoans) forget(dir paddock.Inode, node uint64) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := ls.byDir[dir]; l != nil && l.node == node {
+		delete(ls.byDir, dir)
+	}
+}

@@ -1,0 +1,50 @@
+package mount
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/cache"
+)
+
+func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const dir, node, otherNode = 7, 70, 71
+		notices, kernelHasIt := 0, true
+		ls := &dirLoans{notify: func(uint64) bool { notices++; return kernelHasIt }}
+		answer := &client.Answer{Attr: api.Attr{Inode: dir}, AttrLasts: time.Second}
+		lends := func(node uint64) bool { return ls.lend(node, answer, ls.recalls.Load()) > 0 }
+		want := func(node uint64) { ls.update(dir, node, func(l *dirLoan) { l.wanted = true }) }
+		recalled := func() bool { _, heeded := ls.recall(dir); return heeded }
+		expect := func(what string, holds bool) {
+			t.Helper()
+			if !holds {
+				t.Fatal("it is not so that " + what)
+			}
+		}
+
+		expect("an owner's walks lend nothing", !lends(node))
+		want(node)
+		before := ls.recalls.Load()
+		expect("a recall of no loan sends no notice", recalled() && notices == 0)
+		expect("what was read before a recall is not lent", ls.lend(node, answer, before) == 0)
+		expect("what was read after it is", lends(node))
+		want(otherNode)
+		expect("only one node is lent", !lends(otherNode))
+
+		kernelHasIt = false
+		expect("a notice can miss a reply that is on its way", !recalled())
+		kernelHasIt = true
+		expect("it is then sent again", recalled() && notices == 2)
+		expect("but no third time", recalled() && notices == 2)
+
+		expect("withholding ends a loan", lends(node) && ls.withhold(dir, node) && notices == 3 && !lends(node))
+		time.Sleep(withheldFor)
+		expect("it is lent again later", lends(node))
+		time.Sleep(answer.AttrLasts + cache.Slack)
+		expect("a loan that has lapsed needs no notice", recalled() && notices == 3)
+	})
+}

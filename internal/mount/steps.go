@@ -1,0 +1,98 @@
+package mount
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// A step into a directory that is lent may make no request (see dirLoans). This file lends them, and makes up for the steps that are not heard.
+
+// checkedDir is for a request for a directory's ACL. A mount that cannot see its callers' system calls needs every step, and lends nothing.
+func (fs *filesystem) checkedDir(r *request, node uint64) {
+	if fs.trails.of(r.thread()).within != node {
+		fs.trails.step(r.thread(), node)
+	}
+	if fs.dirLoans.of(r.inode, node).wanted || outsidersDropNames() {
+		return
+	}
+	if call, _ := fs.threads.Call(r.thread()); call.Number >= 0 {
+		fs.dirLoans.update(r.inode, node, func(l *dirLoan) { l.wanted = true })
+	}
+}
+
+// outsidersDropNames reports whether a program that is refused must not get as far as a look-up. See admission.
+var outsidersDropNames = sync.OnceValue(func() bool { return !keepsFailedNames() && !proc.InFirstNamespace() })
+
+// lendDir readies a directory's attributes for a reply, and sets how long they last.
+func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
+	last, recalls := fs.dirLoans.of(answer.Inode, node), fs.dirLoans.recalls.Load()
+	if !last.wanted {
+		return
+	}
+	_, pinned := fs.pins.parents.Load(node)
+	switch whole, still := fs.client.StillDir(answer.Inode); {
+	case still && !pinned:
+		*answer = whole
+		answer.AttrLasts = fs.dirLoans.lend(node, answer, recalls)
+	case still:
+		answer.Attr = whole.Attr
+	case answer.Partial && last.attr.Inode != 0:
+		// A stat that has just found the last loan good may yet read these.
+		answer.Mtime, answer.Ctime, answer.Links = last.attr.Mtime, max(answer.Ctime, last.attr.Ctime), last.attr.Links
+	}
+}
+
+// fillDir is fillFound for a directory. The reply replaces any loan, so it must make one too.
+func (fs *filesystem) fillDir(r *request, at place, found *client.Answer, out *fuse.EntryOut) {
+	had := fs.nodes.at(at).id
+	fs.lendDir(had, found)
+	fs.fillEntry(r, out, &found.Attr, at)
+	if out.NodeId == had && r.prompt() {
+		out.SetAttrTimeout(fs.loans.make(found.AttrLasts))
+	}
+}
+
+func (fs *filesystem) recallAttributes(inode paddock.Inode) (heeded bool) {
+	if known, heeded := fs.dirLoans.recall(inode); known {
+		return heeded
+	}
+	return fs.device.ForgetAttributes(uint64(inode))
+}
+
+// hearSteps has every step into the directories make a request for a while, and gives those that have got past a moment to be heard from.
+func (fs *filesystem) hearSteps(dirs ...uint64) {
+	for _, node := range dirs {
+		if fs.dirLoans.withhold(fs.nodes.inode(node), node) {
+			time.Sleep(stragglerPause)
+		}
+	}
+}
+
+// renameSource is trails.follow, which takes two look-ups with no step between them for a rename's, where a step may not have been heard.
+// If that leaves a doubt, as through io_uring, what was found under both names gets a second node. It must not be hidden from any other call.
+func (fs *filesystem) renameSource(r *request, now sighting) (source sighting, how disguise) {
+	if source = fs.trails.follow(r.thread(), now); source.inode == 0 || now.inode == 0 {
+		return source, undisguised
+	}
+	switch loan := fs.dirLoans.of(now.name.Dir, now.at.parent); {
+	case loan.endsBy.Before(source.when):
+		return source, undisguised
+	case source.inode == now.name.Dir:
+		return sighting{}, undisguised
+	case source.name != now.name && loan.since.Before(source.when) && time.Now().Before(loan.until):
+		return sighting{}, undisguised // it was there when the source was found, so what the kernel says of the two was true then
+	}
+	switch call, _ := r.thread().AwaitBlocked(); {
+	case call.IsRename():
+		return source, undisguised
+	case call.Number <= 0 && source.inode == now.inode && source.name != now.name && fs.isLocked(now.at.parent):
+		return source, twinned
+	}
+	return sighting{}, undisguised
+}
