@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -232,4 +233,32 @@ func TestAServerThatWasIdleIgnoresOneThatRanThroughARestore(t *testing.T) {
 		c.start(late)
 		c.expectOnlyTheNewHistory(restored)
 	})
+}
+
+func TestADiskWhoseLastStartNoWitnessHeardOfCondemnsNobody(t *testing.T) {
+	t.Parallel()
+	for _, empty := range []bool{false, true} {
+		simulate(t, 4, 1, func(t *testing.T, c *cluster) {
+			c.boot()
+			s := c.servers[3]
+			c.stop(s)
+			second := s.copyDisk()
+			if empty {
+				second = vfs.NewCrashableMem()
+			}
+			mend := make(chan func(), 1)
+			s.onSync.Store(new(sync.OnceValue(func() error { mend <- c.net.Isolate(s.name); return nil }))) // as it stores its first mark
+			for i, disk := range []*vfs.MemFS{s.fs, second, s.fs} {
+				c.crash(s)
+				if i == 1 {
+					(<-mend)()
+				}
+				s.fs = disk
+				c.start(s)
+				time.Sleep(3 * time.Second)
+			}
+			c.put(key(0, "k"), "v")
+			c.awaitHealth()
+		})
+	}
 }

@@ -63,3 +63,13 @@ func TestALedgerOfFormat1KeepsItsFoundingAndItsMarks(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstMarkOfABootIsNeverCalledRecorded(t *testing.T) {
+	var w Witness
+	w.SpeakFor("meta1", Lineage{}.Next(0, false), 10)
+	for _, step := range []struct{ mark, want uint64 }{{10, 0}, {11, 11}} {
+		if w.noteRecorded(step.mark); w.self.Load().mark().Count != step.want {
+			t.Errorf("after mark %d it tells %v", step.mark, w.self.Load().mark())
+		}
+	}
+}

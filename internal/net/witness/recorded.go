@@ -26,18 +26,18 @@ const (
 
 // A self is the metadata server that a witness belongs to, once that has judged its disk.
 type self struct {
-	name     string
-	lineage  Lineage
+	name    string
+	lineage Lineage
+	// first is never called recorded, since a boot that died before any witness heard of it may have left the same count on another copy of the disk.
+	first    uint64
 	recorded atomic.Uint64
 }
 
 func (s *self) mark() Mark { return Mark{s.lineage[len(s.lineage)-1].ID, s.recorded.Load()} }
 
-// SpeakFor has the witness answer for its own server, whose boot has just had that mark recorded.
-func (w *Witness) SpeakFor(name string, lineage Lineage, recorded uint64) {
-	s := &self{name: name, lineage: lineage}
-	s.recorded.Store(recorded)
-	w.self.Store(s)
+// SpeakFor has the witness answer for its own server, whose boot has that first mark.
+func (w *Witness) SpeakFor(name string, lineage Lineage, first uint64) {
+	w.self.Store(&self{name: name, lineage: lineage, first: first})
 }
 
 // FallSilent undoes SpeakFor.
@@ -46,7 +46,7 @@ func (w *Witness) FallSilent() { w.self.Store(nil) }
 // noteRecorded takes the news that a mark of this witness's own server has been recorded.
 func (w *Witness) noteRecorded(mark uint64) {
 	s := w.self.Load()
-	for s != nil {
+	for s != nil && mark > s.first {
 		if last := s.recorded.Load(); last >= mark || s.recorded.CompareAndSwap(last, mark) {
 			return
 		}
@@ -106,9 +106,12 @@ func (w *Witness) KeepIntroduced(ctx context.Context, pool *wire.Pool, addrs fun
 
 func (w *Witness) introduce(ctx context.Context, other *wire.Client) (done bool) {
 	s, told := w.self.Load(), w.latest.Load().tell(w)
+	if told.Recorded.Count == 0 {
+		return false
+	}
 	told.Lineage = s.lineage[max(len(s.lineage)-toldBoots, 0):]
 	said, err := exchange.Call(ctx, other, told)
-	if err != nil || told.Recorded.Count == 0 {
+	if err != nil {
 		return false
 	}
 	if seen, known := said.Testimony.Seen[s.name]; known && seen.Boot != told.Recorded.Boot {

@@ -61,14 +61,24 @@ type Disk struct {
 	closing atomic.Bool
 }
 
-// A Database is one of a disk's two.
+// A Database is one of a disk's two. It hides Pebble's ways of writing, since those report success after a fatal error, or once the breaker has tripped.
 type Database struct {
-	*pebble.DB
+	readable
+	db      *pebble.DB
 	disk    *Disk
 	options *pebble.Options
 	// writers admits those who may be inside Pebble's commit path. The rest wait
 	// here, because waiting on Pebble's own mutex would stop virtual time.
 	writers chan struct{}
+}
+
+// readable is as much of a pebble.DB as changes nothing. A batch is for Database.Commit.
+type readable interface {
+	pebble.Reader
+	NewBatch(...pebble.BatchOption) *pebble.Batch
+	NewIndexedBatch() *pebble.Batch
+	NewSnapshot() *pebble.Snapshot
+	EstimateDiskUsage(start, end []byte) (uint64, error)
 }
 
 // Open opens a directory that has been claimed. Damage is reported as paddock.ErrCorrupt.
@@ -101,7 +111,7 @@ func (d *Disk) open(name string, options *pebble.Options, writers int) (*Databas
 	db, err := pebble.Open(d.path(name), options)
 	switch {
 	case err == nil:
-		return &Database{db, d, options, make(chan struct{}, writers)}, nil
+		return &Database{db, db, d, options, make(chan struct{}, writers)}, nil
 	case d.Err() != nil:
 		return nil, d.Err()
 	case isEnvironment(err):
@@ -176,13 +186,13 @@ func (db *Database) Commit(batch *pebble.Batch, options *pebble.WriteOptions) er
 
 // Set writes one key.
 func (db *Database) Set(key, value []byte, options *pebble.WriteOptions) error {
-	return db.write(func() error { return db.DB.Set(key, value, options) })
+	return db.write(func() error { return db.db.Set(key, value, options) })
 }
 
 // Flush returns once all that has been committed is durable.
 func (db *Database) Flush() error {
 	var flushed <-chan struct{}
-	if err := db.write(func() (err error) { flushed, err = db.AsyncFlush(); return err }); err != nil {
+	if err := db.write(func() (err error) { flushed, err = db.db.AsyncFlush(); return err }); err != nil {
 		return err
 	}
 	select {

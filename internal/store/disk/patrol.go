@@ -36,7 +36,7 @@ func (d *Disk) Patrol(ctx context.Context) error {
 }
 
 func (db *Database) patrol(ctx context.Context, dir string) error {
-	levels, err := db.SSTables()
+	levels, err := db.db.SSTables()
 	if err != nil {
 		return err
 	}

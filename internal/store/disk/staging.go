@@ -56,7 +56,7 @@ func (nowhere) Abort()             {}
 
 func (s *Staging) beginTable() {
 	state := s.disk.State
-	s.table, s.filled = sstable.NewWriter(s.nextFile(), state.options.MakeWriterOptions(0, state.TableFormat())), 0
+	s.table, s.filled = sstable.NewWriter(s.nextFile(), state.options.MakeWriterOptions(0, state.db.TableFormat())), 0
 }
 
 func (s *Staging) nextFile() objstorage.Writable {
@@ -97,7 +97,7 @@ func (s *Staging) Commit() error {
 	if err := s.endTable(s.end); err != nil {
 		return err
 	}
-	return s.disk.State.write(func() error { return s.disk.State.Ingest(context.Background(), s.paths) })
+	return s.disk.State.write(func() error { return s.disk.State.db.Ingest(context.Background(), s.paths) })
 }
 
 // Close removes whatever was not committed.

@@ -19,7 +19,7 @@ func (n *node) loadRoster() (*Roster, error) {
 	if err := load(n.disk.Log, describedKey, &described); err != nil || slices.Equal(described.Servers, n.Founding.Servers) {
 		return &saved, err
 	}
-	// Older releases saved no description. If none of this one's addresses was in use, it can only be the newer.
+	// A disk from format 1 may have no description. If none of this one's addresses was in use, it can only be the newer.
 	if len(described.Servers) == 0 && !sharesAnAddress(saved.Servers, n.Founding.Servers) {
 		described.Servers = slices.Clone(saved.Servers)
 	}

@@ -228,7 +228,7 @@ func (g *group) awaitDigest(ctx context.Context, v voter, at position) *digest {
 			return theirs
 		}
 		if err != nil && !paddock.Transient(err) || !wait.For(ctx, digestPause) {
-			break // an earlier version does not know the call
+			break
 		}
 	}
 	return nil

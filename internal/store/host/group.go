@@ -217,6 +217,8 @@ func (g *group) noteRole(ready raft.Ready) (voted bool) {
 }
 
 // queueWrite writes nothing for a commit index alone: that goes along with the next entries.
+// Raft asks for it to be durable, and needs it for two things. It must not be behind the state, which openLog
+// sees to, nor behind a change of members, which changeMembers does. A leader tells a replica the rest again.
 func (g *group) queueWrite(m *pb.Message, voted bool) {
 	w := logWrite{entries: m.GetEntries(), responses: m.GetResponses()}
 	for _, response := range w.responses {

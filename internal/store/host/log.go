@@ -117,6 +117,9 @@ const entryOverhead = 160
 
 func sizeOf(e *pb.Entry) int { return entryOverhead + len(e.GetData()) }
 
+// encodedBytes is no less than what Raft counts for an entry with that data.
+func encodedBytes(data []byte) uint64 { return 32 + uint64(len(data)) }
+
 // append notes entries that have been synced. They replace any with the same or greater indexes.
 func (l *raftLog) append(entries []*pb.Entry) {
 	for len(l.tail) > 0 && l.last() >= entries[0].GetIndex() {
@@ -134,7 +137,7 @@ func (l *raftLog) append(entries []*pb.Entry) {
 	}
 }
 
-// read returns entries from the disk: at least one, and no more once they exceed maxBytes.
+// read returns entries from the disk: as many as fit in maxBytes, but at least one.
 func (l *raftLog) read(from, to, maxBytes uint64) (entries []*pb.Entry, _ error) {
 	iter, err := l.disk.Log.NewIter(&pebble.IterOptions{LowerBound: l.keys.entry(from), UpperBound: l.keys.entry(to)})
 	if err != nil {
@@ -142,13 +145,17 @@ func (l *raftLog) read(from, to, maxBytes uint64) (entries []*pb.Entry, _ error)
 	}
 	defer iter.Close()
 	iter.First()
-	for index, size := from, uint64(0); index < to && size <= maxBytes; index++ {
+	for index, size := from, uint64(0); index < to; index++ {
 		var e entry
 		if !iter.Valid() || decode(bytes.Clone(iter.Value()), &e) != nil || e.Index != index {
 			// A read that failed shows no damage. Pebble has failed the disk already if a checksum was wrong.
 			return nil, cmp.Or(iter.Error(), fmt.Errorf("entry %d of a log is missing: %w", index, paddock.ErrCorrupt))
 		}
-		entries, size = append(entries, e.unpack()), size+uint64(len(e.Data))
+		size += encodedBytes(e.Data)
+		if size > maxBytes && index > from {
+			break
+		}
+		entries = append(entries, e.unpack())
 		iter.Next()
 	}
 	return entries, nil
@@ -172,8 +179,11 @@ func (l *raftLog) Entries(from, to, maxBytes uint64) ([]*pb.Entry, error) {
 	}
 	entries := l.tail[from-l.tailStart() : to-l.tailStart()]
 	count := 0
-	for size := uint64(0); count < len(entries) && size <= maxBytes; count++ {
-		size += uint64(len(entries[count].GetData()))
+	for size := uint64(0); count < len(entries); count++ {
+		size += encodedBytes(entries[count].GetData())
+		if size > maxBytes && count > 0 {
+			break
+		}
 	}
 	return entries[:count:count], nil
 }

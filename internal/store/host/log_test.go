@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
@@ -62,9 +63,36 @@ func TestALogIsReadBackInLineWithTheState(t *testing.T) {
 					got = append(got, term)
 				}
 			}
+			if err == nil && log.hard.commit != test.state.Applied.Index {
+				t.Errorf("no commit index was stored, and it is taken for %d", log.hard.commit)
+			}
 			if !slices.Equal(got, test.want) {
 				t.Errorf("the terms are %v, want %v", got, test.want)
 			}
 		})
+	}
+}
+
+func TestEntriesKeepWithinTheirLimitButForTheFirst(t *testing.T) {
+	log, err := openLog(diskWith(t, slices.Repeat([]uint64{1 << 63}, 8), nil), 0, progress{}, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, source := range []string{"the disk", "memory"} {
+		var entries []*pb.Entry
+		for limit := range 300 {
+			entries, err = log.Entries(1, 9, uint64(limit))
+			size := 0
+			for _, e := range entries {
+				size += proto.Size(e)
+			}
+			if err != nil || len(entries) == 0 || len(entries) > 1 && size > limit {
+				t.Fatalf("%s gave %d entries of %d bytes for a limit of %d: %v", source, len(entries), size, limit, err)
+			}
+		}
+		if len(entries) != 8 {
+			t.Fatalf("%s gave %d entries, where all would fit", source, len(entries))
+		}
+		log.append(entries)
 	}
 }

@@ -38,6 +38,9 @@ func (n *node) keepMark() error {
 	n.workers.Go(func() {
 		n.panel.Own.KeepIntroduced(n.ctx, n.Pool, func() []string { return slices.Concat(n.witnessesWithout(nil), n.BlockServers, n.SpreadBlockServers) })
 	})
+	if _, err := n.raiseMark(); err != nil { // so that even an idle boot has a recorded mark to be known by
+		return err
+	}
 	for remind := time.After(reminderInterval); ; {
 		raised := false
 		select {
@@ -139,7 +142,7 @@ func (n *node) takeOath() error {
 // boot commits the batch with a new boot and its first mark, and has the witnesses record that.
 func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error {
 	n.panel.Recall(found.incarnation, found.mark)
-	mark, lineage := max(found.mark, n.panel.Highest())+startLeap, found.lineage.Next(found.mark, ctx.Err() != nil)
+	mark, lineage := max(found.mark, n.panel.Highest(), n.highWater.Load().Mark)+startLeap, found.lineage.Next(found.mark, ctx.Err() != nil)
 	batch.Set(markKey, encode(numbers{mark}), nil)
 	batch.Set(lineageKey, encode(lineage), nil)
 	batch.Set(incarnationKey, encode(numbers{n.incarnation.Load()}), nil)
@@ -149,13 +152,11 @@ func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error 
 		return err
 	}
 	n.mark.Store(mark)
-	recorded := mark
-	if n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) }) != nil {
-		recorded = 0 // the operator has vouched, or the node has stopped
-	}
+	// This fails only if the operator has vouched, or the node has stopped.
+	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })
 	if n.ctx.Err() == nil {
 		n.noteHighWater()
-		n.panel.Own.SpeakFor(n.Name, lineage, recorded)
+		n.panel.Own.SpeakFor(n.Name, lineage, mark)
 	}
 	return n.ctx.Err()
 }
