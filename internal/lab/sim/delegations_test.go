@@ -114,9 +114,10 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 	scenario(t, withMounts(4), func(c *Cluster, a, _ *Mount) {
 		c.Must(a.WriteFile("counter", make([]byte, 8)))
 		var adders sync.WaitGroup
-		var calm, done atomic.Bool
+		var stormy, calm, done atomic.Bool
 		var last *mappedCounter
 		added, turns := make([]uint64, len(c.Mounts)), make([]int, len(c.Mounts))
+		servedInStorm := make([]bool, len(c.Mounts))
 		for i, m := range c.Mounts {
 			counter := c.mapCounter(m, "counter")
 			last = counter
@@ -128,6 +129,7 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 						return
 					}
 					added[i]++
+					servedInStorm[i] = servedInStorm[i] || stormy.Load() && counter.loads > before
 					if calm.Load() {
 						turns[i] += counter.loads - before
 					}
@@ -143,8 +145,10 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 		for range 3 {
 			time.Sleep(time.Second)
 			c.Leader(paddock.Control).CutPower()()
+			stormy.Store(true)
 			c.AwaitHealth()
 		}
+		stormy.Store(false)
 		stop()
 		// An election forgets the order, and mounts find the next leader at different times. So turns count only from now.
 		time.Sleep(4 * time.Second)
@@ -158,6 +162,9 @@ func TestDelegatedCounterLosesNoStoreAndStarvesNoMountAcrossElectionsAndLostRepl
 		}
 		if got, err := last.add(0); got != want || err != nil {
 			c.Errorf("the counter is %d after %d additions: %v", got, want, err)
+		}
+		if slices.Contains(servedInStorm, false) {
+			c.Errorf("not every mount had a turn amid the faults: %v", servedInStorm)
 		}
 		if slices.Min(turns) == 0 || 2*slices.Min(turns) < slices.Max(turns) {
 			c.Errorf("the mounts had %v turns", turns)
