@@ -72,6 +72,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
 - [A copy was published in steps](bug-a-copy-was-published-in-steps.md)
 - [A crash loop spoiled the restore that followed it](bug-a-crash-loop-spoiled-a-restore.md)
+- [A killed `writev` left part of its record](bug-a-killed-writev-was-torn.md)
 - [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md)
 - [A shorter lease fenced mounts that had joined before an upgrade](bug-a-cut-fenced-leases-from-the-last-release.md)
 - [A cut-off mount sent old pages](bug-a-cut-off-mount-sent-old-pages.md)
@@ -418,7 +419,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A fast clock hides a restore from a running mount](open-a-fast-clock-hides-a-restore-from-a-mount.md)
 - [One start with a fast clock spoils a later restore](open-a-fast-clock-spoils-a-restore.md)
 - [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
-- [A killed `writev` leaves part of its record](open-a-killed-writev-is-torn.md)
 - [A map lags behind a read](open-a-map-lags-behind-a-read.md)
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)

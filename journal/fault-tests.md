@@ -33,7 +33,7 @@ now. [The fuzzer's race](bug-fuzzing-failed-at-random.md) would fit it. Its fixe
 | `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Either [`status` gave up on slow servers](bug-status-took-slow-servers-for-down.md), or it [passed on a leader's doubt after a hiccup](bug-a-hiccup-left-servers-catching-up.md). | Both are fixed. |
 | `TestTransactionsAreStrictlySerializableUnderFaults` in CI at `903f0f1` | It hung: [a write stopped virtual time](bug-a-write-stopped-virtual-time.md). | Fixed. |
 | `TestReclaimingSurvivesAPowerCutAtAnyStep` in CI at `903f0f1`, and in 5 runs of 60 by hand | Its helper read rows from a server that had just handed its partition over, and took "not the leader" for a failure. | The helper was wrong; see `Tamper` below. |
-| An independent record of calls, in 2 seeds of 12 at `903f0f1` | In one, a killed `writev` left a torn record, [probably as documented](open-a-killed-writev-is-torn.md), and a rename on a mount in its own PID namespace gave `ESTALE`. The other was a fault of the recorder. | Nothing. |
+| An independent record of calls, in 2 seeds of 12 at `903f0f1` | In one, a killed `writev` left a torn record, [probably as documented](bug-a-killed-writev-was-torn.md), and a rename on a mount in its own PID namespace gave `ESTALE`. The other was a fault of the recorder. | Nothing. |
 | The same, in 4 seeds of 16 at `b3b1eff` to `b04d9da` | One had [a false `EIO`](bug-a-loss-in-another-file-failed-a-slow-read.md). One had a torn log, probably `whole-rwf-sync-append-own-pid-ns`, and its load now avoids that call. In the other two, the checker lacked a documented rule, and the layout could not survive its faults. | The first was fixed, and the second is a known issue. |
 | `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 | [An open was taken for a rename.](bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. It then held 150 times of 150. |
 | The case `busy-bearer-keeps-its-mounts`, 1 run of 12 | [The directory moved while its mounts were sought.](bug-a-moving-bearer-was-taken-for-none.md) | Fixed. |

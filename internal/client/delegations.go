@@ -240,5 +240,5 @@ func (d delegate) Spawn(work func()) { d.spawn(work) }
 func (d *draft) persists(err error) bool {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	return paddock.Transient(err) && d.hasStores && d.waiters.Load() == 0 && d.failure() == nil && d.life.delegations.IsAwaited(d.file.inode)
+	return paddock.Transient(err) && d.hasStores && d.waiters.Load() == 0 && d.failure() == nil && d.life.delegations.Guards(d.file.inode)
 }

@@ -217,15 +217,18 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	}
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
 	part.Append, err = appends(r, call, in.Flags)
+	synced := f.direct && (in.Flags&syscall.O_DSYNC != 0 || fs.standsInForSyncfs(call, &part))
 	switch {
 	case err != nil:
 		return err
 	case fs.device.Severed(): // the caller has moved on, so what /proc has just shown may be of its next call
 		return syscall.ENOTCONN
-	case !f.direct || in.Flags&syscall.O_DSYNC == 0 && !fs.standsInForSyncfs(call, &part):
+	case !synced && f.direct && (f.synced.isUnderWay() || mayBeginRecord(call, &part)):
+		return fs.takeWhole(r, f, part, false)
+	case !synced:
 		return f.take(r, part, !f.direct && in.Flags&syscall.O_DIRECT == 0)
 	}
-	if err := fs.takeSynced(r, f, part); err != nil {
+	if err := fs.takeWhole(r, f, part, true); err != nil {
 		return err
 	}
 	fs.client.Between(r.inode, 0)

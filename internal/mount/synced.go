@@ -34,8 +34,22 @@ func (fs *filesystem) standsInForSyncfs(call proc.Call, part *client.Part) bool 
 	return fs.device.NoSyncs != nil && (part.Call == nil || call.IsCounted() && !call.IsCopy())
 }
 
-// takeSynced puts the part in the draft, with all that is seen to follow it, unless it is there already.
-func (fs *filesystem) takeSynced(r *request, f *openFile, part client.Part) (err error) {
+// mayBeginRecord reports whether more may follow a part of an append, or of a write from many buffers. The kernel sends no more once
+// its caller is killed, so those are fetched whole too. Other long writes are not worth a second copy: a kill tears them on a local disk as well.
+func mayBeginRecord(call proc.Call, part *client.Part) bool {
+	ends := 2 * call.Buffers() // each may lie in a page of its own
+	return ends >= maxPartPages || part.Append && ends > 0 && len(part.Data)/4096+ends >= maxPartPages
+}
+
+func (s *syncedCall) isUnderWay() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.arrived > 0
+}
+
+// takeWhole puts the part in the draft, with all that is seen to follow it, unless it is there already.
+// If it is to be synced, what was taken counts as a whole call.
+func (fs *filesystem) takeWhole(r *request, f *openFile, part client.Part, synced bool) (err error) {
 	s := &f.synced
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -49,7 +63,10 @@ func (fs *filesystem) takeSynced(r *request, f *openFile, part client.Part) (err
 	from, length := s.arrived, uint64(len(part.Data))
 	s.arrived, s.next.offset = from+length, s.next.offset+length
 	if s.taken < s.arrived {
-		part.Data, part.Offset, part.Call = part.Data[s.taken-from:], part.Offset+s.taken-from, nil
+		part.Data, part.Offset = part.Data[s.taken-from:], part.Offset+s.taken-from
+		if synced {
+			part.Call = nil
+		}
 		if s.write.Length() > s.arrived {
 			err = fs.takeRest(r, f, part)
 		} else {
@@ -67,8 +84,10 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 	s := &f.synced
 	var returned, whole atomic.Bool
 	defer returned.Store(true)
-	part.Call = &client.Call{Thread: uint32(r.thread()), Serial: s.next.serial, Returned: func() bool { return returned.Load() },
-		CutShort: func() bool { return returned.Load() && !whole.Load() }}
+	if part.Call == nil {
+		part.Call = &client.Call{Thread: uint32(r.thread()), Serial: s.next.serial, Returned: func() bool { return returned.Load() },
+			CutShort: func() bool { return returned.Load() && !whole.Load() }}
+	}
 
 	// A filesystem that is stacked on this one may be writing other bytes than its caller's.
 	follows := s.write.Has(s.taken, part.Data)

@@ -160,21 +160,21 @@ func (h *Holder) AwaitWhileLent(ctx context.Context, file paddock.Inode, done <-
 	}
 }
 
-// IsAwaited reports whether another mount may be waiting for this one's writes to the file.
-func (h *Holder) IsAwaited(file paddock.Inode) bool {
+// Guards reports whether no other mount can change the file until this one's writes to it are published.
+func (h *Holder) Guards(file paddock.Inode) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	r := h.find(file)
-	return r != nil && r.isAwaited()
+	return r != nil && r.guards()
 }
 
-// AnyAwaited is IsAwaited for all files together.
+// AnyAwaited reports whether another mount may be waiting for some of this one's writes.
 func (h *Holder) AnyAwaited() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, w := range h.watches {
 		for _, r := range w.records {
-			if r.isAwaited() {
+			if r.recalled && r.guards() {
 				return true
 			}
 		}

@@ -58,7 +58,7 @@ func (r *record) isIdle() bool {
 	return r.held == nil && len(r.waiters) == 0 && !r.calling && !r.queued && !r.unsure
 }
 
-func (r *record) isAwaited() bool { return r.recalled && r.held != nil && r.held.dirtied }
+func (r *record) guards() bool { return r.held != nil && r.held.dirtied }
 
 func (r *record) wanted() (mode Mode) {
 	for _, w := range r.waiters {

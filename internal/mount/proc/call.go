@@ -177,6 +177,17 @@ func (c Call) writeFlags() uint64 {
 	return 0
 }
 
+// Buffers returns how many a write(2), or one of its positional and vectored forms, has. It is 0 for any other call.
+func (c Call) Buffers() int {
+	switch c.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return 1
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		return int(uint16(c.Args[2]))
+	}
+	return 0
+}
+
 // A VectoredWrite is a write(2), or one of its positional and vectored forms, that a thread waits in.
 type VectoredWrite struct {
 	thread  Thread
