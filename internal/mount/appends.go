@@ -1,11 +1,14 @@
 package mount
 
 import (
+	"cmp"
+	"fmt"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
 // The kernel sends an append with the end of the file as it knows that, which other nodes may have moved.
@@ -15,13 +18,50 @@ import (
 const rwfNoAppend = 0x20
 
 // appends reports whether a write belongs at the end of the file. A request has only its descriptor's
-// flags, and pwritev2(2) and io_submit(2) can overrule them either way. If the call cannot be seen, they are all that there is to go by.
+// flags, and pwritev2(2) and io_submit(2) can overrule them either way. If the call cannot be seen, see takeUnlessAmbiguous.
 func appends(r *request, call proc.Call, descriptorFlags uint32) (bool, error) {
 	callFlags, ok := r.thread().WriteFlags(call, uint64(r.inode), unix.RWF_APPEND|rwfNoAppend)
 	if !ok {
 		return false, syscall.EOPNOTSUPP
 	}
 	return callFlags&unix.RWF_APPEND != 0 || descriptorFlags&syscall.O_APPEND != 0 && callFlags&rwfNoAppend == 0, nil
+}
+
+var errAmbiguous = fmt.Errorf("the write may be an append, and another node has moved the file's end: %w", syscall.ESTALE)
+
+// takeUnlessAmbiguous is take for a part whose call may have a RWF_APPEND that cannot be seen. If it starts at the end that the kernel knows,
+// and another node's bytes are there, then to append it and to leave it in place could each be wrong. It is refused, and the kernel given the true end for the next try.
+func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() error) error {
+	least, most := f.record.KernelSize()
+	if w.Offset < least || w.Offset > most {
+		return f.record.Write(r.ctx, w, take)
+	}
+	// A delegation keeps the size true until the part is published. But a file that nobody reads takes none, so its size is only asked for.
+	w.Ordered = true
+	if !f.reads && !r.fs.client.IsDirty(r.inode) {
+		if _, err := r.fs.client.GetAttr(r.ctx, r.inode); err != nil {
+			return err
+		}
+	}
+	err := f.record.Write(r.ctx, w, func() error {
+		if attr, _ := r.fs.client.OpenAttr(r.inode); attr.Size > w.Offset {
+			return errAmbiguous
+		}
+		return take()
+	})
+	if err != errAmbiguous {
+		return err
+	}
+	if least != most || w.Begun {
+		if held, unknown := r.fs.peek(r.inode, r.fs.unchanged(r.inode)); unknown == nil && held != w.Offset {
+			return f.record.Write(r.ctx, w, take)
+		}
+	}
+	r.fs.client.Between(r.inode, 0) // it is its call's first part
+	if data, unknown := f.NextData(r.ctx, w.Offset); unknown == syscall.ENXIO || unknown == nil && data >= w.Offset+uint64(len(w.Data)) {
+		return f.record.Write(r.ctx, w, take) // a hole, as where nodes fill a file in parts
+	}
+	return cmp.Or(f.record.Extend(r.ctx), err)
 }
 
 // syncsThroughPages reports whether a file that is being opened is better written through the kernel's pages.

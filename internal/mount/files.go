@@ -216,6 +216,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		return err
 	}
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
+	r.hidesFlags = call.Number < 0 && r.thread() != 0 || call.Number == unix.SYS_IO_URING_ENTER
 	part.Append, err = appends(r, call, in.Flags)
 	synced := f.direct && (in.Flags&syscall.O_DSYNC != 0 || fs.standsInForSyncfs(call, &part))
 	switch {
@@ -242,7 +243,11 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 	}
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
 		Ordered: r.fs.isOrdered(f), Begun: f.Continues(&part) || f.Err() != nil}
-	return f.ownError(f.record.Write(r.ctx, w, func() error { return f.WritePart(r.ctx, part) }))
+	take := func() error { return f.WritePart(r.ctx, part) }
+	if r.hidesFlags && !part.Append {
+		return f.ownError(f.takeUnlessAmbiguous(r, w, take))
+	}
+	return f.ownError(f.record.Write(r.ctx, w, take))
 }
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.

@@ -23,6 +23,8 @@ type request struct {
 	inode  paddock.Inode
 	caller client.Caller
 	fs     *filesystem
+	// hidesFlags marks a write whose call may have flags that cannot be seen.
+	hidesFlags bool
 }
 
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {

@@ -23,6 +23,13 @@ func (f *File) size(known uint64) uint64 {
 	return known
 }
 
+// KernelSize returns the bounds of the size that the kernel has.
+func (f *File) KernelSize() (least, most uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.least, f.most
+}
+
 func (f *File) has(size uint64) bool { return f.least == size && f.most == size }
 
 // isPlain reports whether a reply may change the size. Its caller might not cut the pages there until a new reader has mapped them.
