@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple CallID Caller Change Attr LookupRequest InodeRequest OpenRequest ExtentsRequest ExtentsReply
+//msgp:vartuple CallID Caller UserNamespace IDRange Change Attr LookupRequest InodeRequest OpenRequest ExtentsRequest ExtentsReply
 //msgp:vartuple ListRequest ListReply Listed MakeRequest MakeReply LinkRequest RemoveRequest RenameRequest Affected
 //msgp:vartuple SetAttrRequest PublishRequest Write AllocateRequest ClockReply
 
@@ -96,6 +96,19 @@ type Caller struct {
 	HasGroups bool
 	// LacksFsetid says that even as root its changes cost a file its setuid and setgid bits.
 	LacksFsetid bool
+	// UserNamespace is nil unless it is in one of its own, as in a rootless container.
+	UserNamespace *UserNamespace
+}
+
+// A UserNamespace gives capabilities over the inodes whose user and group it maps.
+type UserNamespace struct {
+	Capabilities uint64 // a bit for each, as Linux numbers them
+	UIDs, GIDs   []IDRange
+}
+
+// An IDRange is a run of users or groups, as the filesystem numbers them.
+type IDRange struct {
+	First, Count uint32
 }
 
 // A Change begins every request that changes something.

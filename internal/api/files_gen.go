@@ -506,8 +506,8 @@ func (z *CallID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Caller) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
@@ -516,6 +516,15 @@ func (z *Caller) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasGroups)
 	o = msgp.AppendBool(o, z.LacksFsetid)
+	if z.UserNamespace == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.UserNamespace.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UserNamespace")
+			return
+		}
+	}
 	return
 }
 
@@ -585,6 +594,25 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.UserNamespace = nil
+		} else {
+			if z.UserNamespace == nil {
+				z.UserNamespace = new(UserNamespace)
+			}
+			bts, err = z.UserNamespace.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UserNamespace")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -600,6 +628,11 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Caller) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
+	if z.UserNamespace == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.UserNamespace.Msgsize()
+	}
 	return
 }
 
@@ -997,6 +1030,59 @@ func (z *Field) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Field) Msgsize() (s int) {
 	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z IDRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.First)
+	o = msgp.AppendUint32(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IDRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z IDRange) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -2452,6 +2538,166 @@ func (z *SetAttrRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetAttrRequest) Msgsize() (s int) {
 	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Inode.Msgsize() + msgp.Uint16Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UserNamespace) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Capabilities)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UIDs)))
+	for za0001 := range z.UIDs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.UIDs[za0001].First)
+		o = msgp.AppendUint32(o, z.UIDs[za0001].Count)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.GIDs)))
+	for za0002 := range z.GIDs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.GIDs[za0002].First)
+		o = msgp.AppendUint32(o, z.GIDs[za0002].Count)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UserNamespace) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Capabilities, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Capabilities")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UIDs")
+			return
+		}
+		if zb0002 > ze7f625aelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.UIDs) >= int(zb0002) {
+			z.UIDs = (z.UIDs)[:zb0002]
+		} else {
+			z.UIDs = make([]IDRange, zb0002)
+		}
+		for za0001 := range z.UIDs {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UIDs", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.UIDs[za0001].First, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UIDs", za0001, "First")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.UIDs[za0001].Count, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UIDs", za0001, "Count")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GIDs")
+			return
+		}
+		if zb0004 > ze7f625aelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.GIDs) >= int(zb0004) {
+			z.GIDs = (z.GIDs)[:zb0004]
+		} else {
+			z.GIDs = make([]IDRange, zb0004)
+		}
+		for za0002 := range z.GIDs {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GIDs", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				z.GIDs[za0002].First, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GIDs", za0002, "First")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.GIDs[za0002].Count, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GIDs", za0002, "Count")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UserNamespace) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.UIDs) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.GIDs) * (13 + msgp.Uint32Size + msgp.Uint32Size))
 	return
 }
 

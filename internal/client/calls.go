@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -23,8 +24,9 @@ type Caller struct {
 	Umask uint32
 	// Groups finds its supplementary groups, if a permission turns out to depend on them. Nil means none.
 	Groups func() []uint32
+	// UserNamespace finds what api.Caller has under that name. It may be nil.
+	UserNamespace func() *api.UserNamespace
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
-	// A caller that the mount cannot see is process 0.
 	Within func(pid uint32) bool
 }
 
@@ -32,8 +34,28 @@ func (who Caller) keepsSetuid() bool {
 	return access.KeepsSetuid(&api.Caller{UID: who.UID, LacksFsetid: who.LacksFsetid})
 }
 
-// as fills in *sent and runs attempt, and does so again with the groups if they are needed.
+func (who Caller) userNamespace() *api.UserNamespace {
+	if who.UID == 0 || who.UserNamespace == nil {
+		return nil
+	}
+	return who.UserNamespace()
+}
+
+// as fills in *sent and runs attempt. After a refusal it does so again with the caller's user namespace, if it has one.
 func as(who Caller, sent *api.Caller, attempt func() error) error {
+	err := withGroups(who, sent, attempt)
+	if sent.UserNamespace != nil || !errors.Is(err, syscall.EACCES) {
+		return err
+	}
+	sent.UserNamespace = who.userNamespace()
+	if sent.UserNamespace == nil {
+		return err
+	}
+	return withGroups(who, sent, attempt)
+}
+
+// withGroups fills in *sent and runs attempt, and does so again with the groups if they are needed.
+func withGroups(who Caller, sent *api.Caller, attempt func() error) error {
 	sent.UID, sent.GID, sent.LacksFsetid = who.UID, who.GID, who.LacksFsetid
 	err := attempt()
 	if !errors.Is(err, paddock.ErrNeedGroups) || sent.HasGroups {
@@ -93,9 +115,10 @@ func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Conte
 func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, under *lease.Lease, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request R) (*Reply, error) {
 	c.metrics.count(m.Name)
 	header := request.Header()
+	header.Caller.UserNamespace = who.userNamespace() // at once, since a change's refusal may be stored as its answer
 	var reply *Reply
 	err := under.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
-		return as(who, &header.Caller, func() (err error) {
+		return withGroups(who, &header.Caller, func() (err error) {
 			reply, err = m.Call(ctx, leader, request)
 			return err
 		})

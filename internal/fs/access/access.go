@@ -35,7 +35,7 @@ const (
 func Check(a *api.Attr, c *api.Caller, want uint32) error {
 	owner, group, others := a.Mode>>6&want == want, a.Mode>>3&want == want, a.Mode&want == want
 	switch {
-	case c.UID == root:
+	case overridesMode(a, c, want):
 		return allow(want&Execute == 0 || a.IsDir() || a.Mode&0o111 != 0, syscall.EACCES)
 	case c.UID == a.UID:
 		return allow(owner, syscall.EACCES)
@@ -100,13 +100,14 @@ func Chmod(a *api.Attr, c *api.Caller, permissions uint32) (uint32, error) {
 	return limitSetgid(c, a.Mode&syscall.S_IFMT|permissions&0o7777, a.GID)
 }
 
-// Chown returns the mode that chown(2) leaves. Only root gives a file away, and
+// Chown returns the mode that chown(2) leaves. Only the privileged give a file away, and
 // its owner may choose among the owner's own groups.
 func Chown(a *api.Attr, c *api.Caller, uid, gid uint32) (uint32, error) {
-	if !owns(c, a) || c.UID != root && uid != a.UID {
+	privileged := givesAway(a, c, uid, gid)
+	if !privileged && (c.UID != a.UID || uid != a.UID) {
 		return 0, syscall.EPERM
 	}
-	if c.UID != root && gid != a.GID {
+	if !privileged && gid != a.GID {
 		member, err := inGroup(c, gid)
 		if err != nil {
 			return 0, err
@@ -192,8 +193,6 @@ func inGroup(c *api.Caller, gid uint32) (bool, error) {
 	}
 	return c.GID == gid || slices.Contains(c.Groups, gid), nil
 }
-
-func owns(c *api.Caller, a *api.Attr) bool { return c.UID == root || c.UID == a.UID }
 
 func allow(allowed bool, refusal syscall.Errno) error {
 	if allowed {

@@ -91,7 +91,7 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 		return nil, syscall.EEXIST
 	case n.IsDir():
 		return nil, syscall.EPERM
-	case len(n.Links) >= maxLinks:
+	case !n.hasRoomForLink():
 		return nil, syscall.EMLINK
 	}
 	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p)); err != nil {

@@ -39,8 +39,9 @@ const (
 	MaxNameBytes   = 255
 	maxTargetBytes = 4095
 	maxFileBytes   = math.MaxInt64
-	// maxLinks bounds the Inode record, which lists them all.
-	maxLinks = 1024
+	// maxLinkBytes bounds the Inode record, which lists all of a file's names. Each takes linkOverhead beyond its own bytes.
+	maxLinkBytes = 1024 * (MaxNameBytes + linkOverhead)
+	linkOverhead = 12
 	// DirectoryBytes is the size that every directory reports.
 	DirectoryBytes = 4096
 )
@@ -171,4 +172,12 @@ func CheckName(name string) error {
 // Dangling is the error for an entry whose inode does not exist.
 func Dangling(dir paddock.Inode, name string) error {
 	return fmt.Errorf("entry %q of directory %d names no inode: %w", name, dir, paddock.ErrCorrupt)
+}
+
+func (n node) hasRoomForLink() bool {
+	room := maxLinkBytes
+	for _, link := range n.Links {
+		room -= len(link.Name) + linkOverhead
+	}
+	return room > 0
 }
