@@ -23,6 +23,15 @@ We ran 28 of those cases on a mount that sees its callers but lacks `CAP_SYS_PTR
 Those are now named `*-without-ptrace`. Refusing such callers too would refuse everybody where an ordinary user mounts under Yama.
 Converting the tests also showed that such a mount did not bar a lock's holder after a restart, and did not see other namespaces' submounts. Both are fixed.
 
+`RWF_APPEND` arrives as a plain write at the kernel's old end. Taking it for an append would misplace real overwrites, so it is refused if another node's bytes are there. A hole is let through, since nodes that fill one file in parts start that way.
+That is exact under a delegation. A file that is only written takes none, so the mount asks for its size once for each publication, and misses what comes in between.
+Standing in for `syncfs` was left undone for these callers: each part would be published alone, which breaks the promise that a write is whole.
+
+## Rootless containers
+
+The servers refused what the kernel allows by a capability in a user namespace. To believe the kernel's check would have let a race with `chown` through, so the mount sends the namespace's maps and capabilities.
+A read sends them only after a refusal. A change by anybody but root reads `uid_map` first, since its refusal can be stored as its answer.
+
 ## Names that the kernel drops
 
 **A rename of a directory** could lose it from the kernel's tree, if a check of its old name was under way. Sleeping 10 ms before the rename had hidden that for directories with submounts.
