@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -27,6 +30,9 @@ they start. A mount that was left running refuses every call until it is mounted
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return order.give(command.Context(), func(ctx context.Context, c *console) error {
+				if err := c.refuseIfInUse(ctx); err != nil {
+					return err
+				}
 				restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs())
 				if err != nil {
 					return err
@@ -43,4 +49,22 @@ they start. A mount that was left running refuses every call until it is mounted
 	order.addFlags(command)
 	output.addFlags(command)
 	return command
+}
+
+// refuseIfInUse keeps a restore that was aimed at the wrong filesystem from ending its mounts.
+// Disks that were copied beside running mounts list those as live too, but only for one lease.
+func (c *console) refuseIfInUse(ctx context.Context) error {
+	for lapsed := time.Now().Add(c.config.Lease.Duration + leaderTimeout); wait.For(ctx, 100*time.Millisecond); {
+		asking, cancel := context.WithTimeout(ctx, leaderTimeout)
+		mounts, _ := c.mounts(asking) // without a leader, no mount is served
+		cancel()
+		live := slices.DeleteFunc(mounts, func(m mountStatus) bool { return m.State != stateLive })
+		if len(live) == 0 {
+			return nil
+		}
+		if time.Now().After(lapsed) {
+			return fmt.Errorf("the filesystem in %s is serving %s; if it is the one to restore, stop its mounts first", c.config.Dir(), someOf(namesOf(live)))
+		}
+	}
+	return ctx.Err()
 }
