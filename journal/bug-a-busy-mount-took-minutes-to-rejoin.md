@@ -20,3 +20,6 @@ before its first request, and its requests are then the same as a new call's, by
 
 **Cost.** A rejoin reads `/proc` once for each thread of the machine, and keeps looking at those that stay in a call, ever more seldom.
 A thread that gets almost no processor throughout a rejoin may have one new change refused.
+
+**Later.** Callers with no process number are now refused, and one that may not be traced is taken to be in its old call if the kernel could still be holding it up (`Census.Suspect`).
+To suspect every sleeper while any FUSE mount of the machine was busy failed a healthy rerun, so only mounts in the thread's own namespace count. Case: `held-up-call-crosses-no-fence-without-ptrace`.

@@ -19,3 +19,6 @@ Within that second the two requests are just those of an `ftruncate` (`failed-wr
 
 **Cost.** Each `ftruncate` reads its caller's call in `/proc`. The kernel does not ask for the attribute again after a write through its pages or an allocation. An unseen caller's `ftruncate`
 to the kernel's size then gets `ESTALE` if another node has resized the file, and otherwise leaves the file's times alone.
+
+**Later.** An untraced caller is told that the file has capabilities, so the kernel removes them as its last step before a program's truncation, and only that counts as the notice.
+`getcap`, a refused `fchown` and `EFBIG` give none. It costs such a truncation two more local requests, and a program that asks only for that attribute's length gets a false one.

@@ -9,6 +9,6 @@ These are what is left of bugs that an independent test of the mount found.
 - `failed-write-truncates-nothing-after-other-calls-own-pid-ns`. This is that other mistake. The kernel's question about capabilities is the mount's only notice of a program's truncation.
   A refused `fchown`, an `ftruncate` that gives `EFBIG`, and some copies ask it too, and no request follows that would use the notice up. So for a second the kernel's own truncation passes, as after `getcap`. No fix has been built. Two were weighed and set aside.
   A notice could end when another node changes the file, but a program's truncation of a busy log would then give `ESTALE`, and a change just before the notice would still be cut off.
-  The kernel could be given the true size with each notice, but that does nothing for bytes that come after it, as the case's do.
+  The kernel could be given the true size with each notice, but that does nothing for bytes that come after it, as the case's do. [A third way closed it.](bug-a-failed-asynchronous-write-truncated-the-file.md)
 - `close-frees-an-open-files-lock-own-pid-ns`. A lock's request does not say whether it is a process's or an open file's, and a `FLUSH` does not say whether the close is the last.
   To [wait for every unseen holder](bug-an-open-files-lock-outlasted-its-close.md) would add 100 ms to each refused `F_SETLK`, so we did not.

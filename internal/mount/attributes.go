@@ -143,6 +143,11 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRequest) (api.Attr, error) {
 	apply := func() (api.Attr, error) { return fs.client.SetAttr(r.ctx, r.caller, request) }
 	switch {
+	case request.Set == 0 && fs.followsFeigned(r):
+		return fs.change(r, r.inode, vfs.Change{}, func() (api.Attr, error) {
+			attr, _ := fs.client.OpenAttr(r.inode)
+			return attr, nil
+		})
 	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode
 		return fs.change(r, r.inode, vfs.Change{DropTo: math.MaxInt64}, apply)
 	case f != nil && fs.mayBeRollback(r, request.Size):

@@ -48,6 +48,7 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	fs.retries.renew(r.thread())
+	fs.noteOpen(&r, in.Flags)
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
 		err = fs.opened(&r, handle, in.Flags, out)

@@ -30,6 +30,9 @@ const rejoinPatience = time.Minute
 // drainPatience ends a drain whose calls the census can tell from new ones. On a quiet mount it is over by then.
 const drainPatience = time.Second
 
+// otherMountsPatience is how long another FUSE mount is watched for a moment in which it owes no answer.
+const otherMountsPatience = 200 * time.Millisecond
+
 // ErrNotMounted is what Rejoin says of any other path.
 var ErrNotMounted = errors.New("not the mount point of a Paddock filesystem")
 
@@ -103,8 +106,13 @@ func (fs *filesystem) drain(ctx context.Context) error {
 	census := proc.TakeCensus()
 	fs.census.Swap(census).Close()
 	census.Watch()
+	others := proc.FindBusyConnections(fs.number)
 	if err := fs.device.AwaitAnswers(ctx); err != nil {
 		return err
+	}
+	// A call that another mount has let go by now is met by the rounds that follow.
+	for began := time.Now(); others.LookAgain() && time.Since(began) < otherMountsPatience; {
+		time.Sleep(otherMountsPatience / 100)
 	}
 	draining, enough := context.WithCancel(ctx)
 	defer enough()
@@ -114,6 +122,7 @@ func (fs *filesystem) drain(ctx context.Context) error {
 		}
 	}()
 	_ = fs.device.Drain(draining, isDir) // fails only if it is cut short
+	census.Suspect(others)
 	return ctx.Err()
 }
 

@@ -50,6 +50,8 @@ type watched struct {
 	// A thread is accounted for once its call can be read. If this user may not trace it, or it works
 	// for io_uring and has no call to show, it must be seen in a sleep that is not for a lock, and never be heard from.
 	traced, dozed atomic.Bool
+	// suspected has such a thread taken to be in its old call, until it is known to have left. See Suspect.
+	suspected atomic.Bool
 }
 
 // TakeCensus lists the threads. Once Heard is being told of every request, call Watch.
@@ -127,6 +129,19 @@ func (c *Census) SeesAll() bool {
 	return !c.IsPartial()
 }
 
+// Suspect is for the end of a drain. It marks the threads whose calls cannot be read, and which the kernel may still be holding up.
+//
+// On its way along a path a thread sleeps uninterruptibly, except for an answer from FUSE. So one that
+// looks idle is marked only if another FUSE mount in its namespace has owed an answer all along. A wrong mark costs its thread one refused change.
+func (c *Census) Suspect(others BusyConnections) {
+	for key, entry := range c.threads.Range {
+		t, w := key.(Thread), entry.(*watched)
+		if !w.traced.Load() && (!w.dozed.Load() || t.Uninterruptible() || others.mayHoldUp(t)) {
+			w.suspected.Store(!w.hasLeftTheKernel(t, false))
+		}
+	}
+}
+
 // Heard is told as a thread's request comes, and as it is answered. It never blocks.
 func (c *Census) Heard(t Thread) {
 	if w := c.find(t); w != nil {
@@ -180,6 +195,9 @@ func (c *Census) look(t Thread) sighting {
 	text, err := os.ReadFile(t.path("syscall"))
 	if os.IsPermission(err) || bytes.HasPrefix(t.read("comm"), []byte("iou-")) {
 		w.traced.Store(false)
+		if left := w.hasLeftTheKernel(t, false); w.suspected.Load() && !left {
+			return inside
+		}
 		if w.dozed.Load() || strings.HasPrefix(field(t.read("status"), "State"), "S") {
 			w.dozed.Store(true)
 			return outside
