@@ -23,6 +23,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [credit.md](credit.md) | Promising room before `write` accepts bytes |
 | [healing.md](healing.md) | How block servers are healed |
 | [reclaiming.md](reclaiming.md) | Giving space back in seconds, and preferring a leak to a wrong free |
+| [backup.md](backup.md) | One moment of every disk, which can be copied while the farm runs |
 | [checker.md](checker.md) | One set of rules for fsck and the scrubber, and how fast they run |
 
 | Mounts and connections | |
@@ -423,7 +424,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
 - [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
-- [A backup that copies the block servers in turn can lack moved files](open-block-servers-backed-up-in-turn.md)
 - [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)
 - [Edges of restores, salvages and upgrades](open-edges-of-salvages-and-upgrades.md)
 - [Long calls are given up while they make progress](open-long-calls-are-given-up-while-they-move.md)

@@ -18,6 +18,7 @@ func newRestoreCommand() *cobra.Command {
 	var (
 		order  order
 		output output
+		to     host.Point
 	)
 	command := &cobra.Command{
 		Use:   "restore --dir DIR",
@@ -29,16 +30,22 @@ they start. A mount that was left running refuses every call until it is mounted
 		Example: "  paddock restore --dir /etc/paddock",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if to != "" && to != host.ToBackup && to != host.ToLatest {
+				return usagef("--to must be %s or %s", host.ToBackup, host.ToLatest)
+			}
 			return order.give(command.Context(), func(ctx context.Context, c *console) error {
 				if err := c.refuseIfInUse(ctx); err != nil {
 					return err
 				}
-				restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs())
+				restored, err := host.RestoreTo(ctx, c.pool, c.config.MetaAddrs(), to)
 				if err != nil {
 					return err
 				}
 				return output.print(restored, func(w io.Writer) {
 					fmt.Fprintf(w, "The filesystem is restored from %s.\n", english.OxfordWordSeries(restored.Servers, "and"))
+					if !restored.Backup.IsZero() {
+						fmt.Fprintf(w, "It is as it was when the backup began, at %s.\n", restored.Backup.Format(time.DateTime))
+					}
 					if restored.Uneven {
 						fmt.Fprintln(w, `Their disks are of different moments, so run "paddock fsck --repair" before any mount starts.`)
 					}
@@ -48,6 +55,7 @@ they start. A mount that was left running refuses every call until it is mounted
 	}
 	order.addFlags(command)
 	output.addFlags(command)
+	command.Flags().StringVar((*string)(&to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
 	return command
 }
 

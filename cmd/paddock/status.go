@@ -38,13 +38,18 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			defer cancel()
 			surveyed, foundLoss := make(chan *status, 1), make(chan bool, 1)
 			go func() { foundLoss <- console.foundLoss(command.Context()) }()
+			openBackup := make(chan *backupStatus, 1)
+			go func() {
+				open, _ := console.openBackup(command.Context(), leaderTimeout) // the survey reports a silent leader
+				openBackup <- open
+			}()
 			go func() { surveyed <- settled(command.Context(), console.survey) }()
 			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
 				return err
 			}
 			status := <-surveyed
 			console.askVersions(inTime, status)
-			status.FoundLoss = <-foundLoss
+			status.FoundLoss, status.Backup = <-foundLoss, <-openBackup
 			if err := output.print(status, func(w io.Writer) { status.describe(w, allMounts) }); err != nil {
 				return err
 			}
@@ -99,6 +104,9 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		return
 	}
 	fmt.Fprintf(w, "\nSpace:  %s of %s used\n", humanize.IBytes(s.UsedBytes), humanize.IBytes(s.CapacityBytes))
+	if s.Backup != nil {
+		fmt.Fprintln(w, "Backup:", s.Backup)
+	}
 	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d held, %d fenced lately\n", s.count(stateLive), s.count(stateFencing), len(held), s.count(stateFenced))
 	s.describeVersions(w)
 	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != stateFencing && !m.Held })

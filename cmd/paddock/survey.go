@@ -57,6 +57,8 @@ type status struct {
 	fleet *arena.Status
 	// FoundLoss says that a scrub has found files that have lost data. Only "paddock status" asks.
 	FoundLoss bool `json:"found_loss,omitempty"`
+	// Backup is the open one, if there is any. Only "paddock status" asks.
+	Backup *backupStatus `json:"backup,omitempty"`
 	// AwaitsRepair says that the metadata has gone back in time, and fsck has yet to repair the files.
 	AwaitsRepair bool `json:"awaits_repair,omitempty"`
 	// Problems each say what is wrong, and what to do.

@@ -126,13 +126,16 @@ func (s *server) setPin(_ context.Context, request *PinRequest) (*wire.Empty, er
 
 func (s *server) getPin(context.Context, *wire.Empty) (*Pinned, error) { return s.volume.pinned(), nil }
 
-func (s *server) revert(_ context.Context, request *Pinned) (*wire.Empty, error) {
+func (s *server) revert(ctx context.Context, request *Pinned) (*wire.Empty, error) {
 	s.volume.pinning <- struct{}{}
 	defer func() { <-s.volume.pinning }()
 	if request.Backup == 0 || request.Backup != s.volume.pinned().Backup {
 		return nil, s.volume.syncLog()
 	}
 	then, err := s.volume.indexAtPin(request.Backup)
+	if err == nil {
+		err = s.witness.DropEvidence(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

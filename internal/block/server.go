@@ -102,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
 	}
+	s.witness.HoldsNothing = func() bool { return len(s.volume.arenas()) == 0 }
 	var registering sync.WaitGroup
 	var refusal error
 	registering.Go(func() {

@@ -56,6 +56,7 @@ type disk interface {
 	anyNode
 	BackUp() (restore func())
 	Wipe()
+	copySlowly() slowCopy
 }
 
 func (x *strike) loseMetaDisk() {

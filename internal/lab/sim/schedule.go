@@ -55,6 +55,8 @@ const (
 	Holds Mix = "holds"
 	// Rollbacks brings metadata servers back on disks that lack only their last moments.
 	Rollbacks Mix = "rollbacks"
+	// Backups hurts servers while a backup is taken and copied, and then restores it.
+	Backups Mix = "backups"
 )
 
 // Play runs the seed's schedule, and hands its record to judge, outside the bubble.
@@ -67,7 +69,7 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	shape.Seed, shape.NoCache, shape.LogLevel = seed, seed%7 == 0, level
 	shape.Mapped = float64(seed%3) / 4
 	switch mix {
-	case Anything, Fences, Rollbacks:
+	case Anything, Fences, Rollbacks, Backups:
 	case Holds:
 		shape.Hold = true
 	case Rebuilds:
@@ -83,9 +85,16 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 		if shape.Hold {
 			defer c.releaseHeldMounts()()
 		}
-		s := &schedule{Cluster: c}
-		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() { s.storm(random, mix) })
+		s, restore := &schedule{Cluster: c}, func() {}
+		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() {
+			if mix == Backups {
+				restore = s.stormWithBackup(random)
+			} else {
+				s.storm(random, mix)
+			}
+		})
 		c.AwaitHealth()
+		restore()
 		// Every schedule ends with empty disks. Most have their files checked first, and the rest delete with the mounts that came through.
 		if random.IntN(4) != 0 {
 			c.CheckOffline(s.plantedKinds()...)
@@ -162,6 +171,9 @@ func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
 	case Rollbacks:
 		hurt := func(x *strike) { x.hurt(x.anyMeta().Node) }
 		return []func(*strike){(*strike).briefAmnesia, (*strike).briefAmnesia, hurt, pick(random, faults()...)}, 1 + random.IntN(4)
+	case Backups:
+		return []func(*strike){(*strike).interruptBackup, (*strike).interruptBackup, pick(random, (*strike).moveCopies, (*strike).moveReplicas),
+			pick(random, faults()...), pick(random, faults()...)}, 2 + random.IntN(6)
 	case Fences, Holds:
 		hurt := func(x *strike) { x.hurt(x.anyMount().Node) }
 		return []func(*strike){hurt, hurt, (*strike).interruptFence, (*strike).cutMountFromServers, (*strike).ambush, pick(random, faults()...)}, 5 + random.IntN(5)

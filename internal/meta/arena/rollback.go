@@ -37,6 +37,9 @@ func NoteRollback(ctx context.Context, s *store.Store, said *block.Description, 
 		return nil
 	}
 	err := s.Update(ctx, paddock.Control, func(tx kv.Tx) error {
+		if said.Backup != 0 && said.Backup == store.RestoredBackup(tx) {
+			return errReverting
+		}
 		if isNews = schema.RollbackNoted(rollback).Read(tx, paddock.Control) == 0; isNews {
 			schema.RollbackNoted(rollback).Set(tx, paddock.Control, 1)
 			schema.Salvaged.Set(tx, paddock.Control, everyPartition)

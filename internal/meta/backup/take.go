@@ -130,6 +130,7 @@ func (t *term) awaitSaves(ctx context.Context, manifest *host.Manifest) (*survey
 		if 2*fewest <= replicas {
 			return nil, s.whyUnsaved()
 		}
+		s.metas = slices.DeleteFunc(s.metas, func(m metaServer) bool { return len(m.Saved) == 0 })
 		return s, nil
 	}
 	return nil, paddock.Interrupted(ctx)

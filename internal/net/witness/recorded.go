@@ -142,6 +142,17 @@ func (w *Witness) Evidence() (rollback uint64, seen Recorded) {
 	return known.Rollback, known.Seen
 }
 
+func (t *testimony) dropEvidence() { t.Seen, t.Lineages, t.Rollback, t.Abandoned = nil, nil, 0, false }
+
+// DropEvidence is for a block server whose arenas go back with the metadata servers.
+func (w *Witness) DropEvidence(ctx context.Context) error {
+	_, err := w.update(ctx, func(t *testimony) bool {
+		t.dropEvidence()
+		return true
+	})
+	return err
+}
+
 // RollbackPast returns the present boot of this witness's own server if that has lost its mark among those, or else zero.
 func (w *Witness) RollbackPast(seen Recorded) uint64 {
 	if s := w.self.Load(); s != nil && s.lineage.Lost(seen[s.name]) {

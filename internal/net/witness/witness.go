@@ -68,6 +68,9 @@ type Ledger interface {
 
 // A Witness is one server's memory of the marks.
 type Witness struct {
+	// HoldsNothing, if it is set before the server runs, reports whether its server has no data that Evidence could be about.
+	HoldsNothing func() bool
+
 	ledger Ledger
 	// known holds the testimony when no call has it. It is never changed in place.
 	known chan *testimony
@@ -102,9 +105,13 @@ func (w *Witness) exchange(ctx context.Context, told *statement) (*statement, er
 	w.addNews(told)
 	defer w.dropNews(told)
 	known, err := w.update(ctx, func(next *testimony) bool {
+		before := next.Incarnation
 		rose := next.absorb(told)
 		if rose {
 			w.shareNews(next)
+		}
+		if next.Incarnation > before && w.HoldsNothing != nil && w.HoldsNothing() {
+			next.dropEvidence()
 		}
 		return rose
 	})

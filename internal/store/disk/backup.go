@@ -3,6 +3,7 @@ package disk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,8 +62,19 @@ func (b Backup) Bytes() (total uint64) {
 	return total
 }
 
-// Remove deletes all the files.
-func (b Backup) Remove() error { return b.FS.RemoveAll(b.path("")) }
+// Remove durably deletes all the files.
+func (b Backup) Remove() error {
+	err := cmp.Or(b.FS.RemoveAll(b.path("")), syncDir(b.FS, b.FS.PathJoin(b.Dir, backupsDir)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// RemoveFile durably deletes one.
+func (b Backup) RemoveFile(name string) error {
+	return cmp.Or(b.FS.Remove(b.path(name)), syncDir(b.FS, b.path("")))
+}
 
 // Write durably makes a file of the records that next gives, up to the first empty one.
 func (b Backup) Write(name string, next func() ([]byte, error)) error {

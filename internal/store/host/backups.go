@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -19,9 +20,13 @@ import (
 //
 //	partition-N   the position of the cut, and then the rows of its replica of N, as Writes
 //	manifest      the Manifest, and then what its log database says of the server itself, as Writes
+//	stopped       nothing; it is there from a clean stop to the next start, when the databases can be copied too
 //
-// The manifest comes last, and only once the backup is whole.
-const manifestFile = "manifest"
+// The manifest is written only once the backup is whole.
+const (
+	manifestFile = "manifest"
+	stoppedFile  = "stopped"
+)
 
 func partitionFile(p paddock.Partition) string { return fmt.Sprint("partition-", p) }
 
@@ -106,6 +111,12 @@ func (h *Host) handleBackups() {
 	DescribeBackup.Handle(h.Server, h.describeBackup)
 	SealBackup.Handle(h.Server, h.sealBackup)
 	RemoveBackup.Handle(h.Server, func(_ context.Context, r *BackupRequest) (*wire.Empty, error) {
+		n := h.node.Load()
+		select {
+		case <-n.marked:
+			n.noteHighWater() // from now on the copies are known for old
+		default:
+		}
 		return nil, disk.Backup{Config: h.Disk, ID: r.Backup}.Remove()
 	})
 }
@@ -140,11 +151,45 @@ func (h *Host) sealBackup(_ context.Context, m *Manifest) (*wire.Empty, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.sealed.Store(m.Backup)
 	records := [][]byte{encode(m), own, nil}
 	return nil, dir.Write(manifestFile, func() (record []byte, _ error) {
 		record, records = records[0], records[1:]
 		return record, nil
 	})
+}
+
+// describeSealed reports whether the disk has a backup.
+func (n *node) describeSealed(all *endings) (bool, error) {
+	backup, err := findBackup(n.Disk)
+	if backup == nil || err != nil {
+		return false, err
+	}
+	all.Backup, all.SealedHere = backup, backup.Backup == n.sealed.Load()
+	all.SeemsWhole = n.foundStopped || all.Current && n.HighWater.Mark != 0
+	return true, nil
+}
+
+func (e *endings) holdNothing(partitions int) {
+	e.Last, e.Voters, e.SeemsWhole = make([]position, partitions), make([][]uint64, partitions), false
+	e.Runs = slices.Repeat([][]position{{{}}}, partitions)
+}
+
+// noteStop follows a clean stop. If it fails, the disk looks as it would after a crash.
+func (n *node) noteStop() {
+	if backup, _ := findBackup(n.Disk); backup != nil && (n.foundStopped || n.started && !n.standingBy && !n.restoring.Load()) {
+		disk.Backup{Config: n.Disk, ID: backup.Backup}.Write(stoppedFile, func() ([]byte, error) { return nil, nil })
+	}
+}
+
+func takeNoteOfStop(config disk.Config) (found bool, _ error) {
+	all, err := disk.Backups(config)
+	for _, dir := range all {
+		if dir.Has(stoppedFile) {
+			found, err = true, errors.Join(err, dir.RemoveFile(stoppedFile))
+		}
+	}
+	return found, err
 }
 
 // ownRows returns the rows of the log database that are not of any replica.

@@ -26,6 +26,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -95,6 +96,10 @@ type Host struct {
 	metrics     *metrics
 	node        atomic.Pointer[node]
 	salvaging   atomic.Bool
+	// sealed is the last backup that this process wrote a manifest for.
+	sealed atomic.Uint64
+	// foundStopped says that the disk has a backup, and that the last process on it stopped cleanly.
+	foundStopped bool
 	// pending is an order that no node has answered yet.
 	pending   atomic.Pointer[order]
 	highWater atomic.Pointer[HighWater]
@@ -122,6 +127,9 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	h.ledger.File = disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}
 	h.highWater.Store(&config.HighWater)
 	h.panel.Own, err = witness.Serve(config.Server, ledger{&h.ledger, h})
+	if err == nil {
+		h.foundStopped, err = takeNoteOfStop(h.Disk)
+	}
 	if err == nil {
 		err = h.openNode(ctx, false)
 	}
@@ -152,6 +160,7 @@ func (l ledger) Save(contents []byte) error {
 }
 
 func (h *Host) openNode(ctx context.Context, behind bool) error {
+	o := h.takeOrder()
 	return h.givenRoom(ctx, func() error {
 		d, err := disk.Open(h.Disk)
 		if err != nil {
@@ -161,7 +170,7 @@ func (h *Host) openNode(ctx context.Context, behind bool) error {
 			return cmp.Or(d.Close(), err)
 		}
 		d.Patient.Store(true)
-		n, err := newNode(h, d, behind)
+		n, err := newNode(h, d, behind, o)
 		if err != nil || d.Err() != nil {
 			d.Patient.Store(false)
 			return cmp.Or(d.Close(), err)
@@ -173,12 +182,23 @@ func (h *Host) openNode(ctx context.Context, behind bool) error {
 
 // startAfresh gives up a damaged disk, unless nobody else has what is on it.
 func (h *Host) startAfresh(ctx context.Context, damage error) error {
+	others := slices.Concat(h.Founding.addrsExcept(h.Name), h.Peers)
+	if n := h.node.Load(); n != nil {
+		others = n.roster.addrsExcept(h.Name)
+	}
+	if backup, _ := findBackup(h.Disk); backup != nil {
+		return h.park(damage, others)
+	}
 	if len(h.Founding.Placement[0]) == 1 {
 		return fmt.Errorf("%w; there is no other replica to rebuild it from", damage)
 	}
-	if !h.awaitOtherCopies(ctx, damage) {
+	if !h.awaitOtherCopies(ctx, damage, others) {
 		return fmt.Errorf("%w; no running server had another copy to rebuild it from", damage)
 	}
+	return h.giveUpDisk(ctx, damage)
+}
+
+func (h *Host) giveUpDisk(ctx context.Context, damage error) error {
 	h.Log.Error("the store is damaged, and will be rebuilt from the other servers", "damage", damage)
 	if err := h.givenRoom(ctx, func() error { return disk.SetAside(h.Disk) }); err != nil {
 		return err
@@ -197,10 +217,18 @@ func (h *Host) Run(ctx context.Context) error {
 		case errors.Is(err, errRestart):
 			h.Router.ForgetLeaders() // their terms may be of a history that is abandoned
 			err = h.openNode(ctx, n.behind && n.mark.Load() == 0)
+			if errors.Is(err, paddock.ErrCorrupt) {
+				err = h.startAfresh(ctx, err)
+			}
+		case errors.Is(err, errCopiesFound):
+			err = h.giveUpDisk(ctx, n.parked.damage)
 		case errors.Is(err, errBehind):
 			err = h.openNode(ctx, true)
 		case errors.Is(err, paddock.ErrCorrupt):
 			err = h.startAfresh(ctx, err)
+		case err == nil:
+			n.noteStop()
+			return nil
 		default:
 			return err
 		}

@@ -18,11 +18,7 @@ const (
 
 // awaitOtherCopies reports true once other servers have shown a copy of every partition, or false if ctx ends first.
 // Until then a damaged store may be the last of its partitions, and most of it is likely to be sound.
-func (h *Host) awaitOtherCopies(ctx context.Context, damage error) bool {
-	addrs := slices.Concat(h.Founding.addrsExcept(h.Name), h.Peers)
-	if n := h.node.Load(); n != nil {
-		addrs = n.roster.addrsExcept(h.Name)
-	}
+func (h *Host) awaitOtherCopies(ctx context.Context, damage error, addrs []string) bool {
 	held := make([]bool, len(h.Founding.Placement))
 	for began, warned := time.Now(), false; ; {
 		for _, addr := range addrs {

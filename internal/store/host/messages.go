@@ -166,6 +166,11 @@ type endings struct {
 	Seen                        witness.Recorded
 
 	HighWater HighWater
+	// Backup is the one whose manifest the disk has, or nil. SealedHere says that this very process wrote that.
+	Backup     *Manifest
+	SealedHere bool
+	// SeemsWhole says that a disk with a backup is that of a stopped server, or the very one that the server last ran on.
+	SeemsWhole bool
 }
 
 // A HighWater says how far a server has got. It is zero for one that has never run. See highwater.go.
@@ -176,6 +181,8 @@ type foundRequest struct{ Founding uint64 }
 type restoreRequest struct {
 	Incarnation uint64
 	Roster      *Roster
+	// Backup, unless it is zero, takes the place of the databases.
+	Backup uint64
 }
 
 type takeOverRequest struct {

@@ -732,8 +732,8 @@ func (z digestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
 		// array header, size 2
@@ -799,6 +799,17 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.HighWater.Founding)
 	o = msgp.AppendUint64(o, z.HighWater.Incarnation)
 	o = msgp.AppendUint64(o, z.HighWater.Mark)
+	if z.Backup == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Backup.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Backup")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.SealedHere)
+	o = msgp.AppendBool(o, z.SeemsWhole)
 	return
 }
 
@@ -1174,6 +1185,41 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Backup = nil
+		} else {
+			if z.Backup == nil {
+				z.Backup = new(Manifest)
+			}
+			bts, err = z.Backup.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backup")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SealedHere, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedHere")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SeemsWhole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SeemsWhole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1213,6 +1259,12 @@ func (z *endings) Msgsize() (s int) {
 		}
 	}
 	s += z.Seen.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	if z.Backup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Backup.Msgsize()
+	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2537,8 +2589,8 @@ func (z *report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	if z.Roster == nil {
 		o = msgp.AppendNil(o)
@@ -2549,6 +2601,7 @@ func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Backup)
 	return
 }
 
@@ -2588,6 +2641,14 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Backup, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Backup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2608,6 +2669,7 @@ func (z *restoreRequest) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

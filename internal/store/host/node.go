@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +36,7 @@ type node struct {
 	disk *disk.Disk
 	// behind means that the disk is known to be out of date, whatever the witnesses say.
 	behind bool
+	parked *parking // nil unless the node only stands in for a store that does not open
 	// order is the one that this start carries out. It has no request if there is none.
 	order *order
 	// logBytes is how much log each replica keeps for peers that fall behind.
@@ -108,10 +108,10 @@ type node struct {
 	attestation
 }
 
-func newNode(h *Host, d *disk.Disk, behind bool) (*node, error) {
+func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	partitions := len(h.Founding.Placement)
 	n := &node{
-		Host: h, disk: d, behind: behind, order: cmp.Or(h.pending.Load(), &order{}), stopped: make(chan struct{}),
+		Host: h, disk: d, behind: behind, order: o, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions), replace: wait.NewBell(), marked: make(chan struct{}),
@@ -142,7 +142,11 @@ func (n *node) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	n.ctx = ctx
 	n.workers.Go(func() { n.writeLogs(ctx) })
-	n.work(n.keepMark)
+	if n.parked != nil {
+		n.work(n.stayParked)
+	} else {
+		n.work(n.keepMark)
+	}
 	n.workers.Go(n.attest)
 	n.work(n.keepSeats)
 	n.work(n.watchSpace)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,6 +21,7 @@ import (
 //
 //  1. It asks the running servers what they hold. Of each partition it needs copies that meet every majority of its voters.
 //  2. Each of those servers retires its replicas, and stores the incarnation. No partition can then commit in an earlier one.
+//     If their disks were copied during a backup, they first make new databases from that (revert.go).
 //  3. It asks them again, and the latest copy of each partition becomes the only one, as in a salvage.
 //
 // Servers take nothing from an earlier incarnation. One that hears of a later one gives up its disk and is refilled, whether that
@@ -32,14 +34,30 @@ type Restored struct {
 	Servers []string `json:"servers"`
 	// Uneven says that their disks were copied at different moments, so the partitions may disagree.
 	Uneven bool `json:"uneven"`
+	// Backup is when "paddock backup begin" was run, if the disks were copied after that.
+	Backup time.Time `json:"backup,omitzero"`
 }
+
+// A Point is what a restore goes back to, on disks that have an open backup. If it is empty, that must be evident.
+type Point string
+
+// The points.
+const (
+	ToBackup Point = "backup"
+	ToLatest Point = "latest"
+)
 
 // Restore declares that the disks of the metadata servers were put back on purpose. It finds them through those at
 // the given addresses, and waits until ctx ends for enough of them.
 func Restore(ctx context.Context, pool *wire.Pool, addrs []string) (*Restored, error) {
+	return RestoreTo(ctx, pool, addrs, "")
+}
+
+// RestoreTo is Restore with the operator's choice.
+func RestoreTo(ctx context.Context, pool *wire.Pool, addrs []string, to Point) (*Restored, error) {
 	var servers []survivor
 	err := persist(ctx, func() (err error) {
-		servers, err = gather(ctx, pool, addrs)
+		servers, err = gather(ctx, pool, addrs, to)
 		return err
 	})
 	if err != nil {
@@ -47,10 +65,13 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string) (*Restored, e
 	}
 	result := &Restored{Incarnation: nextGeneration(servers)}
 	request := &restoreRequest{Incarnation: result.Incarnation, Roster: newestRoster(servers)}
+	if backup := backupAmong(servers); backup != nil {
+		request.Backup, result.Backup = backup.Backup, backup.Began()
+	}
 	addrs = nil
 	for _, s := range servers {
 		result.Servers, addrs = append(result.Servers, s.Name), append(addrs, s.addr)
-		result.Uneven = result.Uneven || slices.ContainsFunc(servers, s.isLaterThan)
+		result.Uneven = result.Uneven || request.Backup == 0 && slices.ContainsFunc(servers, s.isLaterThan)
 	}
 	if err := orderAll(ctx, pool, servers, orderRestore, func(survivor) *restoreRequest { return request }); err != nil {
 		return nil, cutShort(err)
@@ -58,7 +79,7 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string) (*Restored, e
 	if servers, err = askAll(ctx, pool, addrs); err != nil {
 		return nil, cutShort(err)
 	}
-	if err := checkCopies(servers); err != nil {
+	if err := checkCopies(servers); err != nil && request.Backup == 0 { // any one copy from a backup is whole
 		return nil, cutShort(err)
 	}
 	return result, cutShort(orderAll(ctx, pool, servers, orderTakeOver, func(s survivor) *takeOverRequest {
@@ -80,12 +101,19 @@ func cutShort(err error) error {
 }
 
 // gather returns the servers that answer, if their disks are enough for a restore.
-func gather(ctx context.Context, pool *wire.Pool, addrs []string) ([]survivor, error) {
-	servers, err := askAll(ctx, pool, addrs)
+func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]survivor, error) {
+	ask := func(addrs []string) ([]survivor, error) {
+		servers, err := askAll(ctx, pool, addrs)
+		for i := 0; to == ToLatest && i < len(servers); i++ {
+			servers[i].Backup = nil
+		}
+		return servers, err
+	}
+	servers, err := ask(addrs)
 	if len(servers) == 0 {
 		return nil, err
 	}
-	added, _ := askAll(ctx, pool, slices.DeleteFunc(newestRoster(servers).addrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
+	added, _ := ask(slices.DeleteFunc(newestRoster(servers).addrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
 	// A trial of a backup names the servers that were added to its original, at the addresses where they still run.
 	for _, s := range added {
 		if slices.ContainsFunc(s.Site, func(addr string) bool { return slices.Contains(servers[0].Site, addr) }) {
@@ -94,6 +122,16 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string) ([]survivor, e
 	}
 	slices.SortStableFunc(servers, func(a, b survivor) int { return cmp.Compare(a.Name, b.Name) })
 	servers = slices.CompactFunc(servers, func(a, b survivor) bool { return a.Name == b.Name })
+	if backup := backupAmong(servers); backup != nil {
+		parts, err := backup.parts(servers)
+		if err == nil && to != ToBackup {
+			err = backup.checkCopied(parts)
+		}
+		return parts, err
+	}
+	if to == ToBackup {
+		return nil, fmt.Errorf("%w from any server whose disk was copied during a backup", paddock.ErrUnavailable)
+	}
 	if err := checkJudged(servers); err != nil {
 		return nil, err
 	}
@@ -106,6 +144,9 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string) ([]survivor, e
 }
 
 func newestRoster(servers []survivor) *Roster {
+	if backup := backupAmong(servers); backup != nil {
+		return &backup.Roster
+	}
 	return slices.MaxFunc(servers, func(a, b survivor) int { return cmp.Compare(a.Roster.Version, b.Roster.Version) }).Roster
 }
 
@@ -160,7 +201,11 @@ func (n *node) reincarnate(batch *pebble.Batch) error {
 	n.incarnation.Store(n.order.restore.Incarnation)
 	n.restoring.Store(true)
 	batch.Set(restoringKey, encode(numbers{1}), nil)
-	return cmp.Or(n.replaceRoster(n.order.restore.Roster), n.retireReplicas(batch), n.panel.Own.Learn(n.ctx, n.Origin(), n.incarnation.Load()))
+	var err error
+	if n.order.restore.Backup == 0 { // a backup's roster has been loaded already, with the founders' present addresses
+		err = n.replaceRoster(n.order.restore.Roster)
+	}
+	return cmp.Or(err, n.retireReplicas(batch), n.panel.Own.Learn(n.ctx, n.Origin(), n.incarnation.Load()))
 }
 
 // takeOver is the third step.
@@ -186,6 +231,7 @@ func (h *Host) takeOver(ctx context.Context, r *takeOverRequest) error {
 // endRestoring is called once every partition has a leader again.
 func (n *node) endRestoring() {
 	n.restoring.Store(false)
+	n.work(n.removeRestored)
 	n.work(func() error { return n.disk.Log.Set(restoringKey, encode(numbers{0}), pebble.Sync) })
 }
 

@@ -2,9 +2,12 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -41,8 +44,8 @@ func readManifest(dir disk.Backup) (m *Manifest, own Writes, err error) {
 	return m, own, err
 }
 
-// FindBackup returns the manifest in a data directory, or nil. No backup is sealed while another's files are there.
-func FindBackup(config disk.Config) (*Manifest, error) {
+// findBackup returns the manifest in a data directory, or nil. No backup is sealed while another's files are there.
+func findBackup(config disk.Config) (*Manifest, error) {
 	all, err := disk.Backups(config)
 	for _, dir := range all {
 		if dir.Has(manifestFile) {
@@ -53,9 +56,86 @@ func FindBackup(config disk.Config) (*Manifest, error) {
 	return nil, err
 }
 
-// RevertToBackup sets aside the databases of the named server, which must not be open, and makes new ones from its
+// Began returns when the cut was taken.
+func (m *Manifest) Began() time.Time { return time.Unix(0, m.Time) }
+
+// backupAmong returns the backup that was open when any of the servers' disks was copied, or nil.
+func backupAmong(servers []survivor) *Manifest {
+	for _, s := range servers {
+		if s.Backup != nil {
+			return s.Backup
+		}
+	}
+	return nil
+}
+
+// parts returns the servers that have a part of the backup, if those are enough. What their databases say does not count.
+func (m *Manifest) parts(servers []survivor) (parts []survivor, _ error) {
+	which := "the backup of " + m.Began().Format(time.DateTime)
+	for _, s := range servers {
+		switch {
+		case s.SealedHere:
+			return nil, fmt.Errorf("%s has run since %s began, so its disk has not been put back; stop every node first", s.Name, which)
+		case s.Backup != nil && s.Backup.Backup == m.Backup:
+			parts = append(parts, s)
+		case s.Backup != nil || s.Mark != 0 && len(m.heldBy(s.Name)) > 0:
+			return nil, fmt.Errorf("some disks were copied during %s, and %s's was not; stop the servers whose disks are the wrong ones", which, s.Name)
+		}
+	}
+	for p, holders := range m.Holders {
+		count := func(among []survivor) int {
+			return len(slices.DeleteFunc(slices.Clone(among), func(s survivor) bool { return !slices.Contains(holders, s.Name) }))
+		}
+		// A server that was down when a backup ended still has its part, so one that happens to answer first must not decide.
+		if count(parts) == 0 || 2*count(servers) <= len(holders) {
+			return nil, fmt.Errorf("%w from enough of %v, which have partition %d of %s; start them", paddock.ErrUnavailable, holders, p, which)
+		}
+	}
+	return parts, nil
+}
+
+// checkCopied refuses to give up, unasked, what came after the backup on disks that may be whole.
+func (m *Manifest) checkCopied(parts []survivor) error {
+	if err := checkJudged(slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return s.Mark == 0 })); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(parts, func(s survivor) bool { return !s.SeemsWhole }) {
+		return nil
+	}
+	return fmt.Errorf(`a backup has been open on these disks since %s, but they do not seem to be copies of running servers; `+
+		`give "--to latest" to keep all that they have, or "--to backup" to give up what came after that`, m.Began().Format(time.DateTime))
+}
+
+// takeOrder returns the order for the next node. If that is to restore a backup, the databases have been replaced.
+func (h *Host) takeOrder() *order {
+	o := cmp.Or(h.pending.Load(), &order{})
+	if o.restore == nil || o.restore.Backup == 0 {
+		return o
+	}
+	if err := revertToBackup(h.Disk, h.Name, o.restore.Backup); err != nil {
+		h.refuse(o, fmt.Errorf("its part of the backup cannot be used, so copy that again, or stop this server: %v", err))
+		return &order{}
+	}
+	return o
+}
+
+// refuse answers an order that no node has.
+func (h *Host) refuse(o *order, why error) {
+	h.pending.Store(nil)
+	o.done <- why
+}
+
+// removeRestored keeps a second restore from going back to a backup whose pins have been lifted.
+func (n *node) removeRestored() error {
+	if n.order.restore == nil {
+		return nil
+	}
+	return disk.Backup{Config: n.Disk, ID: n.order.restore.Backup}.Remove()
+}
+
+// revertToBackup sets aside the databases of the named server, which must not be open, and makes new ones from its
 // part of the backup. Each partition's voters are then those that had saved it. If it is cut short, it must be repeated.
-func RevertToBackup(config disk.Config, name string, backup uint64) (err error) {
+func revertToBackup(config disk.Config, name string, backup uint64) (err error) {
 	dir := disk.Backup{Config: config, ID: backup}
 	m, own, err := readManifest(dir)
 	if err != nil {

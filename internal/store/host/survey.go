@@ -98,7 +98,12 @@ func (n *node) endings(ctx context.Context) (*endings, error) {
 	for p := paddock.Partition(0); int(p) < len(n.slots) && err == nil; p++ {
 		err = n.describeCopy(p, all)
 	}
-	return all, err
+	sealed, unreadable := n.describeSealed(all)
+	if sealed && err != nil {
+		all.holdNothing(len(n.slots)) // a copy of a running store may open, and yet make no sense
+		return all, nil
+	}
+	return all, cmp.Or(err, unreadable)
 }
 
 // describeCopy appends this server's copy of p to the endings. The replica may be at work meanwhile.

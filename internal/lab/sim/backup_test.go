@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/backup"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store/host"
+)
+
+func (c *Cluster) beginBackup() *backup.Status {
+	c.Helper()
+	open, err := c.BeginBackup()
+	c.Must(err)
+	return open
+}
+
+func (c *Cluster) backupStatus() *backup.Status {
+	c.Helper()
+	status, err := control(c, backup.GetStatus, &wire.Empty{})
+	c.Must(err)
+	return status
+}
+
+func (c *Cluster) expectRestored(putBack func(), names ...string) {
+	c.Helper()
+	c.RestoreBackup(putBack)
+	if c.blockStatus().Salvaged || c.backupStatus().Backup != 0 {
+		c.Error("the restored filesystem asks for a repair, or has a backup open")
+	}
+	c.CheckOffline()
+	c.remountAll()
+	c.expect(c.Mounts[0], names...)
+}
+
+func TestABackupOutlastsDeletesMovesAndALossOfPower(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		kept, deleted := c.publishEverywhere(a, "kept"), c.publishEverywhere(b, "deleted")
+		putBack := c.CopyBackup(c.beginBackup(),
+			func() {
+				for _, name := range deleted {
+					c.Must(a.Unlink(name))
+				}
+				c.Await("status shows what is pinned", time.Minute, func() bool { return c.backupStatus().PinnedBytes > 0 })
+			},
+			func() { Together(c.Servers(), (*Node).CutPower)(); c.AwaitHealth() },
+			func() {
+				drained := c.copiesOf(a, kept[0])[0]
+				c.Must(c.setState(drained.Name, schema.Draining))
+				c.awaitDrained(drained)
+			},
+			func() { c.publish(a, "later") })
+		c.expectRestored(putBack, slices.Concat(kept, deleted)...)
+		if _, err := a.Stat("later"); !errors.Is(err, syscall.ENOENT) {
+			c.Errorf("a file from after the beginning gave %v", err)
+		}
+		c.RemoveEverything()
+	})
+}
+
+func TestABackupCanDoWithoutOneDiskOfEachKind(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		names := c.publishEverywhere(a, "frame")
+		c.AwaitHealth()
+		lost := c.copiesOf(a, names[0])[0]
+		c.expectRestored(all(c.CopyBackup(c.beginBackup()), lost.Wipe, c.Metas[0].Wipe), names...)
+	})
+}
+
+func TestABackupBeginsBesideDownServersOnlyIfItLacksNothing(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		c.AwaitHealth()
+		copies := c.copiesOf(a, "frame")
+		restart := Together(copies, (*Node).Kill)
+		if _, err := c.BeginBackup(); err == nil || !strings.Contains(err.Error(), "is down") {
+			c.Fatalf("without any copy of a file, the beginning gave %v", err)
+		}
+		restart()
+		c.AwaitHealth()
+		restart = all(copies[0].Kill(), c.Metas[0].Kill())
+		c.expectRestored(c.CopyBackup(c.beginBackup(), restart, c.AwaitHealth), "frame")
+	})
+}
+
+func TestAnOpenBackupRefusesASecondAndARestoreAndItsEndFreesTheDisks(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.Must(a.WriteFile("frame", make([]byte, 8<<20)))
+		open := c.beginBackup()
+		if _, err := c.BeginBackup(); !errors.Is(err, syscall.EEXIST) {
+			c.Errorf("a second backup gave %v", err)
+		}
+		c.publish(a, "later")
+		if _, err := host.Restore(c.ctx, c.pool, Names(c.Metas)); err == nil {
+			c.Error("servers that were never stopped were restored")
+		}
+		c.expect(a, "later")
+		restart := c.copiesOf(a, "frame")[0].Kill()
+		c.CopyBackup(open)
+		restart()
+		c.RemoveEverything()
+	})
+}
