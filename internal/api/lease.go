@@ -68,9 +68,18 @@ type JoinReply struct {
 	Time int64
 	// InTheWay, if set, is a live epoch that the request did not name. Nothing was granted.
 	InTheWay paddock.Epoch
-	// SpaceIsLow says that the block servers are all but full.
-	SpaceIsLow bool
+	Room     Room
 }
+
+// Room says whether the block servers are all but full.
+type Room uint8
+
+// RoomUnknown comes from a leader that has yet to hear from them, and changes nothing that a mount has heard.
+const (
+	RoomUnknown Room = iota
+	RoomAmple
+	RoomLow
+)
 
 // A RenewRequest keeps an epoch alive, and reports what it holds open.
 type RenewRequest struct {
@@ -109,8 +118,7 @@ type RenewReply struct {
 	Ending bool
 	// Lease is the server's length, which may have changed since the join.
 	Lease time.Duration
-	// SpaceIsLow is as in JoinReply.
-	SpaceIsLow bool
+	Room  Room
 }
 
 // A HeldRequest has the mount's name, since the record of its epoch is not kept for long.

@@ -666,7 +666,7 @@ func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "InTheWay")
 		return
 	}
-	o = msgp.AppendBool(o, z.SpaceIsLow)
+	o = msgp.AppendUint8(o, uint8(z.Room))
 	return
 }
 
@@ -727,10 +727,14 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SpaceIsLow, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SpaceIsLow")
-			return
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Room")
+				return
+			}
+			z.Room = Room(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -749,7 +753,7 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinReply) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + z.InTheWay.Msgsize() + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + z.InTheWay.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -1175,7 +1179,7 @@ func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Ending)
 	o = msgp.AppendDuration(o, z.Lease)
-	o = msgp.AppendBool(o, z.SpaceIsLow)
+	o = msgp.AppendUint8(o, uint8(z.Room))
 	return
 }
 
@@ -1228,10 +1232,14 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SpaceIsLow, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SpaceIsLow")
-			return
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Room")
+				return
+			}
+			z.Room = Room(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1250,7 +1258,7 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.SealThrough.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.SealThrough.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.Uint8Size
 	return
 }
 
@@ -1436,5 +1444,33 @@ func (z *RenewRequest) Msgsize() (s int) {
 		s += z.Unsure[za0002].Msgsize()
 	}
 	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Room) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Room) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Room(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Room) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }

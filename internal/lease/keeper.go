@@ -35,10 +35,10 @@ type Config struct {
 	Length time.Duration
 	// FenceArenas installs a fence on the block servers that are up.
 	FenceArenas func(context.Context, paddock.Epoch)
-	// IsSpaceLow, if not nil, is passed on to every epoch.
-	IsSpaceLow func() bool
-	Log        *slog.Logger
-	Metrics    prometheus.Registerer // may be nil
+	// Room, if not nil, is passed on to every epoch.
+	Room    func() api.Room
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
 
 	recorded *prometheus.CounterVec // made by NewKeeper
 }
@@ -52,8 +52,8 @@ type Keeper struct {
 // NewKeeper returns a keeper whose methods are on the server.
 func NewKeeper(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg}
-	if k.IsSpaceLow == nil {
-		k.IsSpaceLow = func() bool { return false }
+	if k.Room == nil {
+		k.Room = func() api.Room { return api.RoomUnknown }
 	}
 	k.recorded = promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "paddock_fences_total", Help: "Fences that this server has recorded."}, []string{"reason"})

@@ -3,6 +3,7 @@ package lease
 import (
 	"sync/atomic"
 
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -12,9 +13,12 @@ type spaceNews struct {
 	saidLow wait.Bell
 }
 
-func (l *Lease) noteSpace(low bool) {
-	l.space.low.Store(low)
-	if low {
+func (l *Lease) noteSpace(room api.Room) {
+	switch room {
+	case api.RoomAmple:
+		l.space.low.Store(false)
+	case api.RoomLow:
+		l.space.low.Store(true)
 		l.space.saidLow.Ring()
 	}
 }

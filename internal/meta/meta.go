@@ -137,7 +137,7 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 		Pieces: check.NewRescuer(s, pool), AskToSeal: func(e paddock.Epoch, through paddock.Token) { keeper.AskToSeal(e, through) },
 		Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
 	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Router: s.Router(), Length: cfg.Lease, FenceArenas: arenas.Fence,
-		IsSpaceLow: arenas.IsSpaceLow, Log: cfg.Log, Metrics: cfg.Metrics})
+		Room: arenas.Room, Log: cfg.Log, Metrics: cfg.Metrics})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {
 			keeper.Lead(ctx)

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/paddockfs/paddock"
 )
 
 // fillThrough writes files until one is refused. No close may fail after its write has succeeded.
@@ -66,4 +69,32 @@ func TestAWriteToFullDisksFailsAndItsFileStaysUsable(t *testing.T) {
 		c.Must(f.Close())
 		c.expectBytes(b, "log", []byte("one three"))
 	})
+}
+
+// writeAcrossOutage ends the outage while the write waits, if it does. Its close may fail only if the write has.
+func (c *Cluster) writeAcrossOutage(m *Mount, end func()) {
+	c.Helper()
+	f, err := m.Open("frame", os.O_WRONLY|os.O_CREATE)
+	c.Must(err)
+	var ending sync.WaitGroup
+	defer ending.Wait()
+	ending.Go(func() { time.Sleep(2 * time.Second); end() })
+	if err, closeErr := f.Write([]byte("frame"), 0), f.Close(); err == nil && closeErr != nil {
+		c.Errorf("the write succeeded, and the close gave %v", closeErr)
+	}
+}
+
+func TestANewLeaderThatHearsNoBlockServerDoesNotSayThatFullDisksHaveRoom(t *testing.T) {
+	for _, after := range []time.Duration{0, time.Second, 2 * time.Second, 5 * time.Second} {
+		scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+			for _, server := range c.Blocks {
+				defer server.Fill()()
+			}
+			time.Sleep(5 * time.Second)
+			resume := Together(c.Blocks, (*Node).Pause)
+			c.Leader(paddock.Control).Kill()()
+			time.Sleep(after)
+			c.writeAcrossOutage(a, resume)
+		})
+	}
 }

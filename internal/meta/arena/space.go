@@ -64,28 +64,41 @@ func usableBytes(fleet []member, copies int, roomOf func(member) uint64) uint64 
 	return total / uint64(copies)
 }
 
-// IsSpaceLow reports whether the block servers were all but full when each last answered. One that never has counts as having room.
-func (m *Manager) IsSpaceLow() bool {
+// Room goes by each block server's last answer to this leader.
+func (m *Manager) Room() api.Room {
 	t := m.term.Load()
 	if t == nil {
-		return false
+		return api.RoomUnknown
 	}
-	if last := t.lowSpace.Load(); last != nil && time.Since(last.at) < lowSpaceAge {
-		return last.low
+	last := t.lowSpace.Load()
+	if last == nil || time.Since(last.at) >= lowSpaceAge {
+		last = &spaceVerdict{roomIn(t.fleet(), t.Copies), time.Now()}
+		t.lowSpace.Store(last)
 	}
-	fleet := t.fleet()
-	enoughDomains := usableBytes(fleet, t.Copies, func(member) uint64 { return 1 }) > 0
-	low := enoughDomains && lowSpaceBytes > usableBytes(fleet, t.Copies, func(m member) uint64 {
+	return last.room
+}
+
+// roomIn guesses nothing of a server that has never answered, since it may be full.
+func roomIn(fleet []member, copies int) api.Room {
+	isAmple := func(roomOf func(member) uint64) bool { return usableBytes(fleet, copies, roomOf) >= lowSpaceBytes }
+	atLeast := func(m member) uint64 { return m.said.FreeBytes }
+	atMost := func(m member) uint64 {
 		if m.said.Boot == 0 {
 			return lowSpaceBytes
 		}
 		return m.said.FreeBytes
-	})
-	t.lowSpace.Store(&spaceVerdict{low, time.Now()})
-	return low
+	}
+	enoughHaveRegistered := isAmple(func(member) uint64 { return lowSpaceBytes })
+	switch {
+	case isAmple(atLeast):
+		return api.RoomAmple
+	case isAmple(atMost) || !enoughHaveRegistered:
+		return api.RoomUnknown
+	}
+	return api.RoomLow
 }
 
 type spaceVerdict struct {
-	low bool
-	at  time.Time
+	room api.Room
+	at   time.Time
 }
