@@ -29,10 +29,12 @@ Quotas can use the same step: `draft.admit` is the one place where bytes are ref
 ## Wrong guesses
 
 - A filesystem whose block servers had not yet registered counted as low on space, and a new mount stored each write by itself for its first second. The test that counts a small file's calls caught it.
+- The cure was to count a server that had never answered as having room. A new leader then told mounts that full disks had some. It now says that it does not know, and they keep what they last heard.
 
 ## What it does not do
 
 - Credit is not `fallocate`d. That would cost a server up to 32 MiB of allocation for each tenure, against a neighbour that a dedicated disk does not have.
+- Buffering on trust can still end in `ENOSPC` at `close` (`cases/full-disk-publish-through-an-outage`). Only blocking such a `write` through the outage would prevent that.
 - Stores through a map have no call that could fail.
 - It was not measured on 800 mounts. One test fills a disk beside 800 credits.
 
