@@ -112,6 +112,8 @@ type Device struct {
 
 	retrievals retrievals
 	stopped    chan struct{} // closed once Serve reads no more
+	// reservesName leaves reservedName to go-fuse, for a process that must poll its own mount.
+	reservesName bool
 }
 
 // A request is a frame from the kernel.
@@ -131,7 +133,7 @@ func Mount(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions)
 // MountDisk is Mount for a filesystem that stands in for a server's disk. It may stall without holding up
 // the machine's sync(2), and keeps more memory at hand, since most of its requests are large.
 func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	d := &Device{Overdue: math.MaxInt64, NoSyncs: errors.New("they were not asked for"), keptLarges: make(chan *large, maxIdleWorkers)}
+	d := &Device{Overdue: math.MaxInt64, NoSyncs: errors.New("they were not asked for"), keptLarges: make(chan *large, maxIdleWorkers), reservesName: true}
 	return mount(d, mountpoint, fs, options)
 }
 
@@ -295,7 +297,9 @@ func (d *Device) answer(r request, reply []byte) {
 	case opDestroy:
 		r = asFsyncDir(r, Unmounting)
 	}
-	escapeReservedName(r)
+	if !d.reservesName {
+		escapeReservedName(r)
+	}
 	if isBulky(r.header().Opcode) {
 		borrowed := d.takeLarge()
 		defer d.giveBack(borrowed)
