@@ -138,9 +138,6 @@ func (f *openFile) ownError(err error) error {
 }
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	if in.Fh == 0 {
-		return nil, fuse.EIO // a visitor wants only the pages that are there
-	}
 	r := fs.begin(cancel, &in.InHeader)
 	read := fs.readPages
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
@@ -283,7 +280,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f := fs.files.get(in.Fh)
 	f.record.Locked()
-	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.record.CheckDropped(), f.Sync(r.ctx)))
+	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx)))
 }
 
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

@@ -47,10 +47,6 @@ type File struct {
 	grows       bool      // it did after its pages were last dropped
 	unlanded    *reply
 
-	// See dropped.go.
-	dropping, dropped []*keptPage
-	lostRead          bool
-
 	// See pages.go.
 	serial       uint64 // of the latest load or write-back
 	parked       []*load
@@ -104,7 +100,6 @@ func (f *File) Close(reads bool) {
 	if r := f.unlanded; r != nil && !r.isWrite {
 		r.undelegated = true
 	}
-	f.trimDropped(0)
 	f.paged, f.storable = false, false
 	f.forgetPages(f.serial)
 	f.recall()

@@ -211,17 +211,7 @@ func (f *File) letThrough(l *load) {
 func (f *File) invalidate() {
 	serial := f.serial
 	f.invalidating = true
-	f.spawn(func() {
-		f.mu.Lock()
-		if f.storable {
-			f.unlocked(func() { f.table.kernel.WriteBack(f.inode) })
-			f.keepWritten(everyPage)
-		}
-		f.unlock()
-		f.table.kernel.Invalidate(f.inode)
-	}, func() {
-		f.dropped, f.dropping = append(f.dropped, f.dropping...), nil
-		f.trimDropped(maxKeptPages)
+	f.spawn(func() { f.table.kernel.Invalidate(f.inode) }, func() {
 		f.invalidating = false
 		f.forgetPages(serial)
 	})

@@ -36,9 +36,6 @@ func (f *File) WroteBack(offset uint64, data []byte, taken bool) {
 	for _, index := range f.pagesIn(s) {
 		f.setPage(index, page{load: f.pages[index].load, writeBack: f.serial, sum: sumOf(data, index-s.from)})
 	}
-	if f.invalidating {
-		f.keepWritten(s)
-	}
 	if !taken {
 		f.recall()
 	}

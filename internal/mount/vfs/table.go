@@ -38,8 +38,6 @@ type Kernel interface {
 	Offer(inode paddock.Inode, size uint64) uint64
 	// Invalidate writes back and drops every page, from the first to the last. It waits for each that is locked.
 	Invalidate(paddock.Inode)
-	// Keep returns a reference to each of the pages, or nil for one that is missing.
-	Keep(inode paddock.Inode, pages []uint64) []PageRef
 	// WriteBack writes back the dirty pages, and leaves them.
 	WriteBack(paddock.Inode)
 	// AwaitWriteBacks returns once those that had begun have been answered.

@@ -240,8 +240,6 @@ func (w *world) Lock(_ paddock.Inode, held func()) bool {
 	return true
 }
 
-func (w *world) Keep(paddock.Inode, []uint64) []vfs.PageRef { return nil }
-
 func (w *world) HasLeft(uint32) bool { return false }
 
 func (w *world) Acquire(_ context.Context, _ paddock.Inode, mode delegation.Mode) error {
