@@ -9,5 +9,19 @@
 
 **Tried.** Dropping by `POSIX_FADV_DONTNEED`, which spares pinned pages. It lost 0 reads of 500, but it spares mapped pages too, so SQLite lost 40 commits of 80.
 
-**Not built.** The mount cannot refuse the read, which it never sees: only all writable shared maps. It could keep the dropped pages in a pipe and publish what changes in them later,
-but nothing says when the last such read has ended.
+**A refusal, tried** in `55dfe6c` and removed in `9629add`. A pinned page has been dirty, so before each drop the mount spliced every page that had been written back into a pipe.
+It kept 16 MiB of them for each file, compared their sums at each sync and as it let them go, and gave `EIO` if one had changed.
+
+| | Without it | With it |
+|---|---|---|
+| A fast disk: reads lost | 3 of 500 once, 0 of 1,000 later | 0 of 2,000, and none refused |
+| The time for those 500 reads, on a machine whose load varied | 9 s | 50 s |
+| A slow read, while 10 MiB are stored and recalled | Not run | `EIO` |
+| The same with 20 MiB, in under 3 s (`slow-direct-read-into-a-map-survives-recalls`) | Lost | Lost, and `msync` succeeded |
+
+Any other bound falls in the same way. We had guessed that the pages could go at the next sync, but that may be another thread's, while the read goes on. So they would have to stay until the last close,
+and each recall adds all that was dirtied. To give `EIO` at the bound would fail every map that two nodes share for long, as SQLite's.
+To publish the late bytes is no better: the program has already seen the map without them, and may have stored over them.
+
+**Nothing shows the pin.** Stealing a page from a pipe tests its references only while it is in a file, `POSIX_FADV_DONTNEED` counts mappings among them, and `/proc/kpagecount` counts only mappings.
+So both cases are in `cases/impossible`.
