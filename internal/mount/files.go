@@ -168,16 +168,28 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 	}
 }
 
-// isOrdered reports whether the descriptor's reads and writes take a delegation even if its file has no pages.
-// A database tells other nodes through a map of one file, and with no call, that it has written a second.
-func (fs *filesystem) isOrdered(f *openFile) bool { return f.stores && fs.inodes.HasStorableMaps() }
+// readsUnderDelegation reports whether a direct read must wait for the unpublished writes of other nodes.
+//
+// A database tells them through a map of one file, and with no call, that it has written a second. So while a
+// mount has a map that can be stored to, its writes through O_RDWR take the delegation, and its reads do not lag.
+func (fs *filesystem) readsUnderDelegation(r *request, f *openFile) (bool, error) {
+	if ordered := fs.inodes.HasStorableMaps(); !ordered || f.stores {
+		return ordered, nil
+	}
+	attr, err := fs.client.GetAttr(r.ctx, r.inode)
+	return attr.Writer != 0, err
+}
 
 // readDirect leaves no memory map of the file behind what it has read.
 func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset uint64) (n int, err error) {
 	if err := cmp.Or(f.Err(), f.record.TakeStores(r.ctx, offset, offset+uint64(len(into)))); err != nil {
 		return 0, err
 	}
-	if fs.isOrdered(f) {
+	delegated, err := fs.readsUnderDelegation(r, f)
+	if err != nil {
+		return 0, err
+	}
+	if delegated {
 		err = f.record.Hold(r.ctx, func() (err error) {
 			n, err = f.ReadDelegated(r.ctx, into, offset)
 			return err
@@ -243,7 +255,7 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 		part.Exposed = f.record.MayShare(part.Offset, part.Offset+uint64(len(part.Data)))
 	}
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
-		Ordered: r.fs.isOrdered(f), Begun: f.Continues(&part) || f.Err() != nil}
+		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Begun: f.Continues(&part) || f.Err() != nil}
 	take := func() error { return f.WritePart(r.ctx, part) }
 	if r.hidesFlags && !part.Append {
 		return f.ownError(f.takeUnlessAmbiguous(r, w, take))

@@ -43,8 +43,8 @@ func (h holder) Size(inode paddock.Inode) (uint64, bool) {
 
 func (k kernel) Expire(inode paddock.Inode) { k.device.ForgetAttributes(uint64(inode)) }
 
-func (k kernel) Raise(inode paddock.Inode, size, from uint64) bool {
-	return !k.ignoresRaises.Load() && k.device.RaiseSize(uint64(inode), size, from)
+func (k kernel) Raise(inode paddock.Inode, size uint64) bool {
+	return !k.ignoresRaises.Load() && k.device.RaiseSize(uint64(inode), size)
 }
 
 func (k kernel) Offer(inode paddock.Inode, size uint64) uint64 {
@@ -178,7 +178,7 @@ func (fs *filesystem) probeRaises() {
 			return err
 		}
 		defer unix.Close(fd)
-		fs.device.RaiseSize(probeNode, size, 0)
+		fs.device.RaiseSize(probeNode, size)
 		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
 	})
 	if err == nil && held.Size != size {

@@ -8,12 +8,8 @@ import (
 	"github.com/paddockfs/paddock"
 )
 
-const (
-	// maxOffers bounds the tries to lower a size, whose pauses double from grace. The kernel takes none while one of its own calls is resizing the file.
-	maxOffers = 11
-	// A Raise can lock any of the file's last raisePages pages.
-	raisePages = 1 << 10
-)
+// maxOffers bounds the tries to set a size, whose pauses double from grace. The kernel takes none while one of its own calls is resizing the file.
+const maxOffers = 11
 
 // size returns the latest that is known, which is the given one unless the file is open.
 func (f *File) size(known uint64) uint64 {
@@ -130,23 +126,22 @@ func (f *File) awaitSlack(ctx context.Context) {
 	}
 }
 
-// raise keeps the notice off the pages that parked loads have locked, unless it must insist. It needs busy.
+// raise sends a notice, if it can do so through a page that no load has locked. It needs busy.
+//
+// A notice that slept on a page would keep a killed mount from ending. Loads that are on their way to us cannot be known,
+// but there is none beyond the kernel's size, nor of a file that nobody reads through pages.
 func (f *File) raise(size uint64, insist bool) {
 	if f.least >= size {
 		return
 	}
 	last := (size - 1) / pageBytes
-	first := last - min(last, raisePages-1)
-	free := first
-	for free <= last && slices.ContainsFunc(f.parked, func(l *load) bool { return l.has(free) }) {
-		free++
-	}
-	if free > last && !insist {
+	mayBeLocked := f.paged && last*pageBytes < f.most || slices.ContainsFunc(f.parked, func(l *load) bool { return l.has(last) })
+	if mayBeLocked && !insist {
 		return
 	}
 	f.mayHave(size)
 	var raised bool
-	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size, min(free, last)*pageBytes) })
+	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size) })
 	if raised {
 		f.least = size
 	}
@@ -162,7 +157,7 @@ func (f *File) settle(ctx context.Context, known uint64) (size uint64, err error
 		err = f.alone(ctx, func() error {
 			f.awaitSlack(ctx)
 			size = f.size(known)
-			if f.raise(size, try > 0); !f.has(size) {
+			if f.raise(size, try == maxOffers); !f.has(size) {
 				f.offer(ctx, size, grace<<try)
 			}
 			return nil

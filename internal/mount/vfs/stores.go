@@ -115,7 +115,7 @@ func (f *File) reconcile(ctx context.Context, w Write) bool {
 		f.unlocked(func() { n = f.table.kernel.ReadCache(f.inode, from, held[:len(written)]) })
 		if p, ok := f.pages[index]; ok && p.load <= f.copiedAfter {
 			copy(written, held[:n])
-		} else if ok && (n == 0 || !bytes.HasPrefix(written, held[:n])) {
+		} else if ok && !bytes.Equal(written, held[:n]) {
 			missed = true
 		}
 	}
