@@ -100,7 +100,7 @@ func (fs *filesystem) publishForWriter(r *request) {
 
 // statOpen is stat for a read of pages or a seek to the end. Those go by the kernel's size, whatever the reply says.
 func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
-	if f.direct {
+	if f.direct || r.thread().IsIn(unix.SYS_LSEEK) {
 		attr, err = fs.client.GetAttr(r.ctx, r.inode)
 	} else {
 		attr, err = f.Attr(r.ctx)

@@ -118,6 +118,9 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	} else {
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
 	}
+	if !f.direct && mode != syscall.O_RDONLY {
+		f.record.ExpectCopies()
+	}
 	// A reader's close has nothing to do, unless it is to drop its process's locks.
 	if mode == syscall.O_RDONLY && !handle.MayBeLocked() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
@@ -212,7 +215,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	f := fs.files.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		// The kernel would give an error to whoever next syncs the file, however much later, and without asking us.
-		f.record.WroteBack(in.Offset, data, f.WriteBack(r.ctx, data, in.Offset))
+		f.record.WriteBack(in.Offset, data, func() bool { return f.WriteBack(r.ctx, data, in.Offset) })
 		return uint32(len(data)), r.endChange(nil)
 	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0

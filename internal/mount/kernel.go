@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,19 +48,30 @@ func (k kernel) Raise(inode paddock.Inode, size uint64) bool {
 	return !k.ignoresRaises.Load() && k.device.RaiseSize(uint64(inode), size)
 }
 
+// Offer repeats the kernel's mtime, since a new one may have it drop every page.
 func (k kernel) Offer(inode paddock.Inode, size uint64) uint64 {
-	held, err := k.peek(inode, &visit{attr: func() (attr api.Attr, err error) {
-		attr, open := k.client.OpenAttr(inode)
-		if !open {
-			attr, err = k.client.GetAttr(context.Background(), inode)
+	var held atomic.Pointer[unix.Statx_t]
+	v := k.unchanged(inode)
+	onTheWay := v.attr
+	v.attr = func() (api.Attr, error) {
+		before := held.Load()
+		if before == nil {
+			return onTheWay()
 		}
-		attr.Size = size
+		attr, err := k.latestAttr(inode)
+		attr.Size, attr.Mtime = size, joinTime(uint64(before.Mtime.Sec), before.Mtime.Nsec)
 		return attr, err
-	}})
+	}
+	has, err := k.peek(inode, v, func(fd int) {
+		if before := heldAttr(fd); before.Size != size {
+			held.Store(before)
+			_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		}
+	})
 	if err != nil {
 		return size // there is no way to look, and the next reply will offer it
 	}
-	return held
+	return has
 }
 
 func (k kernel) Invalidate(inode paddock.Inode) {
@@ -119,15 +131,22 @@ func (k kernel) Lock(inode paddock.Inode, locked func()) (taken bool) {
 
 func (kernel) HasLeft(thread uint32) bool { return proc.Thread(thread).HasLeftChange() }
 
-// unchanged is a visit to an open file that leaves the kernel's size as it is.
+// latestAttr needs no server if the file is open.
+func (fs *filesystem) latestAttr(inode paddock.Inode) (api.Attr, error) {
+	if attr, open := fs.client.OpenAttr(inode); open {
+		return attr, nil
+	}
+	return fs.client.GetAttr(context.Background(), inode)
+}
+
+// unchanged is a visit whose attributes neither set the kernel's size nor drop its pages.
 func (fs *filesystem) unchanged(inode paddock.Inode) *visit {
 	return &visit{attr: func() (api.Attr, error) {
-		attr, open := fs.client.OpenAttr(inode)
-		if !open {
-			return attr, unix.ENOENT
+		attr, err := fs.latestAttr(inode)
+		if fs.tell(&attr); !fs.mapsDirectFiles {
+			fs.device.ForgetAttributes(uint64(inode))
 		}
-		fs.tell(&attr)
-		return attr, nil
+		return attr, err
 	}}
 }
 
@@ -150,21 +169,25 @@ func (fs *filesystem) reopen(inode paddock.Inode, flags int, use func(fd int)) e
 	return <-done
 }
 
-// peek offers the kernel a file's attributes, and returns the size that it then holds.
-func (fs *filesystem) peek(inode paddock.Inode, v *visit) (size uint64, err error) {
-	var held unix.Statx_t
-	err = fs.visit(inode, v, func(open route) error {
+// peek runs first with an O_PATH descriptor of the file, and returns the size that the kernel then holds.
+func (fs *filesystem) peek(inode paddock.Inode, v *visit, first func(fd int)) (uint64, error) {
+	var size atomic.Uint64
+	err := fs.visit(inode, v, func(open route) error {
 		fd, err := open(unix.O_PATH)
 		if err != nil {
 			return err
 		}
-		defer unix.Close(fd)
-		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
+		first(fd)
+		size.Store(heldAttr(fd).Size)
+		return unix.Close(fd)
 	})
-	if err != nil {
-		return 0, err // and the visitor may still be on its way
-	}
-	return held.Size, nil
+	return size.Load(), err
+}
+
+func heldAttr(fd int) *unix.Statx_t {
+	held := new(unix.Statx_t)
+	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, held) // it makes no request
+	return held
 }
 
 // probeRaises tries Device.RaiseSize, which rests on nothing that is documented, on a file that only this visitor finds.

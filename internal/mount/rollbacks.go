@@ -96,7 +96,7 @@ func (fs *filesystem) mayBeRollback(r *request, size uint64) bool {
 	case announced.removed, call.Number >= 0 && time.Since(announced.at) < announcementLasts, call.Number == unix.SYS_FTRUNCATE:
 		return false
 	}
-	held, err := fs.peek(r.inode, fs.unchanged(r.inode))
+	held, err := fs.peek(r.inode, fs.unchanged(r.inode), func(int) {})
 	return err == nil && held == size
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 )
 
-// A route opens a visitor's file, and offers the kernel the file's attributes on the way.
+// A route opens a visitor's file.
 //
 // The best is a file handle, which takes no lock at all. But that needs CAP_DAC_READ_SEARCH, and a kernel that has the file in memory.
 // The other is a name in the lobby: a directory in the root that only visitors can find, and so nobody else can lock.
@@ -72,18 +72,7 @@ func openByHandle(inode paddock.Inode, flags int) (int, error) {
 	return unix.OpenByHandleAt(unix.AT_FDCWD, unix.NewFileHandle(fuseHandleType, handle), flags|unix.O_CLOEXEC)
 }
 
-// byHandle needs a descriptor of the file, which also keeps it in the kernel's memory.
-func byHandle(inode paddock.Inode, held int) route {
-	return func(flags int) (int, error) {
-		err := unix.Statx(held, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
-		if err != nil {
-			return -1, err
-		}
-		return openByHandle(inode, flags)
-	}
-}
-
-// byName is a route, whose look-up makes the offer.
+// byName is a route.
 func (fs *filesystem) byName(flags int) (int, error) {
 	return unix.Open(filepath.Join(fs.lobby(), strconv.Itoa(unix.Gettid())), flags|unix.O_CLOEXEC, 0)
 }

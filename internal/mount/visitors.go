@@ -43,7 +43,7 @@ func (vs *visitors) of(in *fuse.InHeader) *visit {
 // visitorPatience is how long a visitor may take to find its file by name.
 const visitorPatience = 3 * time.Second
 
-// visit runs use on a visitor, with a route to the file. By the time that the file is open, the kernel has been offered its attributes.
+// visit runs use on a visitor, with a route to the file.
 //
 // It gives up on one that is kept from the lobby: a rename in the root may be waiting for a file's lock whose holder waits for us.
 func (fs *filesystem) visit(inode paddock.Inode, v *visit, use func(route) error) error {
@@ -58,7 +58,7 @@ func (fs *filesystem) visit(inode paddock.Inode, v *visit, use func(route) error
 			if onItsWay.Store(held < 0); held < 0 {
 				return use(fs.byName)
 			}
-			return use(byHandle(inode, held))
+			return use(func(flags int) (int, error) { return openByHandle(inode, flags) })
 		})
 	}()
 	for {

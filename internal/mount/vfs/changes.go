@@ -37,6 +37,7 @@ func (f *File) Locked() {
 	f.mu.Lock()
 	defer f.unlock()
 	f.land()
+	f.copiedAfter = f.serial
 }
 
 // Heard is for a request that begins a new call of the thread.
@@ -147,15 +148,10 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		if w.Appends {
 			at = f.size(0)
 		}
-		inPlace := w.Cached && f.reconcile(ctx, w) && at == w.Offset
-		if !w.Cached {
-			err = f.drop(ctx, pagesOf(at, at+length))
-		}
-		if err == nil {
+		if w.Cached {
+			err = f.takeCopy(ctx, w, at == w.Offset, take)
+		} else if err = f.drop(ctx, pagesOf(at, at+length)); err == nil {
 			f.unlocked(func() { err = take() })
-		}
-		if w.Cached && f.readers > 0 {
-			f.wroteThrough(w, err == nil && inPlace)
 		}
 		if err != nil {
 			return err

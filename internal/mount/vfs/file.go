@@ -53,7 +53,12 @@ type File struct {
 	pages        map[uint64]page // by index
 	untracked    uint64          // the latest load that is not in pages and may be in the kernel, or 0
 	invalidating bool
-	copiedAfter  uint64 // the latest load that surely came before the kernel's next write through its pages
+
+	// See copies.go.
+	copying           sync.RWMutex // keeps write-backs out while the client takes a copy; taken before mu
+	copiedTo, probing bool
+	wroteBack         uint64 // the serial of the latest
+	copiedAfter       uint64 // the latest load that surely came before the kernel's next write through its pages
 }
 
 // Inode returns the file's number.

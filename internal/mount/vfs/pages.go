@@ -73,6 +73,7 @@ func (f *File) Load(ctx context.Context, offset uint64, into []byte, read func()
 		return err
 	}
 	err = f.under(parking, forPages, func() error {
+		f.outlastCopies(parking)
 		if _, err := f.settle(parking, 0); err != nil {
 			return err
 		}
@@ -182,7 +183,7 @@ func (f *File) drop(ctx context.Context, s span) (err error) {
 			f.invalidate()
 			patience = min(2*patience, time.Second)
 		}
-		if f.awaitFor(ctx, patience, func() bool { return !f.invalidating }) {
+		if f.awaitFor(ctx, patience, func() bool { return !f.invalidating || !f.mayHavePages(s) }) {
 			f.forgetMissing(s)
 			continue
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/client/delegation"
 )
 
 const (
@@ -15,8 +14,6 @@ const (
 	comparedPages = 128
 	// A page that differs is waited for at growing intervals to become dirty, and is then dropped.
 	firstDirtyPause, lastDirtyPause = 50 * time.Microsecond, 100 * time.Millisecond
-	// lockedPagePatience ends a drop for a write through the pages, which keeps its last page locked if that had not been loaded.
-	lockedPagePatience = 100 * time.Millisecond
 )
 
 var seed = maphash.MakeSeed()
@@ -27,11 +24,15 @@ func sumOf(data []byte, n uint64) uint64 {
 	return maphash.Bytes(seed, bytes.TrimRight(data[min(n*pageBytes, length):min((n+1)*pageBytes, length)], "\x00")) | 1
 }
 
-// WroteBack notes pages that the client has taken, or refused. The kernel takes refused ones for clean, so they must go.
-func (f *File) WroteBack(offset uint64, data []byte, taken bool) {
+// WriteBack runs take, which hands pages to the client. The kernel takes refused ones for clean, so they must go.
+func (f *File) WriteBack(offset uint64, data []byte, take func() bool) {
+	f.copying.RLock()
+	defer f.copying.RUnlock()
+	taken := take()
 	f.mu.Lock()
 	defer f.unlock()
 	f.serial++
+	f.wroteBack = f.serial
 	s := pagesOf(offset, offset+uint64(len(data)))
 	for _, index := range f.pagesIn(s) {
 		f.setPage(index, page{load: f.pages[index].load, writeBack: f.serial, sum: sumOf(data, index-s.from)})
@@ -93,56 +94,6 @@ func (f *File) differing(indices []uint64, since uint64) (left []uint64) {
 		indices = indices[max(got, 1):]
 	}
 	return left
-}
-
-// MayShare reports whether a map may have any of the pages of the range.
-func (f *File) MayShare(offset, end uint64) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.paged && len(f.pagesIn(pagesOf(offset, end))) > 0
-}
-
-// reconcile comes before the client takes a write through the pages. It reports false if a page may be left without the write. It needs busy.
-//
-// The kernel unlocks a page between its copy and its request. So the page may since have been stored to, and those
-// bytes are the later ones. Or it may have been dropped and loaded again without the write, and must go once more.
-func (f *File) reconcile(ctx context.Context, w Write) bool {
-	end, held := w.Offset+uint64(len(w.Data)), make([]byte, pageBytes)
-	s, missed := pagesOf(w.Offset, end), false
-	for _, index := range f.pagesIn(s) {
-		from, n := max(w.Offset, index*pageBytes), 0
-		written := w.Data[from-w.Offset : min(end, (index+1)*pageBytes)-w.Offset]
-		f.unlocked(func() { n = f.table.kernel.ReadCache(f.inode, from, held[:len(written)]) })
-		if p, ok := f.pages[index]; ok && p.load <= f.copiedAfter {
-			copy(written, held[:n])
-		} else if ok && !bytes.Equal(written, held[:n]) {
-			missed = true
-		}
-	}
-	if !missed {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, lockedPagePatience)
-	defer cancel()
-	return f.drop(ctx, s) == nil
-}
-
-// wroteThrough notes the pages of such a write. They are wrong if it was refused, or was an append that belongs elsewhere.
-func (f *File) wroteThrough(w Write, right bool) {
-	f.serial++
-	f.copiedAfter = f.serial
-	end := w.Offset + uint64(len(w.Data))
-	for s, index := pagesOf(w.Offset, end), w.Offset/pageBytes; index < s.to; index++ {
-		if start := index * pageBytes; start >= w.Offset && start+pageBytes <= end {
-			f.setPage(index, page{load: f.serial, sum: sumOf(w.Data[start-w.Offset:], 0)})
-		} else if _, loaded := f.pages[index]; loaded {
-			f.setPage(index, page{load: f.serial})
-		}
-	}
-	f.markStorable()
-	if !right || f.held == delegation.None {
-		f.recall()
-	}
 }
 
 func (f *File) markStorable() {

@@ -217,7 +217,7 @@ func (w *world) Invalidate(paddock.Inode) {
 func (w *world) WriteBack(paddock.Inode) {
 	if locked(w, func() bool { return w.stored }) {
 		w.say("written back")
-		w.file.WroteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), true)
+		w.file.WriteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), func() bool { return true })
 	}
 }
 
