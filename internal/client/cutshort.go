@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
@@ -43,6 +44,16 @@ func (c *Client) awaitOpenCalls() {
 			return
 		}
 	}
+}
+
+// IsCopying reports whether a Stepwise call to the file is under way.
+func (c *Client) IsCopying(inode paddock.Inode) bool {
+	f := c.files.find(inode)
+	if f == nil {
+		return false
+	}
+	_, call := f.openCall()
+	return call != nil && call.Stepwise && !call.Returned()
 }
 
 func (f *file) openCall() (*draft, *Call) {

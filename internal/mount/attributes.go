@@ -112,11 +112,11 @@ func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err erro
 }
 
 func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	fs.client.Between(fs.nodes.inode(in.NodeId), 0) // the kernel holds the inode's lock
 	if v := fs.visitors.of(&in.InHeader); v != nil {
 		v.locked()
 		return fuse.Status(errLockTaken)
 	}
+	fs.client.Between(fs.nodes.inode(in.NodeId), 0) // the kernel holds the inode's lock
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}

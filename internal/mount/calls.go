@@ -83,7 +83,6 @@ func (fs *filesystem) countHasMoved(writer proc.Thread, count uint64) bool {
 }
 
 // probe has a visitor take the kernel's lock of the file, which a write holds from its first part to its last.
-// The visitor asks for a change of nothing, and that request ends the call (see SetAttr).
 //
 // It does not wait, since the lock's holder may be waiting for us. It reports false
 // if the last visitor could not get to the file, as when the mount point is covered.
@@ -96,7 +95,7 @@ func (fs *filesystem) probe(f *openFile) (works bool) {
 			defer f.probing.Store(false)
 			fs.probes <- struct{}{}
 			defer func() { <-fs.probes }()
-			f.unreachable.Store(!kernel{fs}.Lock(f.Inode(), f.record.Locked))
+			f.unreachable.Store(!kernel{fs}.Lock(f.Inode(), func() { fs.client.Between(f.Inode(), 0) }))
 		}()
 	}
 	return !f.unreachable.Load()

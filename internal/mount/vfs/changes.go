@@ -131,6 +131,8 @@ type Write struct {
 	Cached bool
 	// Ordered marks one that another node must be able to read at once. See Hold.
 	Ordered bool
+	// Copies marks a step of a sendfile(2) or the like, which lets go of the inode's lock between its steps.
+	Copies bool
 	// Begun says that it must not wait for a delegation, whose release may be waiting for the end of its call.
 	Begun bool
 }
@@ -139,6 +141,14 @@ type Write struct {
 func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 	f.mu.Lock()
 	defer f.unlock()
+	if w.Copies && !w.Begun && f.recalled && f.held == delegation.Exclusive {
+		f.land()
+		f.standsIn = true
+		err := f.await(ctx, func() bool { return !f.standsIn })
+		if f.standsIn = false; err != nil {
+			return err
+		}
+	}
 	length, n := uint64(len(w.Data)), forChange
 	if f.readers == 0 || (w.Begun || !w.Ordered && !f.paged) && (f.held != delegation.Exclusive || f.closed) {
 		n = forNothing // the client takes the delegation when it publishes, if any other node holds one

@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client/delegation"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	idleFor = 3 * time.Second
 	// stuckFor is how long the holder of the inode's lock may be silent before it is taken to wait for another delegation.
 	stuckFor = 2 * time.Second
+	// copyPatience is how long a recall waits for a copy into the file, which then returns a short count.
+	copyPatience = 10 * time.Second
 )
 
 // Hold runs a read under a delegation, so that it sees every node's Ordered writes.
@@ -149,12 +152,12 @@ func (f *File) isQuiet() bool {
 // needsLock reports whether a reply may be on its way, a write half done, or a truncation about to hold up write-backs.
 func (f *File) needsLock() bool {
 	r := f.unlanded
-	return f.readers > 0 && (r != nil && !r.isWrite || f.held == delegation.Exclusive && (r != nil || f.hasPages()))
+	return f.readers > 0 && !f.standsIn && (r != nil && !r.isWrite || f.held == delegation.Exclusive && (r != nil || f.hasPages()))
 }
 
 func (f *File) release() {
 	f.table.client.Return(f.inode)
-	f.held, f.recalled, f.closed, f.sharesPages = delegation.None, false, false, false
+	f.held, f.recalled, f.closed, f.sharesPages, f.standsIn = delegation.None, false, false, false, false
 }
 
 // giveBack serves requests as usual until it has the inode's lock, since the lock's holder may be waiting for any of them.
@@ -162,9 +165,9 @@ func (f *File) giveBack() {
 	defer f.table.Use(f.inode).Done()
 	f.mu.Lock()
 	defer f.unlock()
-	lock := &inodeLock{release: make(chan struct{})}
-	defer close(lock.release)
-	ctx := context.Background()
+	ctx, letGo := context.WithCancel(context.Background())
+	defer letGo()
+	lock := &inodeLock{ctx: ctx}
 	for ; ; f.closed = false {
 		f.sleepUntil(ctx, f.turnEnds)
 		f.awaitLock(lock)
@@ -192,8 +195,8 @@ func (f *File) giveBack() {
 // An inodeLock is the kernel's lock of the file, taken for one recall.
 type inodeLock struct {
 	asked   bool
-	settled bool // it is held, or will not be waited for
-	release chan struct{}
+	settled bool            // it is held, or will not be waited for
+	ctx     context.Context // ends with the recall
 }
 
 func (f *File) awaitLock(lock *inodeLock) {
@@ -212,17 +215,24 @@ func (f *File) awaitLock(lock *inodeLock) {
 	}
 }
 
-// takeLock does not need mu.
+// takeLock lets go again if it has come between the steps of a copy. It does not need mu.
 func (f *File) takeLock(lock *inodeLock) {
-	settle := func() {
+	c, began := f.table.client, time.Now()
+	hold := func() {
+		if lock.ctx.Err() != nil || time.Since(began) < copyPatience && c.IsCopying(f.inode) {
+			return
+		}
+		c.Between(f.inode, 0)
 		f.mu.Lock()
 		lock.settled = true
 		f.land()
 		f.unlock()
-		<-lock.release
+		<-lock.ctx.Done()
 	}
-	if !f.table.kernel.Lock(f.inode, settle) {
-		f.table.client.Publish(context.Background(), f.inode) // which finds the end of a call by other means
-		settle()
+	for more := true; more; more = wait.For(lock.ctx, shortestTurn) {
+		if !f.table.kernel.Lock(f.inode, hold) {
+			c.Publish(lock.ctx, f.inode) // which finds the end of a call by other means
+			hold()
+		}
 	}
 }

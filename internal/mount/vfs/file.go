@@ -31,6 +31,7 @@ type File struct {
 	recalled    bool
 	closed      bool // to new users
 	sharesPages bool // pages may be loaded under the shared delegation that is held
+	standsIn    bool // a write holds the inode's lock for the recall, and waits
 	users       int
 	usedAt      time.Time
 	turn        time.Duration // for which the delegation is kept once a page has been loaded

@@ -62,6 +62,7 @@ type Client interface {
 	// Writes reports whether the file is open for writing, or has bytes to publish.
 	Writes(paddock.Inode) bool
 	IsDirty(paddock.Inode) bool
+	IsCopying(paddock.Inode) bool
 	Publish(context.Context, paddock.Inode)
 	Between(inode paddock.Inode, thread uint32)
 	Patience() time.Duration

@@ -87,6 +87,7 @@ type world struct {
 	size      uint64
 	held      delegation.Mode
 	elsewhere bool // another node has the delegation
+	copying   bool
 	writers   int
 }
 
@@ -142,7 +143,8 @@ func (w *world) do(ctx context.Context, words []string) {
 		err = w.file.TakeStores(ctx, 0, math.MaxInt64)
 		w.say("synced")
 	case "write":
-		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Ordered: words[2] != "", Begun: words[2] == "continued"}, func() error {
+		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Ordered: words[2] != "", Copies: words[3] == "copy", Begun: words[2] == "continued"}, func() error {
+			w.with(func() { w.copying = words[3] == "copy" })
 			w.with(func() { w.size, w.landing = max(w.size, n+1), func() { w.kernelSize = max(w.kernelSize, n+1) } })
 			w.say("written")
 			return nil
@@ -235,7 +237,9 @@ func (w *world) ReadCache(_ paddock.Inode, offset uint64, into []byte) int {
 
 func (w *world) Lock(_ paddock.Inode, held func()) bool {
 	w.with(func() { w.until(func() bool { return w.landing == nil }) })
-	w.say("locked")
+	if !w.IsCopying(inode) {
+		w.say("locked")
+	}
 	held()
 	return true
 }
@@ -265,6 +269,7 @@ func (w *world) Size(paddock.Inode) (uint64, bool) {
 }
 
 func (w *world) Writes(paddock.Inode) bool              { return locked(w, func() bool { return w.writers > 0 }) }
+func (w *world) IsCopying(paddock.Inode) bool           { return locked(w, func() bool { return w.copying }) }
 func (w *world) IsDirty(paddock.Inode) bool             { return false }
 func (w *world) Publish(context.Context, paddock.Inode) { w.say("publish") }
 func (w *world) Between(paddock.Inode, uint32)          { w.say("end the call") }
