@@ -100,12 +100,11 @@ func (fs *filesystem) publishForWriter(r *request) {
 
 // statOpen is stat for a read of pages or a seek to the end. Those go by the kernel's size, whatever the reply says.
 func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
-	if f.direct || r.thread().IsIn(unix.SYS_LSEEK) {
-		attr, err = fs.client.GetAttr(r.ctx, r.inode)
-	} else {
-		attr, err = f.Attr(r.ctx)
-	}
-	if err == nil {
+	if !f.direct {
+		if attr, err = f.Attr(r.ctx); err == nil {
+			attr.Size, err = f.record.Settle(r.ctx)
+		}
+	} else if attr, err = fs.client.GetAttr(r.ctx, r.inode); err == nil {
 		attr.Size, err = f.record.Show(r.ctx, attr.Size, true)
 	}
 	return attr, err

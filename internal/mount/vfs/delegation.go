@@ -50,6 +50,18 @@ func (f *File) modeFor(n need) delegation.Mode {
 
 // under keeps the delegation from being given back while work runs.
 func (f *File) under(ctx context.Context, n need, work func() error) error {
+	for {
+		if err := f.enter(ctx, n); err != nil {
+			return err
+		}
+		err := work()
+		if f.users, f.usedAt = f.users-1, time.Now(); err != errStepAside {
+			return err
+		}
+	}
+}
+
+func (f *File) enter(ctx context.Context, n need) error {
 	admits := func() bool { return f.held >= f.modeFor(n) && !f.closed }
 	for f.heedLoss(); !admits(); {
 		var err error
@@ -67,8 +79,7 @@ func (f *File) under(ctx context.Context, n need, work func() error) error {
 		}
 	}
 	f.users, f.sharesPages = f.users+1, f.sharesPages || n == forPages && f.held == delegation.Shared
-	defer func() { f.users, f.usedAt = f.users-1, time.Now() }()
-	return work()
+	return nil
 }
 
 func (f *File) acquire(ctx context.Context, mode delegation.Mode) (err error) {

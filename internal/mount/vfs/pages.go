@@ -74,7 +74,7 @@ func (f *File) Load(ctx context.Context, offset uint64, into []byte, read func()
 	}
 	err = f.under(parking, forPages, func() error {
 		f.outlastCopies(parking)
-		if _, err := f.settle(parking, 0); err != nil {
+		if _, err := f.settle(parking, 0, true); err != nil {
 			return err
 		}
 		return serve()

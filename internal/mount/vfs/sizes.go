@@ -2,14 +2,22 @@ package vfs
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
 )
 
-// maxOffers bounds the tries to set a size, whose pauses double from grace. The kernel takes none while one of its own calls is resizing the file.
-const maxOffers = 11
+// maxOffers bounds the tries to set a size, whose pauses double. The kernel takes none while one of its own calls is resizing the file.
+const maxOffers, offersBeforeNotice = 17, 12
+
+var (
+	errSizeRefused = fmt.Errorf("the kernel does not take the file's size: %w", paddock.ErrUnavailable)
+	// errStepAside has a user of a delegation come back after its recall, for which the call that is resizing the file may be waiting.
+	errStepAside = errors.New("the delegation is being given back")
+)
 
 // size returns the latest that is known, which is the given one unless the file is open.
 func (f *File) size(known uint64) uint64 {
@@ -73,16 +81,29 @@ func (f *File) show(ctx context.Context, known uint64, seeks bool) (size uint64,
 			return size, err
 		}
 	}
-	settle := func() (err error) {
-		size, err = f.settle(ctx, known)
+	if f.readers > f.opening {
+		return f.settleUnder(ctx)
+	}
+	size, err = f.settle(ctx, known, false)
+	f.awaitFor(ctx, offerPatience, func() bool { return f.offers == 0 })
+	return size, err
+}
+
+// Settle is Show for a caller that is about to read pages, and may keep to the size that it has seen before them.
+func (f *File) Settle(ctx context.Context) (uint64, error) {
+	f.mu.Lock()
+	defer f.unlock()
+	if err := f.outlastLoss(ctx); err != nil {
+		return 0, err
+	}
+	return f.settleUnder(ctx)
+}
+
+func (f *File) settleUnder(ctx context.Context) (size uint64, err error) {
+	err = f.under(ctx, forPages, func() (err error) {
+		size, err = f.settle(ctx, 0, true)
 		return err
-	}
-	if f.readers == f.opening {
-		err = settle()
-		f.awaitFor(ctx, offerPatience, func() bool { return f.offers == 0 })
-	} else {
-		err = f.under(ctx, forPages, settle)
-	}
+	})
 	return size, err
 }
 
@@ -148,7 +169,7 @@ func (f *File) raise(size uint64, insist bool) {
 }
 
 // settle returns once the kernel has the latest size, and nothing is changing the file.
-func (f *File) settle(ctx context.Context, known uint64) (size uint64, err error) {
+func (f *File) settle(ctx context.Context, known uint64, delegated bool) (size uint64, err error) {
 	for try := 0; ; try++ {
 		if r := f.unlanded; r != nil && r.isWrite && r.size > f.size(known) {
 			// Its caller may be waiting for the very page that is to be loaded.
@@ -157,16 +178,18 @@ func (f *File) settle(ctx context.Context, known uint64) (size uint64, err error
 		err = f.alone(ctx, func() error {
 			f.awaitSlack(ctx)
 			size = f.size(known)
-			if f.raise(size, try == maxOffers); !f.has(size) {
+			if f.raise(size, try >= offersBeforeNotice); !f.has(size) {
 				f.offer(ctx, size, grace<<try)
 			}
 			return nil
 		})
-		if err != nil || f.has(size) || try == maxOffers {
+		switch {
+		case err != nil || f.has(size):
 			return size, err
-		}
-		if ctx.Err() != nil {
-			return size, paddock.ErrUnavailable
+		case f.closed && delegated:
+			return size, errStepAside
+		case ctx.Err() != nil || try == maxOffers:
+			return size, errSizeRefused
 		}
 		f.sleepUntil(ctx, time.Now().Add(grace<<try/16))
 	}
