@@ -30,6 +30,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | [caching.md](caching.md) | A cache that is never stale, and what the kernel may keep |
 | [delegations.md](delegations.md) | Why delegations are stored, who must hold one, and when one is taken away |
+| [one-record-for-each-file.md](one-record-for-each-file.md) | How the mount keeps a kernel's pages and sizes to their delegation |
 | [shelves.md](shelves.md) | Filling a cold cache, many names at a time |
 | [mount.md](mount.md) | What a file costs in the kernel |
 | [callers.md](callers.md) | Why programs outside the PID namespace are refused, and how a renamed directory keeps its place |
