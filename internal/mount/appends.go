@@ -53,7 +53,7 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 		return err
 	}
 	if least != most || w.Begun {
-		if held, unknown := r.fs.peek(r.inode, r.fs.unchanged(r.inode)); unknown == nil && held != w.Offset {
+		if held, unknown := r.fs.peek(r.inode, r.fs.unchanged(r.inode), func(int) {}); unknown == nil && held != w.Offset {
 			return f.record.Write(r.ctx, w, take)
 		}
 	}

@@ -258,7 +258,7 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 		part.Exposed = f.record.MayShare(part.Offset, part.Offset+uint64(len(part.Data)))
 	}
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
-		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Begun: f.Continues(&part) || f.Err() != nil}
+		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Copies: part.Call != nil && part.Call.Stepwise, Begun: f.Continues(&part) || f.Err() != nil}
 	take := func() error { return f.WritePart(r.ctx, part) }
 	if r.hidesFlags && !part.Append {
 		return f.ownError(f.takeUnlessAmbiguous(r, w, take))
