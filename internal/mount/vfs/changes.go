@@ -171,10 +171,8 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		f.unlanded, f.most = &reply{thread: w.Thread, size: end, answered: true, isWrite: true}, max(f.most, end)
 		if f.readers == 0 {
 			f.least = max(f.least, end)
-		} else if at > w.Offset && !w.Cached && n == forNothing {
-			f.raise(f.size(0), false)
 		} else if at > w.Offset && !w.Cached {
-			f.setSize(ctx)
+			f.raise(f.size(0), false) // or else the next load does
 		}
 		return nil
 	})

@@ -11,7 +11,7 @@ import (
 )
 
 // maxOffers bounds the tries to set a size, whose pauses double. The kernel takes none while one of its own calls is resizing the file.
-const maxOffers, offersBeforeNotice = 17, 12
+const maxOffers, offersBeforeNotice = 17, 9
 
 var (
 	errSizeRefused = fmt.Errorf("the kernel does not take the file's size: %w", paddock.ErrUnavailable)
@@ -205,7 +205,7 @@ func (f *File) offer(ctx context.Context, size uint64, patience time.Duration) {
 		f.spawn(func() { has = f.table.kernel.Offer(f.inode, size) }, func() {
 			f.offers, answered, taken = f.offers-1, true, taken || has == size
 		})
-		if f.awaitFor(ctx, patience, func() bool { return answered }) {
+		if f.awaitFor(ctx, patience, func() bool { return answered || f.has(size) }) {
 			break
 		}
 	}
