@@ -44,8 +44,15 @@ func (h holder) Size(inode paddock.Inode) (uint64, bool) {
 
 func (k kernel) Expire(inode paddock.Inode) { k.device.ForgetAttributes(uint64(inode)) }
 
-func (k kernel) Raise(inode paddock.Inode, size uint64) bool {
-	return !k.ignoresRaises.Load() && k.device.RaiseSize(uint64(inode), size)
+func (k kernel) Raise(inode paddock.Inode, size uint64, maySleep bool) bool {
+	if k.ignoresRaises.Load() {
+		return false
+	}
+	err := k.device.RaiseSize(uint64(inode), size, maySleep)
+	if err != nil {
+		k.log.Warn("a file's size could not be raised by a notice", "inode", inode, "error", err)
+	}
+	return err == nil
 }
 
 // Offer repeats the kernel's mtime, since a new one may have it drop every page.
@@ -201,7 +208,7 @@ func (fs *filesystem) probeRaises() {
 			return err
 		}
 		defer unix.Close(fd)
-		fs.device.RaiseSize(probeNode, size)
+		_ = fs.device.RaiseSize(probeNode, size, false)
 		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
 	})
 	if err == nil && held.Size != size {

@@ -110,6 +110,9 @@ type Device struct {
 	writeBacks inHand                // which numbers every request alike
 	draining   atomic.Pointer[drain] // nil unless Drain is running
 
+	guard       guard
+	servingPipe atomic.Int32 // the descriptor of guard.serving, or 0
+
 	retrievals retrievals
 	stopped    chan struct{} // closed once Serve reads no more
 	// reservesName leaves reservedName to go-fuse, for a process that must poll its own mount.
@@ -197,11 +200,14 @@ func (d *Device) Severed() bool {
 }
 
 // Close ends the connection wherever it is mounted. Every call on it fails from then on.
-func (d *Device) Close() { d.file.Close() }
+func (d *Device) Close() {
+	d.stopGuard()
+	d.file.Close()
+}
 
 // Serve answers requests until the filesystem is unmounted.
 func (d *Device) Serve() error {
-	defer d.file.Close()
+	defer d.Close()
 	defer d.workers.Wait()
 	defer close(d.work)
 	defer close(d.stopped)

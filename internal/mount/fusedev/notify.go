@@ -22,13 +22,15 @@ func (d *Device) ForgetAttributes(node uint64) (heeded bool) {
 	return d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
 }
 
-// DropPages is ForgetAttributes, and also writes back and drops the node's pages. It waits for those that
-// are being read, and on most kernels a process that is killed just then never ends. So it is a last resort.
+// DropPages is ForgetAttributes, and also writes back and drops the node's pages. It waits for those that are being read.
 func (d *Device) DropPages(node uint64) {
 	const fromOffset, allPages = 0, 0
 	body := binary.NativeEndian.AppendUint64(nil, node)
 	body = binary.NativeEndian.AppendUint64(body, fromOffset)
-	d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, allPages))
+	body = binary.NativeEndian.AppendUint64(body, allPages)
+	if d.guarded(func(fd uintptr) { sendNotice(fd, -fuse.NOTIFY_INVAL_INODE, body) }) != nil {
+		d.notify(-fuse.NOTIFY_INVAL_INODE, body) // stale pages would be worse
+	}
 }
 
 // Prune makes the kernel forget those of the nodes that nothing is using. It waits for no request. It reports false before Linux 6.18.
@@ -45,12 +47,13 @@ func (d *Device) Prune(nodes ...uint64) (heeded bool) {
 
 // notify fails only if the kernel has nothing to forget, or does not know the notice.
 func (d *Device) notify(code int32, body []byte) (heeded bool) {
-	frame := append(appendOutHeader(nil, outHeaderBytes+len(body), code, 0), body...)
-	d.raw.Control(func(fd uintptr) {
-		_, err := syscall.Write(int(fd), frame)
-		heeded = err == nil
-	})
+	d.raw.Control(func(fd uintptr) { heeded = sendNotice(fd, code, body) })
 	return heeded
+}
+
+func sendNotice(fd uintptr, code int32, body []byte) (heeded bool) {
+	_, err := syscall.Write(int(fd), append(appendOutHeader(nil, outHeaderBytes+len(body), code, 0), body...))
+	return err == nil
 }
 
 // revoke undoes the timeout of the attributes in a reply. Whoever set it checked that it was in

@@ -22,6 +22,9 @@ func (d *Device) AsOutsider(work func() error) error {
 		// This thread stays locked, and so ends with the goroutine.
 		var unshared error
 		err := d.raw.Control(func(fd uintptr) { unshared = unix.CloseRange(uint(fd), uint(fd), unix.CLOSE_RANGE_UNSHARE) })
+		if pipe := d.servingPipe.Load(); pipe != 0 && cmp.Or(err, unshared) == nil {
+			_ = unix.Close(int(pipe))
+		}
 		if err = cmp.Or(err, unshared); err == nil {
 			err = work()
 		}

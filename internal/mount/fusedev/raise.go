@@ -20,12 +20,12 @@ var unreadable = sync.OnceValues(func() ([]byte, error) {
 // RaiseSize returns once the kernel's size of the node is no less than this, even in the middle of a truncation. It changes no byte.
 //
 // fuse_notify_store takes the size first, then locks the last page, and then fails to copy from memory that cannot be read.
-// That page should be one that no read has locked: the notice would sleep there as DropPages does, though it is not waited for.
-func (d *Device) RaiseSize(node, size uint64) (ok bool) {
+// If a read may have locked that page, the notice may sleep there, and is not waited for.
+func (d *Device) RaiseSize(node, size uint64, maySleep bool) error {
 	const padding = 0
 	source, err := unreadable()
 	if err != nil {
-		return false
+		return err
 	}
 	body := binary.NativeEndian.AppendUint64(nil, node)
 	body = binary.NativeEndian.AppendUint64(body, size-1)
@@ -33,25 +33,29 @@ func (d *Device) RaiseSize(node, size uint64) (ok bool) {
 	body = binary.NativeEndian.AppendUint32(body, padding)
 	header := appendOutHeader(nil, outHeaderBytes+len(body)+1, -fuse.NOTIFY_STORE_CACHE, 0)
 	var sender atomic.Uint32
-	sent := make(chan struct{})
+	send := func(fd uintptr) {
+		sender.Store(uint32(unix.Gettid()))
+		_, _ = unix.Writev(int(fd), [][]byte{header, body, source}) // it always fails
+	}
+	sent := make(chan error, 1)
 	go func() {
-		defer close(sent)
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		d.raw.Control(func(fd uintptr) {
-			sender.Store(uint32(unix.Gettid()))
-			_, _ = unix.Writev(int(fd), [][]byte{header, body, source}) // it always fails
-		})
+		if maySleep {
+			sent <- d.guarded(send)
+		} else {
+			sent <- d.raw.Control(send)
+		}
 	}()
 	for {
 		select {
-		case <-sent:
-			return true
+		case err := <-sent:
+			return err
 		case <-time.After(time.Millisecond):
 		}
 		thread := proc.Thread(sender.Load())
 		if call, _, _ := thread.BlockedIn(); call.Number == unix.SYS_WRITEV && thread.Uninterruptible() {
-			return true
+			return nil
 		}
 	}
 }

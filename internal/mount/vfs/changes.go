@@ -172,7 +172,8 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		if f.readers == 0 {
 			f.least = max(f.least, end)
 		} else if at > w.Offset && !w.Cached {
-			f.raise(f.size(0), false) // or else the next load does
+			f.awaitSlack(ctx)
+			f.raise(f.size(0))
 		}
 		return nil
 	})
@@ -224,40 +225,17 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 }
 
 // readyForChange gives the kernel the size from before the change. It takes what lies beyond its own for new space, and clears that in its pages.
-//
-// It takes no offer while it is resizing the file. But if it has no pages, any greater size will do as well.
+// It takes no offer while it is resizing the file.
 func (f *File) readyForChange(ctx context.Context, c Change) error {
-	size := f.size(0)
-	if !c.Resizes {
-		f.setSize(ctx)
-		return nil
-	}
 	f.awaitSlack(ctx)
-	if f.raise(size, false); f.least < size && f.most >= size {
-		f.offer(ctx, size, offerPatience) // only to see whether it has that already
+	size := f.size(0)
+	grown := f.most < size
+	f.raise(size)
+	for try := 0; !c.Resizes && !f.has(size) && try <= maxOffers && ctx.Err() == nil; try++ {
+		f.offer(ctx, size, grace<<try)
 	}
-	if f.least < size {
-		beyond := pagesOf(0, max(f.most, size)).to
-		for _, l := range f.parked {
-			beyond = max(beyond, l.to)
-		}
-		if err := f.drop(ctx, everyPage); err != nil {
-			return err
-		}
-		f.raise(beyond*pageBytes+1, false)
-	}
-	if f.paged && f.least < size {
+	if c.Resizes && f.paged && grown && f.least < size {
 		return syscall.EBUSY
 	}
 	return nil
-}
-
-// setSize is settle for a request that holds the inode's lock. It needs busy.
-func (f *File) setSize(ctx context.Context) {
-	f.awaitSlack(ctx)
-	size := f.size(0)
-	f.raise(size, false)
-	for try := 0; !f.has(size) && try <= maxOffers && ctx.Err() == nil; try++ {
-		f.offer(ctx, size, grace<<try)
-	}
 }

@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
 )
 
 // maxOffers bounds the tries to set a size, whose pauses double. The kernel takes none while one of its own calls is resizing the file.
-const maxOffers, offersBeforeNotice = 17, 9
+const maxOffers = 15
 
 var (
 	errSizeRefused = fmt.Errorf("the kernel does not take the file's size: %w", paddock.ErrUnavailable)
@@ -134,7 +133,7 @@ func (f *File) extend(ctx context.Context, known uint64) (size uint64, err error
 	err = f.alone(ctx, func() error {
 		f.awaitSlack(ctx)
 		size = f.size(known)
-		f.raise(size, false)
+		f.raise(size)
 		return nil
 	})
 	return size, err
@@ -147,22 +146,14 @@ func (f *File) awaitSlack(ctx context.Context) {
 	}
 }
 
-// raise sends a notice, if it can do so through a page that no load has locked. It needs busy.
-//
-// A notice that slept on a page would keep a killed mount from ending. Loads that are on their way to us cannot be known,
-// but there is none beyond the kernel's size, nor of a file that nobody reads through pages.
-func (f *File) raise(size uint64, insist bool) {
+// raise sends a notice, which may sleep on a load's page if the file is read through pages. It needs busy.
+func (f *File) raise(size uint64) {
 	if f.least >= size {
 		return
 	}
-	last := (size - 1) / pageBytes
-	mayBeLocked := f.paged && last*pageBytes < f.most || slices.ContainsFunc(f.parked, func(l *load) bool { return l.has(last) })
-	if mayBeLocked && !insist {
-		return
-	}
 	f.mayHave(size)
-	var raised bool
-	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size) })
+	raised, maySleep := false, f.paged
+	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size, maySleep) })
 	if raised {
 		f.least = size
 	}
@@ -178,7 +169,7 @@ func (f *File) settle(ctx context.Context, known uint64, delegated bool) (size u
 		err = f.alone(ctx, func() error {
 			f.awaitSlack(ctx)
 			size = f.size(known)
-			if f.raise(size, try >= offersBeforeNotice); !f.has(size) {
+			if f.raise(size); !f.has(size) {
 				f.offer(ctx, size, grace<<try)
 			}
 			return nil
@@ -191,7 +182,7 @@ func (f *File) settle(ctx context.Context, known uint64, delegated bool) (size u
 		case ctx.Err() != nil || try == maxOffers:
 			return size, errSizeRefused
 		}
-		f.sleepUntil(ctx, time.Now().Add(grace<<try/16))
+		f.awaitFor(ctx, grace<<try/16, func() bool { return f.has(f.size(known)) || f.closed && delegated })
 	}
 }
 

@@ -33,7 +33,7 @@ type Kernel interface {
 	// Expire makes it ask again for the attributes, and ignore the replies to stats and look-ups that are under way. It never waits.
 	Expire(paddock.Inode)
 	// Raise returns once the size is no less than this, and changes no byte. It goes on to lock the last page, and reports false if it cannot be done.
-	Raise(inode paddock.Inode, size uint64) bool
+	Raise(inode paddock.Inode, size uint64, maySleep bool) bool
 	// Offer is a stat that is answered with the size, and returns the one that the kernel then has. If it is taken, it waits for the pages that it cuts.
 	Offer(inode paddock.Inode, size uint64) uint64
 	// Invalidate writes back and drops every page, from the first to the last. It waits for each that is locked.

@@ -41,7 +41,7 @@ func TestTranscripts(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		want := slices.DeleteFunc(strings.Split(strings.ReplaceAll(string(text), "PAGE+1", fmt.Sprint(pageBytes+1)), "\n"), func(line string) bool { return line == "" || line[0] == '#' })
+		want := slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool { return line == "" || line[0] == '#' })
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				if got := play(t.Context(), want); !slices.Equal(got, want) {
@@ -189,8 +189,8 @@ func (w *world) fault(ctx context.Context, index uint64) error {
 
 func (w *world) Expire(paddock.Inode) { w.say("expire") }
 
-func (w *world) Raise(_ paddock.Inode, size uint64) bool {
-	w.say("raise to", size)
+func (w *world) Raise(_ paddock.Inode, size uint64, maySleep bool) bool {
+	w.say("raise to", size, map[bool]string{true: "under guard"}[maySleep])
 	w.with(func() { w.kernelSize = max(w.kernelSize, size) })
 	return true
 }
