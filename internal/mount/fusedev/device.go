@@ -110,8 +110,7 @@ type Device struct {
 	writeBacks inHand                // which numbers every request alike
 	draining   atomic.Pointer[drain] // nil unless Drain is running
 
-	guard       guard
-	servingPipe atomic.Int32 // the descriptor of guard.serving, or 0
+	guard guard
 
 	retrievals retrievals
 	stopped    chan struct{} // closed once Serve reads no more
@@ -201,7 +200,7 @@ func (d *Device) Severed() bool {
 
 // Close ends the connection wherever it is mounted. Every call on it fails from then on.
 func (d *Device) Close() {
-	d.stopGuard()
+	d.guard.stop()
 	d.file.Close()
 }
 

@@ -24,9 +24,10 @@ const (
 )
 
 type guard struct {
-	start sync.Once
-	err   error
-	clone *os.File
+	mu      sync.RWMutex // held to read while a thread takes its own copy of the descriptors
+	started bool
+	err     error
+	clone   *os.File
 	// The guard waits for the ends of these pipes. Only the threads that serve requests have the first.
 	serving, living *os.File
 }
@@ -83,7 +84,6 @@ func (d *Device) startGuard() (err error) {
 	}
 	defer namespace.Close()
 	process.ExtraFiles = append(process.ExtraFiles, namespace)
-	d.servingPipe.Store(int32(g.serving.Fd()))
 	if err := process.Start(); err != nil {
 		return err
 	}
@@ -91,10 +91,10 @@ func (d *Device) startGuard() (err error) {
 	return nil
 }
 
-func (d *Device) stopGuard() {
-	g := &d.guard
-	g.start.Do(func() { g.err = os.ErrClosed })
-	d.servingPipe.Store(0)
+func (g *guard) stop() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.started, g.err = true, os.ErrClosed
 	g.close()
 }
 
@@ -103,18 +103,22 @@ func (g *guard) close() { _, _, _ = g.clone.Close(), g.serving.Close(), g.living
 // guarded gives send a descriptor on which a notice may sleep.
 func (d *Device) guarded(send func(fd uintptr)) error {
 	g := &d.guard
-	g.start.Do(func() {
-		if g.err = d.startGuard(); g.err != nil {
-			d.servingPipe.Store(0)
+	g.mu.Lock()
+	if !g.started {
+		if g.started, g.err = true, d.startGuard(); g.err != nil {
 			g.close()
 		}
-	})
-	if g.err != nil {
-		return fmt.Errorf("starting a process to guard the mount: %w", g.err)
 	}
-	clone, err := g.clone.SyscallConn()
+	err, clone := g.err, g.clone.Fd()
+	g.mu.Unlock()
 	if err != nil {
-		return err
+		return fmt.Errorf("starting a process to guard the mount: %w", err)
 	}
-	return d.AsOutsider(func() error { return clone.Control(send) })
+	return onDisposableThread(func() error {
+		err := d.leave(true)
+		if err == nil {
+			send(clone)
+		}
+		return err
+	})
 }

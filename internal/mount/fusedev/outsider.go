@@ -2,7 +2,6 @@ package fusedev
 
 import (
 	"cmp"
-	"runtime"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,25 +9,27 @@ import (
 // AsOutsider runs work on a thread of its own that does not have the device open, so that work may use the mount.
 // If the process is killed, the device closes with the other threads, and that wakes this one from whatever it waits for.
 func (d *Device) AsOutsider(work func() error) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		if unix.Gettid() == unix.Getpid() {
-			// The first thread never ends, and would keep its copies of our descriptors for good.
-			defer runtime.UnlockOSThread()
-			result <- d.AsOutsider(work)
-			return
+	return onDisposableThread(func() error {
+		if err := d.leave(false); err != nil {
+			return err
 		}
-		// This thread stays locked, and so ends with the goroutine.
-		var unshared error
-		err := d.raw.Control(func(fd uintptr) { unshared = unix.CloseRange(uint(fd), uint(fd), unix.CLOSE_RANGE_UNSHARE) })
-		if pipe := d.servingPipe.Load(); pipe != 0 && cmp.Or(err, unshared) == nil {
-			_ = unix.Close(int(pipe))
-		}
-		if err = cmp.Or(err, unshared); err == nil {
-			err = work()
-		}
-		result <- err
-	}()
-	return <-result
+		return work()
+	})
+}
+
+// leave gives this thread descriptors of its own, without those that must close when the mount is killed.
+func (d *Device) leave(keepClone bool) (err error) {
+	g := &d.guard
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	closed := d.raw.Control(func(fd uintptr) { err = unix.CloseRange(uint(fd), uint(fd), unix.CLOSE_RANGE_UNSHARE) })
+	switch err = cmp.Or(closed, err); {
+	case err != nil || keepClone && g.err != nil:
+		return cmp.Or(err, g.err)
+	case !g.started || g.err != nil:
+		return nil
+	case !keepClone:
+		err = unix.Close(int(g.clone.Fd()))
+	}
+	return cmp.Or(err, unix.Close(int(g.serving.Fd())))
 }
