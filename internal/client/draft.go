@@ -100,6 +100,7 @@ func (d *draft) fail(cause error) {
 		d.file.drops.Add(1)
 		d.file.dropped = d
 		d.loss = c.losses.add(d.file.inode, d.err, d.desertedPieces == len(d.pieces))
+		d.noteIncomplete()
 		c.metrics.lostDrafts.Inc()
 		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)
 	}

@@ -3,10 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
@@ -139,4 +143,29 @@ func (d *draft) writeThrough(ctx context.Context, part *Part) (pieces []*piece, 
 		return nil, err
 	}
 	return pieces, nil
+}
+
+// noteIncomplete follows the loss of the draft's pieces. It needs file.mu.
+func (d *draft) noteIncomplete() {
+	if errors.Is(d.err, syscall.ENOSPC) {
+		d.file.client.incomplete.Store(d.file.inode, d.file.attr.Version)
+	}
+}
+
+// CheckComplete fails if writes that this mount accepted found no room, and the file's bytes have not changed since.
+// Their writer may have ignored what close(2) returned, and must not put the file in the place of a good one.
+func (c *Client) CheckComplete(ctx context.Context, inode paddock.Inode) error {
+	lacking, found := c.incomplete.Load(inode)
+	if !found {
+		return nil
+	}
+	attr, err := c.GetAttr(ctx, inode)
+	switch {
+	case errors.Is(err, syscall.ESTALE) || attr.Version > lacking.(uint64):
+		c.incomplete.CompareAndDelete(inode, lacking)
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("inode %d lacks writes that found no room: %w", inode, syscall.ENOSPC)
 }

@@ -98,3 +98,21 @@ func TestANewLeaderThatHearsNoBlockServerDoesNotSayThatFullDisksHaveRoom(t *test
 		})
 	}
 }
+
+func TestAFileWhoseAcceptedBytesFoundNoRoomIsIncompleteUntilItIsWrittenAgain(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		f := c.beginWriting(a, "frame")
+		makeRoom := func() {}
+		for _, server := range c.Blocks {
+			makeRoom = all(makeRoom, server.Fill())
+		}
+		f.Write(make([]byte, 8<<20), 0) // more than the disks have allocated ahead
+		f.Close()
+		makeRoom()
+		if err := a.Client().CheckComplete(c.ctx, c.inodeOf(a, "frame")); !errors.Is(err, syscall.ENOSPC) {
+			c.Errorf("got %v, want ENOSPC", err)
+		}
+		c.Await("the file is written again", time.Minute, func() bool { return b.WriteFile("frame", contentOf("frame")) == nil })
+		c.Must(a.Client().CheckComplete(c.ctx, c.inodeOf(a, "frame")))
+	})
+}
