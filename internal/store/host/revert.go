@@ -94,12 +94,13 @@ func (m *Manifest) parts(servers []survivor) (parts []survivor, _ error) {
 	return parts, nil
 }
 
-// checkCopied refuses to give up, unasked, what came after the backup on disks that may be whole.
+// checkCopied refuses to give up, unasked, what came after the backup on disks that may be whole. Some servers may have crashed before the rest were stopped.
 func (m *Manifest) checkCopied(parts []survivor) error {
 	if err := checkJudged(slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return s.Mark == 0 })); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(parts, func(s survivor) bool { return !s.SeemsWhole }) {
+	whole := slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return !s.SeemsWhole })
+	if 2*len(whole) < len(parts) {
 		return nil
 	}
 	return fmt.Errorf(`a backup has been open on these disks since %s, but they do not seem to be copies of running servers; `+
