@@ -39,8 +39,7 @@ So only a directory whose ACL has been asked for is lent, and `steps.go` makes u
 - A rename of a directory first takes its parents back, and keeps them for 10 s.
 - Nothing is lent by a mount that cannot read its callers' system calls, nor before Linux 7.3 by one in a PID namespace of its own. There a refused outsider's look-up would detach mounts.
 
-One gap is left, found by reading. A walker that starts in a lent parent, and is kept off its processor for over 10 ms as a directory there is renamed, is not waited for.
-`getcwd` in that directory can then fail until its new name is looked up.
+That left a gap: a rename cannot wait for a walker that starts in a lent parent, and a late check of the old name made `getcwd` fail. `departures.go` closes it.
 
 To try the rest, we forced loans on for owners too, whose steps then make no request at all, and ran the cases about names and mounts.
 

@@ -35,7 +35,7 @@ A read sends them only after a refusal. A change by anybody but root reads `uid_
 ## Names that the kernel drops
 
 **A rename of a directory** could lose it from the kernel's tree, if a check of its old name was under way. Sleeping 10 ms before the rename had hidden that for directories with submounts.
-Now every directory's rename holds new walkers at its parent, and waits for just those that have passed. Answering late checks with the old name was rejected: a late check cannot be told from a new look-up, which would move the directory back.
+Now every directory's rename holds new walkers at its parent, and waits for just those that have passed. Answering late checks with the old name was first rejected, since a new look-up would move the directory back, and the request is the same. The caller's stack in `/proc` does tell them apart.
 
 **A `mkdir` of a moved directory's old name** holds the parent's lock, and its look-up can only say `EEXIST`, fail, or detach the submounts. But the kernel asks for the parent's attributes before it takes that lock.
 So if the parent has changed, the mount parks moved directories with submounts then. It spends at most 1% of the time reading mount tables for that, and falls back on `EINTR`.

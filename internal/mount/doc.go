@@ -29,7 +29,9 @@
 //	moves.go     a directory keeps its node when another mount moves it, and no call fails for that
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
 //	pins.go      the same, while this mount renames the directory
+//	departures.go the checks of its old name that come too late for that
 //	trails.go    each thread's last look-ups, which show a rename
+//	sources.go   which look-up is of a rename's target, where a trail cannot say
 //	acls.go      it keeps no ACL beyond the attributes that it was lent
 //	dirloans.go  still directories are lent, to pay for its requests for their ACLs
 //	steps.go     what stands in for the steps that are then not heard

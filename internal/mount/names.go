@@ -48,9 +48,13 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		fs.trails.leave(r.thread())
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
 	}
+	if dir := fs.checksDeparted(&r, at, answer.Inode); dir.id != 0 {
+		fs.trails.leave(r.thread())
+		return r.end(fs.spareDeparted(&r, at, dir, out))
+	}
 	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target, when: r.ctx.began}
-	source, how := fs.renameSource(&r, now)
-	if err == nil && how == undisguised {
+	source, how := fs.renameSource(&r, now), undisguised
+	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
 	}
 	if how == hidden {

@@ -24,7 +24,7 @@ const (
 // The kernel moves the name when it has the reply, and a check that picked the name before then follows it. The true answer
 // would drop the directory from its new place: getcwd(2) in it would fail, and a bearer's mounts be detached (see submounts).
 // So steps into the parents wait until the kernel has made the move, and the rename waits for those that had got past.
-// Both waits are bounded, and a look-up of a bearer that outlasts them is asked to try again.
+// Both waits are bounded, and a look-up of a bearer that outlasts them is asked to try again. For other directories, see departures.
 // A timeout on the name would spare it that, but cannot be taken back: it starts whenever the caller next gets a CPU.
 type pins struct {
 	// parents has a *pin for each node in which one has yet to settle.
@@ -32,7 +32,8 @@ type pins struct {
 	// places has the latest *pin of each place that held a bearer.
 	places sync.Map
 	// echoed has the mount's own threads that go to a pinned name. See echo.
-	echoed sync.Map
+	echoed     sync.Map
+	departures departures
 }
 
 // A pin is one rename of a directory.
@@ -133,7 +134,9 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 			return now.within == 0 || now.steppedAt != stepped
 		})
 	}
+	undo := fs.pins.departures.add(p.dirs)
 	if err := move(); err != nil {
+		undo()
 		fs.pins.forget(p)
 		fs.pins.release(p)
 		return err

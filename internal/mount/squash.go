@@ -48,20 +48,25 @@ var errElsewhere = errors.New("the path leads to another filesystem")
 
 // leadsTo returns nil if the path of the caller's access(2) ends at the inode.
 func (fs *filesystem) leadsTo(caller proc.Thread, call proc.Call, inode paddock.Inode) error {
-	fd, err := caller.AccessTarget(call)
+	end, err := fs.inodeOf(caller.AccessTarget(call))
+	if err == nil && end != inode {
+		return unix.ESTALE
+	}
+	return err
+}
+
+// inodeOf is for the outcome of an open, whose descriptor it closes.
+func (fs *filesystem) inodeOf(fd int, err error) (paddock.Inode, error) {
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer unix.Close(fd)
 	var end unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &end); err != nil {
-		return err
+		return 0, err
 	}
-	switch {
-	case unix.Mkdev(end.Dev_major, end.Dev_minor) != fs.number:
-		return errElsewhere
-	case end.Ino != uint64(inode):
-		return unix.ESTALE
+	if unix.Mkdev(end.Dev_major, end.Dev_minor) != fs.number {
+		return 0, errElsewhere
 	}
-	return nil
+	return paddock.Inode(end.Ino), nil
 }

@@ -18,7 +18,7 @@ func (fs *filesystem) checkedDir(r *request, node uint64) {
 	if fs.trails.of(r.thread()).within != node {
 		fs.trails.step(r.thread(), node)
 	}
-	if fs.dirLoans.of(r.inode, node).wanted || outsidersDropNames() {
+	if fs.dirLoans.of(r.inode, node).wanted || !proc.ShowsStacks() || outsidersDropNames() {
 		return
 	}
 	if call, _ := fs.threads.Call(r.thread()); call.Number >= 0 {
@@ -72,27 +72,4 @@ func (fs *filesystem) hearSteps(dirs ...uint64) {
 			time.Sleep(stragglerPause)
 		}
 	}
-}
-
-// renameSource is trails.follow, which takes two look-ups with no step between them for a rename's, where a step may not have been heard.
-// If that leaves a doubt, as through io_uring, what was found under both names gets a second node. It must not be hidden from any other call.
-func (fs *filesystem) renameSource(r *request, now sighting) (source sighting, how disguise) {
-	if source = fs.trails.follow(r.thread(), now); source.inode == 0 || now.inode == 0 {
-		return source, undisguised
-	}
-	switch loan := fs.dirLoans.of(now.name.Dir, now.at.parent); {
-	case loan.endsBy.Before(source.when):
-		return source, undisguised
-	case source.inode == now.name.Dir:
-		return sighting{}, undisguised
-	case source.name != now.name && loan.since.Before(source.when) && time.Now().Before(loan.until):
-		return sighting{}, undisguised // it was there when the source was found, so what the kernel says of the two was true then
-	}
-	switch call, _ := r.thread().AwaitBlocked(); {
-	case call.IsRename():
-		return source, undisguised
-	case call.Number <= 0 && source.inode == now.inode && source.name != now.name && fs.isLocked(now.at.parent):
-		return source, twinned
-	}
-	return sighting{}, undisguised
 }

@@ -3,7 +3,9 @@ package proc
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,14 +17,51 @@ func (t Thread) AccessTarget(call Call) (fd int, err error) {
 	if call.Number == unix.SYS_FACCESSAT2 {
 		flags = call.Args[3]
 	}
+	path, ok := t.readPath(call.Args[1])
+	if !ok {
+		return -1, unix.EFAULT
+	}
+	return t.open(int32(call.Args[0]), path, flags)
+}
+
+// A Name is the last part of a path that a call was given.
+type Name struct {
+	Last string
+	// dir leads to it from the descriptor.
+	dir  string
+	from int32
+}
+
+// Renamed returns the names of the rename that the thread waits in.
+func (t Thread) Renamed(call Call) (source, target Name, ok bool) {
+	const sysRenameI386 = 38
+	if !call.IsRename() {
+		return source, target, false
+	}
+	if call.Number == sysRenameI386 {
+		call = Call{sysRename, call.Args}.modern()
+	}
+	if source, ok = t.readName(call.Args[0], call.Args[1]); ok {
+		target, ok = t.readName(call.Args[2], call.Args[3])
+	}
+	return source, target, ok
+}
+
+func (t Thread) readName(from, address uint64) (Name, bool) {
+	text, ok := t.readPath(address)
+	dir, last := filepath.Split(strings.TrimRight(text, "/"))
+	return Name{last, dir, int32(from)}, ok
+}
+
+// ParentOf is AccessTarget for the directory that has the name.
+func (t Thread) ParentOf(name Name) (fd int, err error) { return t.open(name.from, name.dir, 0) }
+
+func (t Thread) open(dir int32, path string, flags uint64) (fd int, err error) {
 	from := "cwd"
-	if dir := int32(call.Args[0]); dir != unix.AT_FDCWD {
+	if dir != unix.AT_FDCWD {
 		from = "fd/" + strconv.Itoa(int(dir))
 	}
-	path, ok := t.readPath(call.Args[1])
 	switch {
-	case !ok:
-		return -1, unix.EFAULT
 	case path == "":
 		return unix.Open(t.path(from), unix.O_PATH|unix.O_CLOEXEC, 0)
 	case path[0] == '/':

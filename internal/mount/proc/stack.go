@@ -1,0 +1,42 @@
+package proc
+
+import (
+	"bytes"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Stack names the kernel's functions that a thread sleeps in. It tells apart requests that one system call makes for different ends.
+// Every method is false of one that could not be read.
+type Stack []byte
+
+// ShowsStacks reports whether this process may read the stacks and system calls of all others.
+var ShowsStacks = sync.OnceValue(func() bool {
+	self := Thread(unix.Getpid())
+	return self.Has(unix.CAP_SYS_PTRACE) && Stack(self.read("stack")).has("+0x")
+})
+
+// Stack is for a caller that waits for our answer. A thread has none while it runs, as it does for a moment at each signal.
+func (ts *Threads) Stack(caller Thread) Stack {
+	const tries = 100
+	for range tries {
+		if _, asleep := ts.Call(caller); !asleep {
+			continue
+		}
+		if stack := Stack(caller.read("stack")); stack.has(" fuse_") || !caller.IsRunnable() && stack.has("+0x") {
+			return stack
+		}
+	}
+	return nil
+}
+
+func (s Stack) has(text string) bool { return bytes.Contains(s, []byte(text)) }
+
+// Revalidates reports whether a look-up checks a name that the kernel has. If it fails, the kernel drops that.
+func (s Stack) Revalidates() bool { return s.has(" fuse_dentry_revalidate") }
+
+// Renames reports whether a look-up is of a rename's source or target, and not of a directory on the way to those.
+func (s Stack) Renames() bool {
+	return s.has("_renameat") && !s.has("_parentat") && !s.has(" link_path_walk")
+}
