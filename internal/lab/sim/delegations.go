@@ -10,13 +10,15 @@ import (
 
 // acquire takes a delegation, and fails the test if another mount has one that rules it out. It needs the inode's lock.
 func (k *kernel) acquire(inode paddock.Inode, mode delegation.Mode) error {
-	if held := k.client.Delegation(inode); held != delegation.None && held < mode {
-		k.client.Return(inode) // its recall would wait for the lock that the caller has
+	// The client's word will not do: it reports none for a delegation that has lapsed, which must still be returned.
+	if last, found := k.acquired.Load(inode); found && last.(delegation.Mode) < mode {
+		k.giveBack(inode) // its recall would wait for the lock that the caller has
 	}
 	if err := k.client.Acquire(k.ctx, inode, mode); err != nil {
 		return err
 	}
 	epoch, own := k.holds(inode)
+	k.acquired.Store(inode, max(mode, own))
 	for _, m := range k.cluster.Mounts {
 		other := m.kernel.Load()
 		if other == nil || other == k {
@@ -54,8 +56,13 @@ func (c *Cluster) expectEitherFenced(inode paddock.Inode, a, b paddock.Epoch) {
 func (k *kernel) recall(inode paddock.Inode, lost bool) {
 	if !lost {
 		defer k.lock(inode)()
-		k.client.Return(inode)
+		k.giveBack(inode)
 	}
+}
+
+func (k *kernel) giveBack(inode paddock.Inode) {
+	k.acquired.Delete(inode)
+	k.client.Return(inode)
 }
 
 // mapNowAndThen stands for another program, which maps a file that has just been read. Its delegation stays until it is recalled.

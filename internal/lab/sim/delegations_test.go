@@ -280,6 +280,21 @@ func TestDelegationThatIsStillBeingPublishedCanBeAcquiredAgainByItsHolder(t *tes
 	})
 }
 
+func TestDelegationThatWasRevokedBehindAWriteDoesNotHoldItUp(t *testing.T) {
+	scenario(t, withMounts(2), func(c *Cluster, a, b *Mount) {
+		c.publish(b, "file")
+		k, inode := a.kernel.Load(), c.hold(a, "file", delegation.Shared).Inode()
+		defer k.lock(inode)() // as a write does, so that the recall waits
+		c.publish(b, "file")
+		_, err := k.client.GetAttr(c.ctx, inode)
+		c.Must(err)
+		if k.client.Delegation(inode) != delegation.None {
+			c.Fatal("the holder still trusts its delegation")
+		}
+		c.within(time.Second, "acquiring", func() { c.Must(k.acquire(inode, delegation.Exclusive)) })
+	})
+}
+
 func TestDelegationCannotBeAbusedByAReadOnlyMount(t *testing.T) {
 	scenario(t, withMounts(2), func(c *Cluster, a, _ *Mount) {
 		c.publish(a, "file")

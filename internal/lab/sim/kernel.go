@@ -27,6 +27,8 @@ type kernel struct {
 	ctx     context.Context
 	client  *client.Client
 	cluster *Cluster
+	// acquired has the delegation.Mode, by inode, of each delegation that has not been given back.
+	acquired sync.Map
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -223,7 +225,7 @@ func (f *openFile) Close() error {
 		return f.flush(f.handle.Close)
 	}
 	return f.flush(func(ctx context.Context) error {
-		f.client.Return(f.handle.Inode())
+		f.giveBack(f.handle.Inode())
 		return f.handle.Close(ctx)
 	})
 }
