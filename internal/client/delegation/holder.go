@@ -120,7 +120,7 @@ func (h *Holder) await(ctx context.Context, file paddock.Inode, w *waiter) error
 func (h *Holder) Lent(file paddock.Inode) Mode {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r := h.find(file); r != nil && r.held != nil && !r.lapsed && time.Now().Before(h.watches[file.Partition()].lapses) {
+	if r := h.find(file); r != nil && r.held != nil && r.isGood(h.watches[file.Partition()]) {
 		return r.held.lent
 	}
 	if u := h.unleased[file]; u != nil && !u.stale {

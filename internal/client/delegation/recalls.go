@@ -84,6 +84,9 @@ func (h *Holder) poll(p paddock.Partition, w *watch, deadline time.Time) {
 	for _, file := range reply.Inodes {
 		h.update(file, func(r *record) {
 			r.recall()
+			if r.recalled && r.revocable.IsZero() {
+				r.revocable = w.lapses // the recall began after the last poll that lacked it
+			}
 			r.unsure = r.unsure || r.isIdle()
 		})
 	}
@@ -100,4 +103,13 @@ func (r *record) recall() { r.recalled = r.held != nil || r.calling }
 func (r *record) lapse() {
 	r.recall()
 	r.lapsed = r.recalled
+}
+
+func (r *record) forgetRecall() { r.recalled, r.lapsed, r.revocable = false, false, time.Time{} }
+
+// isGood reports whether the holding is sure to stand. Answered polls do not prolong a shared one that has been recalled.
+func (r *record) isGood(w *watch) bool {
+	now := time.Now()
+	overdue := r.held.mode == Shared && !r.revocable.IsZero() && !now.Before(r.revocable)
+	return !r.lapsed && !overdue && now.Before(w.lapses)
 }

@@ -26,6 +26,8 @@ type record struct {
 	recalled bool
 	// lapsed says that it may also have been revoked, or its epoch fenced.
 	lapsed bool
+	// revocable is the earliest that the servers may revoke a shared delegation, if they have recalled it.
+	revocable time.Time
 	// unsure says that the servers may have granted a delegation, though none is held.
 	unsure bool
 }
@@ -75,7 +77,8 @@ func (r *record) settle(mode Mode) {
 		if r.held != nil {
 			close(r.held.released)
 		}
-		r.held, r.recalled, r.lapsed = nil, false, false
+		r.held = nil
+		r.forgetRecall()
 	case r.held == nil || r.held.mode < mode && r.held.returning:
 		r.held = &holding{mode: mode, since: time.Now(), asked: make(chan struct{}), released: make(chan struct{})}
 	default:
@@ -195,7 +198,7 @@ func (h *Holder) delegated(r *record, mode Mode, version uint64, err error) {
 		r.recalled = r.recalled || r.wanted() < mode
 	case errors.Is(err, api.ErrDelegated):
 		if r.held == nil {
-			r.recalled, r.lapsed = false, false
+			r.forgetRecall()
 		}
 		h.claim(r)
 	case errors.Is(err, api.ErrRevoked):

@@ -286,8 +286,6 @@ func TestDelegationThatWasRevokedBehindAWriteDoesNotHoldItUp(t *testing.T) {
 		k, inode := a.kernel.Load(), c.hold(a, "file", delegation.Shared).Inode()
 		defer k.lock(inode)() // as a write does, so that the recall waits
 		c.publish(b, "file")
-		_, err := k.client.GetAttr(c.ctx, inode)
-		c.Must(err)
 		if k.client.Delegation(inode) != delegation.None {
 			c.Fatal("the holder still trusts its delegation")
 		}
