@@ -48,8 +48,11 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 				return err
 			}
 			status := <-surveyed
+			trash := make(chan *trashStatus, 1)
+			go func() { trash <- console.trash(inTime) }()
 			console.askVersions(inTime, status)
 			status.FoundLoss, status.Backup = <-foundLoss, <-openBackup
+			status.Trash = <-trash
 			if err := output.print(status, func(w io.Writer) { status.describe(w, allMounts) }); err != nil {
 				return err
 			}
@@ -107,6 +110,7 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 	if s.Backup != nil {
 		fmt.Fprintln(w, "Backup:", s.Backup)
 	}
+	s.Trash.describe(w)
 	fmt.Fprintf(w, "Mounts: %d live, %d being fenced, %d held, %d fenced lately\n", s.count(stateLive), s.count(stateFencing), len(held), s.count(stateFenced))
 	s.describeVersions(w)
 	shown := slices.DeleteFunc(slices.Clone(s.Mounts), func(m mountStatus) bool { return !allMounts && m.State != stateFencing && !m.Held })

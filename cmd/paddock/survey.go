@@ -61,6 +61,8 @@ type status struct {
 	Backup *backupStatus `json:"backup,omitempty"`
 	// AwaitsRepair says that the metadata has gone back in time, and fsck has yet to repair the files.
 	AwaitsRepair bool `json:"awaits_repair,omitempty"`
+	// Trash is nil unless "paddock status" asks.
+	Trash *trashStatus `json:"trash,omitempty"`
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }

@@ -28,3 +28,16 @@ type Tx interface {
 	// Fail dooms the transaction with err.
 	Fail(err error)
 }
+
+// A Peeker is a Tx that can read a key without comparing it.
+type Peeker interface {
+	Peek(k Key) []byte
+}
+
+// Peek is Get for a value that need only be recent, so that a change to it should not spoil the transaction.
+func Peek(tx Tx, k Key) []byte {
+	if peeker, ok := tx.(Peeker); ok {
+		return peeker.Peek(k)
+	}
+	return tx.Get(k)
+}

@@ -74,6 +74,10 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.ListXattrs.Handle(server, f.listXattrs)
 	api.SetXattr.Handle(server, f.setXattr)
 
+	api.SetTrash.Handle(server, f.setTrash)
+	api.ListTrash.Handle(server, f.listTrash)
+	api.Restore.Handle(server, f.restore)
+
 	api.SetLock.Handle(server, f.setLock)
 	api.TestLock.Handle(server, f.testLock)
 }
@@ -134,7 +138,14 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 
 func (f *files) setAttr(ctx context.Context, r *api.SetAttrRequest) (*api.Attr, error) {
 	r.Acquire = r.Acquire && f.arbiter.IsTurnOf(r.Inode, r.ID.Epoch, api.Exclusive)
-	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.SetAttr(r) })
+	spare, err := f.spareFor(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
+		c.Spare = spare
+		return c.SetAttr(r)
+	})
 }
 
 func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, error) {

@@ -45,7 +45,12 @@ func (fs *filesystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, into 
 
 func (fs *filesystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	if name == acl.AccessName {
+	switch name {
+	case setTrashAttribute:
+		return r.endChange(fs.setTrash(&r, value))
+	case restoreAttribute:
+		return r.endChange(fs.restore(&r, value))
+	case acl.AccessName:
 		r.findFsetid() // it sets the mode too
 	}
 	return r.endChange(fs.client.SetXattr(r.ctx, r.caller, api.SetXattrRequest{Inode: r.inode, Name: name, Value: value, Flags: in.Flags}))

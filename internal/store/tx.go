@@ -104,6 +104,17 @@ func (t *tx) Get(k kv.Key) []byte {
 	return nil
 }
 
+func (t *tx) Peek(k kv.Key) []byte {
+	p := t.partOf(k)
+	if p == nil {
+		return nil
+	}
+	compared := len(p.Reads)
+	value := t.Get(k)
+	p.Reads = p.Reads[:compared]
+	return value
+}
+
 func (t *tx) ownPut(p *part, k kv.Key) (value []byte, own bool) {
 	if t.puts == nil && len(p.Changes) > searchedChanges {
 		t.puts = map[kv.Key][]byte{}

@@ -125,6 +125,9 @@ func Chown(a *api.Attr, c *api.Caller, uid, gid uint32) (uint32, error) {
 // SetTimes says whether the caller may give the inode times of the caller's choosing.
 func SetTimes(a *api.Attr, c *api.Caller) error { return allow(owns(c, a), syscall.EPERM) }
 
+// SetTrash says whether the caller may set a directory's trash policy.
+func SetTrash(dir *api.Attr, c *api.Caller) error { return allow(owns(c, dir), syscall.EPERM) }
+
 // Touch says whether the caller may set both of the inode's times to the present.
 func Touch(a *api.Attr, c *api.Caller) error {
 	if owns(c, a) {

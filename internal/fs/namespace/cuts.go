@@ -17,7 +17,9 @@ const afterOwnChange = 2
 // narrowCut takes one step, and removes the Cut after the last.
 func (n node) narrowCut(tx kv.Tx) {
 	cut, budget := *n.Cut, extentsPerStep
-	if n.Cut = nil; cut.Shortens {
+	if n.Cut = nil; cut.Into != 0 {
+		n.handOver(tx, cut.Into)
+	} else if cut.Shortens {
 		n.shorten(tx, cut.From)
 	} else if cut.From = n.punch(tx, cut.From, cut.To, &budget); cut.From < cut.To {
 		n.Cut = &cut

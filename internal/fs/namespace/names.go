@@ -51,6 +51,9 @@ func (c *Call) newRecord(dir node, r *api.MakeRequest) (_ *schema.Inode, err err
 	case syscall.S_IFDIR:
 		record.Mode &^= syscall.S_ISUID | syscall.S_ISGID
 		record.Size = DirectoryBytes
+		if keep := dir.TrashState().Keep; keep > 0 {
+			record.Trash = &schema.TrashState{Keep: keep}
+		}
 	case syscall.S_IFLNK:
 		if err := checkTarget(r.Target); err != nil {
 			return nil, err
@@ -119,7 +122,7 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 	if err := firstOf(c.checkEmpty(n), c.checkBelief(p, r.Believed)); err != nil {
 		return nil, err
 	}
-	c.detach(p, n)
+	c.discard(p, n, schema.Removed)
 	c.saveNames(n)
 	c.stamp(p.dir)
 	return affected(n), nil

@@ -12,8 +12,8 @@
 // The rules keep these invariants:
 //
 //   - An inode's Links are exactly the entries that name it.
-//   - An inode with no Links, other than the root, is listed as Unlinked, and
-//     if it is a directory it has no entries.
+//   - An inode with no Links, other than the root, is in the trash (trash.go) or else listed as
+//     Unlinked, and if it is a directory it has no entries.
 //   - Following Links from any named directory leads to the root.
 //   - A file's extents do not overlap or pass its size, and add up to Allocated. Readers see less while it has a Cut.
 //   - A piece has an Owner, whose Live adds up its extents, until it is Dead.
@@ -62,6 +62,8 @@ type Call struct {
 	SealedThrough paddock.Token
 	// Cursor is zero at first. A rule that returns ErrUnfinished sets it for its next step, unless it has done nothing of its own yet.
 	Cursor uint64
+	// Spare is an unused number in the partition of a file that the call empties, for the trash to keep its bytes under.
+	Spare paddock.Inode
 }
 
 // Format makes the root, if there is none.

@@ -88,6 +88,7 @@ func (n node) hasEntries(tx kv.Tx) bool {
 func (c *Call) attach(p place, n node) {
 	schema.Put(c.Tx, schema.EntryKey(p.dir.id, p.name), &schema.Entry{Inode: n.id, Type: n.kind()})
 	n.Links = append(n.Links, schema.Link{Dir: p.dir.id, Name: p.name})
+	c.inheritTrash(p.dir, n)
 	if n.IsDir() {
 		c.Tx.Add(schema.SubdirectoriesKey(p.dir.id), 1)
 	}
@@ -106,8 +107,12 @@ func (c *Call) detach(p place, n node) {
 func (c *Call) saveNames(n node) {
 	n.Ctime = c.Now
 	n.save(c.Tx)
-	if n.unlinked() {
-		schema.Put(c.Tx, schema.UnlinkedKey(n.id), &schema.Unlinked{Time: c.Now + schema.ClosedAhead.Read(c.Tx, n.id.Partition())})
+	n.listIfNameless(c.Tx, c.Now)
+}
+
+func (n node) listIfNameless(tx kv.Tx, now int64) {
+	if n.unlinked() && !n.InTrash() {
+		schema.Put(tx, schema.UnlinkedKey(n.id), &schema.Unlinked{Time: now + schema.ClosedAhead.Read(tx, n.id.Partition())})
 	}
 }
 

@@ -54,7 +54,7 @@ func (c *Call) Open(r *api.OpenRequest) (*api.ExtentsReply, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case n.unlinked() && !r.Held && closedToOpens(c.Tx, n.id):
+	case n.unlinked() && !n.InTrash() && !r.Held && closedToOpens(c.Tx, n.id):
 		return nil, syscall.ESTALE
 	case n.IsDir() && r.Want&access.Write != 0:
 		return nil, syscall.EISDIR

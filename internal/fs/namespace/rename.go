@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // Rename is renameat2(2).
@@ -83,7 +84,7 @@ func (c *Call) replace(from, to place, source, target node, believed paddock.Ino
 		return nil, err
 	}
 	c.detach(from, source)
-	c.detach(to, target)
+	c.discard(to, target, schema.Replaced)
 	c.attach(to, source)
 	return c.finishRename(from, to, source, target), nil
 }

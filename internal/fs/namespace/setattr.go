@@ -62,6 +62,7 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if err := n.mayChangeBytes(c.Tx, r.ID.Epoch); err != nil {
 		return err
 	}
+	old := *n.Inode
 	if err := c.markWritten(n); err != nil {
 		return err
 	}
@@ -71,6 +72,9 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	}
 	if r.Size == 0 {
 		n.EmptiedAt = n.Version
+		if kept := c.truncateIntoTrash(n, &old); kept {
+			return nil
+		}
 	}
 	n.shorten(c.Tx, r.Size)
 	return nil

@@ -14,7 +14,12 @@ import (
 // An inode that has names, or entries, is listed by mistake and is not freed.
 func Free(tx kv.Tx, id paddock.Inode) (done bool) {
 	n := node{id, schema.Get[schema.Inode](tx, schema.InodeKey(id))}
-	if n.Inode != nil && n.unlinked() && !n.hasEntries(tx) {
+	if n.Inode != nil && n.unlinked() && !n.InTrash() && !n.hasEntries(tx) {
+		if n.Cut != nil && n.Cut.Into != 0 { // its extents are the trash's
+			n.narrowCut(tx)
+			n.save(tx)
+			return false
+		}
 		if !n.resize(tx, 0) {
 			n.Freeing = true
 			n.save(tx)

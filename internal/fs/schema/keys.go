@@ -12,6 +12,8 @@
 //	l inode            Locks     who has locked which of its bytes
 //	h inode epoch      counter   present while the epoch has a shared delegation of the file
 //	u inode            Unlinked  an inode that has no name left, and may still be open
+//	b dir name time    TrashEntry
+//	k directory        counter   present while its trash policy has yet to be handed down
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
 //	s epoch            Standing  the epoch's fence and seal, as installed here
@@ -58,6 +60,8 @@ const (
 	FileLocks      Table = 'l'
 	Readers        Table = 'h'
 	UnlinkedInodes Table = 'u'
+	TrashEntries   Table = 'b'
+	TrashPolicies  Table = 'k'
 	Owners         Table = 'p'
 	DeadPieces     Table = 'd'
 	Standings      Table = 's'

@@ -45,6 +45,8 @@ type Inode struct {
 	Writer paddock.Epoch
 	// ACL is what acl.Split leaves of its access control list. DefaultACL is the whole list that a directory hands down.
 	ACL, DefaultACL string
+	// Trash is nil unless the inode has had to do with the trash.
+	Trash *TrashState
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
@@ -52,6 +54,8 @@ type Cut struct {
 	From, To uint64
 	// Shortens says that the file ends at From. Otherwise the cut is a hole.
 	Shortens bool
+	// Into, unless it is zero, is the inode in the trash that is given the extents.
+	Into paddock.Inode
 }
 
 // IsDir reports whether the inode is a directory.

@@ -309,13 +309,18 @@ func (z *BlockServer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Cut) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Cut) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendBool(o, z.Shortens)
+	o, err = z.Into.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Into")
+		return
+	}
 	return
 }
 
@@ -352,6 +357,14 @@ func (z *Cut) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Into.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Into")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -365,8 +378,8 @@ func (z *Cut) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Cut) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+func (z *Cut) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Into.Msgsize()
 	return
 }
 
@@ -732,8 +745,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -762,11 +775,11 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Cut == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Cut.From)
-		o = msgp.AppendUint64(o, z.Cut.To)
-		o = msgp.AppendBool(o, z.Cut.Shortens)
+		o, err = z.Cut.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cut")
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, z.EmptiedAt)
 	o = msgp.AppendUint32(o, z.Sum)
@@ -778,6 +791,15 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.ACL)
 	o = msgp.AppendString(o, z.DefaultACL)
+	if z.Trash == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Trash.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trash")
+			return
+		}
+	}
 	return
 }
 
@@ -963,44 +985,10 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Cut == nil {
 				z.Cut = new(Cut)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Cut.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cut")
 				return
-			}
-			for zb0004 > 0 {
-				z.Cut.From, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cut", "From")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Cut.To, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cut", "To")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Cut.Shortens, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cut", "Shortens")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1054,6 +1042,25 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Trash = nil
+		} else {
+			if z.Trash == nil {
+				z.Trash = new(TrashState)
+			}
+			bts, err = z.Trash.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trash")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1076,9 +1083,14 @@ func (z *Inode) Msgsize() (s int) {
 	if z.Cut == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+		s += z.Cut.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL)
+	if z.Trash == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Trash.Msgsize()
+	}
 	return
 }
 

@@ -23,7 +23,7 @@ import (
 var unserved = []any{
 	schema.Inode{}, schema.Entry{}, schema.Extent{}, schema.Xattr{}, schema.Locks{}, schema.Unlinked{}, schema.Owner{}, schema.Dead{},
 	schema.Standing{}, schema.Receipt{}, schema.Epoch{}, schema.Arena{}, schema.Tenure{}, schema.BlockServer{}, schema.Scrub{},
-	credential.Revocations{},
+	credential.Revocations{}, schema.TrashEntry{},
 }
 
 // FuzzEveryDecoder gives the same bytes to the decoder of every request, reply and record.

@@ -39,7 +39,7 @@ func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error)
 // isHidden reports whether a truncation or a punch has taken all of the piece from its file, and has only to drop the extents.
 func (q *inquiry) isHidden(k kv.Key, owner *schema.Owner) bool {
 	file := schema.Decoded[schema.Inode](q.tx.Get(schema.InodeKey(owner.Inode)))
-	if file == nil || file.Cut == nil {
+	if file == nil || file.Cut == nil || file.Cut.Into != 0 {
 		return false
 	}
 	return !slices.ContainsFunc(q.extentsOf(k, owner), func(e schema.Extent) bool { return e.Start < file.Cut.From || e.End() > file.Cut.To })

@@ -63,7 +63,7 @@ func (q *inquiry) isNamed(id paddock.Inode, record *schema.Inode) bool {
 	})
 }
 
-// names is the rule that an inode's links are exactly its entries, and that it has none only if it is listed as unlinked.
+// names is the rule that an inode's links are exactly its entries, and that it has none only if it is in the trash or listed as unlinked.
 func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 	if record == nil {
 		return
@@ -74,11 +74,12 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 			sound = append(sound, link)
 		}
 	}
+	inTrash := q.trashLinks(id, record)
 	var f *fault
 	switch nameless := len(sound) == 0 && id != paddock.Root; {
 	case halfFreed(record) && !listed:
 		f = q.find(Unreachable, func() { q.replace(schema.UnlinkedKey(id)) }, "inode %d was being freed, but is no longer listed", id)
-	case nameless && (len(record.Links) > 0 || !listed || len(q.tx.Scan(schema.Entries.Of(id), 1)) > 0):
+	case nameless && (len(record.Links) > 0 || !listed && !inTrash || len(q.tx.Scan(schema.Entries.Of(id), 1)) > 0):
 		f = q.find(Unreachable, func() { q.adopt(id, record) }, "no entry names inode %d", id)
 	case len(sound) < len(record.Links):
 		f = q.find(StrayLink, func() {
@@ -91,7 +92,7 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 			record.Links = sound[:len(sound)-1]
 			q.save(id, record)
 		}, "a directory has %d names", len(sound))
-	case listed && !nameless:
+	case listed && (!nameless || inTrash):
 		f = q.find(WronglyCondemned, func() { q.tx.Delete(schema.UnlinkedKey(id)) }, "it is listed as unlinked")
 	default:
 		return
@@ -102,6 +103,8 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 // plainlyNamed reports whether the names rule can find nothing in n, provided that its links and the entries agree.
 func (n *node) plainlyNamed() bool {
 	switch links := len(n.record.Links); {
+	case n.record.InTrash():
+		return false
 	case n.id == paddock.Root:
 		return links == 0 && !n.listed
 	case n.listed:

@@ -31,6 +31,8 @@ var forms = [256]form{
 	schema.FileLocks:      {1, false, decodes[schema.Locks]},
 	schema.Readers:        {2, false, kv.IsCounter},
 	schema.UnlinkedInodes: {1, false, decodes[schema.Unlinked]},
+	schema.TrashEntries:   {1, true, decodes[schema.TrashEntry]},
+	schema.TrashPolicies:  {1, false, kv.IsCounter},
 	schema.Owners:         {2, false, nil},
 	schema.DeadPieces:     {2, false, decodes[schema.Dead]},
 	schema.Standings:      {1, false, decodes[schema.Standing]},
@@ -51,8 +53,8 @@ var forms = [256]form{
 // nodeTables are keyed by inode first. The ledger is every other table but the reverse map.
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories,
-		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes}
-	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Counters,
+		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries}
+	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.TrashPolicies, schema.Counters,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 
@@ -68,6 +70,9 @@ func wellFormed(k kv.Key) bool {
 		return false
 	}
 	switch table {
+	case schema.TrashEntries:
+		link := schema.TrashLinkOf(k)
+		return link.Key() == k && namespace.CheckName(link.Name) == nil
 	case schema.Entries, schema.Xattrs:
 		checkName := namespace.CheckName
 		if table == schema.Xattrs {
@@ -77,7 +82,7 @@ func wellFormed(k kv.Key) bool {
 			return false
 		}
 		fallthrough
-	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes:
+	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes, schema.TrashPolicies:
 		return inodeOf(k) != 0 && inodeOf(k).Partition() == k.Partition()
 	}
 	return true
@@ -92,6 +97,8 @@ func (q *inquiry) record(k kv.Key, value []byte) {
 		q.find(BadRecord, func() { q.tx.Delete(k) }, "the key %q makes no sense", k)
 	case forms[table].decodes != nil && !forms[table].decodes(value), table == schema.Xattrs && !schema.Decoded[schema.Xattr](value).IsNamed(schema.Name(k)):
 		q.find(BadRecord, func() { q.replace(k) }, "the value of %q does not decode", k)
+	case table == schema.TrashEntries:
+		q.trashEntry(k, schema.Decoded[schema.TrashEntry](value))
 	case table == schema.DeadPieces:
 		if q.tx.Get(schema.OwnerKey(k.Partition(), arenaOf(k), schema.Number[uint64](k, 1))) != nil {
 			q.find(WronglyCondemned, func() { q.tx.Delete(k) }, "arena %d has a piece at %d that is both owned and dead", arenaOf(k), schema.Number[uint64](k, 1))
@@ -107,6 +114,8 @@ func (q *inquiry) replace(k kv.Key) {
 		schema.Put(q.tx, k, &schema.Standing{Fenced: true})
 	case schema.UnlinkedInodes:
 		schema.Put(q.tx, k, &schema.Unlinked{Time: time.Now().UnixNano()})
+	case schema.TrashPolicies:
+		q.tx.Put(k, kv.CounterValue(1))
 	default:
 		q.tx.Delete(k)
 	}

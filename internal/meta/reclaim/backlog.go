@@ -59,7 +59,10 @@ func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key,
 	var news []kv.Key
 	for _, k := range keys {
 		switch table := schema.TableOf(k); table {
-		case schema.UnlinkedInodes, schema.DeadPieces, schema.Sweeps:
+		case schema.TrashEntries:
+			k = table.In(p).From // all that matters is that there is one
+			fallthrough
+		case schema.UnlinkedInodes, schema.DeadPieces, schema.Sweeps, schema.TrashPolicies:
 			if origin != ^uint64(table) {
 				news = append(news, k)
 			}

@@ -1,6 +1,7 @@
 // Package reclaim gives space back. It is the only code that destroys anything,
-// and each of its four duties first makes sure that nobody can want the thing again:
+// and each of its duties first makes sure that nobody can want the thing again:
 //
+//   - A trash entry is dropped when it expires (trash.go), or sooner if a disk is filling (trash_evict.go). Its inode may then be unlinked.
 //   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
 //   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
 //   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go).
@@ -48,10 +49,12 @@ type reclaimer struct {
 	candidates *candidates
 	// whole has, for an arena that was seen to hold all that was moved into it, the runs of its servers at the time.
 	whole *lru.Cache[paddock.ArenaID, map[string]uint64]
+	// trashTerms has a *trashTerm for each partition that this server leads.
+	trashTerms sync.Map
 }
 
 type metrics struct {
-	freedInodes, deadBytes, orphanBytes, compactedBytes, droppedArenas prometheus.Counter
+	freedInodes, deadBytes, orphanBytes, compactedBytes, droppedArenas, evictedEntries prometheus.Counter
 }
 
 // Start makes the server reclaim space in whichever partitions it leads.
@@ -68,18 +71,23 @@ func Start(config Config) {
 		orphanBytes:    counter("orphan_bytes", "Bytes that sweeps discarded, over all copies."),
 		compactedBytes: counter("compacted_bytes", "Bytes that compaction rewrote, counted once."),
 		droppedArenas:  counter("arenas", "Empty arenas that were dropped."),
+		evictedEntries: counter("evicted_trash_entries", "Trash entries that were dropped before their time, for want of room."),
 	}
 	discardDead.Handle(config.Server, r.discardDead)
 	listPieces.Handle(config.Server, r.listPieces)
 	listUsed.Handle(config.Server, r.listUsed)
 	repack.Handle(config.Server, r.repack)
 	relocate.Handle(config.Server, r.relocate)
+	askTrash.Handle(config.Server, r.answerTrash)
 	Sweep.Handle(config.Server, r.sweepNow)
 	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
 		var duties sync.WaitGroup
 		duties.Go(func() { r.freeUnlinked(term, p) })
 		duties.Go(func() { r.forwardDead(term, p) })
+		duties.Go(func() { r.expireTrash(term, p) })
+		duties.Go(func() { r.handDownPolicies(term, p) })
 		if p == paddock.Control {
+			duties.Go(func() { r.evictTrash(term) })
 			duties.Go(func() { r.sweepOnRequest(term) })
 			duties.Go(func() { r.compactOnRequest(term) })
 			duties.Go(func() { r.forgetOldCompactions(term) })

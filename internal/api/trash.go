@@ -1,0 +1,87 @@
+package api
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:4096
+//msgp:vartuple SetTrashRequest SetTrashReply TrashName ListTrashRequest ListTrashReply TrashEntry RestoreRequest
+
+// These calls go to the leader of Dir's partition.
+var (
+	SetTrash  = fileMethod[SetTrashRequest, SetTrashReply](460, "SetTrash")
+	ListTrash = fileMethod[ListTrashRequest, ListTrashReply](461, "ListTrash")
+	Restore   = fileMethod[RestoreRequest, Attr](462, "Restore")
+)
+
+// MaxKeep is the longest that the trash keeps anything.
+const MaxKeep = 10 * 365 * 24 * time.Hour
+
+// A SetTrashRequest gives a directory a policy of its own or, with Inherit, makes it follow its parent's again.
+type SetTrashRequest struct {
+	Change
+	Dir     paddock.Inode
+	Keep    time.Duration
+	Inherit bool
+}
+
+// A SetTrashReply says whether every directory is known to have the policy that it inherits. If not, repeat the request.
+type SetTrashReply struct{ Settled bool }
+
+// A TrashName picks one of a directory's trash entries.
+type TrashName struct {
+	Name    string
+	Deleted int64
+}
+
+// A ListTrashRequest asks for the trash entries of Dir, or of the deleted directory that Via leads to from there.
+type ListTrashRequest struct {
+	Dir    paddock.Inode
+	Caller Caller
+	Via    []TrashName
+	// Only, unless it is empty, is the one name that is wanted.
+	Only  string
+	After TrashName
+}
+
+// A ListTrashReply has the entries that the caller may restore, by name and then from the newest.
+type ListTrashReply struct {
+	Entries []TrashEntry
+	// Last is where to go on from, or zero at the end. It may be an entry that the caller must not see.
+	Last TrashName
+	// Keep is Dir's policy.
+	Keep time.Duration
+}
+
+// A TrashEntry describes what was deleted.
+type TrashEntry struct {
+	TrashName
+	Cause     schema.TrashCause
+	Expires   int64
+	Mode, UID uint32
+	Size      uint64
+}
+
+// IsDir reports whether it is a directory.
+func (e *TrashEntry) IsDir() bool { return e.Mode&syscall.S_IFMT == syscall.S_IFDIR }
+
+// A RestoreRequest takes one entry out of the trash, and gives it the name As in Dir.
+type RestoreRequest struct {
+	Change
+	Dir paddock.Inode
+	// Via is empty if the entry is Dir's own. Otherwise it leads to a deleted directory
+	// that had the same path, from the ancestor that lies len(Via) levels above Dir.
+	Via   []TrashName
+	Entry TrashName
+	As    string
+	// Rewind gives Dir the mtime that the entry's directory had before it lost the entry.
+	Rewind bool
+}
+
+// ErrOtherPermissions refuses to restore into a newer directory whose owners or permissions are not those of the deleted one.
+const ErrOtherPermissions = syscall.EXDEV

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// SetTrash sets a directory's trash policy, and reports whether all that inherit it have it yet.
+func (c *Client) SetTrash(ctx context.Context, who Caller, request api.SetTrashRequest) (settled bool, err error) {
+	request.Change = api.Change{} // the request comes from a user, who must not say who it is
+	reply, err := change(ctx, c, who, request.Dir.Partition(), api.SetTrash, &request)
+	return err == nil && reply.Settled, err
+}
+
+// ListTrash returns a page of a directory's trash, which is empty only at the end. It says nothing of entries that the caller may not see.
+func (c *Client) ListTrash(ctx context.Context, who Caller, request api.ListTrashRequest) (*api.ListTrashReply, error) {
+	request.Caller = api.Caller{} // as in SetTrash
+	for {
+		reply, err := askAs(ctx, c, who, request.Dir.Partition(), api.ListTrash, &request, &request.Caller)
+		if err != nil {
+			return nil, err
+		}
+		request.After, reply.Last = reply.Last, api.TrashName{}
+		if len(reply.Entries) > 0 || request.After.Name == "" {
+			return reply, nil
+		}
+	}
+}
+
+// Restore takes one entry out of the trash.
+func (c *Client) Restore(ctx context.Context, who Caller, request api.RestoreRequest) error {
+	request.Change = api.Change{} // as in SetTrash
+	_, err := c.seen(change(ctx, c, who, request.Dir.Partition(), api.Restore, &request))
+	return err
+}

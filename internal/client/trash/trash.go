@@ -1,0 +1,159 @@
+// Package trash lists and restores whole trees, out of requests that each concern one directory.
+// It runs as the user, and is trusted with nothing: the servers check every request.
+package trash
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// ErrNotPaddock is what a Filesystem says of a directory on another filesystem.
+var ErrNotPaddock = errors.New("it is not on a Paddock mount")
+
+// A Filesystem is a mount. Its paths are clean and absolute, and it fills in each request's Dir and caller.
+type Filesystem interface {
+	// List returns a page, which is empty only at the end.
+	List(dir string, request api.ListTrashRequest) (*api.ListTrashReply, error)
+	Restore(dir string, request api.RestoreRequest) error
+	IsDir(path string) (bool, error)
+	Subdirectories(dir string) ([]string, error)
+}
+
+// A directory is the live one at base, or the deleted one that via leads to from there. One path may have had many.
+type directory struct {
+	base string
+	via  []api.TrashName
+}
+
+// An Entry is something in the trash, with the path that it had.
+type Entry struct {
+	api.TrashEntry
+	Path string
+	in   directory
+}
+
+func (e *Entry) contents() directory {
+	return directory{e.in.base, append(slices.Clip(e.in.via), e.TrashName)}
+}
+
+type walk struct {
+	ctx context.Context
+	fs  Filesystem
+}
+
+// List visits all that the user may restore at a path and below it, in no order.
+func List(ctx context.Context, fs Filesystem, at string, visit func(Entry)) error {
+	w := walk{ctx, fs}
+	versions, err := w.versions(at)
+	if err != nil {
+		return err
+	}
+	if err := w.visitDeleted(versions, visit); err != nil {
+		return err
+	}
+	if isDir, err := w.isLiveDir(at); !isDir {
+		return err
+	}
+	return w.visitLive(at, visit)
+}
+
+func (w walk) visitDeleted(entries []Entry, visit func(Entry)) error {
+	for _, e := range entries {
+		if visit(e); !e.IsDir() {
+			continue
+		}
+		if err := w.visitTrashOf(e.Path, e.contents(), visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w walk) visitTrashOf(at string, dir directory, visit func(Entry)) error {
+	entries, err := w.entries(at, "", dir)
+	if err != nil {
+		return err
+	}
+	return w.visitDeleted(entries, visit)
+}
+
+func (w walk) visitLive(at string, visit func(Entry)) error {
+	if err := w.visitTrashOf(at, directory{base: at}, visit); err != nil {
+		return err
+	}
+	names, err := w.fs.Subdirectories(at)
+	for _, name := range names {
+		if err := w.visitLive(path.Join(at, name), visit); err != nil {
+			return err
+		}
+	}
+	return unlessOutOfSight(at, err)
+}
+
+// versions returns what has been deleted at a path, from the newest.
+func (w walk) versions(at string) ([]Entry, error) {
+	parent := path.Dir(at)
+	if parent == at {
+		return nil, nil
+	}
+	deleted, err := w.versions(parent)
+	if err != nil {
+		return nil, err
+	}
+	isLive, err := w.isLiveDir(parent)
+	if err != nil {
+		return nil, err
+	}
+	var dirs []directory
+	if isLive {
+		dirs = append(dirs, directory{base: parent})
+	}
+	for _, e := range deleted {
+		if e.IsDir() {
+			dirs = append(dirs, e.contents())
+		}
+	}
+	return w.entries(parent, path.Base(at), dirs...)
+}
+
+// entries returns the trash of directories that have had the same path, from the newest. Only is as in a request.
+func (w walk) entries(at, only string, dirs ...directory) (entries []Entry, _ error) {
+	for _, dir := range dirs {
+		for request := (api.ListTrashRequest{Via: dir.via, Only: only}); w.ctx.Err() == nil; {
+			page, err := w.fs.List(dir.base, request)
+			if failure := unlessOutOfSight(at, err); failure != nil {
+				return nil, failure
+			}
+			if err != nil || len(page.Entries) == 0 {
+				break
+			}
+			for _, e := range page.Entries {
+				entries, request.After = append(entries, Entry{e, path.Join(at, e.Name), dir}), e.TrashName
+			}
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(b.Deleted, a.Deleted) })
+	return entries, w.ctx.Err()
+}
+
+func (w walk) isLiveDir(at string) (bool, error) {
+	isDir, err := w.fs.IsDir(at)
+	return isDir, unlessOutOfSight(at, err)
+}
+
+// unlessOutOfSight drops an error which only says that the user has no trash to see there.
+func unlessOutOfSight(at string, err error) error {
+	for _, harmless := range []error{nil, syscall.ENOENT, syscall.ENOTDIR, syscall.EACCES, ErrNotPaddock} {
+		if errors.Is(err, harmless) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q: %w", at, err)
+}

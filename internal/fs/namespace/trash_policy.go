@@ -1,0 +1,89 @@
+package namespace
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// Each directory has a copy of the policy that it inherits, so that a delete reads no ancestor. A copy
+// differs from the parent's only while the parent has a row in TrashPolicies, which its leader works off.
+
+// SetTrash changes one directory's policy.
+func (c *Call) SetTrash(r *api.SetTrashRequest) (*api.SetTrashReply, error) {
+	dir, err := loadDir(c.Tx, r.Dir)
+	switch {
+	case err != nil:
+		return nil, err
+	case dir.unlinked():
+		return nil, syscall.ENOENT
+	case r.Keep < 0 || r.Keep > api.MaxKeep || r.Inherit && r.Keep != 0:
+		return nil, syscall.EINVAL
+	}
+	if err := access.SetTrash(dir.attr(), &c.Caller); err != nil {
+		return nil, err
+	}
+	keep := r.Keep
+	if r.Inherit && dir.id != paddock.Root {
+		parent, err := loadDir(c.Tx, dir.parent())
+		if err != nil {
+			return nil, err
+		}
+		keep = parent.TrashState().Keep
+	}
+	if old := dir.TrashState(); old.Keep != keep || old.IsOwn == r.Inherit {
+		c.setKeep(dir, keep)
+		dir.Trash.IsOwn = !r.Inherit
+		dir.save(c.Tx)
+	}
+	return &api.SetTrashReply{}, nil
+}
+
+func (c *Call) setKeep(dir node, keep time.Duration) {
+	state := dir.trashState()
+	if keep < state.Keep {
+		state.KeptUntil = max(state.KeptUntil, c.Now+int64(state.Keep))
+	}
+	state.Keep = keep
+	c.Tx.Add(schema.TrashPolicyKey(dir.id), 1)
+}
+
+// MayInheritTrash reports whether what an entry of dir names keeps anything of dir's policy.
+func MayInheritTrash(dir paddock.Inode, e *schema.Entry) bool {
+	return e.Type == syscall.S_IFDIR || e.Type == syscall.S_IFREG && e.Inode.Partition() != dir.Partition()
+}
+
+// InheritTrash hands a directory's policy down to whatever has the name in it.
+func (c *Call) InheritTrash(name schema.Link) {
+	dir, err := loadDir(c.Tx, name.Dir)
+	entry := schema.Get[schema.Entry](c.Tx, schema.EntryKey(name.Dir, name.Name))
+	if err != nil || entry == nil {
+		return
+	}
+	n, err := load(c.Tx, entry.Inode)
+	if err != nil {
+		return
+	}
+	if changed := c.inheritTrash(dir, n); changed {
+		n.save(c.Tx)
+	}
+}
+
+func (c *Call) inheritTrash(dir, n node) (changed bool) {
+	keep, own := dir.TrashState().Keep, n.TrashState()
+	switch {
+	case !MayInheritTrash(dir.id, &schema.Entry{Inode: n.id, Type: n.kind()}), own.IsOwn, own.Keep == keep:
+		return false
+	case n.IsDir():
+		c.setKeep(n, keep)
+	case own.Keep == 0:
+		n.trashState().Keep = keep
+	default:
+		return false // another of the file's names may need it
+	}
+	return true
+}

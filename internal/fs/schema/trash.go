@@ -1,0 +1,116 @@
+package schema
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple TrashState TrashLink TrashEntry
+
+// A TrashState is the part of an Inode that only the trash needs.
+type TrashState struct {
+	// Keep is how long a directory keeps what is deleted from it. In a file it only says
+	// that a directory in another partition may have a policy, and so is worth reading.
+	Keep time.Duration
+	// IsOwn says that Keep was set on this directory. Otherwise it follows the parent's.
+	IsOwn bool
+	// KeptUntil is the latest expiry of those of a directory's trash entries that are kept for longer than Keep.
+	KeptUntil int64
+	// Links are exactly the trash entries that name this inode.
+	Links []TrashLink
+}
+
+// TrashState returns a copy, which is zero if the record has none.
+func (i *Inode) TrashState() TrashState {
+	if i.Trash == nil {
+		return TrashState{}
+	}
+	return *i.Trash
+}
+
+// InTrash reports whether any trash entry names the inode.
+func (i *Inode) InTrash() bool { return len(i.TrashState().Links) > 0 }
+
+// DropTrashLink reports whether the inode had the link.
+func (i *Inode) DropTrashLink(link TrashLink) bool {
+	at := slices.Index(i.TrashState().Links, link)
+	if at >= 0 {
+		i.Trash.Links = slices.Delete(i.Trash.Links, at, at+1)
+	}
+	return at >= 0
+}
+
+// A TrashLink identifies a trash entry.
+type TrashLink struct {
+	Dir  paddock.Inode
+	Name string
+	// Deleted is the time, or else one more than that of the name's last entry if the clock has gone back.
+	Deleted int64
+}
+
+// Key sorts a directory's entries by name, and each name's from the newest.
+func (l TrashLink) Key() kv.Key {
+	return TrashOf(l.Dir, l.Name).From + kv.Key(binary.BigEndian.AppendUint64(nil, ^uint64(l.Deleted)))
+}
+
+// TrashOf returns the trash entries of one name.
+func TrashOf(dir paddock.Inode, name string) kv.Range {
+	return kv.Prefix(TrashEntries.key(dir.Partition(), name+"\x00", uint64(dir)))
+}
+
+// TrashLinkOf is the inverse of Key. It returns the zero link for a key that is too short.
+func TrashLinkOf(k kv.Key) TrashLink {
+	rest := Name(k)
+	end := len(rest) - 9
+	if end < 0 {
+		return TrashLink{}
+	}
+	return TrashLink{Number[paddock.Inode](k, 0), rest[:end], int64(^binary.BigEndian.Uint64([]byte(rest[end+1:])))}
+}
+
+// A TrashCause is how something came into the trash.
+type TrashCause uint8
+
+// The causes.
+const (
+	Removed TrashCause = iota
+	Replaced
+	Truncated
+)
+
+func (c TrashCause) String() string {
+	return [...]string{"removed", "replaced", "truncated"}[min(c, Truncated)]
+}
+
+// A TrashEntry is a name that a directory has lost, and can be given back.
+type TrashEntry struct {
+	Inode paddock.Inode
+	Cause TrashCause
+	// Source is the file that was truncated. Inode then has its old bytes, once Source has no Cut into it.
+	Source  paddock.Inode
+	Expires int64
+	// These describe the inode when it was deleted. Allocated is zero if it had another name.
+	Mode, UID, GID  uint32
+	Size, Allocated uint64
+	// These describe the directory just before.
+	DirMode, DirUID, DirGID uint32
+	DirACL                  string
+	DirMtime                int64
+}
+
+// TrashEvictedAt is when a partition last dropped trash entries for want of room. They had been deleted by TrashEvictedThrough.
+const (
+	TrashEvictedAt      Counter = "trash evicted at"
+	TrashEvictedThrough Counter = "trash evicted through"
+)
+
+// TrashPolicyKey names the request to hand a directory's trash policy down to what is in it.
+func TrashPolicyKey(dir paddock.Inode) kv.Key {
+	return TrashPolicies.key(dir.Partition(), "", uint64(dir))
+}

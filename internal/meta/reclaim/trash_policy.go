@@ -1,0 +1,99 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// Each level of a tree waits for one policyPause.
+	policyPause = 5 * time.Millisecond
+	// policiesAtOnce bounds the directories that are seen to at once, and the entries of each.
+	policiesAtOnce = 8
+)
+
+// handDownPolicies carries changes of trash policy down from p's directories, for as long as this server leads it.
+func (r *reclaimer) handDownPolicies(term context.Context, p paddock.Partition) {
+	b := r.lookout.follow(term, r.store, p, schema.TrashPolicies)
+	b.drain(term, policyPause, func(keys []kv.Key) {
+		var running errgroup.Group
+		running.SetLimit(policiesAtOnce)
+		for _, k := range keys {
+			running.Go(func() error {
+				err := r.handDown(term, k)
+				if err != nil {
+					b.add(k)
+				}
+				return err
+			})
+		}
+		if err := running.Wait(); err != nil {
+			r.trouble(term, "hand a trash policy down", err)
+			wait.For(term, trashRest)
+		}
+	})
+}
+
+// handDown sees to the entries that a directory has now. Whatever comes into it later takes the policy as it comes.
+func (r *reclaimer) handDown(ctx context.Context, request kv.Key) error {
+	changes, heirs, err := r.readHeirs(ctx, request)
+	if err != nil {
+		return err
+	}
+	running, inTime := errgroup.WithContext(ctx)
+	running.SetLimit(policiesAtOnce)
+	for _, name := range heirs {
+		running.Go(func() error { return r.inherit(inTime, name) })
+	}
+	if err := running.Wait(); err != nil {
+		return err
+	}
+	return r.store.Update(striking(ctx, schema.TrashPolicies), request.Partition(), func(tx kv.Tx) error {
+		if kv.Counter(tx.Get(request)) == changes { // or else the Lookout has heard of another
+			tx.Delete(request)
+		}
+		return nil
+	})
+}
+
+func (r *reclaimer) readHeirs(ctx context.Context, request kv.Key) (changes int64, heirs []schema.Link, err error) {
+	snapshot, err := r.store.Snapshot(ctx, request.Partition())
+	if err != nil {
+		return 0, nil, err
+	}
+	defer snapshot.Close()
+	dir, view := schema.Number[paddock.Inode](request, 0), snapshot.Tx(request.Partition())
+	changes = kv.Counter(view.Get(request))
+	rows := snapshot.Iterate(schema.Entries.Of(dir))
+	for rows.Next() {
+		if entry := schema.Decoded[schema.Entry](rows.Value()); entry != nil && namespace.MayInheritTrash(dir, entry) {
+			heirs = append(heirs, schema.Link{Dir: dir, Name: schema.Name(rows.Key())})
+		}
+	}
+	return changes, heirs, errors.Join(rows.Close(), view.Err())
+}
+
+// inherit passes over a damaged inode, which is for the checker.
+func (r *reclaimer) inherit(ctx context.Context, name schema.Link) error {
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
+	defer cancel()
+	err := r.store.Update(ctx, name.Dir.Partition(), func(tx kv.Tx) error {
+		call := namespace.Call{Tx: tx, Now: time.Now().UnixNano()}
+		call.InheritTrash(name)
+		return nil
+	})
+	if errors.Is(err, paddock.ErrCorrupt) {
+		r.trouble(ctx, "hand a trash policy down", err)
+		return nil
+	}
+	return err
+}

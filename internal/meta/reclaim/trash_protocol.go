@@ -1,0 +1,35 @@
+package reclaim
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:limit arrays:65536
+//msgp:vartuple trashRequest TrashSummary TrashAge
+
+// askTrash returns what a partition's leader found in its last pass over the trash.
+var askTrash = wire.Method[trashRequest, TrashSummary]{ID: 710, Name: "reclaim.Trash", Roles: servers}
+
+type trashRequest struct {
+	Partition paddock.Partition
+	// Hurry starts the next pass early. It drops whatever was deleted by EvictThrough.
+	Hurry        bool
+	EvictThrough int64
+}
+
+// A TrashSummary says what is in the trash. Bytes count one copy.
+type TrashSummary struct {
+	Entries, Bytes uint64
+	// Ages divide up the entries, from the oldest.
+	Ages []TrashAge
+	// EvictedAt and EvictedThrough are as in package schema.
+	EvictedAt, EvictedThrough int64
+}
+
+// A TrashAge sums up entries that were deleted at about one time, the last of them at Through.
+type TrashAge struct {
+	Through        int64
+	Entries, Bytes uint64
+}

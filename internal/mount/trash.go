@@ -1,0 +1,143 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client/trash"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+// A user needs no credential for the trash: its requests go through a mount, and the kernel says who sent them, and to which directory.
+// Changes are made by setting an attribute, which the kernel refuses on a read-only mount. A listing needs a reply, and so is an ioctl.
+const (
+	setTrashAttribute = "system.paddock.trash"
+	restoreAttribute  = "system.paddock.restore"
+
+	listTrashBytes = 1<<13 - 1
+	listTrashIoctl = 3<<30 | listTrashBytes<<16 | 0xBD<<8 | 1 // _IOWR
+
+	// errUnsettled says that the policy is set, and has yet to reach every directory below.
+	errUnsettled = syscall.EINPROGRESS
+)
+
+func (fs *filesystem) setTrash(r *request, value []byte) error {
+	var request api.SetTrashRequest
+	if _, err := request.UnmarshalMsg(value); err != nil {
+		return syscall.EINVAL
+	}
+	request.Dir = r.inode
+	settled, err := fs.client.SetTrash(r.ctx, r.caller, request)
+	if err == nil && !settled {
+		return errUnsettled
+	}
+	return err
+}
+
+func (fs *filesystem) restore(r *request, value []byte) error {
+	var request api.RestoreRequest
+	if _, err := request.UnmarshalMsg(value); err != nil {
+		return syscall.EINVAL
+	}
+	request.Dir = r.inode
+	return fs.client.Restore(r.ctx, r.caller, request)
+}
+
+func (fs *filesystem) Ioctl(cancel <-chan struct{}, in *fuse.IoctlIn, given []byte, _ *fuse.IoctlOut, into []byte) fuse.Status {
+	if in.Cmd != listTrashIoctl || len(into) != listTrashBytes {
+		return fuse.ENOSYS
+	}
+	r := fs.begin(cancel, &in.InHeader)
+	var request api.ListTrashRequest
+	if _, err := request.UnmarshalMsg(given); err != nil {
+		return r.end(syscall.EINVAL)
+	}
+	request.Dir = r.inode
+	reply, err := fs.client.ListTrash(r.ctx, r.caller, request)
+	if err != nil {
+		return r.end(err)
+	}
+	for reply.Msgsize() > len(into) {
+		reply.Entries = reply.Entries[:len(reply.Entries)*3/4]
+	}
+	clear(into) // all of it goes to the caller, and it has held other replies
+	_, err = reply.MarshalMsg(into[:0])
+	return r.end(err)
+}
+
+// Trash is the other end of those requests. It implements trash.Filesystem for the mounts on this machine.
+type Trash struct{}
+
+// Set reports whether the policy has reached every directory that inherits it.
+func (Trash) Set(dir string, request api.SetTrashRequest) (settled bool, err error) {
+	if err = setAttribute(dir, setTrashAttribute, &request); err == errUnsettled {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Restore takes one entry out of the trash.
+func (Trash) Restore(dir string, request api.RestoreRequest) error {
+	return setAttribute(dir, restoreAttribute, &request)
+}
+
+func setAttribute(dir, name string, request wire.Message) error {
+	value, err := request.MarshalMsg(nil)
+	if err == nil {
+		err = unix.Setxattr(dir, name, value, 0)
+	}
+	if err == syscall.EOPNOTSUPP {
+		return trash.ErrNotPaddock
+	}
+	return err
+}
+
+// List returns a page of a directory's trash.
+func (Trash) List(dir string, request api.ListTrashRequest) (*api.ListTrashReply, error) {
+	var buffer [listTrashBytes]byte
+	encoded, err := request.MarshalMsg(nil)
+	if err != nil || copy(buffer[:], encoded) < len(encoded) {
+		return nil, syscall.ENAMETOOLONG
+	}
+	opened, err := os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	defer opened.Close()
+	errno := syscall.EINTR
+	for errno == syscall.EINTR {
+		_, _, errno = unix.Syscall(unix.SYS_IOCTL, opened.Fd(), listTrashIoctl, uintptr(unsafe.Pointer(&buffer)))
+	}
+	switch errno {
+	case 0:
+		reply := &api.ListTrashReply{}
+		_, err = reply.UnmarshalMsg(buffer[:])
+		return reply, err
+	case syscall.ENOTTY, syscall.ENOSYS, syscall.EOPNOTSUPP:
+		return nil, trash.ErrNotPaddock
+	}
+	return nil, errno
+}
+
+// IsDir does not follow a symbolic link.
+func (Trash) IsDir(path string) (bool, error) {
+	info, err := os.Lstat(path)
+	return err == nil && info.IsDir(), errors.Unwrap(err)
+}
+
+// Subdirectories returns their names.
+func (Trash) Subdirectories(dir string) (names []string, _ error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, errors.Unwrap(err)
+}
