@@ -189,7 +189,7 @@ func (s *spy) Scan(r kv.Range, limit int) []kv.Pair {
 	s.scans++
 	return s.Tx.Scan(r, limit)
 }
-func (s *spy) Peek(k kv.Key) []byte { return kv.Peek(s.Tx, k) }
+func (s *spy) Peek(k kv.Key) []byte   { return kv.Peek(s.Tx, k) }
 func (s *spy) Put(k kv.Key, v []byte) { s.written = append(s.written, k); s.Tx.Put(k, v) }
 func (s *spy) Delete(k kv.Key)        { s.written = append(s.written, k); s.Tx.Delete(k) }
 func (s *spy) Add(k kv.Key, n int64)  { s.written = append(s.written, k); s.Tx.Add(k, n) }

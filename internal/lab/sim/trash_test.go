@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client/trash"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/check"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
+)
+
+// trashOn implements trash.Filesystem.
+type trashOn struct{ m *Mount }
+
+func (t trashOn) List(dir string, request api.ListTrashRequest) (reply *api.ListTrashReply, err error) {
+	err = t.m.at(path.Join(".", dir), func(k *kernel, inode paddock.Inode) error {
+		request.Dir = inode
+		reply, err = k.client.ListTrash(k.ctx, root, request)
+		return err
+	})
+	return reply, err
+}
+
+func (t trashOn) Restore(dir string, request api.RestoreRequest) error {
+	return t.m.at(path.Join(".", dir), func(k *kernel, inode paddock.Inode) error {
+		request.Dir = inode
+		return k.client.Restore(k.ctx, root, request)
+	})
+}
+
+func (t trashOn) attr(name string) (attr api.Attr, err error) {
+	err = t.m.at(path.Join(".", name), func(k *kernel, inode paddock.Inode) error {
+		attr, err = k.client.GetAttr(k.ctx, inode)
+		return err
+	})
+	return attr, err
+}
+
+func (t trashOn) IsDir(name string) (bool, error) {
+	attr, err := t.attr(name)
+	return attr.IsDir(), err
+}
+
+func (t trashOn) Subdirectories(dir string) ([]string, error) {
+	names, err := t.m.List(path.Join(".", dir))
+	names = slices.DeleteFunc(names, func(name string) bool {
+		isDir, failure := t.IsDir(path.Join(dir, name))
+		err = errors.Join(err, failure)
+		return !isDir
+	})
+	return names, err
+}
+
+var errUnsettled = errors.New("the policy is still being handed down")
+
+func (t trashOn) set(dir string, keep time.Duration) error {
+	return t.m.at(dir, func(k *kernel, inode paddock.Inode) error {
+		settled, err := k.client.SetTrash(k.ctx, root, api.SetTrashRequest{Dir: inode, Keep: keep})
+		if err == nil && !settled {
+			return errUnsettled
+		}
+		return err
+	})
+}
+
+func (c *Cluster) setTrash(m *Mount, dir string, keep time.Duration) {
+	c.Helper()
+	c.Await("the policy is handed down", time.Minute, func() bool { return trashOn{m}.set(dir, keep) == nil })
+}
+
+func (c *Cluster) trashed(m *Mount) (paths []string) {
+	c.Helper()
+	c.Must(trash.List(c.ctx, trashOn{m}, "/", func(e trash.Entry) { paths = append(paths, e.Path[1:]) }))
+	return paths
+}
+
+// describeTree returns what a restore must bring back of each path.
+func (c *Cluster) describeTree(m *Mount, files []string) map[string]api.Attr {
+	c.Helper()
+	attrs := map[string]api.Attr{}
+	for _, name := range files {
+		for ; name != "."; name = path.Dir(name) {
+			attr, err := trashOn{m}.attr(name)
+			c.Must(err)
+			attr.Ctime, attr.Writer = 0, 0
+			attrs[name] = attr
+		}
+	}
+	return attrs
+}
+
+func TestATreeComesBackWholeThoughEachStepMeetsAFault(t *testing.T) {
+	for name, fault := range map[string]func(*Cluster, *Mount){
+		"a leader is killed": func(c *Cluster, _ *Mount) {
+			defer c.Leader(paddock.Control).Kill()()
+			time.Sleep(2 * time.Second)
+		},
+		"the power is cut":    func(c *Cluster, _ *Mount) { Together(c.Nodes(), (*Node).CutPower)() },
+		"the mount is killed": func(_ *Cluster, m *Mount) { m.Kill()() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				// interrupt leaves the step done, undone or half done.
+				interrupt := func(after time.Duration, step func() error) {
+					done := inBackground(step)
+					time.Sleep(after)
+					fault(c, a)
+					<-done
+					c.AwaitMounts()
+					c.AwaitHealth()
+				}
+				restore := func(m *Mount) error {
+					_, err := trash.Restore(c.ctx, trashOn{m}, "/show", trash.Options{})
+					return err
+				}
+				c.Must(a.Mkdir("show"))
+				files := c.publishEverywhere(a, "show/shot")
+				interrupt(15*time.Millisecond, func() error { return trashOn{a}.set("show", time.Hour) })
+				c.setTrash(b, "show", time.Hour)
+
+				before := c.describeTree(b, files)
+				interrupt(60*time.Millisecond, func() error { return a.RemoveAll(".") })
+				c.Must(b.RemoveAll("."))
+				c.repack()
+				c.CheckOffline()
+				c.remountAll()
+				c.Must(restore(a))
+				if after := c.describeTree(b, files); !maps.Equal(before, after) {
+					c.Fatalf("got %+v, want %+v", after, before)
+				}
+
+				c.Must(b.RemoveAll("."))
+				interrupt(50*time.Millisecond, func() error { return restore(a) })
+				if err := restore(b); !errors.Is(err, trash.ErrNotInTrash) {
+					c.Must(err)
+				}
+				if c.expect(b, files...); len(c.trashed(b)) > 0 {
+					c.Fatalf("%q are left", c.trashed(b))
+				}
+				c.CheckOffline()
+			})
+		})
+	}
+}
+
+func TestTheTrashExpiresUnderAnotherLeaderAndNoSooner(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		const keep = 40 * time.Second
+		c.setTrash(a, ".", keep)
+		files, began := c.publishEverywhere(a, "shot"), time.Now()
+		c.Must(a.WriteFile(files[0], []byte("newer")))
+		c.Must(a.Rename(files[1], files[2], 0))
+		for _, name := range []string{files[0], files[2]} {
+			result, err := trash.Restore(c.ctx, trashOn{b}, "/"+name, trash.Options{})
+			if c.Must(err); result.Left["/"+name] != trash.ErrNameTaken {
+				c.Fatalf("over a newer file: %+v", result)
+			}
+			_, err = trash.Restore(c.ctx, trashOn{b}, "/"+name, trash.Options{As: "old"})
+			c.Must(err)
+			c.expectBytes(a, path.Dir(name)+"/old", contentOf(name))
+		}
+		c.Must(a.RemoveAll("."))
+		entries, stored := len(c.trashed(b)), c.LiveBytes()
+		c.Leader(paddock.Control).Kill()()
+		time.Sleep(time.Until(began.Add(keep * 3 / 4)))
+		sum, err := reclaim.SumTrash(c.ctx, c.router, c.Shape.Partitions)
+		if c.Must(err); int(sum.Entries) != entries || 2*sum.Bytes != stored || c.LiveBytes() != stored {
+			c.Fatalf("of %d entries in %d bytes, the trash has %+v", entries, stored, sum)
+		}
+		c.Await("it has expired", time.Minute, func() bool { return c.LiveBytes() == 0 && len(c.trashed(b)) == 0 })
+		c.CheckOffline()
+	})
+}
+
+func TestTheTrashGivesWayOldestFirstBeforeTheBlockServersFill(t *testing.T) {
+	t.Parallel()
+	shape := Usual()
+	shape.Block, shape.DeviceBytes, shape.LogLevel = 2, 160<<20, slog.LevelError
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		dirs, content := c.dirsInEachPartition(a, "shot"), bytes.Repeat([]byte("frame"), 200_000)
+		var deleted []string
+		for i := range int(shape.DeviceBytes) / len(content) {
+			name := fmt.Sprint(dirs[i%len(dirs)], "/", i)
+			c.Must(a.WriteFile(name, content))
+			c.Must(a.Unlink(name))
+			deleted = append(deleted, name)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(30 * time.Second)
+		kept := c.trashed(b)
+		newest := deleted[len(deleted)-len(kept):]
+		if slices.Sort(kept); len(kept) < len(deleted)/3 || !slices.Equal(kept, slices.Sorted(slices.Values(newest))) {
+			c.Fatalf("of %d files, it has kept %q", len(deleted), kept)
+		}
+		sum, err := reclaim.SumTrash(c.ctx, c.router, c.Shape.Partitions)
+		if c.Must(err); sum.EvictedAt == 0 {
+			c.Error("it does not say so")
+		}
+		_, err = trash.Restore(c.ctx, trashOn{b}, "/"+newest[0], trash.Options{})
+		c.Must(err)
+		c.expectBytes(a, newest[0], content)
+	})
+}
+
+func TestTheTrashGivesWayWhenAMetadataServerIsShortOfRoom(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		c.publishEverywhere(a, "shot")
+		c.Must(a.RemoveAll("."))
+		defer c.Metas[0].Fill()()
+		c.Await("the trash is empty", time.Minute, func() bool { return c.LiveBytes() == 0 && len(c.trashed(b)) == 0 })
+	})
+}
+
+func TestFsckKeepsAFileWhoseTrashEntryOrLinkIsLost(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		inodes := map[string]paddock.Inode{}
+		for _, name := range []string{"no entry", "no link", "condemned"} {
+			c.publish(a, name)
+			inodes[name] = c.inodeOf(a, name)
+			c.Must(a.Unlink(name))
+		}
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
+			for _, row := range tx.Scan(schema.TrashOf(paddock.Root, "no entry"), 1) {
+				tx.Delete(row.Key)
+			}
+			if record := schema.Get[schema.Inode](tx, schema.InodeKey(inodes["no link"])); record != nil {
+				record.Trash = nil
+				schema.Put(tx, schema.InodeKey(inodes["no link"]), record)
+			}
+			schema.Put(tx, schema.UnlinkedKey(inodes["condemned"]), &schema.Unlinked{Time: 1})
+		})
+		c.CheckOffline(check.DanglingEntry, check.Unreachable, check.StrayLink, check.WronglyCondemned)
+		c.remountAll()
+		for _, name := range []string{"no entry", "no link"} {
+			c.expectBytes(a, fmt.Sprint("lost+found/#", inodes[name]), contentOf(name))
+		}
+		_, err := trash.Restore(c.ctx, trashOn{a}, "/", trash.Options{})
+		c.Must(err)
+		c.expect(a, "condemned")
+	})
+}
