@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
 | [fence-numbers.md](fence-numbers.md) | Ordering fences, rejoins and releases, and knowing which mounts are held |
 | [permissions.md](permissions.md) | Why the servers check permissions |
+| [trash.md](trash.md) | Where deleted names are kept, and how a policy is inherited without a round trip |
 | [locks.md](locks.md) | Why locks are stored, and what happens when a holder is fenced |
 
 | File data | |

@@ -26,7 +26,8 @@ An ordinary read of that key would have made every unlink conflict with every cr
 Restoring them took 528 ms, listing 2,427 entries 179 ms, and handing a policy to 421 directories 188 ms. The noise is above the 2% and 10% that were the aims, so these do not show those.
 
 **A wrong guess.** Eviction first simply paused for ten seconds. But on a raw device the room of small files comes back only with compaction, a minute or two later,
-by when most of the trash would have gone. It now waits to see the room, unless the disks go on filling.
+by when most of the trash would have gone. It now counts what it has given up until the room shows, unless the disks are all but full.
+A reader also found that a restore could revive another user's setuid program, or a hard link to a file that had since become private.
 
 **Misses.** A metadata disk gets no earlier signal than its reserve, at which creates are already refused. Nothing was measured with millions of entries.
 The seeded simulation and the torture do not use the trash; fixed scenarios do. There is no `paddock rm`.

@@ -125,8 +125,16 @@ func Chown(a *api.Attr, c *api.Caller, uid, gid uint32) (uint32, error) {
 // SetTimes says whether the caller may give the inode times of the caller's choosing.
 func SetTimes(a *api.Attr, c *api.Caller) error { return allow(owns(c, a), syscall.EPERM) }
 
-// SetTrash says whether the caller may set a directory's trash policy.
-func SetTrash(dir *api.Attr, c *api.Caller) error { return allow(owns(c, dir), syscall.EPERM) }
+// Owns reports whether the caller may act as the inode's owner.
+func Owns(a *api.Attr, c *api.Caller) bool { return owns(c, a) }
+
+// AfterRestore returns the mode with which the caller gets an inode back from the trash. Only its owner revives a setuid program.
+func AfterRestore(a *api.Attr, c *api.Caller) uint32 {
+	if a.IsDir() || owns(c, a) {
+		return a.Mode
+	}
+	return a.Mode &^ (syscall.S_ISUID | syscall.S_ISGID)
+}
 
 // Touch says whether the caller may set both of the inode's times to the present.
 func Touch(a *api.Attr, c *api.Caller) error {

@@ -48,6 +48,7 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 // putInTrash completes the entry and stores it. The caller saves n.
 func (c *Call) putInTrash(p place, n node, entry schema.TrashEntry) {
 	entry.Inode, entry.Mode, entry.UID, entry.GID, entry.Size = n.id, n.Mode, n.UID, n.GID, n.visibleSize()
+	entry.HadOtherNames, entry.Version = !n.unlinked(), n.Version
 	if n.unlinked() {
 		entry.Allocated += n.Allocated
 	}

@@ -23,9 +23,8 @@ func (c *Call) SetTrash(r *api.SetTrashRequest) (*api.SetTrashReply, error) {
 		return nil, syscall.ENOENT
 	case r.Keep < 0 || r.Keep > api.MaxKeep || r.Inherit && r.Keep != 0:
 		return nil, syscall.EINVAL
-	}
-	if err := access.SetTrash(dir.attr(), &c.Caller); err != nil {
-		return nil, err
+	case !access.Owns(dir.attr(), &c.Caller):
+		return nil, syscall.EPERM
 	}
 	keep := r.Keep
 	if r.Inherit && dir.id != paddock.Root {

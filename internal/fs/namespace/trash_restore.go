@@ -67,7 +67,8 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := firstOf(c.mayFill(to), c.mayReparent(place{dir: from}, to, n)); err != nil {
+	link := from.trashLink(r.Entry)
+	if err := firstOf(c.mayFill(to), c.mayReparent(place{dir: from}, to, n), c.mayRelink(n, entry)); err != nil {
 		return nil, err
 	}
 	if !n.hasRoomForLink() {
@@ -79,7 +80,7 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 			return nil, c.pauseAt(source, 0)
 		}
 	}
-	link := from.trashLink(r.Entry)
+	n.Mode = access.AfterRestore(n.attr(), &c.Caller)
 	c.Tx.Delete(link.Key())
 	n.DropTrashLink(link)
 	c.attach(to, n)
@@ -91,6 +92,21 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 		c.stamp(to.dir)
 	}
 	return n.attr(), nil
+}
+
+// mayRelink refuses a link to a file that has lived on under other names, where the caller could not reach it.
+func (c *Call) mayRelink(n node, entry *schema.TrashEntry) error {
+	if !entry.HadOtherNames && n.unlinked() || access.Owns(n.attr(), &c.Caller) || n.unlinked() && n.Version == entry.Version {
+		return nil
+	}
+	for _, link := range n.Links {
+		if dir, err := loadDir(c.Tx, link.Dir); err == nil {
+			if err := access.RemoveEntry(dir.attr(), n.attr(), &c.Caller); err == nil || err == paddock.ErrNeedGroups {
+				return err
+			}
+		}
+	}
+	return syscall.EACCES
 }
 
 func (n node) trashLink(name api.TrashName) schema.TrashLink {

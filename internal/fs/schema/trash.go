@@ -96,8 +96,9 @@ type TrashEntry struct {
 	Source  paddock.Inode
 	Expires int64
 	// These describe the inode when it was deleted. Allocated is zero if it had another name.
-	Mode, UID, GID  uint32
-	Size, Allocated uint64
+	Mode, UID, GID           uint32
+	Size, Allocated, Version uint64
+	HadOtherNames            bool
 	// These describe the directory just before.
 	DirMode, DirUID, DirGID uint32
 	DirACL                  string

@@ -42,8 +42,8 @@ func (z TrashCause) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -61,6 +61,8 @@ func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.GID)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendUint64(o, z.Allocated)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendBool(o, z.HadOtherNames)
 	o = msgp.AppendUint32(o, z.DirMode)
 	o = msgp.AppendUint32(o, z.DirUID)
 	o = msgp.AppendUint32(o, z.DirGID)
@@ -154,6 +156,22 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HadOtherNames, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HadOtherNames")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.DirMode, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DirMode")
@@ -208,7 +226,7 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TrashEntry) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.Uint8Size + z.Source.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.DirACL) + msgp.Int64Size
+	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Source.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.DirACL) + msgp.Int64Size
 	return
 }
 

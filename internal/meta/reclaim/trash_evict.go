@@ -21,10 +21,9 @@ import (
 const (
 	// The trash gives way once the block servers are fuller than evictAbove percent, by enough to reach evictDownTo.
 	evictAbove, evictDownTo = 85, 80
-	// The room from an eviction may wait for a dead mount's fence, or for compaction. So until it shows, the next comes only after
-	// evictionTimeout. That is cut to evictionPause if the disks grow fuller by worseBy percent, or are fuller than urgentAbove.
-	evictionPause, evictionTimeout = 10 * time.Second, 3 * time.Minute
-	worseBy, urgentAbove           = 2, 95
+	// Above urgentAbove percent, the room from one eviction has only evictionPause in which to show.
+	urgentAbove   = 95
+	evictionPause = 10 * time.Second
 )
 
 // SumTrash adds up the trash of the partitions that answer before ctx ends. It also returns the errors of the others.
@@ -61,14 +60,14 @@ func (s *TrashSummary) add(ages []TrashAge) {
 	slices.SortFunc(s.Ages, func(a, b TrashAge) int { return cmp.Compare(a.Through, b.Through) })
 }
 
-// oldest returns the time through which entries must go, to shed the wanted weight or as much as there is.
-func (s *TrashSummary) oldest(wanted uint64, weigh func(TrashAge) uint64) (through int64, enough bool) {
+// oldest returns the time through which entries must go to shed the wanted weight, or as much as there is, and what they weigh.
+func (s *TrashSummary) oldest(wanted uint64, weigh func(TrashAge) uint64) (through int64, shed uint64) {
 	for _, age := range s.Ages {
-		if shed := min(weigh(age), wanted); shed > 0 {
-			through, wanted = age.Through, wanted-shed
+		if weight := weigh(age); weight > 0 && shed < wanted {
+			through, shed = age.Through, shed+weight
 		}
 	}
-	return through, wanted == 0
+	return through, shed
 }
 
 // oldestQuarter is what a partition gives up at a time, while one of its metadata servers is short of room.
@@ -78,50 +77,50 @@ func (s *TrashSummary) oldestQuarter() (through int64) {
 	return through
 }
 
+// An eviction is what has been given up since the disks last had room. Its own room may be long in coming: it waits for
+// a dead mount's fence, for millions of files to be freed, or for compaction. Unless it were counted, the whole trash would follow.
+type eviction struct {
+	at      time.Time
+	through int64
+	bytes   uint64
+}
+
 // evictTrash is the control partition's duty. It picks one time for all partitions, so that the oldest go first wherever they are.
-// A summary that predates the last eviction only leads to that time being picked again.
 func (r *reclaimer) evictTrash(term context.Context) {
 	router, partitions := r.store.Router(), r.store.Partitions()
-	for wait.For(term, trashRest) {
-		wanted, percent := r.wantedBytes(term)
-		if wanted == 0 {
+	for last := (eviction{}); wait.For(term, trashRest); {
+		wanted, percent, err := r.wantedBytes(term)
+		if err == nil && (wanted == 0 || percent >= urgentAbove && time.Since(last.at) >= evictionPause) {
+			last = eviction{}
+		}
+		if wanted <= last.bytes {
 			continue
 		}
 		// Full disks cannot wait for a partition that is down.
 		sum, _ := askEveryTrash(term, router, partitions, trashRequest{Hurry: true})
-		through, enough := sum.oldest(wanted, func(a TrashAge) uint64 { return a.Bytes })
-		if through == 0 {
+		sum.Ages = slices.DeleteFunc(sum.Ages, func(a TrashAge) bool { return a.Through <= last.through })
+		through, shed := sum.oldest(wanted-last.bytes, func(a TrashAge) uint64 { return a.Bytes })
+		if shed == 0 {
 			continue
 		}
+		last = eviction{cmp.Or(last.at, time.Now()), through, last.bytes + shed}
 		if _, err := askEveryTrash(term, router, partitions, trashRequest{Hurry: true, EvictThrough: through}); err != nil {
 			r.trouble(term, "have the trash give way", err)
 		}
-		if enough {
-			r.awaitRoom(term, percent)
-		}
 	}
 }
 
-func (r *reclaimer) awaitRoom(term context.Context, before uint64) {
-	for began := time.Now(); wait.For(term, trashRest) && time.Since(began) < evictionTimeout; {
-		wanted, percent := r.wantedBytes(term)
-		if wanted == 0 || percent > min(before+worseBy, urgentAbove) && time.Since(began) >= evictionPause {
-			return
-		}
-	}
-}
-
-// wantedBytes returns how much file data should go, and how full the disks are. It is zero when in doubt, and when dropping it would not help.
-func (r *reclaimer) wantedBytes(ctx context.Context) (wanted, percent uint64) {
+// wantedBytes returns how much file data should go, and how full the disks are. It is zero if dropping it would not help.
+func (r *reclaimer) wantedBytes(ctx context.Context) (wanted, percent uint64, _ error) {
 	isFull := func(used, capacity uint64) bool { return used > capacity/100*evictAbove }
 	space, err := route.Call(ctx, r.store.Router(), paddock.Control, api.Space, &wire.Empty{})
 	if err != nil || !isFull(space.UsedBytes, space.CapacityBytes) {
-		return 0, 0
+		return 0, 0, err
 	}
 	// The figures of a server that is down do not move, however much is dropped.
 	fleet, err := route.Call(ctx, r.store.Router(), paddock.Control, arena.GetStatus, &wire.Empty{})
 	if err != nil || !slices.ContainsFunc(fleet.Servers, func(s arena.ServerStatus) bool { return s.Up && isFull(s.UsedBytes, s.CapacityBytes) }) {
-		return 0, 0
+		return 0, 0, err
 	}
 	// An open backup pins the room of all that was written before it.
 	var backup *schema.Backup
@@ -130,7 +129,7 @@ func (r *reclaimer) wantedBytes(ctx context.Context) (wanted, percent uint64) {
 		return nil
 	})
 	if err != nil || backup != nil && backup.ID != 0 {
-		return 0, 0
+		return 0, 0, err
 	}
-	return (space.UsedBytes - space.CapacityBytes/100*evictDownTo) / uint64(space.Copies), 100 * space.UsedBytes / space.CapacityBytes
+	return (space.UsedBytes - space.CapacityBytes/100*evictDownTo) / uint64(space.Copies), 100 * space.UsedBytes / space.CapacityBytes, nil
 }
