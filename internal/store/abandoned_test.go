@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // declaredOrNot runs a test twice. Servers that keep their notes need the restore declared. Where whole machines are put back, they cannot insist.
@@ -227,6 +230,16 @@ func TestAServerThatWasIdleIgnoresOneThatRanThroughARestore(t *testing.T) {
 		})
 		c.crash(restored)
 		mend()
+		// If the idle server had been handed the lead, it may still read for a moment, but only the new history.
+		err := idle.store().Update(within(t, 5*time.Second), 0, func(tx kv.Tx) error {
+			if tx.Get(key(0, "new")) != nil && tx.Get(key(0, "undone")) == nil {
+				tx.Put(key(0, "k"), []byte("wrong"))
+			}
+			return nil
+		})
+		if !paddock.Transient(err) {
+			t.Fatalf("it confirmed a change, or read the abandoned history: %v", err)
+		}
 		c.expectSilence()
 		c.start(restored)
 		c.awaitGivingUp(late)
