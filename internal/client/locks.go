@@ -32,24 +32,14 @@ func (h *Handle) isOwner(key lockerKey) bool {
 // The lock's Epoch is ignored. Its Owner is any number that tells the owners of
 // fcntl locks on this mount apart. A flock is owned by the handle.
 func (h *Handle) TryLock(ctx context.Context, lock schema.Lock) error {
-	if !lock.Flock {
-		err := h.takeLock(ctx, lock)
-		if !errors.Is(err, syscall.EAGAIN) {
-			return err
-		}
-		switch obstacle, unknown := h.testLock(ctx, lock, false); {
-		case unknown != nil, obstacle != nil && obstacle.Owner&ofOpenFile == 0:
-			return err
-		case obstacle == nil: // it has gone, and whoever came next is not waited for
-			return h.takeLock(ctx, lock)
-		}
-	}
-	grace, cancel := context.WithTimeout(ctx, closeGrace)
-	defer cancel()
-	if err := h.Lock(ctx, lock, grace.Done()); err != syscall.EINTR {
+	err := h.takeLock(ctx, lock)
+	if !errors.Is(err, syscall.EAGAIN) {
 		return err
 	}
-	return syscall.EAGAIN
+	if obstacle, unknown := h.TestLock(ctx, lock); unknown != nil || obstacle != nil {
+		return err
+	}
+	return h.takeLock(ctx, lock) // it has gone, and whoever came next is not waited for
 }
 
 // Lock is TryLock, but waits for other locks to go. If interrupted closes first, it fails with EINTR.
@@ -110,15 +100,30 @@ func (h *Handle) awaitLock(ctx context.Context, under *life, lock schema.Lock, i
 // TestLock is F_GETLK. A lock that another mount holds has no PID.
 func (h *Handle) TestLock(ctx context.Context, lock schema.Lock) (obstacle *schema.Lock, err error) {
 	obstacle, err = h.testLock(ctx, lock, false)
-	if obstacle == nil || obstacle.Owner&ofOpenFile == 0 {
+	if obstacle == nil || !obstacle.Flock && obstacle.Owner&ofOpenFile == 0 {
 		return obstacle, err
 	}
-	grace, cancel := context.WithTimeout(ctx, closeGrace)
-	defer cancel()
-	if later, err := h.testLock(grace, lock, true); err == nil {
-		return later, nil
+	comesFree := func() bool {
+		half, cancel := context.WithTimeout(ctx, closeGrace/2)
+		defer cancel()
+		later, err := h.testLock(half, lock, true)
+		return err == nil && later == nil
+	}
+	if comesFree() {
+		return nil, nil
+	}
+	if h.outlastUnlocks(ctx); comesFree() {
+		return nil, nil
 	}
 	return h.testLock(ctx, lock, false) // that one may have gone, while another kept the range from coming free
+}
+
+// outlastUnlocks waits for those that have reached the servers, however slow their disks are. It queues an unlock of nothing behind them.
+func (h *Handle) outlastUnlocks(ctx context.Context) {
+	c := h.file.client
+	under := c.latest()
+	request := &api.SetLockRequest{Inode: h.Inode(), Lock: schema.Lock{Epoch: under.lease.Epoch()}, Unlock: true}
+	_, _ = changeUnder(ctx, c, under, Caller{}, h.Inode().Partition(), api.SetLock, request) // a held mount has only the grace
 }
 
 func (h *Handle) testLock(ctx context.Context, lock schema.Lock, wait bool) (*schema.Lock, error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -51,6 +52,21 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 		h.draft.loss = f.client.losses.add(f.inode, err, false)
 	}
 	return false
+}
+
+var errRacedMap = errors.New("a write through the kernel's pages may have damaged a memory map's bytes")
+
+// AbandonPages fails the file's writers, and drops what they have not published.
+func (h *Handle) AbandonPages() error {
+	defer h.draft.awaitWithdrawal()
+	return h.draft.abandon(errRacedMap)
+}
+
+// MayBeStoredTo reports whether a map of the handle's file could be.
+func (h *Handle) MayBeStoredTo() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.isStorable()
 }
 
 // recallPages has the kernel drop pages that may show writes which have been dropped.

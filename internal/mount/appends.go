@@ -36,13 +36,7 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 	if w.Offset < least || w.Offset > most {
 		return f.record.Write(r.ctx, w, take)
 	}
-	// A delegation keeps the size true until the part is published. But a file that nobody reads takes none, so its size is only asked for.
-	w.Ordered = true
-	if !f.reads && !r.fs.client.IsDirty(r.inode) {
-		if _, err := r.fs.client.GetAttr(r.ctx, r.inode); err != nil {
-			return err
-		}
-	}
+	w.Ordered = true // the delegation keeps the size true until the part is published
 	err := f.record.Write(r.ctx, w, func() error {
 		if attr, _ := r.fs.client.OpenAttr(r.inode); attr.Size > w.Offset {
 			return errAmbiguous
@@ -64,13 +58,17 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 	return cmp.Or(f.record.Extend(r.ctx), err)
 }
 
-// syncsThroughPages reports whether a file that is being opened is better written through the kernel's pages.
+// writesThroughPages reports whether a file that is being opened is better written through the kernel's pages.
+// Such a write changes them before it asks, so it is only for a writer whose calls may not show in /proc.
 //
-// Only a cached O_SYNC write is followed by an FSYNC, which marks its end exactly. But it changes the pages before it asks.
-// So it is only for a writer whose calls may not show in /proc (see syncedCall).
-func (fs *filesystem) syncsThroughPages(r *request, flags uint32) bool {
-	if flags&syscall.O_ACCMODE == syscall.O_RDONLY || flags&syscall.O_DSYNC == 0 {
+// It is followed by an FSYNC if it must be synced, which marks its end exactly (see syncedCall).
+// And only such a descriptor can be mapped without a drop of the pages, which a read may be about to fill (see fillMaps).
+func (fs *filesystem) writesThroughPages(r *request, flags uint32) bool {
+	switch mode := flags & syscall.O_ACCMODE; {
+	case mode == syscall.O_RDONLY:
 		return false
+	case flags&syscall.O_DSYNC == 0 && fs.device.NoSyncs == nil:
+		return mode == syscall.O_RDWR && !fs.threads.MayTrace(r.thread())
 	}
 	return !fs.seesOpener(r) || flags&syscall.O_APPEND == 0 && r.thread().HasRings()
 }

@@ -17,6 +17,7 @@
 //
 //	calls.go     where a write(2) ends, so that it is published whole
 //	synced.go    how one that must be synced is published before any of it is answered
+//	copies.go    where a sendfile(2) or a copy_file_range(2) ends
 //	appends.go   whether it is an append
 //	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
 //	signals.go   whether an interrupt is meant to stop the caller

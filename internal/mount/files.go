@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,11 +26,13 @@ type openFile struct {
 	direct bool
 	reads  bool // so it can be mapped, or spliced from
 	stores bool // so a map of it can be stored to
+	syncs  bool // it has O_DSYNC
 
 	lockCalls lockCalls
 
 	// These find the ends of its calls; see calls.go.
 	synced      syncedCall
+	copies      sync.Map // of copyCall, by proc.Thread
 	parts       partClock
 	probing     atomic.Bool
 	unreachable atomic.Bool // to the last probe
@@ -101,7 +104,8 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 // But before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) error {
 	mode := flags & syscall.O_ACCMODE
-	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR}
+	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR,
+		syncs: flags&syscall.O_DSYNC != 0}
 	if f.reads && f.record.AwaitsLanding() && r.thread().IsIn(unix.SYS_IOCTL) { // as by chattr(1), which opens the file under its lock
 		f.record.Locked()
 	}
@@ -113,7 +117,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if keepPages {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
-	if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, flags) {
+	if f.reads && !fs.mapsDirectFiles || fs.writesThroughPages(r, flags) {
 		handle.WritesThroughPages()
 	} else {
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
@@ -224,7 +228,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	return uint32(len(data)), r.endChange(err)
 }
 
-func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []byte) error {
+func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []byte) (err error) {
 	f.parts.begin()
 	defer f.parts.end()
 	call, err := fs.callIn(r)
@@ -234,7 +238,16 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
 	r.hidesFlags = call.Number < 0 && r.thread() != 0 || call.Number == unix.SYS_IO_URING_ENTER
 	part.Append, err = appends(r, call, in.Flags)
-	synced := f.direct && (in.Flags&syscall.O_DSYNC != 0 || fs.standsInForSyncfs(call, &part))
+	synced := in.Flags&syscall.O_DSYNC != 0 // as every write is, if the kernel will not tell of syncfs(2)
+	if rest, goesOn := fs.followCopy(r, f, call, &part); goesOn {
+		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs
+		defer func() {
+			if err == nil {
+				f.copies.Store(r.thread(), rest)
+			}
+		}()
+	}
+	synced = synced && f.direct
 	switch {
 	case err != nil:
 		return err
@@ -259,6 +272,10 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 	}
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
 		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Copies: part.Call != nil && part.Call.Stepwise, Begun: f.Continues(&part) || f.Err() != nil}
+	w.Unfinished = r.mayGoOn
+	if cached && r.fs.mapsDirectFiles && f.MayBeStoredTo() {
+		w.Abandon = f.AbandonPages
+	}
 	take := func() error { return f.WritePart(r.ctx, part) }
 	if r.hidesFlags && !part.Append {
 		return f.ownError(f.takeUnlessAmbiguous(r, w, take))
@@ -292,10 +309,17 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f := fs.files.get(in.Fh)
+	if f.isAmidCopy(r.thread()) {
+		return r.endChange(nil)
+	}
+	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f.record.Locked()
-	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx)))
+	publish := f.Sync
+	if fs.device.NoSyncs != nil && !f.direct {
+		publish = f.SyncWrite // since this may be the end of one
+	}
+	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), publish(r.ctx)))
 }
 
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

@@ -62,7 +62,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return fmt.Errorf("looking at the new mount %s: %w", config.Mountpoint, errors.Join(err, Detach(config.Mountpoint)))
 	}
 	if device.NoSyncs != nil && !slices.Contains(config.Options, "ro") {
-		log.Warn("the kernel will not tell this mount of sync and syncfs, so it publishes each write before that returns, which is slow; copies, memory maps and callers that it cannot see still need fsync or close", "why", device.NoSyncs)
+		log.Warn("the kernel will not tell this mount of sync and syncfs, so it publishes each write before that returns, which is slow; memory maps still need msync", "why", device.NoSyncs)
 		if _, err := markPlace(config.Mountpoint); err != nil {
 			log.Warn("the next mount at this place will not wait for this one to publish what is left", "why", err)
 		}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -52,12 +51,20 @@ func Detach(mountpoint string) error {
 }
 
 // mounted asks the kernel's table, since a mount that is dead or paused cannot answer for itself.
-func mounted(mountpoint string) bool {
+func mounted(mountpoint string) bool { return mountedWith(mountpoint) != nil }
+
+// mountedWith returns the options that the mount table shows for a mount of ours there.
+func mountedWith(mountpoint string) (options []string) {
+	const where, kind, how = 1, 2, 3
 	table, _ := os.ReadFile("/proc/self/mounts") // without /proc there is nothing that we could clear
-	escape := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
-	return slices.ContainsFunc([]string{"fuse", "fuseblk"}, func(kind string) bool {
-		return bytes.Contains(table, fmt.Appendf(nil, " %s %s.%s ", escape.Replace(resolve(mountpoint)), kind, subtype))
-	})
+	escaped := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(resolve(mountpoint))
+	for line := range strings.Lines(string(table)) {
+		fields := strings.Split(line, " ")
+		if len(fields) > how && fields[where] == escaped && (fields[kind] == "fuse."+subtype || fields[kind] == "fuseblk."+subtype) {
+			options = strings.Split(fields[how], ",")
+		}
+	}
+	return options
 }
 
 // resolve follows symbolic links as far as it can without touching the mount point itself.

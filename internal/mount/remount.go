@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
 )
@@ -10,6 +11,9 @@ import (
 func Remount(mountpoint string, options []string) error {
 	if !mounted(mountpoint) {
 		return fmt.Errorf("%s is not a mount of Paddock", mountpoint)
+	}
+	if slices.Contains(mountedWith(mountpoint), "sync") { // which stands in for syncfs(2)
+		options = append(slices.Clip(options), "sync")
 	}
 	if err := fusedev.Remount(mountpoint, kernelOptions(options)); err != nil {
 		return fmt.Errorf("remounting %s: %w", mountpoint, err)

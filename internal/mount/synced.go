@@ -13,7 +13,8 @@ import (
 //
 // No FSYNC follows it, and if one part fails the kernel reports the earlier ones as written. So no part may be answered before it
 // is published, and yet the call must be published whole. Its first part therefore fetches the rest from the caller's memory,
-// and the later ones have nothing left to do. Where that memory cannot be read, each part is published by itself.
+// and the later ones have nothing left to do. Where that memory cannot be read, each part is published by itself,
+// under a delegation that keeps other nodes' writes from coming between them.
 type syncedCall struct {
 	mu      sync.Mutex
 	next    partID
@@ -26,12 +27,6 @@ type syncedCall struct {
 type partID struct {
 	thread         proc.Thread
 	serial, offset uint64
-}
-
-// standsInForSyncfs reports whether a write must be synced because the kernel will answer syncfs(2) without asking us.
-// That is left undone where the call's end cannot be seen, since it would then be published in parts.
-func (fs *filesystem) standsInForSyncfs(call proc.Call, part *client.Part) bool {
-	return fs.device.NoSyncs != nil && (part.Call == nil || call.IsCounted() && !call.IsCopy())
 }
 
 // mayBeginRecord reports whether more may follow a part of an append, or of a write from many buffers. The kernel sends no more once
@@ -65,7 +60,7 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, part client.Part, synce
 	if s.taken < s.arrived {
 		part.Data, part.Offset = part.Data[s.taken-from:], part.Offset+s.taken-from
 		if synced {
-			part.Call = nil
+			r.mayGoOn, part.Call = part.Call != nil && s.write.Length() == 0, nil
 		}
 		if s.write.Length() > s.arrived {
 			err = fs.takeRest(r, f, part)

@@ -13,10 +13,11 @@ import (
 
 var mountFlags = map[string]uintptr{
 	"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC, "noatime": unix.MS_NOATIME,
-	"suid": 0, "dev": 0,
+	"sync": unix.MS_SYNCHRONOUS, "suid": 0, "dev": 0,
 }
 
 // attach mounts a new FUSE connection, and returns its descriptor. It asks for syncs unless NoSyncs is set already.
+// If it cannot have them, the mount is made with the option sync, so that they find nothing left to do.
 func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
 	words := append([]string{fmt.Sprintf("max_read=%d", maxReadBytes)}, options.Options...)
 	if options.AllowOther {
@@ -26,6 +27,7 @@ func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, 
 		if fd, d.NoSyncs = attachWithSyncs(mountpoint, options.FsName, options.Name, words); d.NoSyncs == nil {
 			return fd, nil
 		}
+		words = append(words, "sync")
 	}
 	if os.Geteuid() == 0 {
 		return attachAsRoot(mountpoint, options.FsName, options.Name, words)

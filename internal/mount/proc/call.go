@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxCallBytes is the most that the kernel writes in one call.
+const maxCallBytes = math.MaxInt32 &^ 4095
+
 // A Call is what a thread is asleep in, in its modern form. Its Number is -1 outside of any.
 type Call struct {
 	Number int
@@ -216,7 +219,6 @@ func (t Thread) VectoredWrite() VectoredWrite {
 
 // Length returns how many bytes the call is seen to have.
 func (w VectoredWrite) Length() (length uint64) {
-	const maxCallBytes = math.MaxInt32 &^ 4095
 	for _, buffer := range w.buffers {
 		length += min(buffer.Length, maxCallBytes)
 	}

@@ -37,13 +37,15 @@ func (f *File) Locked() {
 	f.mu.Lock()
 	defer f.unlock()
 	f.land()
-	f.copiedAfter = f.serial
+	f.unfinished = false
+	f.copiedAfter, f.copierFinds = f.serial, f.least
 }
 
 // Heard is for a request that begins a new call of the thread.
 func (f *File) Heard(thread uint32) {
 	f.mu.Lock()
 	defer f.unlock()
+	f.unfinished = f.unfinished && f.writer != thread
 	if f.unlanded != nil && f.unlanded.thread == thread {
 		f.land()
 	}
@@ -108,10 +110,10 @@ func (f *File) awaitLanding(ctx context.Context, r *reply, patience time.Duratio
 	return nil
 }
 
-// change runs a request that holds the inode's lock. It needs a delegation only if the file could have pages.
+// change runs a request that holds the inode's lock.
 func (f *File) change(ctx context.Context, n need, work func() error) error {
 	f.land()
-	if f.readers == 0 || n == forNothing {
+	if n == forNothing {
 		return f.alone(ctx, work)
 	}
 	return f.under(ctx, n, func() error {
@@ -129,10 +131,14 @@ type Write struct {
 	Appends bool
 	// Cached says that the kernel has put the bytes in its pages already.
 	Cached bool
+	// Abandon, if not nil, fails such a write with all that is unpublished, when it may have damaged a map.
+	Abandon func() error
 	// Ordered marks one that another node must be able to read at once. See Hold.
 	Ordered bool
 	// Copies marks a step of a sendfile(2) or the like, which lets go of the inode's lock between its steps.
 	Copies bool
+	// Unfinished marks one that is published before its call may be over. The delegation is kept until it is.
+	Unfinished bool
 	// Begun says that it must not wait for a delegation, whose release may be waiting for the end of its call.
 	Begun bool
 }
@@ -150,7 +156,7 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		}
 	}
 	length, n := uint64(len(w.Data)), forChange
-	if f.readers == 0 || (w.Begun || !w.Ordered && !f.paged) && (f.held != delegation.Exclusive || f.closed) {
+	if (w.Begun || !w.Ordered && !w.Unfinished && !f.paged) && (f.held != delegation.Exclusive || f.closed) {
 		n = forNothing // the client takes the delegation when it publishes, if any other node holds one
 	}
 	return f.change(ctx, n, func() (err error) {
@@ -167,7 +173,7 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 			return err
 		}
 		end := w.Offset + length
-		f.writer = w.Thread
+		f.writer, f.unfinished = w.Thread, w.Unfinished
 		f.unlanded, f.most = &reply{thread: w.Thread, size: end, answered: true, isWrite: true}, max(f.most, end)
 		if f.readers == 0 {
 			f.least = max(f.least, end)
@@ -195,7 +201,9 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 	f.mu.Lock()
 	defer f.unlock()
 	n := forPages
-	if c.Resizes {
+	if f.readers == 0 {
+		n = forNothing // since the file can have no pages
+	} else if c.Resizes {
 		n = forChange
 	}
 	return f.change(ctx, n, func() (err error) {

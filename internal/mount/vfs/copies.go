@@ -3,6 +3,7 @@ package vfs
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/client/delegation"
@@ -56,10 +57,15 @@ func (f *File) eachCopy(w Write, chosen func(page) bool, visit func(written, hel
 func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() error) (err error) {
 	missed := false
 	f.eachCopy(w, func(p page) bool { return p.load > f.copiedAfter }, func(written, held []byte) { missed = missed || !bytes.Equal(written, held) })
-	if missed {
+	if w.Abandon != nil && f.mayHaveCleared(w) {
+		take = w.Abandon
+	} else if missed {
 		ctx, cancel := context.WithTimeout(ctx, copierPatience)
 		defer cancel()
 		missed = f.drop(ctx, pagesOf(w.Offset, w.Offset+uint64(len(w.Data)))) != nil
+		if w.Abandon != nil && f.wroteBack > f.copiedAfter { // a store, which may have come before the copy or after it
+			take = w.Abandon
+		}
 	}
 	f.unlocked(f.copying.Lock)
 	defer f.copying.Unlock()
@@ -73,11 +79,20 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 	return err
 }
 
+// mayHaveCleared reports whether pages may have lost another node's bytes. A write clears them from the size that it found up to its own start, before it asks.
+func (f *File) mayHaveCleared(w Write) bool {
+	end := min(w.Offset, f.least)
+	return f.copierFinds < end && slices.ContainsFunc(f.pagesIn(pagesOf(f.copierFinds, end)), func(index uint64) bool { return f.pages[index].load > f.copiedAfter })
+}
+
 // wroteThrough notes the pages of such a write. They are wrong if it was refused, or was an append that belongs elsewhere.
 func (f *File) wroteThrough(w Write, right bool) {
 	f.serial++
-	f.copiedAfter = f.serial
+	f.copiedAfter, f.copierFinds = f.serial, f.least
 	end := w.Offset + uint64(len(w.Data))
+	if right {
+		f.copierFinds = max(f.least, end)
+	}
 	for s, index := pagesOf(w.Offset, end), w.Offset/pageBytes; index < s.to; index++ {
 		if start := index * pageBytes; start >= w.Offset && start+pageBytes <= end {
 			f.setPage(index, page{load: f.serial, sum: sumOf(w.Data[start-w.Offset:], 0)})

@@ -98,7 +98,7 @@ func (f *File) acquire(ctx context.Context, mode delegation.Mode) (err error) {
 		return err
 	}
 	f.held, f.turn, f.turnEnds = mode, min(max(time.Since(began), shortestTurn), longestTurn), time.Time{}
-	if overtaken || f.readers == 0 || f.isLost() {
+	if overtaken || f.descriptors == 0 || f.isLost() {
 		f.recalled = true
 		go f.giveBack()
 	}
@@ -138,7 +138,7 @@ func (f *File) Rest() {
 func (f *File) Flush() {
 	f.mu.Lock()
 	defer f.unlock()
-	if f.held != delegation.None && !f.recalled && !f.paged && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
+	if f.held != delegation.None && !f.recalled && !f.paged && !f.unfinished && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
 		f.release()
 	}
 }
@@ -162,12 +162,16 @@ func (f *File) isQuiet() bool {
 
 // needsLock reports whether a reply may be on its way, a write half done, or a truncation about to hold up write-backs.
 func (f *File) needsLock() bool {
+	if f.unfinished && f.held == delegation.Exclusive && !f.standsIn {
+		return true
+	}
 	r := f.unlanded
 	return f.readers > 0 && !f.standsIn && (r != nil && !r.isWrite || f.held == delegation.Exclusive && (r != nil || f.hasPages()))
 }
 
 func (f *File) release() {
 	f.table.client.Return(f.inode)
+	f.unfinished = false
 	f.held, f.recalled, f.closed, f.sharesPages, f.standsIn = delegation.None, false, false, false, false
 }
 

@@ -18,6 +18,7 @@ type File struct {
 	mu      sync.Mutex
 	changed chan struct{} // nil unless somebody waits
 
+	descriptors int
 	// readers counts the descriptors that can be mapped or spliced from. Without one, nobody can use the pages.
 	readers int
 	opening int    // those of them that the kernel has yet to hear of
@@ -32,6 +33,7 @@ type File struct {
 	closed      bool // to new users
 	sharesPages bool // pages may be loaded under the shared delegation that is held
 	standsIn    bool // a write holds the inode's lock for the recall, and waits
+	unfinished  bool // see Write.Unfinished
 	users       int
 	usedAt      time.Time
 	turn        time.Duration // for which the delegation is kept once a page has been loaded
@@ -60,6 +62,7 @@ type File struct {
 	copiedTo, probing bool
 	wroteBack         uint64 // the serial of the latest
 	copiedAfter       uint64 // the latest load that surely came before the kernel's next write through its pages
+	copierFinds       uint64 // the least size that this write can find
 }
 
 // Inode returns the file's number.
@@ -69,6 +72,7 @@ func (f *File) Inode() paddock.Inode { return f.inode }
 func (f *File) Open(ctx context.Context, reads, writes bool) (keepPages bool, err error) {
 	f.mu.Lock()
 	defer f.unlock()
+	f.descriptors++
 	if reads {
 		f.readers, f.opening = f.readers+1, f.opening+1
 		defer func() { f.opening-- }()
@@ -94,6 +98,8 @@ func (f *File) Open(ctx context.Context, reads, writes bool) (keepPages bool, er
 func (f *File) Close(reads bool) {
 	f.mu.Lock()
 	defer f.unlock()
+	f.descriptors--
+	f.unfinished = f.unfinished && f.descriptors > 0
 	if reads {
 		f.readers--
 	}

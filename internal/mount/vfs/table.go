@@ -10,7 +10,7 @@
 //     which is kept until it has landed (changes.go).
 //  4. A write first drops the pages that it covers, so that no older page is written back over it (pages.go).
 //
-// A file that is only written, or only read with read(2), needs no delegation here.
+// A file that is only written, or only read with read(2), needs no delegation here, unless a Write asks for one.
 //
 // Table.mu is never held with a File's mutex, and neither is held during a call that may wait.
 package vfs
