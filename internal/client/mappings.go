@@ -62,11 +62,11 @@ func (h *Handle) AbandonPages() error {
 	return h.draft.abandon(errRacedMap)
 }
 
-// MayBeStoredTo reports whether a map of the handle's file could be.
-func (h *Handle) MayBeStoredTo() bool {
+// OthersMayStore reports whether a map of the file that is made through another handle could be stored to.
+func (h *Handle) OthersMayStore() bool {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	return h.file.isStorable()
+	return slices.ContainsFunc(h.file.mappable, func(other *Handle) bool { return other != h && other.flags&syscall.O_ACCMODE == syscall.O_RDWR })
 }
 
 // recallPages has the kernel drop pages that may show writes which have been dropped.

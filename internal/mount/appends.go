@@ -58,17 +58,14 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 	return cmp.Or(f.record.Extend(r.ctx), err)
 }
 
-// writesThroughPages reports whether a file that is being opened is better written through the kernel's pages.
-// Such a write changes them before it asks, so it is only for a writer whose calls may not show in /proc.
+// syncsThroughPages reports whether a file that is being opened is better written through the kernel's pages.
 //
-// It is followed by an FSYNC if it must be synced, which marks its end exactly (see syncedCall).
-// And only such a descriptor can be mapped without a drop of the pages, which a read may be about to fill (see fillMaps).
-func (fs *filesystem) writesThroughPages(r *request, flags uint32) bool {
-	switch mode := flags & syscall.O_ACCMODE; {
-	case mode == syscall.O_RDONLY:
+// Only a cached write that must be synced is followed by an FSYNC, which marks its end exactly. But it changes the pages before it asks.
+// So it is only for a writer whose calls may not show in /proc (see syncedCall), and for a file that no other descriptor can store to.
+func (fs *filesystem) syncsThroughPages(r *request, f *openFile, flags uint32) bool {
+	synced := f.syncs || fs.device.NoSyncs != nil && !f.stores // those that write beside their own maps are too many; see vfs.Write.Abandon
+	if flags&syscall.O_ACCMODE == syscall.O_RDONLY || !synced || f.OthersMayStore() {
 		return false
-	case flags&syscall.O_DSYNC == 0 && fs.device.NoSyncs == nil:
-		return mode == syscall.O_RDWR && !fs.threads.MayTrace(r.thread())
 	}
 	return !fs.seesOpener(r) || flags&syscall.O_APPEND == 0 && r.thread().HasRings()
 }

@@ -117,7 +117,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if keepPages {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
-	if f.reads && !fs.mapsDirectFiles || fs.writesThroughPages(r, flags) {
+	if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags) {
 		handle.WritesThroughPages()
 	} else {
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
@@ -273,7 +273,7 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
 		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Copies: part.Call != nil && part.Call.Stepwise, Begun: f.Continues(&part) || f.Err() != nil}
 	w.Unfinished = r.mayGoOn
-	if cached && r.fs.mapsDirectFiles && f.MayBeStoredTo() {
+	if cached && r.fs.mapsDirectFiles && (f.stores || f.OthersMayStore()) {
 		w.Abandon = f.AbandonPages
 	}
 	take := func() error { return f.WritePart(r.ctx, part) }
