@@ -156,7 +156,8 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		}
 	}
 	length, n := uint64(len(w.Data)), forChange
-	if (w.Begun || !w.Ordered && !w.Unfinished && !f.paged) && (f.held != delegation.Exclusive || f.closed) {
+	holdsUpDrop := f.recalled && f.held != delegation.Exclusive && f.copiedTo && f.storable // which waits for the inode's lock
+	if (w.Begun || holdsUpDrop || !w.Ordered && !w.Unfinished && !f.paged) && (f.held != delegation.Exclusive || f.closed) {
 		n = forNothing // the client takes the delegation when it publishes, if any other node holds one
 	}
 	return f.change(ctx, n, func() (err error) {

@@ -162,11 +162,14 @@ func (f *File) isQuiet() bool {
 
 // needsLock reports whether a reply may be on its way, a write half done, or a truncation about to hold up write-backs.
 func (f *File) needsLock() bool {
-	if f.unfinished && f.held == delegation.Exclusive && !f.standsIn {
-		return true
+	switch r := f.unlanded; {
+	case f.standsIn:
+		return false
+	case f.held == delegation.Exclusive:
+		return f.unfinished || f.readers > 0 && (r != nil || f.hasPages())
+	default:
+		return f.readers > 0 && (r != nil && !r.isWrite || f.copiedTo && f.storable && f.hasPages())
 	}
-	r := f.unlanded
-	return f.readers > 0 && !f.standsIn && (r != nil && !r.isWrite || f.held == delegation.Exclusive && (r != nil || f.hasPages()))
 }
 
 func (f *File) release() {

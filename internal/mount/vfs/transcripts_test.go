@@ -143,7 +143,7 @@ func (w *world) do(ctx context.Context, words []string) {
 		err = w.file.TakeStores(ctx, 0, math.MaxInt64)
 		w.say("synced")
 	case "write":
-		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Ordered: words[2] != "", Copies: words[3] == "copy", Begun: words[2] == "continued"}, func() error {
+		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Ordered: words[2] != "", Copies: words[3] == "copy", Unfinished: words[3] == "part", Begun: words[2] == "continued"}, func() error {
 			w.with(func() { w.copying = words[3] == "copy" })
 			w.with(func() { w.size, w.landing = max(w.size, n+1), func() { w.kernelSize = max(w.kernelSize, n+1) } })
 			w.say("written")
