@@ -20,7 +20,8 @@ const rwfNoAppend = 0x20
 // appends reports whether a write belongs at the end of the file. A request has only its descriptor's
 // flags, and pwritev2(2) and io_submit(2) can overrule them either way. If the call cannot be seen, see takeUnlessAmbiguous.
 func appends(r *request, call proc.Call, descriptorFlags uint32) (bool, error) {
-	callFlags, ok := r.thread().WriteFlags(call, uint64(r.inode), unix.RWF_APPEND|rwfNoAppend)
+	callFlags, hidden, ok := r.thread().WriteFlags(call, uint64(r.inode), unix.RWF_APPEND|rwfNoAppend)
+	r.hidesFlags = hidden && r.thread() != 0
 	if !ok {
 		return false, syscall.EOPNOTSUPP
 	}

@@ -236,7 +236,6 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		return err
 	}
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
-	r.hidesFlags = call.Number < 0 && r.thread() != 0 || call.Number == unix.SYS_IO_URING_ENTER
 	part.Append, err = appends(r, call, in.Flags)
 	synced := in.Flags&syscall.O_DSYNC != 0 // as every write is, if the kernel will not tell of syncfs(2)
 	if rest, goesOn := fs.followCopy(r, f, call, &part); goesOn {

@@ -21,38 +21,39 @@ const (
 	maxSubmitted          = 1 << 16
 )
 
-// WriteFlags returns those of the flags in mask that a write to the inode was made with, if its call has any and is seen.
+// WriteFlags returns those of the flags in mask that a write to the inode was made with, and whether it may have others that cannot be seen.
 // It fails if one io_submit(2) has writes to the inode that differ in them.
-func (t Thread) WriteFlags(call Call, inode uint64, mask uint32) (flags uint32, ok bool) {
+func (t Thread) WriteFlags(call Call, inode uint64, mask uint32) (flags uint32, hidden, ok bool) {
+	const sysIOSubmit386 = 248 // no call of amd64 that writes has it
 	if call.Number != unix.SYS_IO_SUBMIT {
-		return uint32(call.writeFlags()) & mask, true
+		return uint32(call.writeFlags()) & mask, call.Number < 0 || call.Number == unix.SYS_IO_URING_ENTER || call.Number == sysIOSubmit386, true
 	}
-	writes := t.submittedWrites(call)
+	writes, all := t.submittedWrites(call)
 	differs := func(w iocb) bool { return (w.Flags^writes[0].Flags)&mask != 0 }
 	if slices.ContainsFunc(writes, differs) {
 		writes = slices.DeleteFunc(writes, func(w iocb) bool { return field(t.fdinfo(w.Descriptor), "ino") != fmt.Sprint(inode) })
 	}
 	if len(writes) == 0 {
-		return 0, true
+		return 0, true, true
 	}
-	return writes[0].Flags & mask, !slices.ContainsFunc(writes, differs)
+	return writes[0].Flags & mask, !all, !slices.ContainsFunc(writes, differs)
 }
 
-func (t Thread) submittedWrites(call Call) (writes []iocb) {
+func (t Thread) submittedWrites(call Call) (writes []iocb, all bool) {
 	addresses := make([]byte, 8*min(call.Args[1], maxSubmitted))
 	if !t.readMemory(call.Args[2], addresses) {
-		return nil
+		return nil, false
 	}
 	var request iocb
 	encoded := make([]byte, binary.Size(request))
 	for address := range slices.Chunk(addresses, 8) {
 		if !t.readMemory(binary.NativeEndian.Uint64(address), encoded) {
-			break // and so does the kernel
+			return writes, false
 		}
 		binary.Decode(encoded, binary.NativeEndian, &request) // fails only if it is given too few bytes
 		if request.Opcode == aioPwrite || request.Opcode == aioPwritev {
 			writes = append(writes, request)
 		}
 	}
-	return writes
+	return writes, true
 }

@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -146,6 +147,12 @@ func (w *world) do(ctx context.Context, words []string) {
 		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Ordered: words[2] != "", Copies: words[3] == "copy", Unfinished: words[3] == "part", Begun: words[2] == "continued"}, func() error {
 			w.with(func() { w.copying = words[3] == "copy" })
 			w.with(func() { w.size, w.landing = max(w.size, n+1), func() { w.kernelSize = max(w.kernelSize, n+1) } })
+			w.say("written")
+			return nil
+		})
+	case "cached": // a write through the pages
+		abandon := func() error { return errors.New("abandoned") }
+		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Cached: true, Abandon: abandon}, func() error {
 			w.say("written")
 			return nil
 		})
