@@ -34,4 +34,5 @@ The commit "keep the writes of callers that cannot be traced" has that design, a
 ## Found on the way
 
 - A recall that had no delegation to give back dropped pages without the inode's lock. A long write through the pages keeps its last page locked, and each waited for the other: `UNTRACED=1 cases/whole-synced-append` hung.
+- The refusals at a stale size hit ordinary programs: nodes that raced to rewrite one file, and 67 of 1,625 pairs of `fallocate` and `ftruncate`. So those changes keep the delegation for the calls that follow (`vfs/keeping.go`).
 - Under load, 1 call of 600 met the lock of a closed file. We took it that the unlock's commit outlasted the grace of 100 ms, and did not reproduce that. A rival now queues a commit behind it.

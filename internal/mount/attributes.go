@@ -149,12 +149,22 @@ func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRe
 		})
 	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode
 		return fs.change(r, r.inode, vfs.Change{DropTo: math.MaxInt64}, apply)
-	case f != nil && fs.mayBeRollback(r, request.Size):
+	case f != nil && fs.mayBeRollback(r, request.Size) && !f.record.IsKeptBelow(request.Size): // an allocation cannot lower the kernel's size
 		apply = func() (api.Attr, error) { return fs.refuseRollback(r, request.Size) }
 	case f != nil:
 		apply = func() (api.Attr, error) { return f.SetAttr(r.ctx, r.caller, request) }
 	}
-	attr, err := fs.change(r, r.inode, vfs.Change{Resizes: true}, apply)
+	var attr api.Attr
+	resize := func() (err error) {
+		attr, err = fs.change(r, r.inode, vfs.Change{Resizes: true}, apply)
+		return err
+	}
+	var err error
+	if request.Size == 0 {
+		err = fs.keeping(r, resize)
+	} else {
+		err = resize()
+	}
 	return attr, f.ownError(err)
 }
 

@@ -64,12 +64,19 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	r.caller.Umask = in.Umask
 	r.caller.LacksFsetid = in.OpenFlags&fuse.OPEN_KILL_SUIDGID != 0
 	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())
-	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
+	flags, keeps := int(in.Flags), in.Flags&syscall.O_TRUNC != 0 && !fs.threads.MayTrace(r.thread())
+	if keeps {
+		flags |= client.OpenToAcquire
+	}
+	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, flags)
 	if found := linkIn(err); found != nil && !first {
 		handle, err = fs.createPastLink(&r, in, name, found)
 	}
 	if err == nil {
 		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, first, out)
+	}
+	if err == nil && keeps {
+		_ = fs.files.get(out.Fh).record.Keep(r.ctx, false, func() error { return nil }) // the first write will try again
 	}
 	status := r.endChange(err)
 	if occupied, ok := errors.AsType[client.OccupiedError](err); ok && first {
@@ -333,8 +340,8 @@ func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
 		change.DropFrom, change.DropTo = in.Offset, end
 	}
-	return r.endChange(f.ownError(f.record.Change(r.ctx, change, func() (uint64, error) {
-		return 0, f.Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length)
+	return r.endChange(f.ownError(fs.keeping(&r, func() error {
+		return f.record.Change(r.ctx, change, func() (uint64, error) { return 0, f.Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length) })
 	})))
 }
 

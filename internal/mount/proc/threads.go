@@ -62,6 +62,12 @@ func (ts *Threads) Call(caller Thread) (call Call, known bool) {
 	return Call{Number: -1}, false
 }
 
+// MayTrace reports whether this process has the right to read the caller's calls. It does not wait for the caller to fall asleep.
+func (ts *Threads) MayTrace(caller Thread) bool {
+	_, err := ts.read(procFile{caller, "syscall"}, readPlainly)
+	return !errors.Is(err, os.ErrPermission)
+}
+
 func (ts *Threads) writes(t Thread, read reading) (uint64, error) {
 	text, err := ts.read(procFile{t, "io"}, read)
 	if err != nil {

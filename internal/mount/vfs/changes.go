@@ -147,14 +147,12 @@ type Write struct {
 func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 	f.mu.Lock()
 	defer f.unlock()
-	if w.Copies && !w.Begun && f.recalled && f.held == delegation.Exclusive {
-		f.land()
-		f.standsIn = true
-		err := f.await(ctx, func() bool { return !f.standsIn })
-		if f.standsIn = false; err != nil {
+	if w.Copies && !w.Begun {
+		if err := f.standIn(ctx); err != nil {
 			return err
 		}
 	}
+	kept := f.isKept()
 	length, n := uint64(len(w.Data)), forChange
 	holdsUpDrop := f.recalled && f.held != delegation.Exclusive && f.copiedTo && f.storable // which waits for the inode's lock
 	if (w.Begun || holdsUpDrop || !w.Ordered && !w.Unfinished && !f.paged) && (f.held != delegation.Exclusive || f.closed) {
@@ -175,6 +173,9 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		}
 		end := w.Offset + length
 		f.writer, f.unfinished = w.Thread, w.Unfinished
+		if kept {
+			f.keptUntil, f.keptForWrite = time.Now().Add(keptFor), false
+		}
 		f.unlanded, f.most = &reply{thread: w.Thread, size: end, answered: true, isWrite: true}, max(f.most, end)
 		if f.readers == 0 {
 			f.least = max(f.least, end)
@@ -228,6 +229,9 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 			size, r.overtaken = max(f.least, *c.Reaches), f.most > max(f.least, *c.Reaches)
 		}
 		r.size, r.answered = size, true
+		if c.Resizes {
+			f.keptUntil = time.Time{}
+		}
 		f.mayHave(size)
 		return nil
 	})

@@ -138,7 +138,10 @@ func (f *File) Rest() {
 func (f *File) Flush() {
 	f.mu.Lock()
 	defer f.unlock()
-	if f.held != delegation.None && !f.recalled && !f.paged && !f.unfinished && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
+	if !f.keptForWrite {
+		f.keptUntil = time.Time{}
+	}
+	if f.held != delegation.None && !f.recalled && !f.paged && !f.unfinished && !f.isKept() && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
 		f.release()
 	}
 }
@@ -157,7 +160,7 @@ func (f *File) recall() {
 }
 
 func (f *File) isQuiet() bool {
-	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock()
+	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock() && !f.isKept()
 }
 
 // needsLock reports whether a reply may be on its way, a write half done, or a truncation about to hold up write-backs.
@@ -186,6 +189,7 @@ func (f *File) giveBack() {
 	ctx, letGo := context.WithCancel(context.Background())
 	defer letGo()
 	lock := &inodeLock{ctx: ctx}
+	f.outlastKeeping()
 	for ; ; f.closed = false {
 		f.sleepUntil(ctx, f.turnEnds)
 		f.awaitLock(lock)

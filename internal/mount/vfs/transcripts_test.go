@@ -150,6 +150,8 @@ func (w *world) do(ctx context.Context, words []string) {
 			w.say("written")
 			return nil
 		})
+	case "keep":
+		err = w.file.Keep(ctx, true, func() error { return nil })
 	case "cached": // a write through the pages
 		abandon := func() error { return errors.New("abandoned") }
 		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Cached: true, Abandon: abandon}, func() error {

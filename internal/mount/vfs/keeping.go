@@ -1,0 +1,62 @@
+package vfs
+
+import (
+	"context"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/client/delegation"
+)
+
+// A caller whose calls cannot be read is refused a write or a truncation at the kernel's size, if another node has resized the file.
+// Programs make those just after they have emptied or allocated it, so other nodes wait a moment then.
+
+// keptFor is the longest pause between two of those calls that others wait out.
+const keptFor = time.Second
+
+// Keep runs a change under the exclusive delegation, and puts off its recall until a close or another resizing, while writes keep coming.
+// Locked says that the request holds the inode's lock.
+func (f *File) Keep(ctx context.Context, locked bool, change func() error) (err error) {
+	f.mu.Lock()
+	defer f.unlock()
+	if locked {
+		if err := f.standIn(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.enter(ctx, forChange); err != nil {
+		return err
+	}
+	f.users, f.keepers = f.users-1, f.keepers+1
+	f.unlocked(func() { err = change() })
+	f.keepers, f.usedAt, f.keptUntil, f.keptForWrite = f.keepers-1, time.Now(), time.Now().Add(keptFor), true
+	return err
+}
+
+// IsKeptBelow reports whether the file is being kept, and is shorter than the size.
+func (f *File) IsKeptBelow(size uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.isKept() && f.size(size) < size
+}
+
+func (f *File) isKept() bool {
+	return f.held == delegation.Exclusive && (f.keepers > 0 || f.descriptors > 0 && time.Now().Before(f.keptUntil)) && !f.isLost()
+}
+
+// outlastKeeping waits no longer than for a copy.
+func (f *File) outlastKeeping() {
+	for began := time.Now(); f.isKept() && time.Since(began) < copyPatience; {
+		f.awaitFor(context.Background(), longestTurn, func() bool { return !f.isKept() })
+	}
+}
+
+// standIn lets a recall go first, on the strength of the inode's lock that the request holds.
+func (f *File) standIn(ctx context.Context) error {
+	if !f.recalled || f.held != delegation.Exclusive {
+		return nil
+	}
+	f.land()
+	f.standsIn, f.keptUntil = true, time.Time{}
+	defer func() { f.standsIn = false }()
+	return f.await(ctx, func() bool { return !f.standsIn })
+}
