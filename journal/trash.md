@@ -30,4 +30,7 @@ by when most of the trash would have gone. It now counts what it has given up un
 A reader also found that a restore could revive another user's setuid program, or a hard link to a file that had since become private.
 
 **Misses.** A metadata disk gets no earlier signal than its reserve, at which creates are already refused. Nothing was measured with millions of entries.
-The seeded simulation and the torture do not use the trash; fixed scenarios do. There is no `paddock rm`.
+The seeded simulation and the torture do not use the trash; fixed scenarios do.
+
+**`paddock rm`.** The command walks the tree and sends 200 names at a time, which the servers unlink by the usual rule. A walk on the servers would not know the caller's mount points.
+In one run on a busy machine it removed 202,976 entries into a trash in 6.9 s. A million were not tried. It shows a count and no bar, since nothing knows a tree's size.
