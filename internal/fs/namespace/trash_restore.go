@@ -101,12 +101,23 @@ func (c *Call) mayRelink(n node, entry *schema.TrashEntry) error {
 	}
 	for _, link := range n.Links {
 		if dir, err := loadDir(c.Tx, link.Dir); err == nil {
-			if err := access.RemoveEntry(dir.attr(), n.attr(), &c.Caller); err == nil || err == paddock.ErrNeedGroups {
+			if err := firstOf(access.RemoveEntry(dir.attr(), n.attr(), &c.Caller), c.mayReach(dir)); err == nil || err == paddock.ErrNeedGroups {
 				return err
 			}
 		}
 	}
 	return syscall.EACCES
+}
+
+// mayReach says whether the caller may search every directory above dir.
+func (c *Call) mayReach(dir node) (err error) {
+	for seen := map[paddock.Inode]bool{}; err == nil && !seen[dir.id]; {
+		seen[dir.id] = true
+		if dir, err = loadDir(c.Tx, dir.parent()); err == nil {
+			err = access.Check(dir.attr(), &c.Caller, access.Search)
+		}
+	}
+	return err
 }
 
 func (n node) trashLink(name api.TrashName) schema.TrashLink {

@@ -199,17 +199,18 @@ func TestUsersSeeAndRestoreOnlyWhatTheyCouldDeleteThenAndNow(t *testing.T) {
 }
 
 func TestARestoreRevivesNeitherAnothersSetuidNorALinkToWhatHasSinceBeenPrivate(t *testing.T) {
-	tr := newTree(t, "public/", "private/", "private/f", "public/su")
+	tr := newTree(t, "public/", "private/", "private/open/", "private/open/f", "public/su")
 	tr.keep("", time.Hour)
 	tr.setMode("public", 0o777)
 	tr.setMode("private", 0o700)
+	tr.setMode("private/open", 0o777)
 	tr.setMode("public/su", 0o6755)
-	id, restore := tr.resolve("private/f"), asUser(7, (*Call).Restore)
+	id, restore := tr.resolve("private/open/f"), asUser(7, (*Call).Restore)
 	do(tr, (*Call).Link, api.LinkRequest{Dir: tr.resolve("public"), Name: "f", Inode: id})
 	tr.must(tr.remove("public/f"))
 	tr.expect("while it has its private name", try(tr, restore, tr.restoring("public/f")), syscall.EACCES)
 	tr.fragment(id, 1)
-	tr.must(tr.remove("private/f"))
+	tr.must(tr.remove("private/open/f"))
 	tr.expect("once it has been written and deleted", try(tr, restore, tr.restoring("public/f")), syscall.EACCES)
 	tr.must(tr.remove("public/su"))
 	if got := do(tr, restore, tr.restoring("public/su")).Mode; got != syscall.S_IFREG|0o755 {
