@@ -1,4 +1,4 @@
-.PHONY: build packages tools demo test lint fuse check fuzz model sim torture hosts cases generate clean
+.PHONY: build packages tools demo test lint fuse check fuzz model sim torture hosts cases quick-cases generate clean
 
 # Paddock is one static binary. The race detector needs cgo, so only this build turns it off.
 build:
@@ -33,7 +33,7 @@ fuse:
 	@[ -w /dev/fuse ] || { echo 'This user may not open /dev/fuse: run as root, or have root run "chmod 666 /dev/fuse"'; exit 1; }
 
 # The longer checks. .ci/run calls these after the tests.
-check: demo hosts model sim fuzz torture
+check: demo hosts quick-cases model sim fuzz torture
 
 # Each target gets a number of runs, and no less than it made in 10 s on 32 idle cores.
 # Given a time, Go before 1.27 fails at random as that time ends (golang/go#75804).
@@ -75,7 +75,7 @@ torture: fuse build
 hosts: tools fuse build
 	examples/hosts/run
 
-# The scripts that have shown bugs. Many provoke a race or watch the clock, so they are not part of check.
+# The scripts that have shown bugs. Many provoke a race or watch the clock, so check runs only those in cases/quick.
 JOBS ?= 5
 # The releases that upgrades are tried from.
 OLD = bin/paddock-abd52b1
@@ -86,6 +86,9 @@ cases: fuse build $(OLD) $(OLDER)
 bin/paddock-%:
 	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && \
 		CGO_ENABLED=0 go -C $$source build -trimpath -o $(CURDIR)/$@ ./cmd/paddock && rm -r $$source
+
+quick-cases: tools fuse build
+	JOBS=$(JOBS) cases/run-all bin/paddock $$(grep '^[a-z]' cases/quick)
 
 generate:
 	go generate ./...

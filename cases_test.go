@@ -32,7 +32,7 @@ func casesToRun(t *testing.T) (names []string, notice string) {
 func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 	names, notice := casesToRun(t)
 	accountedFor := slices.Concat(names, strings.Fields(notice),
-		[]string{"README.md", "check", "expected-failures", "impossible", "lib.sh", "on-kernel", "programs", "run-all"})
+		[]string{"README.md", "check", "expected-failures", "impossible", "lib.sh", "on-kernel", "programs", "quick", "run-all"})
 	entries, err := os.ReadDir("cases")
 	if err != nil {
 		t.Fatal(err)
