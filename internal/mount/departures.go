@@ -47,7 +47,7 @@ func (fs *filesystem) checksDeparted(r *request, at place, found paddock.Inode) 
 	if dir.id == 0 {
 		return dir
 	}
-	if stack := fs.threads.Stack(r.thread()); !stack.Revalidates() || stack.Renames() {
+	if stack := fs.threads.Stack(r.thread()); !stack.Revalidates() || stack.HoldsParent() {
 		return alias{}
 	}
 	return dir
@@ -65,8 +65,10 @@ func (fs *filesystem) departedSince(r *request, at place, found paddock.Inode) a
 	if seen.steppedAt.After(d.asked) || dir.id == 0 || dir.dead || dir.roams || !movedOnlyHere {
 		return alias{}
 	}
-	// If the name is taken, a walker that was waited for, or that came by a later loan, has picked what is there now.
-	if taken := found != 0 || dir.place == at || fs.nodes.at(at).id != 0; taken && (seen.within == at.parent || fs.dirLoans.of(r.inode, at.parent).since.After(d.asked)) {
+	// If the name is taken, a walker has picked what is there now, unless it went unheard by a loan from before the rename.
+	loan := fs.dirLoans.of(r.inode, at.parent)
+	unheard := seen.within != at.parent && loan.since.Before(d.asked) && loan.endsBy.After(seen.steppedAt) && loan.endsBy.After(seen.latest.when)
+	if taken := found != 0 || dir.place == at || fs.nodes.at(at).id != 0; taken && !unheard {
 		return alias{}
 	}
 	return dir

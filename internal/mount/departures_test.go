@@ -31,6 +31,7 @@ func TestWhoMayBeToldADirectorysOldName(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			fs := &filesystem{nodes: newNodes(), trails: newTrails()}
 			node := fs.nodes.found(&api.Attr{Inode: 7, Mode: syscall.S_IFDIR}, old)
+			fs.dirLoans.update(r.inode, old.parent, func(l *dirLoan) { l.endsBy = time.Now() })
 			fs.pins.departures.add(map[place]alias{old: fs.nodes.get(node), next: {}})
 			for _, event := range c.events {
 				time.Sleep(time.Millisecond)
