@@ -48,6 +48,7 @@ func newRenderCommand() *cobra.Command {
 	l.addPaceFlags(command, 5*time.Second)
 	l.addOutputFlags(command)
 	command.Flags().DurationVar(&l.Keep, "keep", 5*time.Second, "the age at which output is deleted; warm up for as long")
+	command.Flags().Var((*byteCount)(&l.TextureBytes), "textures", "the `SIZE` of all the textures (default 1GiB, or less if the run is short or has little room)")
 	return command
 }
 

@@ -31,6 +31,8 @@ type Config struct {
 	Seed             uint64
 	// Keep is the age at which output is deleted.
 	Keep time.Duration
+	// TextureBytes is the size of all of Render's textures. Zero fits them to the run.
+	TextureBytes uint64
 	// CheckEvery says that one file in so many is read back at once through another mount.
 	CheckEvery int
 	// Audit reads back all output that is left at the end. Leave does not remove it.
@@ -62,6 +64,8 @@ func (c *Config) validate() error {
 		return errors.New("--writers, --duration and --check-every must be positive")
 	case c.Rate < 0 || c.Warmup < 0 || c.Keep < 0 || c.FaultEvery < 0:
 		return errors.New("--rate, --warmup, --keep and --fault-every cannot be negative")
+	case c.TextureBytes > 0 && c.TextureBytes < minTextureBytes:
+		return errors.New("--textures must be at least 64KiB")
 	case c.Copy < 0 || c.Copy >= c.Copies:
 		return fmt.Errorf("--copy must be between 0 and %d, one less than --copies", c.Copies-1)
 	case c.Copies > 1 && c.Start.IsZero():

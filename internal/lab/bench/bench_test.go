@@ -22,7 +22,7 @@ func local(t *testing.T) (Config, string) {
 	}
 	t.Cleanup(release)
 	return Config{Mounts: mounts, Writers: 2, Rate: 400, Duration: time.Second, Keep: 100 * time.Millisecond,
-		Seed: 7, CheckEvery: 1, Audit: true, FrameBytes: 50e6, Copies: 1, Progress: io.Discard}, dir
+		Seed: 7, CheckEvery: 1, Audit: true, FrameBytes: 50e6, TextureBytes: 1e6, Copies: 1, Progress: io.Discard}, dir
 }
 
 func must(t *testing.T) func(*Result, error) *Result {
@@ -99,15 +99,15 @@ func TestFramesAreOfferedNoFasterThanTheRate(t *testing.T) {
 // A faulty mount changes what Open does.
 type faulty struct {
 	Mount
-	open func(path string, flags int) (io.ReadWriteCloser, error)
+	open func(path string, flags int) (File, error)
 }
 
-func (f faulty) Open(path string, flags int) (io.ReadWriteCloser, error) { return f.open(path, flags) }
+func (f faulty) Open(path string, flags int) (File, error) { return f.open(path, flags) }
 
 // stale remembers the first bytes that it reads under each name.
 func stale(m Mount) Mount {
 	var seen sync.Map
-	return faulty{m, func(path string, flags int) (io.ReadWriteCloser, error) {
+	return faulty{m, func(path string, flags int) (File, error) {
 		file, err := m.Open(path, flags)
 		if err != nil || flags != syscall.O_RDONLY {
 			return file, err
@@ -115,7 +115,7 @@ func stale(m Mount) Mount {
 		data, err := io.ReadAll(file)
 		first, _ := seen.LoadOrStore(path, string(data))
 		return struct {
-			io.Reader
+			*strings.Reader
 			io.WriteCloser
 		}{strings.NewReader(first.(string)), file}, err
 	}}
@@ -140,7 +140,7 @@ func TestAStallIsChargedToTheFilesBehindIt(t *testing.T) {
 	c, _ := local(t)
 	m := c.Mounts[0]
 	stall := sync.OnceFunc(func() { time.Sleep(c.Duration) })
-	c.Writers, c.Mounts = 1, []Mount{faulty{m, func(path string, flags int) (io.ReadWriteCloser, error) {
+	c.Writers, c.Mounts = 1, []Mount{faulty{m, func(path string, flags int) (File, error) {
 		stall()
 		return m.Open(path, flags)
 	}}}
@@ -153,7 +153,7 @@ func TestAStallIsChargedToTheFilesBehindIt(t *testing.T) {
 func TestAVictimIsReportedApart(t *testing.T) {
 	t.Parallel()
 	c, _ := local(t)
-	dead := faulty{c.Mounts[1], func(string, int) (io.ReadWriteCloser, error) { return nil, syscall.ENOTCONN }}
+	dead := faulty{c.Mounts[1], func(string, int) (File, error) { return nil, syscall.ENOTCONN }}
 	c.Mounts, c.Victims, c.Rate = []Mount{c.Mounts[0], dead}, []int{1}, 100
 	if r := must(t)(Render(t.Context(), c)); r.Err() != nil || r.Done == 0 || r.Victims.Errors == 0 || r.Victims.Done > 0 {
 		t.Errorf("survivors %+v, victims %+v", r.Tally, r.Victims)

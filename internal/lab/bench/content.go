@@ -51,9 +51,11 @@ func newKey(seed uint64) cipher.Block {
 	return block
 }
 
-func (r *run) stream(c content) cipher.Stream {
+// stream returns the bytes from an offset, which is a multiple of aes.BlockSize.
+func (r *run) stream(c content, offset int64) cipher.Stream {
 	var counter [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[:], c.serial)
+	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
 	return cipher.NewCTR(r.key, counter[:])
 }
 
@@ -85,14 +87,18 @@ func (w *worker) write(m Mount, path string, flags int, c content) error {
 	if err != nil {
 		return blame("create", path, err)
 	}
-	stream := w.stream(c)
+	return errors.Join(blame("write", path, w.writeTo(file, c)), blame("close", path, file.Close()))
+}
+
+func (w *worker) writeTo(file File, c content) (err error) {
+	stream := w.stream(c, 0)
 	for left := c.size; left > 0 && err == nil; left -= callBytes {
 		part := w.room(left)
 		clear(part)
 		stream.XORKeyStream(part, part)
 		_, err = file.Write(part)
 	}
-	return errors.Join(blame("write", path, err), blame("close", path, file.Close()))
+	return err
 }
 
 // read reads path to its end, and checks every byte.
@@ -102,16 +108,15 @@ func (w *worker) read(m Mount, path string, c content) error {
 		return blame("open", path, err)
 	}
 	defer file.Close()
-	stream := w.stream(c)
+	stream := w.stream(c, 0)
 	for offset := int64(0); ; {
 		part := w.room(c.size - offset + 1)
 		n, err := file.Read(part)
 		if err != nil && err != io.EOF {
 			return blame("read", path, err)
 		}
-		stream.XORKeyStream(part[:n], part[:n])
-		if bytes.Count(part[:n], []byte{0}) != n {
-			return fmt.Errorf("%w: %s has other bytes between offsets %d and %d", errWrong, path, offset, offset+int64(n))
+		if err := verify(stream, part[:n], path, offset); err != nil {
+			return err
 		}
 		offset += int64(n)
 		switch {
@@ -121,6 +126,15 @@ func (w *worker) read(m Mount, path string, c content) error {
 			return fmt.Errorf("%w: %s does not end at offset %d", errWrong, path, c.size)
 		}
 	}
+}
+
+// verify checks that what was read is the stream's next bytes. It overwrites got.
+func verify(stream cipher.Stream, got []byte, path string, offset int64) error {
+	stream.XORKeyStream(got, got)
+	if bytes.Count(got, []byte{0}) != len(got) {
+		return fmt.Errorf("%w: %s has other bytes between offsets %d and %d", errWrong, path, offset, offset+int64(len(got)))
+	}
+	return nil
 }
 
 // absent checks that path does not exist.

@@ -37,7 +37,7 @@ func Frames(ctx context.Context, c Config) (*Result, error) {
 
 	var publishers []*publisher
 	for _, w := range r.workers() {
-		publishers = append(publishers, &publisher{worker: w, dirs: t.outputs, stem: word(w.random)})
+		publishers = append(publishers, newPublisher(w, t.outputs))
 	}
 	var budget atomic.Int64
 	budget.Store(r.FrameBytes)

@@ -111,6 +111,7 @@ func (l *library) Rmdir(name string) error {
 	if err != nil {
 		return err
 	}
+	l.dirs.Delete(name + "/")
 	return l.client.Rmdir(l.ctx, superuser, dir, base, 0)
 }
 
@@ -127,7 +128,7 @@ func (l *library) Access(name string) error {
 	return l.client.May(superuser, &attr, access.Read)
 }
 
-func (l *library) Open(name string, flags int) (io.ReadWriteCloser, error) {
+func (l *library) Open(name string, flags int) (File, error) {
 	handle, err := l.open(name, flags)
 	if err == syscall.ESTALE { // it was replaced after the look-up; the kernel too would try once more
 		handle, err = l.open(name, flags)
@@ -169,6 +170,36 @@ func (l *library) Unlink(name string) error {
 	return l.client.Unlink(l.ctx, superuser, dir, base)
 }
 
+func (l *library) List(name string) (names []string, err error) {
+	inode, _, err := l.split(name + "/")
+	if err != nil {
+		return nil, err
+	}
+	dir, err := l.client.OpenDir(l.ctx, superuser, inode)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	const dots = 2
+	for {
+		entries, err := dir.Read(l.ctx, uint64(dots+len(names)))
+		if len(entries) == 0 || err != nil {
+			return names, err
+		}
+		for _, entry := range entries {
+			names = append(names, entry.Name)
+		}
+	}
+}
+
+func (l *library) FreeBytes() (uint64, error) {
+	space, err := l.client.Space(l.ctx)
+	if err != nil {
+		return 0, err
+	}
+	return (space.CapacityBytes - min(space.UsedBytes, space.CapacityBytes)) / uint64(max(space.Copies, 1)), nil
+}
+
 type libraryFile struct {
 	ctx    context.Context
 	handle *client.Handle
@@ -176,8 +207,14 @@ type libraryFile struct {
 }
 
 func (f *libraryFile) Read(p []byte) (int, error) {
-	n, err := f.handle.ReadAt(f.ctx, p, f.offset)
-	if f.offset += uint64(n); n < len(p) && err == nil {
+	n, err := f.ReadAt(p, int64(f.offset))
+	f.offset += uint64(n)
+	return n, err
+}
+
+func (f *libraryFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.handle.ReadAt(f.ctx, p, uint64(offset))
+	if n < len(p) && err == nil {
 		err = io.EOF
 	}
 	return n, err

@@ -15,9 +15,19 @@ type Mount interface {
 	// Size is stat(2).
 	Size(path string) (int64, error)
 	Access(path string) error
-	Open(path string, flags int) (io.ReadWriteCloser, error)
+	Open(path string, flags int) (File, error)
 	Rename(from, to string) error
 	Unlink(path string) error
+	// List returns a directory's names, without "." and "..".
+	List(path string) ([]string, error)
+	// FreeBytes is statfs(2).
+	FreeBytes() (uint64, error)
+}
+
+// A File is open on a Mount.
+type File interface {
+	io.ReadWriteCloser
+	io.ReaderAt
 }
 
 // A mountPoint makes system calls directly, since os.File would add several of its own to each open.
@@ -104,7 +114,7 @@ func (m *mountPoint) Access(path string) error {
 	return m.call(func() error { return unix.Faccessat(m.top, path, unix.R_OK, 0) })
 }
 
-func (m *mountPoint) Open(path string, flags int) (io.ReadWriteCloser, error) {
+func (m *mountPoint) Open(path string, flags int) (File, error) {
 	var fd int
 	err := m.call(func() (err error) {
 		fd, err = unix.Openat(m.top, path, flags|unix.O_CLOEXEC, 0o644)
@@ -121,7 +131,46 @@ func (m *mountPoint) Unlink(path string) error {
 	return m.call(func() error { return unix.Unlinkat(m.top, path, 0) })
 }
 
+func (m *mountPoint) List(path string) (names []string, err error) {
+	dir, err := m.Open(path, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	for buffer := make([]byte, 32<<10); ; {
+		var n int
+		err := m.call(func() (err error) {
+			n, err = unix.Getdents(int(dir.(descriptor)), buffer)
+			return err
+		})
+		if n == 0 || err != nil {
+			return names, err
+		}
+		_, _, names = unix.ParseDirent(buffer[:n], -1, names)
+	}
+}
+
+func (m *mountPoint) FreeBytes() (uint64, error) {
+	var stat unix.Statfs_t
+	err := m.call(func() error { return unix.Fstatfs(m.top, &stat) })
+	return stat.Bavail * uint64(stat.Frsize), err
+}
+
 type descriptor int
+
+func (d descriptor) ReadAt(p []byte, offset int64) (read int, err error) {
+	for read < len(p) && err == nil {
+		err = uninterrupted(func() error {
+			n, err := unix.Pread(int(d), p[read:], offset+int64(read))
+			if n == 0 && err == nil {
+				return io.EOF
+			}
+			read += max(n, 0)
+			return err
+		})
+	}
+	return read, err
+}
 
 func (d descriptor) Read(p []byte) (n int, err error) {
 	err = uninterrupted(func() (err error) {

@@ -15,7 +15,7 @@ func TestTheMainJobOutlivesAPausedAndAKilledMount(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--mounts", "3")
 	result := clustertest.Run(t, "bench", "render", "--mounts", c.Mount(1)+","+c.Mount(2)+","+c.Mount(3), "--victims", c.Mount(3),
-		"--rate", "30", "--warmup", "0s", "--duration", "8s", "--keep", "1s", "--fault-every", "4s", "--check-every", "1", "--audit", "--leave", "--json")
+		"--textures", "1MB", "--rate", "30", "--warmup", "0s", "--duration", "8s", "--keep", "1s", "--fault-every", "4s", "--check-every", "1", "--audit", "--leave", "--json")
 	var r bench.Result
 	if err := json.Unmarshal([]byte(result.Stdout), &r); err != nil || result.Code != 0 {
 		t.Fatalf("exit status %d: %+v\n%s", result.Code, r.Tally, result.Stderr)

@@ -22,6 +22,8 @@ type Result struct {
 	Threads int       `json:"threads"`
 	// Offered is the scheduled rate, or 0 for flat out.
 	Offered float64 `json:"offered_per_second"`
+	// TextureBytes is the size of the textures that the run made.
+	TextureBytes int64 `json:"texture_bytes,omitempty"`
 	// Tally leaves the victims out.
 	Tally
 	Victims *Tally `json:"victims,omitempty"`
@@ -130,6 +132,7 @@ func (r *Result) add(other *Result) {
 	r.Merged = append(r.Merged, other.Merged...)
 	r.Threads += other.Threads
 	r.Offered += other.Offered
+	r.TextureBytes += other.TextureBytes
 	r.Mounts = append(r.Mounts, other.Mounts...)
 	r.Tally.add(&other.Tally)
 	if other.Victims != nil {

@@ -26,9 +26,10 @@ const (
 // A tree is the directories and shared inputs that a load starts from. Every copy works out the same one.
 type tree struct {
 	// levels[n] has the directories that are n+1 deep.
-	levels  [maxDepth][]string
-	inputs  []input
-	outputs []string
+	levels   [maxDepth][]string
+	inputs   []input
+	textures []input
+	outputs  []string
 }
 
 type input struct {
@@ -109,8 +110,9 @@ func (r *run) plant(ctx context.Context, t *tree) error {
 			return err
 		}
 	}
-	err := r.share(ctx, len(t.inputs), func(w *worker, m Mount, i int) error {
-		return w.write(m, t.inputs[i].path, syscall.O_EXCL, t.inputs[i].content)
+	files := slices.Concat(t.inputs, t.textures)
+	err := r.share(ctx, len(files), func(w *worker, m Mount, i int) error {
+		return w.write(m, files[i].path, syscall.O_EXCL, files[i].content)
 	})
 	if err == nil {
 		fmt.Fprintf(r.Progress, "made %s in %.1f s\n", r.root, time.Since(began).Seconds())
@@ -124,7 +126,8 @@ func (r *run) uproot(ctx context.Context, t *tree) error {
 		return nil
 	}
 	fmt.Fprintf(r.Progress, "removing %s\n", r.root)
-	err := r.share(ctx, len(t.inputs), func(_ *worker, m Mount, i int) error { return m.Unlink(t.inputs[i].path) })
+	files := slices.Concat(t.inputs, t.textures)
+	err := r.share(ctx, len(files), func(_ *worker, m Mount, i int) error { return m.Unlink(files[i].path) })
 	for _, level := range slices.Backward(t.levels[:]) {
 		if err == nil {
 			err = r.share(ctx, len(level), func(_ *worker, m Mount, i int) error { return m.Rmdir(level[i]) })

@@ -21,7 +21,7 @@ func (t *torture) renderBeside(ctx context.Context, length time.Duration) {
 	}
 	var result bench.Result
 	began := time.Now()
-	_, err := t.tool(ctx, length+hungAfter, &result, "bench", "render", "--clients", "8", "--rate", fmt.Sprint(t.Rate),
+	_, err := t.tool(ctx, length+hungAfter, &result, "bench", "render", "--clients", "8", "--textures", "1MB", "--rate", fmt.Sprint(t.Rate),
 		"--seed", fmt.Sprint(t.renderSeed()), "--warmup", "0s", "--duration", length.String(), "--keep", "10s", "--check-every", "4", "--audit")
 	filled := t.fullDisks.since(began)
 	switch {
