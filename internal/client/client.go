@@ -136,7 +136,9 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		c.pool.Close()
 		return nil, err
 	}
+	c.mu.Lock()
 	c.life = first
+	c.mu.Unlock()
 	if !config.NoCache {
 		c.cache = cache.New(c.router)
 	}
@@ -151,7 +153,9 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 func (c *Client) disown() {
 	c.config.Log.Error("this mount refuses every call", "error", witness.ErrWentBack)
 	c.pool.CloseFor(witness.ErrWentBack)
-	c.latest().lease.Notice(witness.ErrWentBack)
+	if under := c.latest(); under != nil {
+		under.lease.Notice(witness.ErrWentBack)
+	}
 }
 
 // Sync is syncfs(2). It publishes every write that has returned, and fails if any has been dropped since the last Sync.
