@@ -49,6 +49,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | [baseline.md](baseline.md) | The first whole version, against which later figures are read |
 | [speed.md](speed.md) | The bottleneck as it moved, on one machine |
+| [farm-load.md](farm-load.md) | Making the main job's load as hard as a farm |
 | [scale.md](scale.md) | What changed on separate machines |
 | [judges.md](judges.md) | One load and one judge, for the simulation and the torture |
 | [torture.md](torture.md) | Faults on real processes, on a network that is all loopback |

@@ -33,6 +33,7 @@ its own --copy, and --json. Then give the files to "paddock bench merge".`,
 		newRenderCommand(),
 		newHotDirCommand(),
 		newJobStartCommand(),
+		newTreesCommand(),
 		newFramesCommand(),
 		newAloneCommand(),
 		newPopulateCommand(),
@@ -71,6 +72,15 @@ func newJobStartCommand() *cobra.Command {
 	var l load
 	command := l.command("jobstart", "Start tasks that open 60 inputs and miss 120, while inputs are replaced", bench.JobStart)
 	l.addPaceFlags(command, 0)
+	return command
+}
+
+func newTreesCommand() *cobra.Command {
+	var l load
+	command := l.command("trees", "Publish small trees by a rename and a swap of symbolic links", bench.Trees)
+	l.addRateFlag(command)
+	l.addWarmupFlag(command, time.Second)
+	command.Flags().IntVar(&l.CheckEvery, "check-every", l.CheckEvery, "read one tree in `N` back at once through another mount")
 	return command
 }
 
@@ -131,10 +141,14 @@ func (l *load) addRateFlag(command *cobra.Command) {
 	command.Flags().Float64Var(&l.Rate, "rate", 0, "what this copy offers a second, on a fixed schedule (default flat out)")
 }
 
+func (l *load) addWarmupFlag(command *cobra.Command, warmup time.Duration) {
+	command.Flags().DurationVar(&l.Warmup, "warmup", warmup, "how long to run before measuring")
+}
+
 func (l *load) addPaceFlags(command *cobra.Command, warmup time.Duration) {
 	l.addRateFlag(command)
+	l.addWarmupFlag(command, warmup)
 	flags := command.Flags()
-	flags.DurationVar(&l.Warmup, "warmup", warmup, "how long to run before measuring")
 	flags.DurationVar(&l.FaultEvery, "fault-every", 0, "so often, pause a mount's process for up to 30s, or kill it and start it again")
 	flags.StringSliceVar(&l.victims, "victims", nil, "the mount `POINTS` that will be killed or paused, to report apart (default one for each fault, up to a quarter)")
 	flags.IntVar(&l.clients, "clients", 0, "in place of --mounts, use `N` clients inside this process, with no FUSE; needs --dir")

@@ -67,7 +67,7 @@ func TestPathsAreSixToTenDeep(t *testing.T) {
 
 func TestEveryLoadFindsALocalDiskRightAndLeavesNothing(t *testing.T) {
 	for name, load := range map[string]func(context.Context, Config) (*Result, error){
-		"render": Render, "jobstart": JobStart, "frames": Frames,
+		"render": Render, "jobstart": JobStart, "frames": Frames, "trees": Trees,
 		"hotdir": func(ctx context.Context, c Config) (*Result, error) { return HotDir(ctx, c, 1, 4096) },
 		"alone":  func(ctx context.Context, c Config) (*Result, error) { return Alone(ctx, c, 50) },
 	} {

@@ -51,7 +51,7 @@ func (c *Comparison) Add(system string, r *Result) {
 			enter("One process: "+part.Name, "files/s", part.PerSecond, part)
 		}
 	default:
-		titles := map[string]string{"render": "Main job", "hotdir": "One directory", "jobstart": "Job start"}
+		titles := map[string]string{"render": "Main job", "hotdir": "One directory", "jobstart": "Job start", "trees": "Small trees"}
 		enter(titles[r.Load], r.Unit+"/s", r.PerSecond, &r.Tally)
 	}
 }

@@ -131,6 +131,10 @@ func (m *mountPoint) Unlink(path string) error {
 	return m.call(func() error { return unix.Unlinkat(m.top, path, 0) })
 }
 
+func (m *mountPoint) Symlink(target, path string) error {
+	return m.call(func() error { return unix.Symlinkat(target, m.top, path) })
+}
+
 func (m *mountPoint) List(path string) (names []string, err error) {
 	dir, err := m.Open(path, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {

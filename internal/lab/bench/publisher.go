@@ -66,8 +66,11 @@ type output struct {
 
 const noWitness = -1
 
-func (o *output) draft() string {
-	dir, name := path.Split(o.path)
+func (o *output) draft() string { return draftOf(o.path) }
+
+// draftOf returns the hidden name under which something is made before it is renamed into place.
+func draftOf(final string) string {
+	dir, name := path.Split(final)
 	return dir + "." + name + ".part"
 }
 
