@@ -278,6 +278,9 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 	}
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
 		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Copies: part.Call != nil && part.Call.Stepwise, Begun: f.Continues(&part) || f.Err() != nil}
+	if !w.Begun {
+		r.fs.client.Between(r.inode, 0) // before any wait for a delegation, whose release may be waiting for that end
+	}
 	w.Unfinished = r.mayGoOn
 	if cached && r.fs.mapsDirectFiles && (f.stores || f.OthersMayStore()) {
 		w.Abandon = f.AbandonPages

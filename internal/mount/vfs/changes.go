@@ -172,7 +172,7 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 			return err
 		}
 		end := w.Offset + length
-		f.writer, f.unfinished = w.Thread, w.Unfinished
+		f.writer, f.unfinished, f.copierFinds = w.Thread, w.Unfinished, max(f.least, end)
 		if kept {
 			f.keptUntil, f.keptForWrite = time.Now().Add(keptFor), false
 		}

@@ -19,7 +19,9 @@ const copierPatience = 100 * time.Millisecond
 func (f *File) ExpectCopies() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.copiedTo = true
+	if !f.copiedTo {
+		f.copiedTo, f.copierFinds = true, f.least
+	}
 }
 
 // outlastCopies comes before a load is answered. If the inode's lock can be had, the pages will have the next copy.
@@ -90,9 +92,6 @@ func (f *File) wroteThrough(w Write, right bool) {
 	f.serial++
 	f.copiedAfter, f.copierFinds = f.serial, f.least
 	end := w.Offset + uint64(len(w.Data))
-	if right {
-		f.copierFinds = max(f.least, end)
-	}
 	for s, index := pagesOf(w.Offset, end), w.Offset/pageBytes; index < s.to; index++ {
 		if start := index * pageBytes; start >= w.Offset && start+pageBytes <= end {
 			f.setPage(index, page{load: f.serial, sum: sumOf(w.Data[start-w.Offset:], 0)})

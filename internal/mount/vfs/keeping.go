@@ -18,6 +18,10 @@ const keptFor = time.Second
 func (f *File) Keep(ctx context.Context, locked bool, change func() error) (err error) {
 	f.mu.Lock()
 	defer f.unlock()
+	if f.recalled && f.hasPages() { // the recall cannot go first, since a truncation holds up write-backs
+		f.unlocked(func() { err = change() })
+		return err
+	}
 	if locked {
 		if err := f.standIn(ctx); err != nil {
 			return err

@@ -40,7 +40,7 @@ func (f *File) isPlain() bool { return f.readers == 0 && f.serial == 0 }
 
 // mayHave notes that the kernel may come to have the size, even after a reply that is on its way.
 func (f *File) mayHave(size uint64) {
-	f.least, f.most = min(f.least, size), max(f.most, size)
+	f.least, f.most, f.copierFinds = min(f.least, size), max(f.most, size), min(f.copierFinds, size)
 	if r := f.unlanded; r != nil && r.answered && size != r.size {
 		r.overtaken = true
 	}
