@@ -90,6 +90,8 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 	}
 	known := newMountCommand().Flags()
 	for _, option := range optionPattern.FindAllString(list, -1) {
+		// mount(8) drops a bare "suid" or "dev", which it takes for the default.
+		option = strings.TrimPrefix(option, "options=")
 		name, value, _ := strings.Cut(option, "=")
 		switch flag := strings.ReplaceAll(name, "_", "-"); {
 		case slices.Contains(kernelOptions, name):
