@@ -78,7 +78,7 @@ func (fs *filesystem) stat(r *request) (client.Answer, error) {
 	file := fs.inodes.Use(r.inode)
 	defer file.Done()
 	size, err := file.Show(r.ctx, answer.Size, false)
-	if size != answer.Size {
+	if size != answer.Size || file.HasCachedReads() {
 		answer.Size, answer.AttrLasts = size, 0
 	}
 	return answer, err
@@ -102,7 +102,7 @@ func (fs *filesystem) publishForWriter(r *request) {
 func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
 	if !f.direct {
 		if attr, err = f.Attr(r.ctx); err == nil {
-			attr.Size, err = f.record.Settle(r.ctx)
+			attr.Size, err = f.record.Settle(r.ctx, uint32(r.thread()))
 		}
 	} else if attr, err = fs.client.GetAttr(r.ctx, r.inode); err == nil {
 		attr.Size, err = f.record.Show(r.ctx, attr.Size, true)

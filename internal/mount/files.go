@@ -130,7 +130,10 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
 	}
 	if !f.direct && mode != syscall.O_RDONLY {
-		f.record.ExpectCopies()
+		f.record.ExpectCopies(!fs.sparesGaps.Load())
+	}
+	if !f.direct && f.reads {
+		f.record.ExpectCachedReads()
 	}
 	// A reader's close has nothing to do, unless it is to drop its process's locks.
 	if mode == syscall.O_RDONLY && !handle.MayBeLocked() {
@@ -152,6 +155,9 @@ func (f *openFile) ownError(err error) error {
 }
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	if in.NodeId == probeNode {
+		return fuse.ReadResultData(buffer[:copy(buffer, probeBytes)]), fuse.OK
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	read := fs.readPages
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
@@ -168,7 +174,7 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 	defer fs.follow(f.record)
 	for {
 		began, delegated := time.Now(), false
-		n, err := f.record.Load(r.ctx, offset, into, func() (int, error) {
+		n, err := f.record.Load(r.ctx, uint32(r.thread()), offset, into, func() (int, error) {
 			delegated = true
 			return f.ReadPages(r.ctx, into, offset)
 		})
@@ -221,6 +227,9 @@ func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset ui
 }
 
 func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if in.NodeId == probeNode {
+		return uint32(len(data)), fuse.OK
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	r.ctx.savesWrites = true
 	f := fs.files.get(in.Fh)
@@ -282,7 +291,7 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 		r.fs.client.Between(r.inode, 0) // before any wait for a delegation, whose release may be waiting for that end
 	}
 	w.Unfinished = r.mayGoOn
-	if cached && r.fs.mapsDirectFiles && (f.stores || f.OthersMayStore()) {
+	if cached && !r.fs.sparesGaps.Load() && (f.stores || f.OthersMayStore()) {
 		w.Abandon = f.AbandonPages
 	}
 	take := func() error { return f.WritePart(r.ctx, part) }
@@ -317,6 +326,9 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if in.NodeId == probeNode {
+		return fuse.OK
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	f := fs.files.get(in.Fh)
 	if f.isAmidCopy(r.thread()) {

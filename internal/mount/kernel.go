@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +14,14 @@ import (
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // spliceSlack is vfs.Table's slack where only maps and splices use pages. Where read(2) does too, it is longer.
 const spliceSlack = 100 * time.Millisecond
+
+// A reader that waits for a processor is looked at again at growing intervals.
+const firstReaderPause, lastReaderPause = 50 * time.Microsecond, 2 * time.Millisecond
 
 // keepingVisit marks a visitor's open that is to leave the file's pages as they are. It means nothing else to a reader.
 const keepingVisit = unix.O_APPEND
@@ -138,6 +143,29 @@ func (k kernel) Lock(inode paddock.Inode, locked func()) (taken bool) {
 
 func (kernel) HasLeft(thread uint32) bool { return proc.Thread(thread).HasLeftChange() }
 
+func (kernel) HasEnded(thread uint32) bool {
+	return thread == 0 || unix.Kill(int(thread), 0) == unix.ESRCH
+}
+
+// AwaitReaders goes by the scheduler. A thread that has a page in hand sleeps only for that page's lock, which a drop has let go of.
+func (kernel) AwaitReaders(ctx context.Context, threads []uint32) bool {
+	var pending []func() bool
+	for _, id := range threads {
+		if thread := proc.Thread(id); thread.IsRunnable() {
+			hasRun := thread.WatchRunning()
+			pending = append(pending, func() bool { return !thread.IsRunnable() || hasRun() })
+		}
+	}
+	for pause := firstReaderPause; ; pause = min(2*pause, lastReaderPause) {
+		if pending = slices.DeleteFunc(pending, func(passed func() bool) bool { return passed() }); len(pending) == 0 {
+			return true
+		}
+		if !wait.For(ctx, pause) {
+			return false
+		}
+	}
+}
+
 // latestAttr needs no server if the file is open.
 func (fs *filesystem) latestAttr(inode paddock.Inode) (api.Attr, error) {
 	if attr, open := fs.client.OpenAttr(inode); open {
@@ -195,24 +223,4 @@ func heldAttr(fd int) *unix.Statx_t {
 	held := new(unix.Statx_t)
 	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, held) // it makes no request
 	return held
-}
-
-// probeRaises tries Device.RaiseSize, which rests on nothing that is documented, on a file that only this visitor finds.
-func (fs *filesystem) probeRaises() {
-	const size = 5000
-	var held unix.Statx_t
-	empty := &visit{attr: func() (api.Attr, error) { return api.Attr{Inode: probeNode, Mode: unix.S_IFREG, Links: 1}, nil }}
-	err := fs.asVisitor(empty, func() error {
-		fd, err := fs.byName(unix.O_PATH)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(fd)
-		_ = fs.device.RaiseSize(probeNode, size, false)
-		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
-	})
-	if err == nil && held.Size != size {
-		fs.ignoresRaises.Store(true)
-		fs.log.Warn("this kernel takes no size from a notice, so the mount refuses to resize a file that is open for reading and has just grown on another node")
-	}
 }

@@ -89,7 +89,9 @@ func (fs *filesystem) findLobby() {
 	found := make(chan struct{}) // if it fails, the first visitor that comes by name does it
 	go func() {
 		defer close(found)
-		fs.probeRaises()
+		if fs.probeRaises(); !fs.mapsDirectFiles {
+			fs.probeGaps()
+		}
 	}()
 	select {
 	case <-found:

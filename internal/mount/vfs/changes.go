@@ -163,15 +163,24 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		if w.Appends {
 			at = f.size(0)
 		}
-		if w.Cached {
+		end := w.Offset + length
+		if !w.Cached {
+			err = f.drop(ctx, pagesOf(at, at+length))
+		}
+		if err == nil && end > f.least { // the reply will raise the size
+			err = f.outlastReaders(ctx, w.Thread)
+		}
+		switch {
+		case w.Cached && err != nil:
+			f.wroteThrough(w, false)
+		case w.Cached:
 			err = f.takeCopy(ctx, w, at == w.Offset, take)
-		} else if err = f.drop(ctx, pagesOf(at, at+length)); err == nil {
+		case err == nil:
 			f.unlocked(func() { err = take() })
 		}
 		if err != nil {
 			return err
 		}
-		end := w.Offset + length
 		f.writer, f.unfinished, f.copierFinds = w.Thread, w.Unfinished, max(f.least, end)
 		if kept {
 			f.keptUntil, f.keptForWrite = time.Now().Add(keptFor), false
@@ -179,8 +188,7 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 		f.unlanded, f.most = &reply{thread: w.Thread, size: end, answered: true, isWrite: true}, max(f.most, end)
 		if f.readers == 0 {
 			f.least = max(f.least, end)
-		} else if at > w.Offset && !w.Cached {
-			f.awaitSlack(ctx)
+		} else if at > w.Offset && !w.Cached && f.awaitRise(ctx) == nil {
 			f.raise(f.size(0))
 		}
 		return nil
@@ -240,7 +248,9 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 // readyForChange gives the kernel the size from before the change. It takes what lies beyond its own for new space, and clears that in its pages.
 // It takes no offer while it is resizing the file.
 func (f *File) readyForChange(ctx context.Context, c Change) error {
-	f.awaitSlack(ctx)
+	if err := f.awaitRise(ctx); err != nil {
+		return err
+	}
 	size := f.size(0)
 	grown := f.most < size
 	f.raise(size)

@@ -3,7 +3,6 @@ package vfs
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/client/delegation"
@@ -15,11 +14,11 @@ import (
 // copierPatience ends a wait for the inode's lock or for a page, either of which such a write may hold while it waits for us.
 const copierPatience = 100 * time.Millisecond
 
-// ExpectCopies says that a descriptor will write through the pages.
-func (f *File) ExpectCopies() {
+// ExpectCopies says that a descriptor will write through the pages, and whether the kernel may clear them first. See mayHaveCleared.
+func (f *File) ExpectCopies(clears bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.copiedTo {
+	if f.copiesClear = clears; !f.copiedTo {
 		f.copiedTo, f.copierFinds = true, f.least
 	}
 }
@@ -29,9 +28,27 @@ func (f *File) outlastCopies(ctx context.Context) {
 	if !f.copiedTo || f.held != delegation.Exclusive || f.probing {
 		return
 	}
+	f.probeLock()
+	f.awaitFor(ctx, copierPatience/10, func() bool { return !f.probing })
+}
+
+func (f *File) probeLock() {
 	f.probing = true
 	f.spawn(func() { f.table.kernel.Lock(f.inode, f.Locked) }, func() { f.probing = false })
-	f.awaitFor(ctx, copierPatience/10, func() bool { return !f.probing })
+}
+
+// mayClear reports whether a write may be under way that found a smaller size than the kernel has now.
+func (f *File) mayClear() bool { return f.copiesClear && f.copierFinds < f.least }
+
+// outlastClearing comes between a rise of the size and a load. It gives up, since such a write may be waiting for the load's page.
+func (f *File) outlastClearing(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, copierPatience)
+	defer cancel()
+	over := func() bool { return !f.probing || !f.mayClear() }
+	if f.awaitFor(ctx, copierPatience, over) && f.mayClear() {
+		f.probeLock()
+		f.awaitFor(ctx, copierPatience, over)
+	}
 }
 
 // MayShare reports whether a map may have any of the pages of the range.
@@ -59,7 +76,8 @@ func (f *File) eachCopy(w Write, chosen func(page) bool, visit func(written, hel
 func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() error) (err error) {
 	missed := false
 	f.eachCopy(w, func(p page) bool { return p.load > f.copiedAfter }, func(written, held []byte) { missed = missed || !bytes.Equal(written, held) })
-	if w.Abandon != nil && f.mayHaveCleared(w) {
+	cleared := f.mayHaveCleared(w)
+	if w.Abandon != nil && cleared {
 		take = w.Abandon
 	} else if missed {
 		ctx, cancel := context.WithTimeout(ctx, copierPatience)
@@ -76,7 +94,7 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 	}
 	f.unlocked(func() { err = take() })
 	if f.readers > 0 {
-		f.wroteThrough(w, err == nil && inPlace && !missed)
+		f.wroteThrough(w, err == nil && inPlace && !missed && !cleared)
 	}
 	return err
 }
@@ -84,7 +102,7 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 // mayHaveCleared reports whether pages may have lost another node's bytes. A write clears them from the size that it found up to its own start, before it asks.
 func (f *File) mayHaveCleared(w Write) bool {
 	end := min(w.Offset, f.least)
-	return f.copierFinds < end && slices.ContainsFunc(f.pagesIn(pagesOf(f.copierFinds, end)), func(index uint64) bool { return f.pages[index].load > f.copiedAfter })
+	return f.mayClear() && f.copierFinds < end && f.mayHavePages(pagesOf(f.copierFinds, end))
 }
 
 // wroteThrough notes the pages of such a write. They are wrong if it was refused, or was an append that belongs elsewhere.

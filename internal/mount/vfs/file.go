@@ -62,9 +62,12 @@ type File struct {
 	untracked    uint64          // the latest load that is not in pages and may be in the kernel, or 0
 	invalidating bool
 
+	padding padding
+
 	// See copies.go.
 	copying           sync.RWMutex // keeps write-backs out while the client takes a copy; taken before mu
 	copiedTo, probing bool
+	copiesClear       bool
 	wroteBack         uint64 // the serial of the latest
 	copiedAfter       uint64 // the latest load that surely came before the kernel's next write through its pages
 	copierFinds       uint64 // the least size that this write can find
@@ -117,7 +120,7 @@ func (f *File) Close(reads bool) {
 	if r := f.unlanded; r != nil && !r.isWrite {
 		r.undelegated = true
 	}
-	f.paged, f.storable = false, false
+	f.paged, f.storable, f.padding = false, false, padding{}
 	f.forgetPages(f.serial)
 	f.recall()
 }

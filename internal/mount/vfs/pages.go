@@ -50,7 +50,7 @@ type load struct {
 }
 
 // Load runs read, which fills into for the kernel's pages at the offset.
-func (f *File) Load(ctx context.Context, offset uint64, into []byte, read func() (int, error)) (n int, err error) {
+func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []byte, read func() (int, error)) (n int, err error) {
 	f.mu.Lock()
 	defer f.unlock()
 	parking, hurry := context.WithCancel(ctx)
@@ -69,12 +69,20 @@ func (f *File) Load(ctx context.Context, offset uint64, into []byte, read func()
 		f.admit(l)
 		f.unlocked(func() { n, err = read() })
 		f.loaded(l, into[:n])
+		if err == nil {
+			f.notePadding(thread, offset+uint64(n))
+		}
 		served = true
 		return err
 	}
 	err = f.under(parking, forPages, func() error {
 		f.outlastCopies(parking)
-		if _, err := f.settle(parking, 0, true); err != nil {
+		_, err := f.settle(parking, 0, true)
+		if err == nil && f.held == delegation.Exclusive && f.mayClear() {
+			f.outlastClearing(parking)
+			_, err = f.settle(parking, 0, true)
+		}
+		if err != nil {
 			return err
 		}
 		return serve()

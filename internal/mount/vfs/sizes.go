@@ -59,7 +59,7 @@ func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool)
 	case f.least != f.most:
 		t.kernel.Expire(inode)
 	}
-	return f.least, f.has(size)
+	return f.least, f.has(size) && !f.padding.cachedReads
 }
 
 // Show is for a stat, an open, a seek or a lock. It gives the kernel the file's size, which is no older than known, and returns it.
@@ -89,9 +89,10 @@ func (f *File) show(ctx context.Context, known uint64, seeks bool) (size uint64,
 }
 
 // Settle is Show for a caller that is about to read pages, and may keep to the size that it has seen before them.
-func (f *File) Settle(ctx context.Context) (uint64, error) {
+func (f *File) Settle(ctx context.Context, thread uint32) (uint64, error) {
 	f.mu.Lock()
 	defer f.unlock()
+	f.noteReader(thread)
 	if err := f.outlastLoss(ctx); err != nil {
 		return 0, err
 	}
@@ -131,19 +132,14 @@ func (f *File) extend(ctx context.Context, known uint64) (size uint64, err error
 		return size, nil
 	}
 	err = f.alone(ctx, func() error {
-		f.awaitSlack(ctx)
+		if err := f.awaitRise(ctx); err != nil {
+			return err
+		}
 		size = f.size(known)
 		f.raise(size)
 		return nil
 	})
 	return size, err
-}
-
-func (f *File) awaitSlack(ctx context.Context) {
-	if f.readers > 0 && f.least < f.size(0) {
-		f.grows = true
-		f.sleepUntil(ctx, f.mayRise)
-	}
 }
 
 // raise sends a notice, which may sleep on a load's page if the file is read through pages. It needs busy.
@@ -167,7 +163,9 @@ func (f *File) settle(ctx context.Context, known uint64, delegated bool) (size u
 			_ = f.awaitLanding(ctx, r, overshotPatience)
 		}
 		err = f.alone(ctx, func() error {
-			f.awaitSlack(ctx)
+			if err := f.awaitRise(ctx); err != nil {
+				return err
+			}
 			size = f.size(known)
 			if f.raise(size); !f.has(size) {
 				f.offer(ctx, size, grace<<try)

@@ -9,6 +9,7 @@
 //     or clear pages whenever its caller next ran. A reply that the kernel cannot ignore is made under a delegation,
 //     which is kept until it has landed (changes.go).
 //  4. A write first drops the pages that it covers, so that no older page is written back over it (pages.go).
+//  5. The size does not rise over the padding of a page that a reader has in hand (padding.go).
 //
 // A file that is only written, or only read with read(2), needs no delegation here, unless a Write asks for one.
 //
@@ -50,6 +51,10 @@ type Kernel interface {
 	Lock(inode paddock.Inode, locked func()) bool
 	// HasLeft reports whether the thread is seen to be done with the change that was last answered.
 	HasLeft(thread uint32) bool
+	// HasEnded reports whether the thread is gone. It never waits.
+	HasEnded(thread uint32) bool
+	// AwaitReaders reports true once none of the threads can have taken a page before this call, and have yet to look at the size.
+	AwaitReaders(ctx context.Context, threads []uint32) bool
 }
 
 // A Client holds the delegations, and the bytes that are not yet published.
@@ -75,8 +80,7 @@ const idleFilesKept = 1 << 14
 type Table struct {
 	kernel Kernel
 	client Client
-	// slack passes between the drop of a file's pages and a rise of its size. A reader takes a page and then
-	// looks at the size, under no lock, so one that lost its processor in between would get the last page's padding.
+	// slack passes between the drop of a file's pages and a rise of its size. See padding.go.
 	slack time.Duration
 
 	// These count the pages whose sums are kept, the files that may have been stored to, and those that wait for a delegation.

@@ -25,7 +25,7 @@ import (
 // the record does in the next step of virtual time. Blank lines and those that start with # are left out.
 const step = 300 * time.Millisecond
 
-const inode = 7
+const inode, reader = 7, 2
 
 var (
 	pageBytes = uint64(os.Getpagesize())
@@ -82,6 +82,8 @@ type world struct {
 	kernelSize uint64
 	pages      map[uint64][]byte
 	locked     map[uint64]bool
+	lockers    int    // who wait for the inode's lock
+	starved    bool   // the reader waits for a processor
 	stored     bool   // to the first page
 	landing    func() // of the reply whose caller holds the inode's lock
 
@@ -138,6 +140,13 @@ func (w *world) do(ctx context.Context, words []string) {
 		w.say("size", n)
 	case "fault":
 		err = w.fault(ctx, n)
+	case "read": // through the pages, which it finds
+		w.file.ExpectCachedReads()
+		_, err = w.file.Settle(ctx, reader+1)
+		_, lent := w.table.Found(inode, locked(w, func() uint64 { return w.size }))
+		w.say("attributes lent:", lent)
+	case "starve", "run":
+		w.with(func() { w.starved = words[0] == "starve" })
 	case "store":
 		w.with(func() { w.pages[0][0], w.stored = 's', true })
 	case "sync":
@@ -152,6 +161,12 @@ func (w *world) do(ctx context.Context, words []string) {
 		})
 	case "keep":
 		err = w.file.Keep(ctx, true, func() error { return nil })
+	case "copier": // a descriptor that writes through the pages
+		w.file.ExpectCopies(words[1] == "clears")
+	case "fsync":
+		w.file.Locked()
+	case "lock": // by a write that has yet to ask
+		w.with(func() { w.landing = func() {} })
 	case "cached": // a write through the pages
 		abandon := func() error { return errors.New("abandoned") }
 		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Cached: true, Abandon: abandon}, func() error {
@@ -189,7 +204,7 @@ func (w *world) fault(ctx context.Context, index uint64) error {
 	w.with(func() { w.locked[index] = true })
 	page := make([]byte, pageBytes)
 	defer w.with(func() { w.pages[index] = page; delete(w.locked, index) })
-	_, err := w.file.Load(ctx, index*pageBytes, page, func() (int, error) {
+	_, err := w.file.Load(ctx, reader, index*pageBytes, page, func() (int, error) {
 		w.say("load", index, "at size", locked(w, func() uint64 { return w.kernelSize }))
 		return copy(page, "bytes"), nil
 	})
@@ -245,7 +260,13 @@ func (w *world) ReadCache(_ paddock.Inode, offset uint64, into []byte) int {
 }
 
 func (w *world) Lock(_ paddock.Inode, held func()) bool {
-	w.with(func() { w.until(func() bool { return w.landing == nil }) })
+	var turn time.Duration
+	w.with(func() {
+		turn, w.lockers = time.Duration(w.lockers), w.lockers+1
+		w.until(func() bool { return w.landing == nil })
+		w.lockers--
+	})
+	time.Sleep(turn) // so that those who have waited go in order
 	if !w.IsCopying(inode) {
 		w.say("locked")
 	}
@@ -254,6 +275,16 @@ func (w *world) Lock(_ paddock.Inode, held func()) bool {
 }
 
 func (w *world) HasLeft(uint32) bool { return false }
+
+func (w *world) HasEnded(uint32) bool { return false }
+
+func (w *world) AwaitReaders(_ context.Context, threads []uint32) bool {
+	if locked(w, func() bool { return w.starved }) {
+		w.say("await", threads)
+	}
+	w.with(func() { w.until(func() bool { return !w.starved }) })
+	return true
+}
 
 func (w *world) Acquire(_ context.Context, _ paddock.Inode, mode delegation.Mode) error {
 	w.say("acquire", modeNames[mode])

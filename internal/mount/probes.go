@@ -1,0 +1,61 @@
+package mount
+
+import (
+	"bytes"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// A kernel's version says little of what it does, since vendors port changes back. So a new mount tries it, on a file that only a visitor finds.
+
+// probeBytes answers a read of that file.
+var probeBytes = []byte("xx")
+
+// onProbeFile runs try on a visitor, with a descriptor of that file.
+func (fs *filesystem) onProbeFile(size uint64, flags int, try func(fd int) error) error {
+	attr := api.Attr{Inode: probeNode, Mode: unix.S_IFREG | 0o666, Links: 1, Size: size}
+	return fs.asVisitor(&visit{attr: func() (api.Attr, error) { return attr, nil }}, func() error {
+		fd, err := fs.byName(flags)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		return try(fd)
+	})
+}
+
+// probeRaises tries Device.RaiseSize, which rests on nothing that is documented.
+func (fs *filesystem) probeRaises() {
+	const size = 5000
+	var held unix.Statx_t
+	err := fs.onProbeFile(0, unix.O_PATH, func(fd int) error {
+		_ = fs.device.RaiseSize(probeNode, size, false)
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
+	})
+	if err == nil && held.Size != size {
+		fs.ignoresRaises.Store(true)
+		fs.log.Warn("this kernel takes no size from a notice, so the mount refuses to resize a file that is open for reading and has just grown on another node")
+	}
+}
+
+// probeGaps finds out whether a write through the pages leaves them alone between the end of the file and its own start.
+// It loads a page that has a byte beyond the end, and writes beyond that.
+func (fs *filesystem) probeGaps() {
+	held := make([]byte, len(probeBytes))
+	err := fs.onProbeFile(1, unix.O_RDWR, func(fd int) error {
+		if _, err := unix.Pread(fd, make([]byte, 1), 0); err != nil {
+			return err
+		}
+		_, err := unix.Pwrite(fd, probeBytes, int64(len(probeBytes)))
+		var other sync.WaitGroup // a visitor does not have the device
+		other.Go(func() { fs.device.ReadCache(probeNode, 0, held) })
+		other.Wait()
+		return err
+	})
+	if fs.sparesGaps.Store(err == nil && bytes.Equal(held, probeBytes)); !fs.sparesGaps.Load() && err != unix.EROFS {
+		fs.log.Warn("this kernel may clear pages before a write beyond a file's end, so the mount fails such a write if the file has just grown on another node and been read here", "error", err)
+	}
+}
