@@ -77,7 +77,7 @@ func (fs *filesystem) stat(r *request) (client.Answer, error) {
 	}
 	file := fs.inodes.Use(r.inode)
 	defer file.Done()
-	size, err := file.Show(r.ctx, answer.Size, false)
+	size, err := file.Stat(r.ctx, uint32(r.thread()), answer.Size)
 	if size != answer.Size || file.HasCachedReads() {
 		answer.Size, answer.AttrLasts = size, 0
 	}

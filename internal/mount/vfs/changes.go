@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// landingPatience is how long an open waits for a reply to land. Its own caller may hold the inode's lock.
+	// landingPatience is how long an open or a stat waits for a reply to land. Its own caller may hold the inode's lock.
 	landingPatience = 10 * time.Second
 	// overshotPatience is how long a load waits for a write that will make the kernel's size too great.
 	overshotPatience = 100 * time.Millisecond
@@ -21,9 +21,10 @@ const (
 // A reply is one that sets the kernel's size whenever its caller next runs, however late that is.
 // The caller holds the inode's lock until then.
 type reply struct {
-	thread   uint32
-	size     uint64
-	answered bool
+	thread     uint32
+	size       uint64
+	answered   bool
+	answeredAt time.Time
 	// overtaken says that the kernel may be left with another size.
 	overtaken bool
 	// isWrite marks one that can only raise the size, and that more parts of its call may follow.
@@ -236,7 +237,7 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 		if c.Reaches != nil {
 			size, r.overtaken = max(f.least, *c.Reaches), f.most > max(f.least, *c.Reaches)
 		}
-		r.size, r.answered = size, true
+		r.size, r.answered, r.answeredAt = size, true, time.Now()
 		if c.Resizes {
 			f.keptUntil = time.Time{}
 		}

@@ -62,7 +62,7 @@ func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool)
 	return f.least, f.has(size) && !f.padding.cachedReads
 }
 
-// Show is for a stat, an open, a seek or a lock. It gives the kernel the file's size, which is no older than known, and returns it.
+// Show is for an open, a seek or a lock. It gives the kernel the file's size, which is no older than known, and returns it.
 func (f *File) Show(ctx context.Context, known uint64, seeks bool) (size uint64, err error) {
 	f.mu.Lock()
 	defer f.unlock()
@@ -149,9 +149,13 @@ func (f *File) raise(size uint64) {
 	}
 	f.mayHave(size)
 	raised, maySleep := false, f.paged || f.readers > f.opening
+	r := f.unlanded
 	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size, maySleep) })
 	if raised {
 		f.least = size
+	}
+	if r != nil && r != f.unlanded && !r.isWrite {
+		f.mayHave(r.size) // it may have landed after the notice
 	}
 }
 

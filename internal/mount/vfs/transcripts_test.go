@@ -136,7 +136,7 @@ func (w *world) do(ctx context.Context, words []string) {
 		told, _ := w.table.Found(inode, locked(w, func() uint64 { return w.size }))
 		w.say("size", told)
 	case "stat":
-		n, err = w.file.Show(ctx, 0, false)
+		n, err = w.file.Stat(ctx, thread+1, 0)
 		w.say("size", n)
 	case "fault":
 		err = w.fault(ctx, n)
