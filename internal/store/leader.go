@@ -25,7 +25,7 @@ type leader struct {
 	stays sync.Map
 
 	turns  wire.Turns // at mu
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	over   bool // the term has ended, and tasks takes no more
 	window window
 	locks  lockTable
@@ -80,7 +80,8 @@ type obstacle struct {
 	entry  host.Seq
 }
 
-// obstacleTo checks a part against the locks, and its reads against the writes up to through. It needs the mutex.
+// obstacleTo checks a part against the locks, and its reads against the writes up to through.
+// It needs the mutex, which may be shared if the part has no changes.
 func (l *leader) obstacleTo(p *part, through host.Seq, place ticket, preparing bool) (_ obstacle, blocked bool) {
 	if len(p.Reads) > 0 && p.Term != l.term.Number {
 		return obstacle{}, true

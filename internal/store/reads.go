@@ -22,11 +22,16 @@ const (
 	scanBytes = 2 << 20
 )
 
-// lockToRead takes the leader's mutex, once it has waited for whatever is now
+// lockToRead shares the leader's mutex, once it has waited for whatever is now
 // sure to spoil a read of the span. It does not wait for what comes meanwhile:
 // validation catches that, and a ticket's claim keeps it away.
 func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error {
-	l.turns.Lock(ctx, &l.mu)
+	if place != (ticket{}) {
+		l.turns.Lock(ctx, &l.mu)
+		l.claim(place, span, claimed)
+		l.mu.Unlock()
+	}
+	l.mu.RLock()
 	overdue := l.overdueWriter(span)
 	if l.locks.isEmpty() && place == (ticket{}) && overdue == 0 {
 		return nil
@@ -41,20 +46,19 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 		}
 	}
 	if place != (ticket{}) {
-		l.claim(place, span, claimed)
 		span.At = l.term.Committed()
 		waits = append(waits, obstacle{entry: l.window.overwriter(span, l.window.latest)})
 	}
 	if len(waits) == 0 {
 		return nil
 	}
-	l.mu.Unlock()
+	l.mu.RUnlock()
 	for _, o := range waits {
 		if err := l.outwait(ctx, o); err != nil {
 			return err
 		}
 	}
-	l.mu.Lock()
+	l.mu.RLock()
 	return nil
 }
 
@@ -91,13 +95,19 @@ func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte,
 		return nil, 0, err
 	}
 	at = l.term.Committed()
-	v, known := l.window.lookup(k)
+	v, known := l.window.peek(k)
+	fading := known && !l.window.isYoung(k)
 	if known && v.seq > at {
 		if earlier := l.unapplied(read{From: k}, at); len(earlier) > 0 {
 			v = version{value: earlier[len(earlier)-1].Value}
 		}
 	}
-	l.mu.Unlock()
+	l.mu.RUnlock()
+	if fading {
+		l.turns.Lock(ctx, &l.mu)
+		l.window.keep(k)
+		l.mu.Unlock()
+	}
 	if known && v.seq <= at {
 		return v.value, at, nil
 	}
@@ -179,7 +189,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 	}
 	reply.Read.At = l.term.Committed()
 	unapplied := l.unapplied(reply.Read, reply.Read.At)
-	l.mu.Unlock()
+	l.mu.RUnlock()
 	reply.Pairs, reply.Read.To, err = l.loadRows(kv.Range{From: request.From, To: request.To}, request.Limit, request.KeysOnly)
 	reply.Pairs = overlay(reply.Pairs, unapplied, kv.Range{From: request.From, To: reply.Read.To})
 	return reply, err
@@ -189,10 +199,10 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 // seen yet do not trouble it, because it can be ordered before them.
 // Its reads have waited for those that were past their deadline.
 func (l *leader) validate(ctx context.Context, p *part) error {
-	l.turns.Lock(ctx, &l.mu)
+	l.mu.RLock()
 	reads := part{Term: p.Term, Reads: p.Reads}
 	o, blocked := l.obstacleTo(&reads, l.term.Committed(), ticket{}, false)
-	l.mu.Unlock()
+	l.mu.RUnlock()
 	if blocked {
 		return l.lose(ctx, o)
 	}

@@ -75,7 +75,7 @@ func (l *leader) trySnapshot(ctx context.Context, place ticket) (*Snapshot, erro
 		return nil, err
 	}
 	prepares, settled := l.prepares, l.locks.blocker(whole, shared, place, false) == nil
-	l.mu.Unlock()
+	l.mu.RUnlock()
 	if !settled {
 		return nil, nil
 	}

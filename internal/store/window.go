@@ -69,15 +69,16 @@ func (w *window) peek(k kv.Key) (version, bool) {
 	return v, ok
 }
 
-// lookup is peek for a key that is in use, and should stay.
-func (w *window) lookup(k kv.Key) (version, bool) {
-	v, ok := w.young.values[k]
-	if !ok {
-		if v, ok = w.old.values[k]; ok {
-			w.remember(k, v)
-		}
+func (w *window) isYoung(k kv.Key) bool {
+	_, young := w.young.values[k]
+	return young
+}
+
+// keep saves a key that is in use from being dropped with the old generation.
+func (w *window) keep(k kv.Key) {
+	if v, known := w.old.values[k]; known && !w.isYoung(k) {
+		w.remember(k, v)
 	}
-	return v, ok
 }
 
 // fill caches a value that was read from the disk no earlier than the entry at, unless it may since have been written.
