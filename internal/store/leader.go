@@ -6,7 +6,6 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
@@ -24,7 +23,8 @@ type leader struct {
 	// stays has the *pass, by passID, of each part that is in the gate between two attempts.
 	stays sync.Map
 
-	turns  wire.Turns // at mu
+	// Reads share mu. What every transaction does with it held exclusively goes through steps.
+	steps  combiner
 	mu     sync.RWMutex
 	over   bool // the term has ended, and tasks takes no more
 	window window
@@ -46,11 +46,13 @@ type leader struct {
 // The windows take an eighth of the memory if the server leads its share of the partitions.
 func newLeader(s *Store, term *host.Term) *leader {
 	share := (s.Partitions() + len(s.config.Founders) - 1) / len(s.config.Founders)
-	return &leader{
+	l := &leader{
 		store: s, term: term, ctx: term.Context(),
 		window: window{generationBytes: int(s.config.MemoryBytes) / 16 / max(share, 4)},
 		claims: map[ticket]*holder{}, prepared: map[txID]*holder{}, attempts: map[txID]*attempt{},
 	}
+	l.steps.lock = &l.mu
+	return l
 }
 
 // spawn runs a task that ends with the term. If that is already over, there is nothing for the task to wait for.
@@ -165,58 +167,65 @@ func (l *leader) awaitEntry(ctx context.Context, entry *host.Entry, then func())
 }
 
 // admit puts the part's changes in the log, along with some of the store's own, if its compares hold.
-func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writes) (*host.Entry, obstacle, error) {
+func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writes) (entry *host.Entry, o obstacle, err error) {
 	if l.term.Throttle(ctx); ctx.Err() != nil {
 		return nil, obstacle{}, paddock.Interrupted(ctx)
 	}
-	if err := l.lockWithCounters(ctx, p.Changes); err != nil {
-		return nil, obstacle{}, err
-	}
-	defer l.mu.Unlock()
 	deadline := deadlineOf(ctx)
-	if hasPassed(deadline) {
-		return nil, obstacle{}, ErrExpired
-	}
-	if o, blocked := l.obstacleTo(p, l.window.latest, place, false); blocked {
-		return nil, o, errConflict
-	}
-	entry, err := l.write(p.Changes, own)
-	if err == nil {
-		l.noteDue(entry.Seq, deadline)
-	}
-	return entry, obstacle{}, err
+	err = l.withCounters(ctx, p.Changes, func() (err error) {
+		if hasPassed(deadline) {
+			return ErrExpired
+		}
+		var blocked bool
+		if o, blocked = l.obstacleTo(p, l.window.latest, place, false); blocked {
+			return errConflict
+		}
+		if entry, err = l.write(p.Changes, own); err == nil {
+			l.noteDue(entry.Seq, deadline)
+		}
+		return err
+	})
+	return entry, o, err
 }
 
-// lockWithCounters takes the mutex at a moment when the window has every counter that the changes need.
-func (l *leader) lockWithCounters(ctx context.Context, changes []change) error {
-	for l.turns.Lock(ctx, &l.mu); ; {
-		var cold []pair
-		for i := range changes {
-			if c := &changes[i]; c.Op != opPut {
-				if _, known := l.window.peek(c.Key); !known {
-					cold = append(cold, pair{Key: c.Key})
-				}
+// withCounters runs a step under the mutex, at a moment when the window has every counter that the changes need.
+func (l *leader) withCounters(ctx context.Context, changes []change, step func() error) (err error) {
+	var cold []pair
+	var at host.Seq
+	for {
+		l.steps.do(ctx, func() {
+			for _, counter := range cold {
+				l.window.fill(counter.Key, counter.Value, at)
 			}
-		}
+			cold, at = l.coldCounters(changes), l.term.Committed()
+			if cold == nil {
+				err = step()
+			}
+		})
 		if cold == nil {
-			return nil
+			return err
 		}
-		at := l.term.Committed()
-		l.mu.Unlock()
 		for i := range cold {
-			var err error
 			if cold[i].Value, err = l.load(cold[i].Key); err != nil {
 				return err
 			}
 		}
-		l.mu.Lock()
-		for _, counter := range cold {
-			l.window.fill(counter.Key, counter.Value, at)
-		}
 	}
 }
 
-// write gives changes to the log and the window. It needs lockWithCounters.
+// coldCounters returns the keys of those that the window lacks. It needs the mutex.
+func (l *leader) coldCounters(changes []change) (cold []pair) {
+	for i := range changes {
+		if c := &changes[i]; c.Op != opPut {
+			if _, known := l.window.peek(c.Key); !known {
+				cold = append(cold, pair{Key: c.Key})
+			}
+		}
+	}
+	return cold
+}
+
+// write gives changes to the log and the window. It needs withCounters.
 func (l *leader) write(changes []change, own host.Writes) (*host.Entry, error) {
 	l.writes, l.resolved = append(l.writes[:0], own...), l.resolve(l.resolved[:0], changes)
 	defer clear(l.resolved)

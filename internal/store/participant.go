@@ -131,17 +131,17 @@ func (l *leader) serveFinish(ctx context.Context, o *outcome) (*wire.Empty, erro
 	})
 }
 
-func (l *leader) finish(h *holder, o *outcome) (_ *host.Entry, err error) {
+func (l *leader) finish(h *holder, o *outcome) (entry *host.Entry, err error) {
 	var changes []change
 	if o.Committed {
 		changes = h.part.Changes
 	}
-	if err := l.lockWithCounters(l.ctx, changes); err != nil {
-		return nil, err
-	}
-	defer l.mu.Unlock()
-	if h.finishing == nil {
-		h.finishing, err = l.write(changes, host.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil))
-	}
-	return h.finishing, err
+	err = l.withCounters(l.ctx, changes, func() (err error) {
+		if h.finishing == nil {
+			h.finishing, err = l.write(changes, host.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil))
+		}
+		entry = h.finishing
+		return err
+	})
+	return entry, err
 }

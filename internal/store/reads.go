@@ -27,9 +27,7 @@ const (
 // validation catches that, and a ticket's claim keeps it away.
 func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error {
 	if place != (ticket{}) {
-		l.turns.Lock(ctx, &l.mu)
-		l.claim(place, span, claimed)
-		l.mu.Unlock()
+		l.steps.do(ctx, func() { l.claim(place, span, claimed) })
 	}
 	l.mu.RLock()
 	overdue := l.overdueWriter(span)
@@ -46,8 +44,8 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 		}
 	}
 	if place != (ticket{}) {
-		span.At = l.term.Committed()
-		waits = append(waits, obstacle{entry: l.window.overwriter(span, l.window.latest)})
+		current := read{From: span.From, To: span.To, At: l.term.Committed()}
+		waits = append(waits, obstacle{entry: l.window.overwriter(current, l.window.latest)})
 	}
 	if len(waits) == 0 {
 		return nil
@@ -104,20 +102,22 @@ func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte,
 	}
 	l.mu.RUnlock()
 	if fading {
-		l.turns.Lock(ctx, &l.mu)
-		l.window.keep(k)
-		l.mu.Unlock()
+		l.steps.post(func() { l.window.keep(k) })
 	}
 	if known && v.seq <= at {
 		return v.value, at, nil
 	}
 	if value, err = l.load(k); err == nil && !known {
-		l.turns.Lock(ctx, &l.mu)
-		l.window.fill(k, value, at)
-		l.ageWindow()
-		l.mu.Unlock()
+		l.cache(k, value, at)
 	}
 	return value, at, err
+}
+
+func (l *leader) cache(k kv.Key, value []byte, at host.Seq) {
+	l.steps.post(func() {
+		l.window.fill(k, value, at)
+		l.ageWindow()
+	})
 }
 
 // unapplied returns the writes to the span, up to the entry at, that the state may lack. It needs the mutex.

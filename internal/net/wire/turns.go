@@ -20,10 +20,17 @@ func (t *Turns) Lock(ctx context.Context, mu interface {
 	if mu.TryLock() {
 		return
 	}
-	if serial, ok := ctx.Value(serialKey{}).(uint32); ok {
-		lane := &t.lanes[serial%uint32(len(t.lanes))]
-		lane.Lock()
-		defer lane.Unlock()
-	}
+	defer t.Take(ctx)()
 	mu.Lock()
+}
+
+// Take waits until no other call of the handler's connection has the turn.
+func (t *Turns) Take(ctx context.Context) (release func()) {
+	serial, ok := ctx.Value(serialKey{}).(uint32)
+	if !ok {
+		return func() {}
+	}
+	lane := &t.lanes[serial%uint32(len(t.lanes))]
+	lane.Lock()
+	return lane.Unlock
 }
