@@ -15,13 +15,6 @@ func (n node) scanExtents(tx kv.Tx, from, to uint64, limit int) []schema.Row[sch
 	if to = min(to, n.Size); n.Allocated == 0 || from >= to {
 		return nil
 	}
-	// A small file nearly always has one extent, which the leader may have in memory. A scan always goes to Pebble.
-	if n.Size <= schema.MaxPieceBytes && n.Allocated == n.Size {
-		key := schema.ExtentKey(n.id, n.Size)
-		if e := schema.Get[schema.Extent](tx, key); e != nil && e.Start == 0 {
-			return []schema.Row[schema.Extent]{{Key: key, Record: e}}
-		}
-	}
 	// The upper bound keeps the scan out of the tombstones that a truncation leaves.
 	r := schema.ExtentsFrom(n.id, from)
 	r.To = schema.ExtentKey(n.id, min(to+schema.MaxPieceBytes, n.Size)+1)
