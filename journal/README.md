@@ -9,6 +9,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [transactions.md](transactions.md) | Why the leader decides a transaction before the log, and how one spans partitions |
 | [partitions.md](partitions.md) | What partitions buy, and what they cost |
 | [commits.md](commits.md) | Where a commit's time goes, and what shortened it |
+| [admission.md](admission.md) | Why a leader admits changes in batches, and what that gives one busy directory |
 | [amnesia.md](amnesia.md) | How a server learns that its disk is old |
 | [founding-and-restoring.md](founding-and-restoring.md) | Why founding and restoring are commands, boots in place of clocks, and where rows are migrated |
 | [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
