@@ -7,7 +7,7 @@
 // taken effect, but does not take effect later (lease.Change, and commit.go for writes).
 //
 // A look-up goes to the cache (cached.go) or through ask, and a change through change (calls.go).
-// What is worth caching is learnt from the answers (worth.go, habits.go).
+// What is worth caching is learnt from the answers (worth.go, habits.go). The extents, bytes and listings of inputs outlast their opens (inputs.go).
 //
 // The handles on an inode share one file (file.go). It has windows on the extent map, which
 // reads go by (read.go), and a draft, in which written bytes wait until they are published (draft.go).
@@ -57,7 +57,7 @@ type Config struct {
 	Network wire.Network
 	// Patience is how long a call waits for servers that do not answer.
 	Patience time.Duration
-	// BufferBytes bounds the file data in memory: what is written but not yet stored, and what is read ahead.
+	// BufferBytes bounds the file data in memory: what is written but not yet stored, and what is read ahead. As much again is for inputs that are kept.
 	BufferBytes int64
 	// NoCache asks a server at every call, so that no answer rests on the rate of a clock.
 	NoCache bool
@@ -75,6 +75,7 @@ type Client struct {
 	reader  *data.Reader
 	cache   *cache.Cache // nil if there is none
 	habits  *habits
+	inputs  inputs
 	files   *openFiles
 	closed  closedFiles
 	lockers *lockers
@@ -120,6 +121,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		config:       config,
 		pool:         wire.NewPool(config.Network),
 		habits:       newHabits(),
+		inputs:       newInputs(0),
 		files:        newOpenFiles(),
 		closed:       newClosedFiles(),
 		lockers:      &lockers{byInode: map[paddock.Inode][]*locker{}},
@@ -141,6 +143,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	c.mu.Unlock()
 	if !config.NoCache {
 		c.cache = cache.New(c.router)
+		c.inputs = newInputs(config.BufferBytes)
 	}
 	c.metrics = newMetrics(c, config.Metrics)
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -143,7 +143,7 @@ func (d *Dir) goBack(number uint64) {
 }
 
 func (d *Dir) fetch(ctx context.Context) error {
-	reply, err := ask(ctx, d.client, d.inode.Partition(), api.List, &api.ListRequest{Dir: d.inode, After: d.after})
+	reply, err := d.client.list(ctx, api.ListRequest{Dir: d.inode, After: d.after})
 	if errors.Is(err, syscall.ESTALE) {
 		return syscall.ENOENT // as getdents(2) says of a directory that has been removed
 	}
@@ -161,10 +161,12 @@ func (d *Dir) fetch(ctx context.Context) error {
 	if n := len(reply.Entries); n > 0 {
 		d.after = reply.Entries[n-1].Name
 	}
-	if d.Omit != nil {
-		reply.Entries = slices.DeleteFunc(reply.Entries, func(entry api.Listed) bool { return d.Omit(entry.Name) })
+	for _, entry := range reply.Entries {
+		if d.Omit == nil || !d.Omit(entry.Name) {
+			d.entries = append(d.entries, entry)
+		}
 	}
-	d.entries, d.finished = append(d.entries, reply.Entries...), !reply.More
+	d.finished = !reply.More
 	return nil
 }
 

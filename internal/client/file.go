@@ -24,6 +24,8 @@ type file struct {
 	uses   int // guarded by openFiles.mu
 	// drops counts the drafts that have failed with pieces in them.
 	drops atomic.Uint64
+	// reopened says that the latest open found the map that an earlier one had left.
+	reopened atomic.Bool
 
 	mu        sync.Mutex
 	attr      api.Attr  // its Version never falls
@@ -105,7 +107,8 @@ func (f *file) checked(asked time.Time) {
 // open asks whether the caller may use the file, and learns its present state.
 func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) error {
 	if attr, ok := f.client.CachedRecord(f.inode); ok && want&access.Write == 0 {
-		f.see(&attr) // the extents can wait for a read
+		f.see(&attr)
+		f.reopened.Store(f.reuseMap()) // otherwise the extents can wait for a read
 		return f.client.May(who, &attr, want)
 	}
 	held := f.client.files.isKept(f.inode, under)
@@ -115,6 +118,7 @@ func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) e
 	request := &api.OpenRequest{Inode: f.inode, Want: want, Held: held && under.ended() == nil, TrustClocks: !f.client.config.NoCache}
 	reply, err := askAs(ctx, f.client, who, f.inode.Partition(), api.Open, request, &request.Caller)
 	if err == nil {
+		f.reopened.Store(f.keptMap(&reply.Attr) != nil)
 		f.addWindow(0, reply)
 	}
 	return err

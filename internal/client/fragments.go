@@ -65,7 +65,7 @@ func (d *draft) join(ctx context.Context, author Caller, from, end uint64) (reac
 	}
 	present := span{from, make([]byte, end-from)}
 	p := planOf(present, extents)
-	if err := p.carryOut(ctx, f.client, new(readAhead)); err != nil {
+	if err := p.carryOut(ctx, f, new(readAhead)); err != nil {
 		return 0, err
 	}
 	return end, d.rewrite(ctx, author, present, w.version, extents)

@@ -61,7 +61,7 @@ func (f *file) readAfresh(ctx context.Context, s span, ahead *readAhead, placed 
 		if f.drops.Load() != dropsBeforeLast {
 			p.fetchAll() // the buffer may hold bytes of a draft that has been dropped
 		}
-		err = p.carryOut(ctx, f.client, ahead)
+		err = p.carryOut(ctx, f, ahead)
 		stale := errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
 		lost := tries >= maxStaleMaps && !errors.Is(err, paddock.ErrUnavailable)
 		if !stale || lost || !wait.For(ctx, time.Duration(tries-1)*staleMapPause) {
@@ -290,7 +290,7 @@ func (p *plan) fetchAll() {
 	}
 }
 
-func (p *plan) carryOut(ctx context.Context, c *Client, ahead *readAhead) error {
+func (p *plan) carryOut(ctx context.Context, of *file, ahead *readAhead) error {
 	for _, hole := range p.unclaimed {
 		clear(hole.into)
 	}
@@ -298,10 +298,7 @@ func (p *plan) carryOut(ctx context.Context, c *Client, ahead *readAhead) error 
 		if f.done {
 			return nil
 		}
-		if !ahead.fill(ctx, *f) {
-			err = c.reader.Read(ctx, f.extent, f.from, f.into)
-		}
-		if err == nil {
+		if err = of.fill(ctx, f, ahead); err == nil {
 			f.done = true
 			progressOf(ctx).fetched()
 		}

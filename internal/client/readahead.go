@@ -16,34 +16,36 @@ const (
 	slackBytes    = 256 << 10
 	maxAheadBytes = 8 << 20
 	maxPrefetches = 64
+	// Sequential reads that began in the middle of a file may be of one tile, until they have gone this far.
+	tileBytes = 512 << 10
 	// A handle that is idle for aheadIdle gives back its memory.
 	aheadIdle = 2 * time.Second
 )
 
-// readAhead fetches the extents that a sequential reader is about to need.
+// readAhead fetches the chunks that a sequential reader is about to need.
 //
 // It keeps them by the piece that they come from, and a piece never changes. So
 // nothing here can be stale: after the file has changed, it is merely not asked for.
 type readAhead struct {
 	mu         sync.Mutex
-	next       uint64 // where a sequential read would start
-	depth      uint64 // how far ahead to fetch; it grows fourfold with each sequential read
+	began      uint64 // where the sequential reads did
+	next       uint64 // where another would start
+	depth      uint64 // how far ahead to fetch
+	frontier   uint64 // how far that has been done
 	prefetches []*prefetch
 	idle       *time.Timer
 }
 
 type prefetch struct {
-	extent schema.Extent
-	done   chan struct{}
+	part schema.Piece
+	end  uint64 // in the file
+	done chan struct{}
 	// These are guarded by readAhead.mu.
 	bytes   *block.ReadReply // set once they have arrived, until they are dropped
 	dropped bool
 }
 
-// cost is the most memory that the extent's bytes can take.
-func (p *prefetch) cost() int64 {
-	return int64(min(p.extent.Length+2*schema.SumBytes, p.extent.Piece.Length))
-}
+func (p *prefetch) cost() int64 { return int64(p.part.Length) }
 
 // advance notes a read, and fetches what is likely to follow it.
 func (r *readAhead) advance(f *file, offset uint64, length int) {
@@ -54,58 +56,90 @@ func (r *readAhead) advance(f *file, offset uint64, length int) {
 	r.next = offset + uint64(length)
 	if !sequential {
 		r.reset(f.client)
+		r.began = offset
 		return
 	}
-	for len(r.prefetches) > 0 && r.prefetches[0].extent.End()+slackBytes <= offset {
+	for len(r.prefetches) > 0 && r.prefetches[0].end+slackBytes <= offset {
 		r.prefetches[0].drop(f.client)
 		r.prefetches = r.prefetches[1:]
 	}
-	r.depth = min(4*max(r.depth, uint64(length)), maxAheadBytes)
-	frontier := offset
-	if n := len(r.prefetches); n > 0 {
-		frontier = max(frontier, r.prefetches[n-1].extent.End())
-	}
+	streams := r.deepen(length)
+	r.frontier = max(r.frontier, offset)
 	f.mu.Lock()
-	w, _ := f.windowAt(frontier)
+	w, _ := f.windowAt(r.frontier)
+	size := f.attr.Size
 	f.mu.Unlock()
-	if frontier < r.next+r.depth {
-		r.start(f.client, w.overlapping(frontier, r.next+r.depth))
+	for _, extent := range w.overlapping(r.frontier, r.next+r.depth) {
+		end := extent.End()
+		if !streams {
+			end = min(end, r.next) // the rest of the last chunk comes anyway, and serves the next short read
+		}
+		if r.frontier >= r.next+r.depth || !r.start(f, &extent, end, !streams || f.keepsStreams(size)) {
+			return
+		}
 	}
 }
 
-func (r *readAhead) start(c *Client, extents []schema.Extent) {
-	for _, extent := range extents[:min(len(extents), maxPrefetches-len(r.prefetches))] {
-		p := &prefetch{extent: extent, done: make(chan struct{})}
-		if !c.aheadRoom.TryAcquire(p.cost()) {
-			return
+// followsSeek reports whether the latest reads began in the middle of the file.
+func (r *readAhead) followsSeek() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.began > 0
+}
+
+// deepen reports whether the reads are a stream. After a seek the depth follows what they have used, so the next seek wastes little.
+func (r *readAhead) deepen(length int) (streams bool) {
+	switch {
+	case r.began == 0:
+		r.depth = min(4*max(r.depth, uint64(length)), maxAheadBytes)
+	case r.next > r.began+tileBytes:
+		r.depth = min((r.next-r.began)/2, maxAheadBytes)
+	}
+	return r.depth > 0
+}
+
+// start moves the frontier over the extent's chunks as far as end, unless there is no room for them.
+func (r *readAhead) start(f *file, extent *schema.Extent, end uint64, keep bool) bool {
+	c, from := f.client, max(r.frontier, extent.Start)
+	part, skip, err := chunksFor(extent, from, end)
+	if err != nil {
+		return false
+	}
+	end = min(from+uint64(part.Length)-uint64(skip), extent.End())
+	if part, needed := f.unkept(part); needed {
+		p := &prefetch{part: part, end: end, done: make(chan struct{})}
+		if len(r.prefetches) == maxPrefetches || !c.aheadRoom.TryAcquire(p.cost()) {
+			return false
 		}
 		r.prefetches = append(r.prefetches, p)
-		c.spawn(func() { r.fetch(c, p) })
+		c.spawn(func() { r.fetch(f, p, keep) })
 		if r.idle == nil {
 			r.idle = time.AfterFunc(aheadIdle, func() { r.stop(c) })
 		}
 		r.idle.Reset(aheadIdle)
 	}
+	r.frontier = end
+	return true
 }
 
 // fetch keeps quiet about a failure. The read that needs the bytes will meet it too.
-func (r *readAhead) fetch(c *Client, p *prefetch) {
+func (r *readAhead) fetch(f *file, p *prefetch, keep bool) {
 	defer close(p.done)
-	ctx, cancel := context.WithTimeout(c.ctx, aheadIdle)
+	ctx, cancel := context.WithTimeout(f.client.ctx, aheadIdle)
 	defer cancel()
-	bytes, err := c.reader.Bytes(ctx, p.extent, p.extent.Start, int(p.extent.Length))
+	bytes, err := f.fetchChunks(ctx, p.part, keep)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil || p.dropped {
-		c.aheadRoom.Release(p.cost())
+		f.client.aheadRoom.Release(p.cost())
 		return
 	}
 	p.bytes = bytes
 }
 
-// fill serves the fetch from what was read ahead, and reports whether it could.
-func (r *readAhead) fill(ctx context.Context, f fetch) bool {
-	p := r.find(&f.extent)
+// use lends the chunk to take if it has been read ahead, and waits for one that is on its way.
+func (r *readAhead) use(ctx context.Context, f *file, id chunkID, take func([]byte)) bool {
+	p := r.find(f, id)
 	if p == nil {
 		return false
 	}
@@ -118,16 +152,15 @@ func (r *readAhead) fill(ctx context.Context, f fetch) bool {
 	if p.bytes == nil {
 		return false
 	}
-	copy(f.into, p.bytes.Data[f.from-f.extent.Start:])
+	take(p.bytes.Data[id.offset-p.part.Offset:][:id.length])
 	return true
 }
 
-func (r *readAhead) find(want *schema.Extent) *prefetch {
+func (r *readAhead) find(f *file, id chunkID) *prefetch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := slices.IndexFunc(r.prefetches, func(p *prefetch) bool {
-		e := &p.extent
-		return e.Piece.Arena == want.Piece.Arena && e.Piece.Offset == want.Piece.Offset && e.Skip == want.Skip && e.Length == want.Length
+		return p.part.Offset <= id.offset && id.offset < p.part.End() && f.chunkOf(&p.part, int(id.offset-p.part.Offset)/schema.SumBytes) == id
 	})
 	if i < 0 {
 		return nil
@@ -149,7 +182,7 @@ func (r *readAhead) reset(c *Client) {
 	if r.idle != nil {
 		r.idle.Stop()
 	}
-	r.prefetches, r.depth = nil, 0
+	r.prefetches, r.depth, r.frontier = nil, 0, 0
 }
 
 func (p *prefetch) drop(c *Client) {

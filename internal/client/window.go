@@ -42,6 +42,9 @@ func (f *file) windowAt(offset uint64) (window, bool) {
 }
 
 func (f *file) fetchWindow(ctx context.Context, from uint64) error {
+	if f.reuseMap() {
+		return nil
+	}
 	reply, err := f.askExtents(ctx, &api.ExtentsRequest{From: from})
 	if err == nil {
 		f.addWindow(from, reply)
@@ -94,6 +97,9 @@ func (f *file) askAllExtents(ctx context.Context, from, to uint64) (*api.Extents
 
 func (f *file) addWindow(from uint64, reply *api.ExtentsReply) {
 	f.client.reader.Learn(reply.Placements)
+	if from == 0 {
+		f.keepMap(reply)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.learn(&reply.Attr) {
@@ -111,4 +117,5 @@ func (f *file) forgetWindows() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.windows = nil
+	f.client.inputs.maps.Remove(f.inode)
 }

@@ -22,6 +22,17 @@ const (
 
 func entryKey(link schema.Link) kv.Key { return schema.EntryKey(link.Dir, link.Name) }
 
+// setEntry deletes the entry if it is given nil. It moves the directory's time whatever the clock says, since mounts keep listings by that.
+func (q *inquiry) setEntry(link schema.Link, entry *schema.Entry) {
+	if entry == nil {
+		q.tx.Delete(entryKey(link))
+	} else {
+		schema.Put(q.tx, entryKey(link), entry)
+	}
+	q.tx.Max(schema.ChangeTimeKey(link.Dir), time.Now().UnixNano()-1)
+	q.tx.Add(schema.ChangeTimeKey(link.Dir), 1)
+}
+
 // halfFreed reports whether the file was deleted and has begun to lose its bytes. It must not get a name again.
 func halfFreed(record *schema.Inode) bool {
 	return record.Freeing && len(record.Links) == 0 && !record.IsDir()
@@ -38,7 +49,7 @@ func (q *inquiry) entry(k kv.Key, value []byte, inDirectory bool) {
 	case !inDirectory:
 		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it is in inode %d, which is no directory", link.Dir)
 	case target == nil || entry.Inode == paddock.Root || halfFreed(target):
-		f = q.find(DanglingEntry, func() { q.tx.Delete(k) }, "it names inode %d, which does not exist or can have no name", entry.Inode)
+		f = q.find(DanglingEntry, func() { q.setEntry(link, nil) }, "it names inode %d, which does not exist or can have no name", entry.Inode)
 		f.Inode, f.risky = entry.Inode, target == nil
 	case !slices.Contains(target.Links, link):
 		f = q.find(MissingLink, func() {
@@ -88,7 +99,7 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 		}, "it has %d names, not %d", len(sound), len(record.Links))
 	case record.IsDir() && len(sound) > 1:
 		f = q.find(StrayLink, func() {
-			q.tx.Delete(entryKey(sound[len(sound)-1]))
+			q.setEntry(sound[len(sound)-1], nil)
 			record.Links = sound[:len(sound)-1]
 			q.save(id, record)
 		}, "a directory has %d names", len(sound))
@@ -129,7 +140,7 @@ func (q *inquiry) link(id paddock.Inode, record *schema.Inode, link schema.Link)
 	if rival := q.inode(found.Inode); found.Inode != id && rival != nil && slices.Contains(rival.Links, link) {
 		return false
 	}
-	f := q.find(WrongEntry, func() { schema.Put(q.tx, entryKey(link), &want) },
+	f := q.find(WrongEntry, func() { q.setEntry(link, &want) },
 		"its entry %q names inode %d of type %#o", link.Name, found.Inode, found.Type)
 	// With no extents or entries to bear it out, the record's type may be the wrong one.
 	f.Inode, f.risky = id, found.Inode == id && record.Allocated == 0 && len(q.tx.Scan(schema.Entries.Of(id), 1)) == 0
@@ -149,7 +160,7 @@ func (q *inquiry) ancestry(id paddock.Inode) {
 		if at = record.Links[0].Dir; at == id {
 			q.find(DetachedCycle, func() {
 				record := q.inode(id)
-				q.tx.Delete(entryKey(record.Links[0]))
+				q.setEntry(record.Links[0], nil)
 				q.adopt(id, record)
 			}, "directory %d is in a cycle of %d", id, len(seen))
 		}
@@ -175,8 +186,7 @@ func (q *inquiry) adopt(id paddock.Inode, record *schema.Inode) {
 func (q *inquiry) attach(id paddock.Inode, record *schema.Inode, link schema.Link) {
 	record.Links, record.Freeing = []schema.Link{link}, false
 	q.save(id, record)
-	schema.Put(q.tx, entryKey(link), &schema.Entry{Inode: id, Type: typeOf(record)})
-	q.tx.Max(schema.ChangeTimeKey(link.Dir), time.Now().UnixNano())
+	q.setEntry(link, &schema.Entry{Inode: id, Type: typeOf(record)})
 	if record.IsDir() {
 		q.tx.Add(schema.SubdirectoriesKey(link.Dir), 1)
 	}
