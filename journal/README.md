@@ -38,6 +38,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [callers.md](callers.md) | Why programs outside the PID namespace are refused, and how a renamed directory keeps its place |
 | [untraced-callers.md](untraced-callers.md) | Keeping the bytes of callers whose system calls cannot be read |
 | [handles-and-listings.md](handles-and-listings.md) | File handles that outlast the mount, and listings that end |
+| [inputs.md](inputs.md) | How a mount keeps extents, bytes and listings without further grants |
 | [look-ups.md](look-ups.md) | Look-ups that were once answered by guess, and why the names of files are not lent |
 | [write-atomicity.md](write-atomicity.md) | Finding the end of a `write` that the kernel has cut into parts |
 | [ordinary-programs.md](ordinary-programs.md) | Handled signals, renames before closes, and other losses that needed no race |

@@ -65,7 +65,7 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.StringSliceVarP(&m.options, "options", "o", nil, "for the kernel, as in mount(8): "+strings.Join(kernelOptions, ", "))
 	flags.DurationVar(&m.wait, "wait", 15*time.Second, "how long to wait for the servers at the start; 0 is for ever")
 	flags.DurationVar(&m.patience, "patience", client.DefaultPatience, "how long a call waits for servers before it fails")
-	flags.Var(&m.memory, "memory", "the most that the process should take; a quarter is for file data on its way in or out")
+	flags.Var(&m.memory, "memory", "the most that the process should take; a quarter is for file data on its way in or out, and a quarter for inputs that are read again")
 	flags.BoolVar(&m.noCache, "no-cache", false, "ask a server at every call, so that no answer rests on the rate of a clock")
 	flags.StringVar(&m.source, "source", "", "what the mount table shows as the device")
 	flags.MarkHidden("source")
