@@ -26,11 +26,12 @@ One run each, side by side on an overloaded machine, so only the counts mean any
 | Reads from block servers, a file (kept bytes) | 2.41 | 0.58 |
 | `scattered-reads-fetch-little-more`, MB fetched for 48 | 540 | 67 |
 
-The benchmark's 12 MB of inputs all fit, which flatters any cache.
+That benchmark's 12 MB of inputs all fit, which flatters any cache. With 310 MiB of textures (`--rate 200 --duration 25s`), a file took 0.25 calls for extents and 1.16 reads.
 
 ## Wrong guesses and misses
 
 - Not every change of an entry moved its directory's time: `fsck` removed dangling entries without that, and a kept listing went on showing them. It now moves the time.
 - At first a read after a seek kept its chunk only if the file was granted. The next short read then fetched it again, and tiles cost 1.55 times their size.
+- Only a map that was asked for from the file's start was kept, and a tile's read asks from the tile. With textures, asking from the start took the calls for extents from 0.75 a file to 0.25.
 - Links' targets needed nothing, as they are part of the cached inode.
 - There is no cache on the node's disk, and files with over 1,023 extents fetch their map at each open. Two readers that miss one chunk together both fetch it.

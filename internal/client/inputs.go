@@ -64,6 +64,15 @@ func (f *file) keepMap(reply *api.ExtentsReply) {
 	c.inputs.maps.Add(f.inode, &extentMap{state, reply.Extents}, bytes)
 }
 
+// wantsWholeMap reports whether a first read, wherever it is, should ask for the extents from the start, so that they can be kept.
+func (f *file) wantsWholeMap() bool {
+	const mayFitOneReply = 1 << 30
+	f.mu.Lock()
+	first := len(f.windows) == 0 && f.attr.Allocated < mayFitOneReply
+	f.mu.Unlock()
+	return first && f.isGranted()
+}
+
 // keptMap returns the one for those attributes, or nil.
 func (f *file) keptMap(attr *api.Attr) *extentMap {
 	if kept, ok := f.client.inputs.maps.Get(f.inode); ok && kept.state == stateOf(attr) {

@@ -70,6 +70,28 @@ func TestAnInputIsReadAgainWithNoCallAndNeverStale(t *testing.T) {
 	})
 }
 
+func TestATileOfAnInputCostsOneCall(t *testing.T) {
+	run(t, func(b bench) {
+		const tile = 64 << 10
+		want, offset := noise(20*tile), 8*tile
+		writer := b.openThere("f")
+		b.Must(errors.Join(writer.WriteAt(b.Context(), want, 0), writer.Close(b.Context())))
+		var attr api.Attr
+		warm(func() { attr, _ = b.client.Lookup(b.Context(), root, paddock.Root, "f") })
+		read := func() {
+			h, err := b.client.Open(b.Context(), root, attr.Inode, os.O_RDONLY)
+			b.Must(err)
+			defer h.Release()
+			offset -= tile
+			b.expectRead(h, offset, 1, want)
+		}
+		warm(read)
+		if counts := b.count(read); counts[api.Extents.Name] != 0 || counts[block.Read.Name] != 1 {
+			t.Fatalf("the calls were %v", counts)
+		}
+	})
+}
+
 func TestAStillDirectoryIsListedAgainWithNoCallAndNeverStale(t *testing.T) {
 	run(t, func(b bench) {
 		there, want := b.Mounts[1], []string(nil)

@@ -52,7 +52,8 @@ func (r *readAhead) advance(f *file, offset uint64, length int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	// A short read at the start may want only a header. A long one is the start of a stream.
-	sequential := (offset > 0 || length > slackBytes) && offset+slackBytes >= r.next && offset <= r.next+slackBytes
+	near := offset == r.next || r.next > 0 && offset+slackBytes >= r.next && offset <= r.next+slackBytes
+	sequential := near && (offset > 0 || length > slackBytes)
 	r.next = offset + uint64(length)
 	if !sequential {
 		r.reset(f.client)

@@ -45,11 +45,20 @@ func (f *file) fetchWindow(ctx context.Context, from uint64) error {
 	if f.reuseMap() {
 		return nil
 	}
-	reply, err := f.askExtents(ctx, &api.ExtentsRequest{From: from})
-	if err == nil {
-		f.addWindow(from, reply)
+	start := from
+	if f.wantsWholeMap() {
+		start = 0
 	}
-	return err
+	for ; ; start = from {
+		reply, err := f.askExtents(ctx, &api.ExtentsRequest{From: start})
+		if err != nil {
+			return err
+		}
+		f.addWindow(start, reply)
+		if start == from || reply.Through > from {
+			return nil
+		}
+	}
 }
 
 func (f *file) askExtents(ctx context.Context, request *api.ExtentsRequest) (*api.ExtentsReply, error) {
