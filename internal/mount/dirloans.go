@@ -16,9 +16,8 @@ const withheldFor = 10 * time.Second
 
 // dirLoans knows which directories' attributes the kernel may be using without a request.
 //
-// Each step along a path takes a look-up and a request for attributes. For anyone but the directory's owner it takes a third, for the ACL,
-// even if there is none. So a directory that has been asked for that is lent while it lies still, which saves the second.
-// Others are not, since that request is also how the mount hears of a step. See steps.go.
+// The kernel asks for those at each step along a path, to check permissions, unless they are lent. They are while the directory lies still.
+// A loan ends by itself before its grant does, and at once by a notice that needs no lock. See steps.go for what the mount then does not hear.
 type dirLoans struct {
 	// notify makes the kernel forget a node's attributes, and void those on their way. It reports false if the node is not known there.
 	notify func(node uint64) bool
@@ -32,7 +31,6 @@ type dirLoans struct {
 // A dirLoan is for only one of its directory's nodes.
 type dirLoan struct {
 	node          uint64
-	wanted        bool
 	withheldUntil time.Time
 	// attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
 	attr                 api.Attr
@@ -49,19 +47,25 @@ func (ls *dirLoans) of(dir paddock.Inode, node uint64) dirLoan {
 	return dirLoan{}
 }
 
-// update does nothing while another node of the directory is lent.
-func (ls *dirLoans) update(dir paddock.Inode, node uint64, change func(*dirLoan)) {
+// update does nothing, and reports false, while another node of the directory is lent or withheld.
+func (ls *dirLoans) update(dir paddock.Inode, node uint64, change func(*dirLoan)) bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.byDir == nil {
 		ls.byDir = map[paddock.Inode]*dirLoan{}
 	}
-	if l := ls.byDir[dir]; l == nil || l.node != node && time.Since(l.endsBy) > withheldFor {
+	if l := ls.byDir[dir]; l == nil || l.node != node && l.isIdle() {
 		ls.byDir[dir] = &dirLoan{node: node}
 	}
-	if l := ls.byDir[dir]; l.node == node {
+	l := ls.byDir[dir]
+	if l.node == node {
 		change(l)
 	}
+	return l.node == node
+}
+
+func (l *dirLoan) isIdle() bool {
+	return time.Since(l.endsBy) > withheldFor && time.Now().After(l.withheldUntil)
 }
 
 // lend returns the timeout for a directory's attributes, which were read after so many recalls.
@@ -69,7 +73,7 @@ func (ls *dirLoans) lend(node uint64, answer *client.Answer, recalls uint64) tim
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	l, now := ls.byDir[answer.Inode], time.Now()
-	if l == nil || l.node != node || !l.wanted || now.Before(l.withheldUntil) || answer.AttrLasts == 0 || ls.recalls.Load() != recalls {
+	if l == nil || l.node != node || now.Before(l.withheldUntil) || answer.AttrLasts == 0 || ls.recalls.Load() != recalls {
 		return 0
 	}
 	if l.attr != answer.Attr || l.until.IsZero() {

@@ -17,7 +17,7 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 		ls := &dirLoans{notify: func(uint64) bool { notices++; return kernelHasIt }}
 		answer := &client.Answer{Attr: api.Attr{Inode: dir}, AttrLasts: time.Second}
 		lends := func(node uint64) bool { return ls.lend(node, answer, ls.recalls.Load()) > 0 }
-		want := func(node uint64) { ls.update(dir, node, func(l *dirLoan) { l.wanted = true }) }
+		want := func(node uint64) { ls.update(dir, node, func(*dirLoan) {}) }
 		recalled := func() bool { _, heeded := ls.recall(dir); return heeded }
 		expect := func(what string, holds bool) {
 			t.Helper()
@@ -26,7 +26,7 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 			}
 		}
 
-		expect("an owner's walks lend nothing", !lends(node))
+		expect("an unknown node is not lent", !lends(node))
 		want(node)
 		before := ls.recalls.Load()
 		expect("a recall of no loan sends no notice", recalled() && notices == 0)

@@ -34,7 +34,7 @@
 //	trails.go    each thread's last look-ups, which show a rename
 //	sources.go   which look-up is of a rename's target, where a trail cannot say
 //	acls.go      it keeps no ACL beyond the attributes that it was lent
-//	dirloans.go  still directories are lent, to pay for its requests for their ACLs
+//	dirloans.go  the attributes of still directories are lent
 //	steps.go     what stands in for the steps that are then not heard
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments

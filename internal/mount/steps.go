@@ -13,28 +13,24 @@ import (
 
 // A step into a directory that is lent may make no request (see dirLoans). This file lends them, and makes up for the steps that are not heard.
 
-// checkedDir is for a request for a directory's ACL. A mount that cannot see its callers' system calls needs every step, and lends nothing.
+// checkedDir is for a request for a directory's ACL.
 func (fs *filesystem) checkedDir(r *request, node uint64) {
 	if fs.trails.of(r.thread()).within != node {
 		fs.trails.step(r.thread(), node)
 	}
-	if fs.dirLoans.of(r.inode, node).wanted || !proc.ShowsStacks() || outsidersDropNames() {
-		return
-	}
-	if call, _ := fs.threads.Call(r.thread()); call.Number >= 0 {
-		fs.dirLoans.update(r.inode, node, func(l *dirLoan) { l.wanted = true })
-	}
 }
 
-// outsidersDropNames reports whether a program that is refused must not get as far as a look-up. See admission.
-var outsidersDropNames = sync.OnceValue(func() bool { return !keepsFailedNames() && !proc.InFirstNamespace() })
+// lendsDirs is false of a mount that cannot see what its callers do, and so needs every step.
+// It is also false if a program that is refused must not get as far as a look-up. See admission.
+var lendsDirs = sync.OnceValue(func() bool { return proc.ShowsStacks() && (keepsFailedNames() || proc.InFirstNamespace()) })
 
 // lendDir readies a directory's attributes for a reply, and sets how long they last.
 func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
-	last, recalls := fs.dirLoans.of(answer.Inode, node), fs.dirLoans.recalls.Load()
-	if !last.wanted {
+	var last dirLoan
+	if node == 0 || !lendsDirs() || !fs.dirLoans.update(answer.Inode, node, func(l *dirLoan) { last = *l }) {
 		return
 	}
+	recalls := fs.dirLoans.recalls.Load()
 	_, pinned := fs.pins.parents.Load(node)
 	switch whole, still := fs.client.StillDir(answer.Inode); {
 	case still && !pinned:
@@ -50,10 +46,13 @@ func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
 
 // fillDir is fillFound for a directory. The reply replaces any loan, so it must make one too.
 func (fs *filesystem) fillDir(r *request, at place, found *client.Answer, out *fuse.EntryOut) {
-	had := fs.nodes.at(at).id
-	fs.lendDir(had, found)
+	had := fs.nodes.at(at)
+	if had.inode == found.Inode {
+		fs.lendDir(had.id, found)
+	}
 	fs.fillEntry(r, out, &found.Attr, at)
-	if out.NodeId == had && r.prompt() {
+	needsStep := had.branched && had.steppedCtime != found.Ctime // see parkMoved
+	if out.NodeId == had.id && r.prompt() && !needsStep {
 		out.SetAttrTimeout(fs.loans.make(found.AttrLasts))
 	}
 }
