@@ -95,7 +95,10 @@ func fingerprint(attr *api.Attr) uint64 {
 	return uint64(attr.Inode) ^ uint64(attr.Ctime)
 }
 
-func (c *Client) isSettled(attr *api.Attr) bool { return c.Age(attr.Ctime).Abs() > youngFor }
+func (c *Client) isSettled(attr *api.Attr) bool { return c.SettlesIn(attr) < 0 }
+
+// SettlesIn returns how much longer an inode must lie still to be cached.
+func (c *Client) SettlesIn(attr *api.Attr) time.Duration { return youngFor - c.Age(attr.Ctime).Abs() }
 
 // Age returns how long ago one of an inode's times was, whatever this machine's clock says.
 func (c *Client) Age(stamp int64) time.Duration {

@@ -45,7 +45,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			err = f.MayRead(r.ctx, r.caller) // the read may find its pages, and ask us nothing more
 		}
 	} else {
-		answer, err = fs.stat(&r)
+		answer, err = fs.stat(&r, in.NodeId)
 		answer.Attr, err = fs.holds.outlast(r.inode, answer.Attr, err)
 		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
 	}
@@ -53,7 +53,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
 	}
 	if err == nil && isDir(in.NodeId) {
-		fs.step(&r, &in.InHeader, &answer.Attr)
+		fs.step(&r, &in.InHeader, &answer)
 		fs.lendDir(in.NodeId, &answer)
 	}
 	fs.acls.note(&answer.Attr, r.ctx.began)
@@ -69,7 +69,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 }
 
 // stat returns attributes once the kernel has their size.
-func (fs *filesystem) stat(r *request) (client.Answer, error) {
+func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
+	if isDir(node) {
+		return fs.statDir(r, node)
+	}
 	fs.publishForWriter(r)
 	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {

@@ -32,6 +32,8 @@ type dirLoans struct {
 type dirLoan struct {
 	node          uint64
 	withheldUntil time.Time
+	// busyUntil is the soonest that it can have come to lie still.
+	busyUntil time.Time
 	// attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
 	attr                 api.Attr
 	since, until, endsBy time.Time

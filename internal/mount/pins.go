@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -171,7 +172,7 @@ func (fs *filesystem) settle(p *pin, to place) {
 }
 
 // step is for the end of a request for a directory's attributes, after which the kernel may check a name in it.
-func (fs *filesystem) step(r *request, in *fuse.InHeader, dir *api.Attr) {
+func (fs *filesystem) step(r *request, in *fuse.InHeader, dir *client.Answer) {
 	if fs.isEchoed(in) || fs.visitors.of(in) != nil {
 		return
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -101,8 +102,8 @@ func touch(path string) error {
 
 // parkMoved parks the bearers that have left a directory which has changed. It is for a step into that, when the
 // caller has yet to take its lock or pick a name, and so need not be failed. It may miss one that has only just become a bearer.
-func (fs *filesystem) parkMoved(r *request, node uint64, dir *api.Attr) {
-	if !fs.nodes.mayHaveLostChild(node, dir.Ctime) {
+func (fs *filesystem) parkMoved(r *request, node uint64, dir *client.Answer) {
+	if dir.Partial || !fs.nodes.mayHaveLostChild(node, dir.Ctime) {
 		return
 	}
 	path, _ := fs.nodes.path(node)

@@ -24,7 +24,8 @@ func (ts *Threads) Stack(caller Thread) Stack {
 		if _, asleep := ts.Call(caller); !asleep {
 			continue
 		}
-		if stack := Stack(caller.read("stack")); stack.has(" fuse_") || !caller.IsRunnable() && stack.has("+0x") {
+		text, _ := ts.read(procFile{caller, "stack"}, readPlainly)
+		if stack := Stack(text); stack.has(" fuse_") || !caller.IsRunnable() && stack.has("+0x") {
 			return stack
 		}
 	}
@@ -45,3 +46,6 @@ func (s Stack) HoldsParent() bool {
 func (s Stack) Renames() bool {
 	return s.has("_renameat") && !s.has("_parentat") && !s.has(" link_path_walk")
 }
+
+// ChecksPermission reports whether a request for attributes needs only the mode and the owners.
+func (s Stack) ChecksPermission() bool { return s.has(" fuse_permission") }

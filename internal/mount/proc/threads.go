@@ -25,6 +25,13 @@ type procFile struct {
 	name   string
 }
 
+func (f procFile) maxBytes() int {
+	if f.name == "stack" {
+		return 2048
+	}
+	return 256
+}
+
 // NewThreads opens nothing until it is asked about a thread.
 func NewThreads() *Threads {
 	files, _ := lru.NewWithEvict(procFilesKept, func(_ procFile, f *os.File) { f.Close() }) // fails only for a size below 1
@@ -78,7 +85,7 @@ func (ts *Threads) writes(t Thread, read reading) (uint64, error) {
 
 func (ts *Threads) read(file procFile, read reading) ([]byte, error) {
 	if f, ok := ts.files.Get(file); ok {
-		if text, err := read.from(f); err == nil {
+		if text, err := read.from(f, file.maxBytes()); err == nil {
 			return text, nil
 		}
 		ts.files.Remove(file) // the thread has ended, and another may have its number
@@ -88,7 +95,7 @@ func (ts *Threads) read(file procFile, read reading) ([]byte, error) {
 		return nil, err
 	}
 	f := os.NewFile(uintptr(fd), file.name)
-	text, err := read.from(f)
+	text, err := read.from(f, file.maxBytes())
 	if known, _ := ts.files.ContainsOrAdd(file, f); known {
 		f.Close()
 	}
@@ -111,12 +118,12 @@ func readRaw(fd uintptr, into []byte) (int, error) {
 	return n, nil
 }
 
-func (read reading) from(f *os.File) ([]byte, error) {
+func (read reading) from(f *os.File, most int) ([]byte, error) {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	text, n := make([]byte, 256), 0
+	text, n := make([]byte, most), 0
 	closed := conn.Control(func(fd uintptr) { n, err = read(fd, text) })
 	return text[:max(n, 0)], errors.Join(closed, err)
 }
