@@ -27,17 +27,19 @@ type Answer struct {
 func (c *Client) Caches() bool { return !c.config.NoCache }
 
 // OnRecall names a function that must make the kernel forget an inode's attributes before it returns,
-// or report that the kernel does not know the inode.
-func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool)) {
+// or report that the kernel does not know the inode. forgetName is told of each entry, and with an empty name of each inode's record.
+func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool), forgetName func(dir paddock.Inode, name string)) {
 	c.cache.OnRecall(func(k kv.Key) bool {
-		return schema.TableOf(k) == schema.Entries || forget(schema.Number[paddock.Inode](k, 0))
+		table, inode := schema.TableOf(k), schema.Number[paddock.Inode](k, 0)
+		if table == schema.Inodes || table == schema.Entries && schema.Name(k) != "" {
+			forgetName(inode, schema.Name(k))
+		}
+		return table == schema.Entries || forget(inode)
 	})
 }
 
 // Walk is Lookup as one step along a path. Of a directory it may leave out the
 // times and the link count, which change with every create in it.
-//
-// No name is lent to the kernel. It could be taken back only under its directory's lock, or by detaching what is mounted beneath it.
 func (c *Client) Walk(ctx context.Context, who Caller, dir paddock.Inode, name string) (Answer, error) {
 	asked := time.Now()
 	answer, err := c.walk(ctx, who, dir, name)
@@ -132,6 +134,26 @@ func (c *Client) StillDir(dir paddock.Inode) (answer Answer, ok bool) {
 	})
 	answer, err = c.seenFor(answer, err)
 	return answer, hit && err == nil
+}
+
+// NameLasts returns how long the kernel may go on finding a directory under a name, as AttrLasts does.
+//
+// A new directory may be about to be renamed into place. A name in one that not everybody may search must be asked for,
+// since the kernel would let a capability pass that the servers do not.
+func (c *Client) NameLasts(name schema.Link, dir paddock.Inode) (lasts time.Duration) {
+	var parent, child api.Attr
+	hit := c.cache.Read(func(tx *cache.Tx) {
+		call, key := &namespace.Call{Tx: tx}, schema.EntryKey(name.Dir, name.Name)
+		parent, _ = call.Record(name.Dir)
+		child, _ = call.Record(dir)
+		if entry := schema.Get[schema.Entry](tx, key); entry != nil && entry.Inode == dir && parent.Mode&0o111 == 0o111 && parent.ACL == "" {
+			lasts = min(tx.Lasts(key), tx.Lasts(schema.InodeKey(name.Dir)), tx.Lasts(schema.InodeKey(dir)))
+		}
+	})
+	if !hit || !child.IsDir() || !c.isSettled(&child) || c.SquashesRoot() {
+		return 0
+	}
+	return lasts
 }
 
 // CachedRecord returns enough of the attributes to check permissions, if the inode is cached and has a name.

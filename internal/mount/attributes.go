@@ -36,6 +36,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	fs.dirLoans.landed(r.thread(), nil)
+	if err := fs.passGate(&r, &in.InHeader); err != nil {
+		return r.end(err)
+	}
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).

@@ -26,12 +26,15 @@ type dirLoans struct {
 
 	mu    sync.Mutex
 	byDir map[paddock.Inode]*dirLoan
+	names nameLoans
 }
 
 // A dirLoan is for only one of its directory's nodes.
 type dirLoan struct {
 	node          uint64
 	withheldUntil time.Time
+	// name is the latest loan of its own name, or nil.
+	name *nameLoan
 	// busyUntil is the soonest that it can have come to lie still.
 	busyUntil time.Time
 	// attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
@@ -57,6 +60,9 @@ func (ls *dirLoans) update(dir paddock.Inode, node uint64, change func(*dirLoan)
 		ls.byDir = map[paddock.Inode]*dirLoan{}
 	}
 	if l := ls.byDir[dir]; l == nil || l.node != node && l.isIdle() {
+		if l != nil {
+			ls.names.drop(l.name)
+		}
 		ls.byDir[dir] = &dirLoan{node: node}
 	}
 	l := ls.byDir[dir]
@@ -67,24 +73,24 @@ func (ls *dirLoans) update(dir paddock.Inode, node uint64, change func(*dirLoan)
 }
 
 func (l *dirLoan) isIdle() bool {
-	return time.Since(l.endsBy) > withheldFor && time.Now().After(l.withheldUntil)
+	return time.Since(l.endsBy) > withheldFor && time.Now().After(l.withheldUntil) && l.name.isOver()
 }
 
 // lend returns the timeout for a directory's attributes, which were read after so many recalls.
 func (ls *dirLoans) lend(node uint64, answer *client.Answer, recalls uint64) time.Duration {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	l, now := ls.byDir[answer.Inode], time.Now()
-	if l == nil || l.node != node || now.Before(l.withheldUntil) || answer.AttrLasts == 0 || ls.recalls.Load() != recalls {
+	l, now, lasts := ls.byDir[answer.Inode], time.Now(), ls.names.gateLasts(node, answer.AttrLasts)
+	if l == nil || l.node != node || now.Before(l.withheldUntil) || lasts == 0 || ls.recalls.Load() != recalls {
 		return 0
 	}
 	if l.attr != answer.Attr || l.until.IsZero() {
 		l.attr, l.since = answer.Attr, now
 	}
-	if until := now.Add(answer.AttrLasts); until.After(l.until) {
+	if until := now.Add(lasts); until.After(l.until) {
 		l.until, l.endsBy = until, until.Add(cache.Slack)
 	}
-	return answer.AttrLasts
+	return lasts
 }
 
 // recall reports whether the inode is a directory that has a dirLoan, and if so whether the kernel has surely stopped using its attributes.
@@ -122,6 +128,7 @@ func (ls *dirLoans) forget(dir paddock.Inode, node uint64) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if l := ls.byDir[dir]; l != nil && l.node == node {
+		ls.names.drop(l.name)
 		delete(ls.byDir, dir)
 	}
 }

@@ -35,6 +35,9 @@
 //	sources.go   which look-up is of a rename's target, where a trail cannot say
 //	acls.go      it keeps no ACL beyond the attributes that it was lent
 //	dirloans.go  the attributes of still directories are lent
+//	nameloans.go so are the names of directories, behind their parents' attributes
+//	expiry.go    how such a name is taken back without a lock
+//	busy.go      a check of a busy directory's permissions needs no server
 //	steps.go     what stands in for the steps that are then not heard
 //	holds.go     the files that it holds without an open, which must outlast their names
 //	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments

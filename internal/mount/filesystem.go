@@ -45,6 +45,7 @@ type filesystem struct {
 	submounts submounts
 	pins      pins
 	moves     moves
+	expiries  sync.Map // of *expiry, by thread
 
 	// What it believes of pages and sizes.
 	inodes     *vfs.Table
@@ -91,7 +92,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(fs.drain, fs.inOldCall)
 	fs.dirLoans.notify = device.ForgetAttributes
-	fs.client.OnRecall(fs.recallAttributes)
+	fs.client.OnRecall(fs.recallAttributes, fs.dirLoans.recallName)
 }
 
 // A table gives numbers to the handles that the kernel holds.

@@ -36,6 +36,10 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return refuseLobby()
 	}
 	had := fs.nodes.at(at)
+	if e := fs.expiryOf(in); e != nil {
+		r := fs.begin(cancel, in)
+		return r.end(fs.lookUpToExpire(&r, e, had, out))
+	}
 	if fs.isEchoed(in) && strings.HasPrefix(name, lobbyName) {
 		return fuse.Status(paddock.Errno(fs.lookUpHidden(at, out)))
 	}
@@ -43,7 +47,13 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}
 	r := fs.begin(cancel, in)
+	fs.dirLoans.landed(r.thread(), nil)
 	answer, err := fs.find(&r, name)
+	if err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
+		if err := fs.withholdMoved(&r, had, answer.Inode); err != nil {
+			return r.end(err)
+		}
+	}
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
 		fs.trails.leave(r.thread())
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
@@ -54,6 +64,9 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target, when: r.ctx.began}
 	source, how := fs.renameSource(&r, now), undisguised
+	if source.inode == 0 && fs.mayMissSource(&r, now) {
+		return r.end(syscall.ESTALE)
+	}
 	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
 	}
@@ -188,6 +201,9 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	at := place{in.NodeId, name}
+	if err := fs.withholdNames(&r, fs.nodes.at(at)); err != nil {
+		return r.endChange(err)
+	}
 	err := fs.empty(&r, at, func(believed paddock.Inode) error { return fs.client.Rmdir(r.ctx, r.caller, r.inode, name, believed) })
 	if err == nil {
 		fs.nodes.removed(at)

@@ -123,6 +123,9 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 	if source.id == 0 && target.id == 0 {
 		return move()
 	}
+	if err := fs.withholdNames(r, source, target); err != nil { // the kernel would move a name with its timeout
+		return err
+	}
 	bearer := fs.isBearer(source, target)
 	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target}, bearer)
 	fs.nodes.setPinned(bearer, source.id, target.id)

@@ -52,9 +52,13 @@ func (fs *filesystem) fillDir(r *request, at place, found *client.Answer, out *f
 	}
 	fs.fillEntry(r, out, &found.Attr, at)
 	needsStep := had.branched && had.steppedCtime != found.Ctime // see parkMoved
-	if out.NodeId == had.id && r.prompt() && !needsStep {
+	if out.NodeId != had.id || !r.prompt() {
+		return
+	}
+	if !needsStep {
 		out.SetAttrTimeout(fs.loans.make(found.AttrLasts))
 	}
+	fs.lendName(r, had, out)
 }
 
 func (fs *filesystem) recallAttributes(inode paddock.Inode) (heeded bool) {
