@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [shelves.md](shelves.md) | Filling a cold cache, many names at a time |
 | [mount.md](mount.md) | What a file costs in the kernel |
 | [callers.md](callers.md) | Why programs outside the PID namespace are refused, and how a renamed directory keeps its place |
+| [lent-directories.md](lent-directories.md) | How the kernel keeps the names and attributes of directories, and gives them back without a lock |
 | [untraced-callers.md](untraced-callers.md) | Keeping the bytes of callers whose system calls cannot be read |
 | [handles-and-listings.md](handles-and-listings.md) | File handles that outlast the mount, and listings that end |
 | [inputs.md](inputs.md) | How a mount keeps extents, bytes and listings without further grants |
