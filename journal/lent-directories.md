@@ -16,6 +16,9 @@ The second and third runs reached only 20 and 15 files a second, so their caches
 
 The aim was 25 requests and 5 calls. Ten of the look-ups that are left are the last names of the ten inputs.
 
+These counts are of the load before it had textures and tasks' own directories. On that harder load, with 32 mounts on Linux 6.18, three runs of 8 s in turn gave
+880, 375 and 469 files a second before, and 277, 506 and 818 after. They show nothing: the host withheld from 52 to 601 seconds of processor time in each.
+
 ## Taking a name back
 
 | Option | Outcome |
@@ -44,3 +47,4 @@ A check of permissions and a `stat` send the same request, and so do a rename's 
 - That a thread's last look-up is its rename's source if the names match. With the source lent, it was the same name in another directory, from the call before. Two nodes won one race of 300 (`one-rename-of-a-lent-name-wins`).
 - That a look-up with no step just before it had gone unheard. A walker's second look-up of one name has none either, and got a needless `EINTR` (`moved-directories-give-no-errors`).
 - That any busy directory could be checked from its record. Its times are how the mount learns that a directory with submounts has left, before a `mkdir` of the old name takes the lock (`unseen-mounts-outlast-a-reused-name`).
+  Asking for every directory that has subdirectories was too costly once tasks made their own: 40% of the calls for attributes. So it asks only while the entry of one is not granted.

@@ -37,6 +37,8 @@ type dirLoan struct {
 	name *nameLoan
 	// busyUntil is the soonest that it can have come to lie still.
 	busyUntil time.Time
+	// unsure has since when the entry of each subdirectory has not been granted.
+	unsure map[string]time.Time
 	// attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
 	attr                 api.Attr
 	since, until, endsBy time.Time

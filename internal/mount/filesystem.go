@@ -92,7 +92,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(fs.drain, fs.inOldCall)
 	fs.dirLoans.notify = device.ForgetAttributes
-	fs.client.OnRecall(fs.recallAttributes, fs.dirLoans.recallName)
+	fs.client.OnRecall(fs.recallAttributes, fs.recallName)
 }
 
 // A table gives numbers to the handles that the kernel holds.

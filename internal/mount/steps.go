@@ -47,6 +47,7 @@ func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
 // fillDir is fillFound for a directory. The reply replaces any loan, so it must make one too.
 func (fs *filesystem) fillDir(r *request, at place, found *client.Answer, out *fuse.EntryOut) {
 	had := fs.nodes.at(at)
+	fs.dirLoans.noteChild(r.inode, at, found.Partial) // only the cache gives partial answers
 	if had.inode == found.Inode {
 		fs.lendDir(had.id, found)
 	}
