@@ -31,6 +31,8 @@ type reply struct {
 	isWrite bool
 	// undelegated marks one that no delegation waits for, so the next reader must.
 	undelegated bool
+	// watched says that a stat is looking for its landing. That takes threads, so the other stats only wait.
+	watched bool
 }
 
 // Locked is for a request that is made under the inode's lock, and so after the last reply has landed.

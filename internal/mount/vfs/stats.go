@@ -3,6 +3,8 @@ package vfs
 import (
 	"context"
 	"time"
+
+	"github.com/paddockfs/paddock"
 )
 
 // Stat is Show for stat(2). During a truncation or an allocation, Linux 7.3 gives that the lesser of our answer and its own size.
@@ -10,17 +12,35 @@ import (
 func (f *File) Stat(ctx context.Context, thread uint32, known uint64) (size uint64, err error) {
 	f.mu.Lock()
 	defer f.unlock()
-	switch r := f.unlanded; {
-	case r == nil || r.isWrite || r.answered && r.size >= f.size(known):
-	case r.thread == thread && thread != 0:
-		f.land()
-	case !r.answered:
-		err = f.awaitLanding(ctx, r, landingPatience)
-	case time.Since(r.answeredAt) < landingPatience:
-		err = f.awaitLanding(ctx, r, landingPatience-time.Since(r.answeredAt))
-	}
-	if err != nil {
-		return 0, err
+	if r := f.unlanded; r != nil && !r.isWrite {
+		if err := f.outlastReply(ctx, r, thread, known); err != nil {
+			return 0, err
+		}
 	}
 	return f.show(ctx, known, false)
+}
+
+// outlastReply returns once the reply cannot take the kernel's size below the file's.
+func (f *File) outlastReply(ctx context.Context, r *reply, thread uint32, known uint64) error {
+	if err := f.await(ctx, func() bool { return f.unlanded != r || r.answered }); err != nil {
+		return err
+	}
+	if f.unlanded != r || r.size >= f.size(known) {
+		return nil
+	}
+	if r.thread == thread && thread != 0 {
+		f.land()
+		return nil
+	}
+	deadline := r.answeredAt.Add(landingPatience)
+	f.awaitFor(ctx, time.Until(deadline), func() bool { return f.unlanded != r || !r.watched })
+	switch {
+	case f.unlanded != r || !time.Now().Before(deadline):
+		return nil
+	case ctx.Err() != nil:
+		return paddock.ErrUnavailable
+	}
+	r.watched = true
+	defer func() { r.watched = false }()
+	return f.awaitLanding(ctx, r, time.Until(deadline))
 }
