@@ -130,7 +130,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
 	}
 	if !f.direct && mode != syscall.O_RDONLY {
-		f.record.ExpectCopies(!fs.sparesGaps.Load())
+		f.record.ExpectCopies(vfs.Quirks{ClearsGaps: !fs.sparesGaps.Load(), ShowsUnfilled: !fs.hidesUnfilled.Load()})
 	}
 	if !f.direct && f.reads {
 		f.record.ExpectCachedReads()
@@ -235,7 +235,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	f := fs.files.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		// The kernel would give an error to whoever next syncs the file, however much later, and without asking us.
-		f.record.WriteBack(in.Offset, data, func() bool { return f.WriteBack(r.ctx, data, in.Offset) })
+		f.record.WriteBack(in.Offset, data, func() bool { return f.WriteBack(r.ctx, data, in.Offset) }, func() { _ = f.AbandonPages() })
 		return uint32(len(data)), r.endChange(nil)
 	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0

@@ -58,6 +58,7 @@ type filesystem struct {
 	// mapsDirectFiles says that the kernel can map a file that is open for direct I/O, and drops the pages that a direct write covers.
 	mapsDirectFiles bool
 	ignoresRaises   atomic.Bool // see probeRaises
+	hidesUnfilled   atomic.Bool // see probeRaises
 	sparesGaps      atomic.Bool // see probeGaps
 	loans           loans
 }

@@ -27,12 +27,22 @@ func (fs *filesystem) onProbeFile(size uint64, flags int, try func(fd int) error
 	})
 }
 
+// readProbeCache uses another thread, since a visitor does not have the device.
+func (fs *filesystem) readProbeCache(offset uint64, into []byte) (n int) {
+	var other sync.WaitGroup
+	other.Go(func() { n = fs.device.ReadCache(probeNode, offset, into) })
+	other.Wait()
+	return n
+}
+
 // probeRaises tries Device.RaiseSize, which rests on nothing that is documented.
+// That leaves a page unfilled, so it also finds out whether Device.ReadCache shows such a one.
 func (fs *filesystem) probeRaises() {
 	const size = 5000
 	var held unix.Statx_t
 	err := fs.onProbeFile(0, unix.O_PATH, func(fd int) error {
 		_ = fs.device.RaiseSize(probeNode, size, false)
+		fs.hidesUnfilled.Store(heldAttr(fd).Size == size && fs.readProbeCache(size-1, make([]byte, 1)) == 0)
 		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
 	})
 	if err == nil && held.Size != size {
@@ -50,9 +60,7 @@ func (fs *filesystem) probeGaps() {
 			return err
 		}
 		_, err := unix.Pwrite(fd, probeBytes, int64(len(probeBytes)))
-		var other sync.WaitGroup // a visitor does not have the device
-		other.Go(func() { fs.device.ReadCache(probeNode, 0, held) })
-		other.Wait()
+		fs.readProbeCache(0, held)
 		return err
 	})
 	if fs.sparesGaps.Store(err == nil && bytes.Equal(held, probeBytes)); !fs.sparesGaps.Load() && err != unix.EROFS {

@@ -3,6 +3,7 @@ package vfs
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/client/delegation"
@@ -14,11 +15,19 @@ import (
 // copierPatience ends a wait for the inode's lock or for a page, either of which such a write may hold while it waits for us.
 const copierPatience = 100 * time.Millisecond
 
-// ExpectCopies says that a descriptor will write through the pages, and whether the kernel may clear them first. See mayHaveCleared.
-func (f *File) ExpectCopies(clears bool) {
+// Quirks are what only some kernels do.
+type Quirks struct {
+	// ClearsGaps says that a write may clear pages before it asks. See mayHaveCleared.
+	ClearsGaps bool
+	// ShowsUnfilled says that Kernel.ReadCache may give a page that is yet to be loaded, with whatever its memory last held.
+	ShowsUnfilled bool
+}
+
+// ExpectCopies says that a descriptor will write through the pages.
+func (f *File) ExpectCopies(quirks Quirks) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.copiesClear = clears; !f.copiedTo {
+	if f.quirks = quirks; !f.copiedTo {
 		f.copiedTo, f.copierFinds = true, f.least
 	}
 }
@@ -38,7 +47,7 @@ func (f *File) probeLock() {
 }
 
 // mayClear reports whether a write may be under way that found a smaller size than the kernel has now.
-func (f *File) mayClear() bool { return f.copiesClear && f.copierFinds < f.least }
+func (f *File) mayClear() bool { return f.quirks.ClearsGaps && f.copierFinds < f.least }
 
 // outlastClearing comes between a rise of the size and a load. It gives up, since such a write may be waiting for the load's page.
 func (f *File) outlastClearing(ctx context.Context) {
@@ -59,42 +68,86 @@ func (f *File) MayShare(offset, end uint64) bool {
 }
 
 // eachCopy visits the pages of a write, with its bytes and those that the kernel has there now.
-func (f *File) eachCopy(w Write, chosen func(page) bool, visit func(written, held []byte)) {
+func (f *File) eachCopy(w Write, chosen func(index uint64) bool, visit func(index uint64, written, held []byte)) {
 	end, held := w.Offset+uint64(len(w.Data)), make([]byte, pageBytes)
 	for index := w.Offset / pageBytes; index*pageBytes < end; index++ {
-		if !chosen(f.pages[index]) {
+		if !chosen(index) {
 			continue
 		}
 		from, n := max(w.Offset, index*pageBytes), 0
 		written := w.Data[from-w.Offset : min(end, (index+1)*pageBytes)-w.Offset]
 		f.unlocked(func() { n = f.table.kernel.ReadCache(f.inode, from, held[:len(written)]) })
-		visit(written, held[:n])
+		visit(index, written, held[:n])
 	}
+}
+
+func (w Write) pages() span { return pagesOf(w.Offset, w.Offset+uint64(len(w.Data))) }
+
+func (f *File) mayLackCopy(index uint64) bool { return f.pages[index].load > f.copiedAfter }
+
+// withoutCopy returns the pages that may lack the write's bytes, and are not seen to have them.
+func (f *File) withoutCopy(w Write) (indices []uint64) {
+	f.eachCopy(w, f.mayLackCopy, func(index uint64, written, held []byte) {
+		if !bytes.Equal(written, held) || f.pages[index].sum == 0 {
+			indices = append(indices, index)
+		}
+	})
+	return indices
+}
+
+// dropForCopy drops the write's pages, and reports whether it could. The write keeps its last page locked if it found that empty,
+// and a drop then cannot end. So it is soon given up on, unless that page is seen to have been loaded since. Those that are left are stale.
+func (f *File) dropForCopy(ctx context.Context, w Write) bool {
+	since, last := f.serial, w.pages().to-1
+	awaited := func(l *load) bool { return l.has(last) }
+	loaded := slices.ContainsFunc(f.parked, awaited) || f.mayLackCopy(last) && f.pages[last].sum == 0
+	soon, cancel := context.WithTimeout(ctx, copierPatience)
+	defer cancel()
+	if f.drop(soon, w.pages()) == nil {
+		return true
+	}
+	f.eachCopy(w, func(index uint64) bool { return index == last }, func(_ uint64, written, held []byte) { loaded = loaded || !bytes.HasPrefix(written, held) })
+	if (loaded || f.pages[last].load > since || slices.ContainsFunc(f.parked, awaited)) && f.drop(ctx, w.pages()) == nil {
+		return true
+	}
+	for _, index := range f.withoutCopy(w) {
+		if p, ok := f.pages[index]; ok {
+			p.stale = true
+			f.pages[index] = p
+		}
+	}
+	return false
 }
 
 // takeCopy runs take for a write through the pages. It needs busy.
 func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() error) (err error) {
-	missed := false
-	f.eachCopy(w, func(p page) bool { return p.load > f.copiedAfter }, func(written, held []byte) { missed = missed || !bytes.Equal(written, held) })
-	cleared := f.mayHaveCleared(w)
+	cleared, missed, kept := f.mayHaveCleared(w), len(f.withoutCopy(w)) > 0, false
 	if w.Abandon != nil && cleared {
 		take = w.Abandon
-	} else if missed {
-		ctx, cancel := context.WithTimeout(ctx, copierPatience)
-		defer cancel()
-		missed = f.drop(ctx, pagesOf(w.Offset, w.Offset+uint64(len(w.Data)))) != nil
-		if w.Abandon != nil && f.wroteBack > f.copiedAfter { // a store, which may have come before the copy or after it
+	} else if missed || f.quirks.ShowsUnfilled && slices.ContainsFunc(f.pagesIn(w.pages()), f.mayLackCopy) {
+		kept = !f.dropForCopy(ctx, w)
+		if missed && w.Abandon != nil && f.wroteBack > f.copiedAfter { // a store, which may have come before the copy or after it
 			take = w.Abandon
 		}
 	}
 	f.unlocked(f.copying.Lock)
 	defer f.copying.Unlock()
 	if f.wroteBack > f.copiedAfter { // the client may have a later store already
-		f.eachCopy(w, func(p page) bool { return p.load <= f.copiedAfter }, func(written, held []byte) { copy(written, held) })
+		f.eachCopy(w, func(index uint64) bool { return !f.mayLackCopy(index) }, func(index uint64, written, held []byte) {
+			switch {
+			case !f.quirks.ShowsUnfilled:
+				copy(written, held)
+			case f.pages[index].writeBack <= f.copiedAfter || bytes.HasPrefix(written, held):
+			case w.Abandon != nil:
+				take = w.Abandon
+			default:
+				kept = true // the write counts as the later
+			}
+		})
 	}
 	f.unlocked(func() { err = take() })
 	if f.readers > 0 {
-		f.wroteThrough(w, err == nil && inPlace && !missed && !cleared)
+		f.wroteThrough(w, err == nil && inPlace && !kept && !cleared)
 	}
 	return err
 }

@@ -67,7 +67,7 @@ type File struct {
 	// See copies.go.
 	copying           sync.RWMutex // keeps write-backs out while the client takes a copy; taken before mu
 	copiedTo, probing bool
-	copiesClear       bool
+	quirks            Quirks
 	wroteBack         uint64 // the serial of the latest
 	copiedAfter       uint64 // the latest load that surely came before the kernel's next write through its pages
 	copierFinds       uint64 // the least size that this write can find

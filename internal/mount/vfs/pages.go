@@ -34,10 +34,11 @@ func pagesOf(offset, end uint64) span {
 
 func (s span) has(index uint64) bool { return s.from <= index && index < s.to }
 
-// A page is one that the kernel may have. Its fields are values of File.serial, but for the sum.
+// A page is one that the kernel may have.
 type page struct {
-	load, writeBack uint64
+	load, writeBack uint64 // values of File.serial
 	sum             uint64 // of what the client has for it, or 0 until that has been read
+	stale           bool   // it may lack a write, which its write-back would undo
 }
 
 // A load is a read into pages, which the kernel keeps locked and empty until it is answered.
@@ -138,6 +139,7 @@ func (f *File) setPage(index uint64, p page) {
 		f.pages = map[uint64]page{}
 	}
 	before := len(f.pages)
+	p.stale = f.pages[index].stale
 	f.pages[index] = p
 	f.table.tracked.Add(int64(len(f.pages) - before))
 }

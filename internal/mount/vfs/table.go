@@ -45,7 +45,7 @@ type Kernel interface {
 	AwaitWriteBacks(context.Context, paddock.Inode) error
 	// Missing returns those of the pages that are known to be neither there nor on their way.
 	Missing(inode paddock.Inode, pages []uint64) []uint64
-	// ReadCache copies pages, up to the first that is missing or not yet filled. It locks none.
+	// ReadCache copies pages, up to the first that is missing. It locks none. See Quirks.ShowsUnfilled.
 	ReadCache(inode paddock.Inode, offset uint64, into []byte) int
 	// Lock runs locked while it holds the inode's lock. It reports false if there is no way to the file.
 	Lock(inode paddock.Inode, locked func()) bool

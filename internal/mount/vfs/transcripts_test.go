@@ -82,7 +82,8 @@ type world struct {
 	kernelSize uint64
 	pages      map[uint64][]byte
 	locked     map[uint64]bool
-	lockers    int    // who wait for the inode's lock
+	lockers    int // who wait for the inode's lock
+	stalled    bool
 	starved    bool   // the reader waits for a processor
 	stored     bool   // to the first page
 	landing    func() // of the reply whose caller holds the inode's lock
@@ -145,6 +146,8 @@ func (w *world) do(ctx context.Context, words []string) {
 		_, err = w.file.Settle(ctx, reader+1)
 		_, lent := w.table.Found(inode, locked(w, func() uint64 { return w.size }))
 		w.say("attributes lent:", lent)
+	case "stall", "resume": // the dropping of pages
+		w.with(func() { w.stalled = words[0] == "stall" })
 	case "starve", "run":
 		w.with(func() { w.starved = words[0] == "starve" })
 	case "store":
@@ -162,15 +165,19 @@ func (w *world) do(ctx context.Context, words []string) {
 	case "keep":
 		err = w.file.Keep(ctx, true, func() error { return nil })
 	case "copier": // a descriptor that writes through the pages
-		w.file.ExpectCopies(words[1] == "clears")
+		w.file.ExpectCopies(vfs.Quirks{ClearsGaps: words[1] == "clears", ShowsUnfilled: words[1] == "shows"})
 	case "fsync":
 		w.file.Locked()
 	case "lock": // by a write that has yet to ask
 		w.with(func() { w.landing = func() {} })
 	case "cached": // a write through the pages
 		abandon := func() error { return errors.New("abandoned") }
-		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: []byte("w"), Cached: true, Abandon: abandon}, func() error {
-			w.say("written")
+		if words[2] == "regardless" {
+			abandon = nil
+		}
+		data := []byte("w")
+		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: data, Cached: true, Abandon: abandon}, func() error {
+			w.say("written", strings.TrimPrefix(string(data), "w"))
 			return nil
 		})
 	case "chmod", "truncate":
@@ -231,6 +238,7 @@ func (w *world) Offer(_ paddock.Inode, size uint64) uint64 {
 }
 
 func (w *world) Invalidate(paddock.Inode) {
+	w.with(func() { w.until(func() bool { return !w.stalled }) })
 	indices := locked(w, func() []uint64 { return slices.AppendSeq(slices.Collect(maps.Keys(w.pages)), maps.Keys(w.locked)) })
 	for _, index := range slices.Sorted(slices.Values(indices)) {
 		w.with(func() { w.until(func() bool { return !w.locked[index] }) })
@@ -243,7 +251,7 @@ func (w *world) Invalidate(paddock.Inode) {
 func (w *world) WriteBack(paddock.Inode) {
 	if locked(w, func() bool { return w.stored }) {
 		w.say("written back")
-		w.file.WriteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), func() bool { return true })
+		w.file.WriteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), func() bool { return true }, func() { w.say("abandoned") })
 	}
 }
 
@@ -256,7 +264,13 @@ func (w *world) Missing(_ paddock.Inode, pages []uint64) []uint64 {
 }
 
 func (w *world) ReadCache(_ paddock.Inode, offset uint64, into []byte) int {
-	return locked(w, func() int { return copy(into, w.pages[offset/pageBytes]) })
+	return locked(w, func() int {
+		if offset >= w.kernelSize {
+			return 0
+		}
+		page := w.pages[offset/pageBytes]
+		return copy(into, page[min(offset%pageBytes, uint64(len(page))):])
+	})
 }
 
 func (w *world) Lock(_ paddock.Inode, held func()) bool {
