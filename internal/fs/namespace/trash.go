@@ -122,8 +122,8 @@ func (n node) handOver(tx kv.Tx, to paddock.Inode) {
 		n.shorten(tx, 0)
 		return
 	}
-	for spent := 0; spent < extentsPerStep; {
-		first := n.scanExtents(tx, 0, n.Size, 1)
+	for spent, from := 0, uint64(0); spent < extentsPerStep; {
+		first := n.scanExtents(tx, from, n.Size, 1)
 		if len(first) == 0 {
 			n.Size = 0
 			break
@@ -136,7 +136,7 @@ func (n node) handOver(tx kv.Tx, to paddock.Inode) {
 			return
 		}
 		n.givePiece(tx, heir, parts)
-		spent += passed
+		spent, from = spent+passed, first[0].Record.End()
 	}
 	heir.save(tx)
 	if n.Size > 0 {
