@@ -1,5 +1,7 @@
 # A follower of a log read zeros, before Linux 6.6
 
+[older-kernels.md](older-kernels.md) has what came of this.
+
 ## Found by
 
 A run of the cases under Linux 6.1.
