@@ -15,6 +15,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [fencing.md](fencing.md) | Fences, seals, and knowing which files are open |
 | [fence-numbers.md](fence-numbers.md) | Ordering fences, rejoins and releases, and knowing which mounts are held |
 | [permissions.md](permissions.md) | Why the servers check permissions |
+| [acls.md](acls.md) | Where ACLs are stored, and what the kernel charges for them |
 | [trash.md](trash.md) | Where deleted names are kept, and how a policy is inherited without a round trip |
 | [locks.md](locks.md) | Why locks are stored, and what happens when a holder is fenced |
 
@@ -54,10 +55,14 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [baseline.md](baseline.md) | The first whole version, against which later figures are read |
 | [speed.md](speed.md) | The bottleneck as it moved, on one machine |
 | [farm-load.md](farm-load.md) | Making the main job's load as hard as a farm |
+| [main-job.md](main-job.md) | The main job's rate through format 2, and every target that was missed or not attempted |
+| [results-of-format-1.md](results-of-format-1.md) | Older builds beside MooseFS, CephFS and JuiceFS, under the lighter load |
 | [scale.md](scale.md) | What changed on separate machines |
 | [judges.md](judges.md) | One load and one judge, for the simulation and the torture |
 | [torture.md](torture.md) | Faults on real processes, on a network that is all loopback |
 | [reviews.md](reviews.md) | A second reading of the protocols, and of every test that its author changed |
+| [losses.md](losses.md) | The losses and wrong answers that were known at `abd52b1`, which came before any speed work |
+| [suspected-losses.md](suspected-losses.md) | Suspected losses in the servers, and what became of each |
 | [bugs.md](bugs.md) | The bugs that were found up to `f7c9a75`: symptom, cause and fix |
 
 ## One file for each bug

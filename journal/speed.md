@@ -71,7 +71,7 @@ Job start and `ls -l` miss for the same reason: each name that is not lent to th
 
 ## Did the fixes cost anything?
 
-At `cbd4f41` the main job made [1.7 times MooseFS's rate](../docs/benchmarks.md#beside-the-peers), where it had made 2.0. So we ran it in turn with `72a6174` on one machine. The older made
+At `cbd4f41` the main job made [1.7 times MooseFS's rate](results-of-format-1.md#beside-the-peers), where it had made 2.0. So we ran it in turn with `72a6174` on one machine. The older made
 4,106 / 3,161 / 4,334 / 4,795 / 5,011 files a second, and the newer 3,801 / 3,722 / 4,580 / 4,960 / 5,127. The rate followed how long the machine waited for its host. The older had also run beside MooseFS:
 
 | | Paddock, `72a6174` | MooseFS |
