@@ -69,381 +69,381 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [fault-tests.md](fault-tests.md) the fault tests that failed or were changed meanwhile.
 
-- [A backup that copied the block servers first lost the files that compaction had moved](bug-a-backup-of-block-servers-lacked-moved-files.md)
-- [Metadata servers that started on a backup before any block server lost moved files](bug-a-backup-that-started-first-lost-moved-files.md)
-- [A block server stayed shut until a founder returned](bug-a-block-server-waited-for-a-founder.md)
-- [A block server without room ignored SIGTERM](bug-a-block-server-without-room-ignored-sigterm.md)
-- [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md)
-- [A busy mount took minutes to rejoin, and still let some old calls through](bug-a-busy-mount-took-minutes-to-rejoin.md)
-- [A bystander kept a killed task's stores](bug-a-bystander-kept-a-killed-tasks-stores.md)
-- [A bystander's stat waited for the block servers](bug-a-bystanders-stat-waited-for-block-servers.md)
-- [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md)
-- [A change that was given up took effect later](bug-a-change-that-was-given-up-took-effect-later.md)
-- [A change to a busy directory starved](bug-a-change-to-a-busy-directory-starved.md)
-- [A chmod cleared another node's append](bug-a-chmod-cleared-another-nodes-append.md)
-- [A close changed the times that fstat had shown](bug-a-close-changed-the-times-that-fstat-had-shown.md)
-- [A closed handle shrank the kernel's size](bug-a-closed-handle-shrank-the-kernels-size.md)
-- [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
-- [A copy was published in steps](bug-a-copy-was-published-in-steps.md)
-- [A crash loop spoiled the restore that followed it](bug-a-crash-loop-spoiled-a-restore.md)
-- [A killed `writev` left part of its record](bug-a-killed-writev-was-torn.md)
-- [A server in a crash loop was never rebuilt](bug-a-crash-loop-was-never-rebuilt.md)
-- [A shorter lease fenced mounts that had joined before an upgrade](bug-a-cut-fenced-leases-from-the-last-release.md)
-- [A cut-off mount sent old pages](bug-a-cut-off-mount-sent-old-pages.md)
-- [A link's target that was damaged in memory went unnoticed](bug-a-damaged-link-target-went-unnoticed.md)
-- [A dead node followed its directory](bug-a-dead-node-followed-its-directory.md)
-- [A raw device's waste was hidden by the other copy](bug-a-devices-waste-was-hidden-by-its-partner.md)
-- [A directory's ctime stayed in the future](bug-a-directorys-ctime-stayed-in-the-future.md)
-- [A directory's time stayed in the future](bug-a-directorys-time-stayed-in-the-future.md)
-- [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md)
-- [A mount whose name was taken lost its open files](bug-a-displaced-mount-lost-its-open-files.md)
-- [A domain with its server's name was ignored](bug-a-domain-with-its-servers-name-was-ignored.md)
-- [A drain overlooked arenas that had no record](bug-a-drain-overlooked-forgotten-arenas.md)
-- [A drain beside a dead server stopped all writes](bug-a-drain-stopped-all-writes.md)
-- [A drained metadata server was said to be catching up](bug-a-drained-server-was-catching-up.md)
-- [A dropped write stayed in the kernel's pages](bug-a-dropped-write-stayed-in-the-pages.md)
-- [A failed asynchronous write truncated the file](bug-a-failed-asynchronous-write-truncated-the-file.md)
-- [A failed change went on waiting at its server, and took effect later](bug-a-failed-change-went-on-waiting-at-its-server.md)
-- [A failed msync's store was published later](bug-a-failed-msyncs-store-was-published-later.md)
-- [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
-- [A synced write that had failed landed later](bug-a-failed-synced-write-landed-later.md)
-- [A synced write that failed reported its first parts as written](bug-a-failed-synced-write-reported-its-first-parts.md)
-- [A failed write let the kernel clear another node's append](bug-a-failed-write-left-its-reach.md)
-- [After a salvage, block servers refused every token](bug-a-fast-clock-kept-writes-out-after-a-salvage.md)
-- [A clock that had been fast took away the grace of unlinked files](bug-a-fast-clock-took-away-the-grace-of-unlinked-files.md)
-- [A fenced write was published by a later map](bug-a-fenced-write-was-published-by-a-later-map.md)
-- [A follower of a log read zeros, before Linux 6.6](bug-a-follower-read-zeros-on-older-kernels.md)
-- [A follower of a log tore its appends, and read wrong bytes](bug-a-follower-tore-appends.md)
-- [A forced unmount left attributes in the kernel](bug-a-forced-unmount-left-attributes-in-the-kernel.md)
-- [A forced unmount published part of a write](bug-a-forced-unmount-published-part-of-a-write.md)
-- [`futimens` deadlocked with a rename once the kernel had shed its names](bug-a-forgotten-name-deadlocked-futimens.md)
-- [A read of many extents starved beside writers](bug-a-fragmented-read-starved-beside-writers.md)
-- [A full device stayed full](bug-a-full-device-stayed-full.md)
-- [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
-- [A half-done truncation kept its space](bug-a-half-done-truncation-kept-its-space.md)
-- [A held mount's open files were freed under it](bug-a-held-mount-lost-its-open-files.md)
-- [After a hiccup, `status` had sound servers catching up](bug-a-hiccup-left-servers-catching-up.md)
-- [A killed repair left a file with another's bytes unlisted](bug-a-killed-repair-left-a-file-unlisted.md)
-- [A killed task's appends landed in its rerun's output](bug-a-killed-tasks-appends-landed-in-its-reruns-output.md)
-- [A killed task's stores landed on its rerun's output](bug-a-killed-tasks-stores-landed-on-its-reruns-output.md)
-- [A killed task's writes landed over its rerun's](bug-a-killed-tasks-writes-landed-over-its-reruns.md)
-- [A killed writer held up the locks that were taken after it](bug-a-killed-writer-held-up-later-locks.md)
-- [A large overwrite starved beside a writer](bug-a-large-overwrite-starved-beside-a-writer.md)
-- [A look-up that raced a rename still detached mounts](bug-a-late-check-detached-a-parked-directory.md)
-- [A reply that was taken late kept a renamed name for 2 s](bug-a-late-reply-kept-a-pinned-name.md)
-- [A late reply took back a size](bug-a-late-reply-took-back-a-size.md)
-- [A later mount of the same name hid a waiting rejoin from a fence](bug-a-later-mount-hid-a-rejoin-from-a-fence.md)
-- [A later list of servers outlived a restore](bug-a-later-roster-outlived-a-restore.md)
-- [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md)
-- [A link that had just turned slow refused a rejoin](bug-a-link-that-turned-slow-refused-a-rejoin.md)
-- [A live namesake, or one with another credential, hid a waiting rejoin from a fence](bug-a-live-namesake-hid-a-rejoin-from-a-fence.md)
-- [A writer on the reader's own mount starved a read of many extents](bug-a-local-writer-starved-a-read-of-many-extents.md)
-- [A lock beside a close gave EBADF](bug-a-lock-beside-a-close-gave-ebadf.md)
-- [A lock left the kernel an old size](bug-a-lock-left-the-kernel-an-old-size.md)
-- [A lock outlasted SIGKILL](bug-a-lock-outlasted-sigkill.md)
-- [A lock that gave EBADF stayed held](bug-a-lock-that-gave-ebadf-stayed-held.md)
-- [A lock that gave EIO stayed held](bug-a-lock-that-gave-eio-stayed-held.md)
-- [A long truncation was seen half done, and starved beside writers](bug-a-long-truncation-was-seen-half-done.md)
-- [A loss in another file failed a slow read](bug-a-loss-in-another-file-failed-a-slow-read.md)
-- [A lost lock barred the first process that had asked for it, and not its holder](bug-a-lost-lock-barred-its-first-asker.md)
-- [A lost lock did not bar sendfile](bug-a-lost-lock-did-not-bar-sendfile.md)
-- [A lost lock killed new tasks](bug-a-lost-lock-killed-new-tasks.md)
-- [The loser of two renames hid a directory that had not changed](bug-a-lost-rename-hid-a-directory.md)
-- [A map beside a synced write deadlocked the mount](bug-a-map-beside-a-synced-write-deadlocked.md)
-- [A map in shared memory deadlocked the mount](bug-a-map-in-shared-memory-deadlocked.md)
-- [A memory map undid a hole](bug-a-map-undid-a-hole.md)
-- [A memory map undid a plain write, before Linux 6.6](bug-a-map-undid-a-plain-write-on-older-kernels.md)
-- [A memory map undid a synced write](bug-a-map-undid-a-synced-write.md)
-- [A memory map undid another node's stores](bug-a-map-undid-another-nodes-stores.md)
-- [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md)
-- [A map's filler hid another node's truncation, and then undid it](bug-a-maps-filler-undid-a-truncation.md)
-- [A map's last store gave way to an earlier write](bug-a-maps-last-store-gave-way-to-an-earlier-write.md)
-- [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
-- [A mount refused a block server at a retired founder's address](bug-a-mount-refused-a-block-server-at-a-founders-address.md)
-- [A trial of a backup at a retired founder's address stopped live mounts](bug-a-mount-trusted-a-retired-founders-address.md)
-- [A mount was listed as rejoined too soon](bug-a-mount-was-listed-as-rejoined-too-soon.md)
-- [A moved directory that had mounts beneath it could not be renamed](bug-a-moved-directory-could-not-be-renamed.md)
-- [A FIFO or socket that had been renamed connected nobody](bug-a-moved-fifo-connected-nobody.md)
-- [A directory that moved while its mounts were sought lost them](bug-a-moving-bearer-was-taken-for-none.md)
-- [A new mount fenced one that was still publishing, before Linux 6.18](bug-a-new-mount-fenced-one-that-was-publishing.md)
-- [A new owner cannot change the top directory's mode](bug-a-new-owner-could-not-chmod.md)
-- [A scrubber's pass beside a down server forgot a loss](bug-a-pass-beside-a-down-server-forgot-a-loss.md)
-- [A pause detached what was mounted on the filesystem](bug-a-pause-detached-other-mounts.md)
-- [A name was found after another node had renamed it](bug-a-pinned-name-outlasted-its-rename.md)
-- [A repair that followed a salvage at once left forgotten arenas](bug-a-prompt-repair-left-forgotten-arenas.md)
-- [A proof of tiny files crawled](bug-a-proof-of-tiny-files-crawled.md)
-- [A draft that had been published hid a later write](bug-a-published-draft-hid-a-later-write.md)
-- [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
-- [A quota stopped a metadata server](bug-a-quota-stopped-a-metadata-server.md)
-- [A quota stopped block servers](bug-a-quota-stopped-block-servers.md)
-- [A read after a synced write stalled for a second](bug-a-read-after-a-synced-write-stalled.md)
-- [A read into a memory map was lost](bug-a-read-into-a-map-was-lost.md)
-- [A read of more extents than a reply holds starved](bug-a-read-of-more-extents-than-a-reply-starved.md)
-- [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md)
-- [A reader wasted a slow link](bug-a-reader-wasted-a-slow-link.md)
-- [A refused lock waited for a process](bug-a-refused-lock-waited-for-a-process.md)
-- [A mount lost its open files just after it rejoined, or behind one bad route](bug-a-rejoined-mount-lost-its-open-files.md)
-- [A relayed lease kept a dead process's lock](bug-a-relayed-lease-kept-a-dead-holders-lock.md)
-- [A release counted a mount twice](bug-a-release-counted-a-mount-twice.md)
-- [A release passed over held mounts](bug-a-release-passed-over-held-mounts.md)
-- [A release that waited for the leader undid a fence](bug-a-release-that-waited-for-the-leader-undid-a-fence.md)
-- [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md)
-- [A removal detached too many mounts, or too few](bug-a-removed-directory-and-its-mounts.md)
-- [A removed metadata server spoke for its successor](bug-a-removed-server-spoke-for-its-successor.md)
-- [A rename detached what was mounted beneath a directory](bug-a-rename-detached-other-mounts.md)
-- [A renewal was dated before the last credential](bug-a-renewal-was-dated-before-the-last-credential.md)
-- [A repair moved pieces without a note](bug-a-repair-moved-pieces-without-a-note.md)
-- [A repeated overwrite was never published](bug-a-repeated-overwrite-was-never-published.md)
-- [A rerun saw stores that had given way, and lost its own](bug-a-rerun-saw-stores-that-had-given-way.md)
-- [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md)
-- [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md)
-- [A restore forgot revocations, and so did a renewal](bug-a-restore-forgot-revocations.md)
-- [A retrying task kept a mount from rejoining](bug-a-retrying-task-kept-a-mount-from-rejoining.md)
-- [A note of a revocation was passed over in silence](bug-a-revocation-note-was-passed-over.md)
-- [With no leader, a revocation skipped the block servers](bug-a-revocation-skipped-block-servers.md)
-- [A revocation whose save failed was never saved](bug-a-revocation-was-not-saved-again.md)
-- [A revoked metadata server could open a block server](bug-a-revoked-server-opened-a-block-server.md)
-- [A rotten record in the log's manifest went unnoticed](bug-a-rotten-manifest-went-unnoticed.md)
-- [A runaway node filled the queue for a leader's mutex](bug-a-runaway-filled-the-queue-for-a-mutex.md)
-- [A salvage could not find the pieces that compaction had moved](bug-a-salvage-could-not-find-moved-pieces.md)
-- [A salvage from a backup lost the files that compaction had moved](bug-a-salvage-from-a-backup-lost-moved-files.md)
-- [After a salvage, fsck gave two files the same bytes](bug-a-salvage-gave-two-files-the-same-bytes.md)
-- [After a salvage, half-written files stood under their final names, and fsck named none](bug-a-salvage-left-half-written-files-unnamed.md)
-- [After a salvage, catching up ended too soon, or never](bug-a-salvage-took-block-servers-for-whole.md)
-- [A second locker read old pages](bug-a-second-locker-read-old-pages.md)
-- [A thread's second synced write cleared another node's append](bug-a-second-synced-write-cleared-an-append.md)
-- [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md)
-- [A seek kept the end from before a truncation](bug-a-seek-kept-the-old-end.md)
-- [A metadata server that was left out of a restore replaced what was confirmed since](bug-a-server-left-out-of-a-restore-took-over.md)
-- [A metadata server that ran through a restore wrecked it](bug-a-server-ran-through-a-restore.md)
-- [A block server could be removed before a salvage was repaired](bug-a-server-was-removed-before-a-salvage-was-repaired.md)
-- [After a salvage, a block server with the only copies was removed unasked](bug-a-server-was-removed-unasked-after-a-salvage.md)
-- [A setxattr after a splice waited for itself](bug-a-setxattr-after-a-splice-waited-for-itself.md)
-- [A short copy wrote beyond its count](bug-a-short-copy-wrote-beyond-its-count.md)
-- [A shorter lease fenced healthy mounts](bug-a-shorter-lease-fenced-healthy-mounts.md)
-- [A shorter lease left stale names](bug-a-shorter-lease-left-stale-names.md)
-- [A shredded file stopped every repack](bug-a-shredded-file-stopped-every-repack.md)
-- [A signal failed the sync of a large map](bug-a-signal-failed-the-sync-of-a-large-map.md)
-- [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md)
-- [A slow link hid a fence from a rejoin](bug-a-slow-link-hid-a-fence-from-a-rejoin.md)
-- [A read that waited for a block server kept a mount from rejoining](bug-a-slow-read-held-up-a-rejoin.md)
-- [A slow copy was never waited for while the other lacked the bytes](bug-a-slow-sound-copy-was-never-waited-for.md)
-- [A squashed root gave its files to any group](bug-a-squashed-root-gave-files-to-any-group.md)
-- [A stalled new leader kept its lead](bug-a-stalled-new-leader-kept-its-lead.md)
-- [A metadata server that restarted waited for a lost rack](bug-a-start-waited-for-a-lost-rack.md)
-- [A stat missed its own mount's write](bug-a-stat-missed-its-own-mounts-write.md)
-- [A stopped mount left attributes in the kernel](bug-a-stopped-mount-left-attributes-in-the-kernel.md)
-- [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md)
-- [A read or an msync missed a store that was made beside another thread's fault](bug-a-store-beside-a-fault-was-missed.md)
-- [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md)
-- [A store outlasted its own process's truncation](bug-a-store-outlasted-its-own-truncation.md)
-- [A store over another node's append was lost after a write](bug-a-store-over-an-append-was-lost-after-a-write.md)
-- [A store that undid a synced write was lost](bug-a-store-that-undid-a-synced-write-was-lost.md)
-- [A stray notice of a truncation never expired](bug-a-stray-notice-never-expired.md)
-- [A sweep after a salvage destroyed moved pieces](bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md)
-- [A synced append was also published over another node's](bug-a-synced-append-replaced-another-nodes.md)
-- [A synced copy beside a reader went in steps](bug-a-synced-copy-beside-a-reader-went-in-steps.md)
-- [A synced write further on cleared another node's append](bug-a-synced-write-cleared-another-nodes-append.md)
-- [A synced write into another node's append cleared the rest of it](bug-a-synced-write-cleared-the-rest-of-an-append.md)
-- [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
-- [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
-- [A trial of a backup made live mounts refuse every call](bug-a-trial-of-a-backup-stopped-live-mounts.md)
-- [A backup that was tried beside its original destroyed the original's files](bug-a-trial-restore-destroyed-the-original.md)
-- [A trial's mount was led to the original](bug-a-trials-mount-reached-the-original.md)
-- [A truncation that lengthened a file cleared another node's append](bug-a-truncation-cleared-another-nodes-append.md)
-- [After 2 s, a revoked server's own word opened a block server](bug-a-wait-made-one-servers-word-enough.md)
-- [A waiting create stopped all freeing](bug-a-waiting-create-stopped-all-freeing.md)
-- [A waiting rejoin undid a fence](bug-a-waiting-rejoin-undid-a-fence.md)
-- [A release that was still waiting undid a fence](bug-a-waiting-release-undid-a-fence.md)
-- [A watch of the top directory got names that no file has](bug-a-watch-of-the-root-got-false-names.md)
-- [A write from its file's own map waited for itself](bug-a-write-from-its-own-map-waited-for-itself.md)
-- [A write to the log stopped the tests' clock](bug-a-write-stopped-virtual-time.md)
-- [A writer avoided a sound server for as long as another failed](bug-a-writer-avoided-a-sound-server-for-good.md)
-- [A writer said `ENOSPC` beside empty servers](bug-a-writer-gave-up-beside-empty-servers.md)
-- [A writer waited longer for each disk that it could not reach](bug-a-writer-waited-longer-for-each-unreachable-disk.md)
-- [A writer went back and forth between servers that it could not reach](bug-a-writer-went-back-to-unreachable-servers.md)
-- [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bug-abandoned-calls-filled-connections.md)
-- [`access` misled a squashed root about directories and overlays](bug-access-misled-a-squashed-root-of-directories-and-overlays.md)
-- [Access said yes to a squashed root](bug-access-said-yes-to-a-squashed-root.md)
-- [`access` through an overlay refused a user its own file](bug-access-through-an-overlay-said-no.md)
-- [Limits that the documents admitted, and that no test showed](bug-admitted-limits-had-no-tests.md)
-- [An allocation cleared another node's append in a mapped page](bug-an-allocation-cleared-another-nodes-append.md)
-- [An append by AIO overwrote other nodes' appends](bug-an-append-by-aio-overwrote-others.md)
-- [An append from its own map went in parts](bug-an-append-from-its-own-map-went-in-parts.md)
-- [An append's guessed size outlasted a truncation](bug-an-appends-guessed-size-lasted.md)
-- [An arena with many ranges never healed](bug-an-arena-with-many-ranges-never-healed.md)
-- [An earlier release undid a fence](bug-an-earlier-release-undid-a-fence.md)
-- [An election freed a held mount's open files](bug-an-election-freed-a-held-mounts-files.md)
-- [An exit counted as having heard of a loss](bug-an-exit-counted-as-hearing-of-a-loss.md)
-- [An interrupted unlock kept its lock](bug-an-interrupted-unlock-kept-its-lock.md)
-- [An old block server took its name back while its replacement caught up](bug-an-old-disk-displaced-its-replacement.md)
-- [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md)
-- [An old server could resume a punch past its start](bug-an-old-server-could-resume-a-punch-past-its-start.md)
-- [After an older backup had been restored, a newer one lost files that nobody had changed](bug-an-older-backup-spoiled-a-newer.md)
-- [An open file's lock outlasted its close](bug-an-open-files-lock-outlasted-its-close.md)
-- [An outage dropped a map's stores, though no call was made in it](bug-an-outage-dropped-a-maps-stores.md)
-- [An overtaken stat let an owner give a file back to its old group](bug-an-overtaken-stat-gave-a-group.md)
-- [An owner gave a file back to a group that it was not in](bug-an-owner-gave-a-file-back-to-its-old-group.md)
-- [A restore that had been undone condemned the servers of the next](bug-an-undone-restore-condemned-the-restored.md)
-- [An append's flag cannot be heeded where its call is not seen](bug-an-unseen-append-flag-cannot-be-heeded.md)
-- [A caller outside the mount's PID namespace had no supplementary groups](bug-an-unseen-caller-had-no-groups.md)
-- [A caller that is not seen outlasts SIGKILL](bug-an-unseen-caller-outlasts-sigkill.md)
-- [An unseen holder read past its lost lock](bug-an-unseen-holder-read-past-its-lost-lock.md)
-- [An unseen caller's open was taken for a rename](bug-an-unseen-open-was-taken-for-a-rename.md)
-- [The kernel still answered some renames from outside the mount's PID namespace](bug-an-unseen-rename-was-answered-by-the-kernel.md)
-- [A rolling upgrade could leave a truncation half done](bug-an-upgrade-left-a-truncation-half-done.md)
-- [Another user's long synced appends were torn](bug-another-users-synced-appends-were-torn.md)
-- [autofs and the mount waited for each other](bug-autofs-and-the-mount-waited-for-each-other.md)
-- [Calls beside a memory map failed in a short outage](bug-calls-beside-a-map-failed-in-a-short-outage.md)
-- [Calls deadlocked on the top directory's lock](bug-calls-deadlocked-on-the-top-directory.md)
-- [A server was called caught up when its bytes were wrong or absent](bug-caught-up-without-proof.md)
-- [Changes waited for servers that had never held anything](bug-changes-waited-for-idle-servers.md)
-- [Changes waited for the wrong witnesses](bug-changes-waited-for-the-wrong-witnesses.md)
-- [A clean stop lost what had been stored to memory maps](bug-clean-stop-lost-mapped-stores.md)
-- [`meta add`, `meta drain` and `populate` reported what they had not done](bug-commands-reported-what-they-did-not-do.md)
-- [A salvage lost old files that compaction had moved](bug-compaction-outran-a-down-replica.md)
-- [Compaction wrote copies that an old leader refused](bug-compaction-wrote-copies-that-an-old-leader-refused.md)
-- [Concurrent truncations gave ESTALE](bug-concurrent-truncations-gave-estale.md)
-- [Both copies lay in one failure domain while all was said to be well](bug-copies-shared-a-failure-domain.md)
-- [An arena with too few copies was never noticed](bug-copies-were-not-counted.md)
-- [fsck did not check the counters of epochs and tokens](bug-counters-were-not-checked.md)
-- [A report of damage could overwrite the only sound copy](bug-damage-report-chose-the-checksums.md)
-- [Times and extended attributes that were damaged in memory went unnoticed](bug-damaged-times-and-attributes-went-unnoticed.md)
-- [The shared locks of dead mounts filled a file](bug-dead-shared-locks-filled-a-file.md)
-- [Deletes never reached a full metadata server](bug-deletes-never-reached-a-full-server.md)
-- [Directory locks and file leases stay in the kernel](bug-directory-locks-and-leases-stay-in-the-kernel.md)
-- [A server was called drained before its copies had been checked](bug-drained-too-soon.md)
-- [Earlier stores to a map undid later calls](bug-earlier-stores-undid-later-calls.md)
-- [An added server with an empty disk seemed well](bug-emptied-added-server-seemed-well.md)
-- [Empty directories founded a second filesystem](bug-empty-directories-founded-a-second-filesystem.md)
-- [A start on an empty directory made the real disk old](bug-empty-start-made-the-real-disk-old.md)
-- [A fence gave errors to processes that had lost nothing](bug-fence-failed-bystanders.md)
-- [A fenced task's mapping was written back under the next epoch](bug-fenced-mapping-was-written-back.md)
-- [A fenced node destroyed its successor's frames](bug-fenced-node-destroyed-its-successors-frames.md)
-- [`block remove --force` could give up a server that was up](bug-force-gave-up-a-live-server.md)
-- [Founders could not change their addresses once the roster had changed](bug-founders-could-not-be-renumbered.md)
-- [fsck named a sound file for bytes that it had given up](bug-fsck-named-a-file-for-bytes-that-it-had-given-up.md)
-- [fsck took a slow disk for a dead one](bug-fsck-took-a-slow-disk-for-a-dead-one.md)
-- [An fsync or an unlock succeeded for writes that were lost](bug-fsync-and-unlock-succeeded-for-lost-writes.md)
-- [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md)
-- [F_GETLK named a closed file's lock](bug-getlk-named-a-closed-lock.md)
-- [Deleting half of the files did not cure a full server that had missed it](bug-half-the-deletes-never-reached-a-full-server.md)
-- [Archives took different files for links to one](bug-inode-numbers-collided-in-archives.md)
-- [Servers without their disks and their notes founded a second filesystem](bug-late-disks-needed-a-note.md)
-- [A merge or a mend that was late for a drop left bytes behind](bug-late-merge-outlived-a-drop.md)
-- [A block server that was left out of a restore destroyed files](bug-left-out-server-deleted-restored-files.md)
-- [A lone survivor left block servers shut](bug-a-lone-survivor-left-block-servers-shut.md)
-- [A link said that a busy name was missing](bug-link-missed-a-busy-name.md)
-- [`listxattr` exhausted a metadata server](bug-listxattr-exhausted-a-server.md)
-- [The look-up before a create, rename or unlink was answered by guess](bug-look-ups-were-answered-by-guess.md)
-- [A process that had lost its lock went on changing what it guarded](bug-lost-lock-barred-nobody.md)
-- [A process that had lost its lock read the next holder's half-done work](bug-lost-lock-read-the-next-holders-work.md)
-- [A piece that had once been given up was excused from every proof](bug-lost-mark-excused-a-found-piece.md)
-- [`make cases` skipped eight cases](bug-make-cases-skipped-eight-cases.md)
-- [Many epochs broke `fence` and `status`](bug-many-epochs-broke-fence-and-status.md)
-- [Many later mounts hid a waiting rejoin from a fence](bug-many-later-mounts-hid-a-rejoin-from-a-fence.md)
-- [Many open files got a mount fenced](bug-many-open-files-got-a-mount-fenced.md)
-- [Many stats used up the mount's threads](bug-many-stats-used-up-the-mounts-threads.md)
-- [Mending a bad sector stopped the server](bug-mend-stopped-on-a-bad-sector.md)
-- [A missing device became a directory in memory](bug-missing-device-became-a-directory.md)
-- [A directory that another node moved was a new one to the kernel](bug-moved-directories-got-new-nodes.md)
-- [A drain or a rebuild left its new copy rotten](bug-new-copy-stayed-rotten.md)
-- [Nothing went round one bad route](bug-nothing-went-round-one-bad-route.md)
-- [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md)
-- [One epoch took arenas without end](bug-one-epoch-took-arenas-without-end.md)
-- [One large file stopped the scrubber for good](bug-one-large-file-stopped-the-scrubber.md)
-- [Changes that waited for one partition stopped a mount's changes in all](bug-one-partition-took-every-slot.md)
-- [One rack had most of the metadata servers' seats](bug-one-rack-had-most-of-the-seats.md)
-- [One read mixed two states of a file](bug-one-read-mixed-two-states.md)
-- [One restored server did not show that a history was abandoned](bug-one-restored-server-did-not-show-an-abandoned-history.md)
-- [One unreachable server fenced every mount](bug-one-unreachable-server-fenced-every-mount.md)
-- [One wrong row let reclaiming erase live data](bug-one-wrong-row-freed-live-data.md)
-- [Open directories filled a mount](bug-open-directories-filled-a-mount.md)
-- [Edges of names that are still open](bug-open-edges-of-names.md)
-- [An open FIFO went stale once its name was removed](bug-open-fifo-went-stale.md)
-- [`bench populate` printed its retries](bug-populate-printed-its-retries.md)
-- [Readers got the kernel's old pages and sizes](bug-readers-got-the-kernels-old-pages.md)
-- [Readers of the kernel's pages can get wrong bytes](bug-readers-of-pages-get-wrong-bytes.md)
-- [A page that was refused after a fence failed a later task](bug-refused-page-failed-a-later-task.md)
-- [No deleted file was freed while mounts kept rejoining](bug-rejoins-kept-a-census-from-ending.md)
-- [A release waited for a mount whose name was taken](bug-release-waited-for-a-displaced-mount.md)
-- [Renames into one directory formed a convoy](bug-renames-into-one-directory-formed-a-convoy.md)
-- [A repack skipped the pieces that its first copy lacked](bug-repack-skipped-pieces.md)
-- [Repair believed a wrong extent, and listed no damage](bug-repair-believed-a-wrong-extent.md)
-- [A replica that lacked a file went unnoticed, and then cost the file](bug-replicas-were-never-compared.md)
-- [A restart believed pages that a failed sync had never written](bug-restart-believed-unwritten-pages.md)
-- [A restarted server seemed well before its log was checked](bug-restarted-server-seemed-well-before-its-log-was-checked.md)
-- [After a restore, an old descriptor wrote into another node's new file](bug-restore-reused-inode-numbers.md)
-- [A revocation did not reach added servers, or a block server that started alone](bug-revocation-missed-servers.md)
-- [`credential revoke` said "Revoked" and revoked nothing](bug-revoke-named-nobody.md)
-- [`revoke` ended nothing if the clock had gone back](bug-revoke-went-by-a-clock-that-was-behind.md)
-- [An rmdir made another directory list as empty](bug-rmdir-killed-a-swapped-directory.md)
-- [`rmdir` of a full directory that had been swapped gave `ESTALE`](bug-rmdir-of-a-swapped-full-directory-gave-estale.md)
-- [Room never returned where holes cannot be punched](bug-room-never-returned-without-holes.md)
-- [A salvage could choose a log that lacked a committed entry](bug-salvage-chose-a-log-without-a-commit.md)
-- [A crash in a salvage set aside the last copy of the metadata](bug-salvage-did-not-survive-a-crash.md)
-- [After a salvage, fsck called files lost that a running block server had](bug-salvage-forgot-a-block-server.md)
-- [A salvage gave out arena, epoch and token numbers again](bug-salvage-reused-numbers.md)
-- [After a salvage, adding servers took the votes of others](bug-salvage-reused-roster-versions.md)
-- [Scattered discards took quadratic time](bug-scattered-discards-took-quadratic-time.md)
-- [sendfile and io_uring lagged behind other nodes](bug-sendfile-and-io-uring-lagged.md)
-- [A sendfile gave zeros beside a synced append and a chmod](bug-sendfile-gave-zeros-beside-a-chmod.md)
-- [sendfile met the old end within a write](bug-sendfile-met-the-old-end-within-a-write.md)
-- [Slow disks elected no leader](bug-slow-disks-elected-no-leader.md)
-- [Slow publications starved a read of many extents](bug-slow-publications-starved-a-read-of-many-extents.md)
-- [Small writes took the last of a quota, and the server hung](bug-small-writes-took-the-last-of-a-quota.md)
-- [A squashed credential could rewrite root's files](bug-squashed-mount-rewrote-roots-files.md)
-- [Status advised deleting files that had only moved](bug-status-advised-deleting-files-that-had-only-moved.md)
-- [`status` asked for the renewal of a revoked credential](bug-status-asked-to-renew-a-revoked-credential.md)
-- [With no leader, `status` said that nobody was catching up](bug-status-called-unknown-caught-up.md)
-- [`status --json` gave `null` for no problems](bug-status-gave-null-for-no-problems.md)
-- [`status` said "All is well" after a scrub had found a loss](bug-status-said-all-is-well-after-a-loss.md)
-- [status showed a held mount as live](bug-status-showed-a-held-mount-as-live.md)
-- [`status` took slow servers for down](bug-status-took-slow-servers-for-down.md)
-- [A mount that was stopped unmounted its successor](bug-stopped-mount-unmounted-its-successor.md)
-- [Stopping a mount dropped writes that had finished](bug-stopping-a-mount-dropped-finished-writes.md)
-- [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md)
-- [A program's zeros were taken for the kernel's](bug-stored-zeros-were-taken-for-the-kernels.md)
-- [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md)
-- [syncfs succeeded without a loop device](bug-syncfs-succeeded-without-a-loop-device.md)
-- [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md)
-- [The kernel checked no permission](bug-the-kernel-checked-no-permission.md)
-- [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md)
-- [The runbook for a salvage waited for its own next step](bug-the-salvage-runbook-waited-for-its-next-step.md)
-- [The torture passed without injecting a fault](bug-the-torture-passed-without-a-fault.md)
-- [The torture starved its own disks, and left servers that could not be killed](bug-the-torture-starved-its-own-disks.md)
-- [The torture of a copy emptied the disks of the original](bug-torture-wiped-the-original.md)
-- [Two execs waited for each other](bug-two-execs-waited-for-each-other.md)
-- [Two mounts of one name overlapped, or fenced each other for ever](bug-two-mounts-of-one-name-overlapped.md)
-- [Two moves refused each other in step](bug-two-moves-refused-each-other-in-step.md)
-- [Two renames of one file both won](bug-two-renames-both-won.md)
-- [Two salvages at once crashed the servers for good](bug-two-salvages-mixed-their-logs.md)
-- [`umount` returned before the last stores were published](bug-umount-returned-before-stores-were-published.md)
-- [Unread replies filled a block server](bug-unread-replies-filled-a-block-server.md)
-- [A drain dropped the only sound copy while it could not be read](bug-unreadable-copy-was-dropped.md)
-- [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md)
-- [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md)
-- [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md)
-- [Writes at a file's end beside a map cleared another writer's record](bug-writes-at-the-end-beside-a-map-cleared-a-record.md)
-- [Zeros over a node's own append were lost](bug-zeros-over-a-nodes-own-append-were-lost.md)
+- [A backup that copied the block servers first lost the files that compaction had moved](bugs/bug-a-backup-of-block-servers-lacked-moved-files.md)
+- [Metadata servers that started on a backup before any block server lost moved files](bugs/bug-a-backup-that-started-first-lost-moved-files.md)
+- [A block server stayed shut until a founder returned](bugs/bug-a-block-server-waited-for-a-founder.md)
+- [A block server without room ignored SIGTERM](bugs/bug-a-block-server-without-room-ignored-sigterm.md)
+- [A bound file, and an open directory, were freed under their users](bugs/bug-a-bound-file-was-freed.md)
+- [A busy mount took minutes to rejoin, and still let some old calls through](bugs/bug-a-busy-mount-took-minutes-to-rejoin.md)
+- [A bystander kept a killed task's stores](bugs/bug-a-bystander-kept-a-killed-tasks-stores.md)
+- [A bystander's stat waited for the block servers](bugs/bug-a-bystanders-stat-waited-for-block-servers.md)
+- [A call's append flags were ignored](bugs/bug-a-calls-append-flags-were-ignored.md)
+- [A change that was given up took effect later](bugs/bug-a-change-that-was-given-up-took-effect-later.md)
+- [A change to a busy directory starved](bugs/bug-a-change-to-a-busy-directory-starved.md)
+- [A chmod cleared another node's append](bugs/bug-a-chmod-cleared-another-nodes-append.md)
+- [A close changed the times that fstat had shown](bugs/bug-a-close-changed-the-times-that-fstat-had-shown.md)
+- [A closed handle shrank the kernel's size](bugs/bug-a-closed-handle-shrank-the-kernels-size.md)
+- [A cluster on one loopback address was never called well](bugs/bug-a-cluster-on-one-machine-was-never-well.md)
+- [A copy was published in steps](bugs/bug-a-copy-was-published-in-steps.md)
+- [A crash loop spoiled the restore that followed it](bugs/bug-a-crash-loop-spoiled-a-restore.md)
+- [A killed `writev` left part of its record](bugs/bug-a-killed-writev-was-torn.md)
+- [A server in a crash loop was never rebuilt](bugs/bug-a-crash-loop-was-never-rebuilt.md)
+- [A shorter lease fenced mounts that had joined before an upgrade](bugs/bug-a-cut-fenced-leases-from-the-last-release.md)
+- [A cut-off mount sent old pages](bugs/bug-a-cut-off-mount-sent-old-pages.md)
+- [A link's target that was damaged in memory went unnoticed](bugs/bug-a-damaged-link-target-went-unnoticed.md)
+- [A dead node followed its directory](bugs/bug-a-dead-node-followed-its-directory.md)
+- [A raw device's waste was hidden by the other copy](bugs/bug-a-devices-waste-was-hidden-by-its-partner.md)
+- [A directory's ctime stayed in the future](bugs/bug-a-directorys-ctime-stayed-in-the-future.md)
+- [A directory's time stayed in the future](bugs/bug-a-directorys-time-stayed-in-the-future.md)
+- [A metadata disk's last second was lost](bugs/bug-a-disks-last-second-was-lost.md)
+- [A mount whose name was taken lost its open files](bugs/bug-a-displaced-mount-lost-its-open-files.md)
+- [A domain with its server's name was ignored](bugs/bug-a-domain-with-its-servers-name-was-ignored.md)
+- [A drain overlooked arenas that had no record](bugs/bug-a-drain-overlooked-forgotten-arenas.md)
+- [A drain beside a dead server stopped all writes](bugs/bug-a-drain-stopped-all-writes.md)
+- [A drained metadata server was said to be catching up](bugs/bug-a-drained-server-was-catching-up.md)
+- [A dropped write stayed in the kernel's pages](bugs/bug-a-dropped-write-stayed-in-the-pages.md)
+- [A failed asynchronous write truncated the file](bugs/bug-a-failed-asynchronous-write-truncated-the-file.md)
+- [A failed change went on waiting at its server, and took effect later](bugs/bug-a-failed-change-went-on-waiting-at-its-server.md)
+- [A failed msync's store was published later](bugs/bug-a-failed-msyncs-store-was-published-later.md)
+- [A read that failed was taken for a damaged store](bugs/bug-a-failed-read-was-taken-for-damage.md)
+- [A synced write that had failed landed later](bugs/bug-a-failed-synced-write-landed-later.md)
+- [A synced write that failed reported its first parts as written](bugs/bug-a-failed-synced-write-reported-its-first-parts.md)
+- [A failed write let the kernel clear another node's append](bugs/bug-a-failed-write-left-its-reach.md)
+- [After a salvage, block servers refused every token](bugs/bug-a-fast-clock-kept-writes-out-after-a-salvage.md)
+- [A clock that had been fast took away the grace of unlinked files](bugs/bug-a-fast-clock-took-away-the-grace-of-unlinked-files.md)
+- [A fenced write was published by a later map](bugs/bug-a-fenced-write-was-published-by-a-later-map.md)
+- [A follower of a log read zeros, before Linux 6.6](bugs/bug-a-follower-read-zeros-on-older-kernels.md)
+- [A follower of a log tore its appends, and read wrong bytes](bugs/bug-a-follower-tore-appends.md)
+- [A forced unmount left attributes in the kernel](bugs/bug-a-forced-unmount-left-attributes-in-the-kernel.md)
+- [A forced unmount published part of a write](bugs/bug-a-forced-unmount-published-part-of-a-write.md)
+- [`futimens` deadlocked with a rename once the kernel had shed its names](bugs/bug-a-forgotten-name-deadlocked-futimens.md)
+- [A read of many extents starved beside writers](bugs/bug-a-fragmented-read-starved-beside-writers.md)
+- [A full device stayed full](bugs/bug-a-full-device-stayed-full.md)
+- [A full leader kept its lead](bugs/bug-a-full-leader-kept-its-lead.md)
+- [A half-done truncation kept its space](bugs/bug-a-half-done-truncation-kept-its-space.md)
+- [A held mount's open files were freed under it](bugs/bug-a-held-mount-lost-its-open-files.md)
+- [After a hiccup, `status` had sound servers catching up](bugs/bug-a-hiccup-left-servers-catching-up.md)
+- [A killed repair left a file with another's bytes unlisted](bugs/bug-a-killed-repair-left-a-file-unlisted.md)
+- [A killed task's appends landed in its rerun's output](bugs/bug-a-killed-tasks-appends-landed-in-its-reruns-output.md)
+- [A killed task's stores landed on its rerun's output](bugs/bug-a-killed-tasks-stores-landed-on-its-reruns-output.md)
+- [A killed task's writes landed over its rerun's](bugs/bug-a-killed-tasks-writes-landed-over-its-reruns.md)
+- [A killed writer held up the locks that were taken after it](bugs/bug-a-killed-writer-held-up-later-locks.md)
+- [A large overwrite starved beside a writer](bugs/bug-a-large-overwrite-starved-beside-a-writer.md)
+- [A look-up that raced a rename still detached mounts](bugs/bug-a-late-check-detached-a-parked-directory.md)
+- [A reply that was taken late kept a renamed name for 2 s](bugs/bug-a-late-reply-kept-a-pinned-name.md)
+- [A late reply took back a size](bugs/bug-a-late-reply-took-back-a-size.md)
+- [A later mount of the same name hid a waiting rejoin from a fence](bugs/bug-a-later-mount-hid-a-rejoin-from-a-fence.md)
+- [A later list of servers outlived a restore](bugs/bug-a-later-roster-outlived-a-restore.md)
+- [A leader that was cut from the block servers stopped all writers](bugs/bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md)
+- [A link that had just turned slow refused a rejoin](bugs/bug-a-link-that-turned-slow-refused-a-rejoin.md)
+- [A live namesake, or one with another credential, hid a waiting rejoin from a fence](bugs/bug-a-live-namesake-hid-a-rejoin-from-a-fence.md)
+- [A writer on the reader's own mount starved a read of many extents](bugs/bug-a-local-writer-starved-a-read-of-many-extents.md)
+- [A lock beside a close gave EBADF](bugs/bug-a-lock-beside-a-close-gave-ebadf.md)
+- [A lock left the kernel an old size](bugs/bug-a-lock-left-the-kernel-an-old-size.md)
+- [A lock outlasted SIGKILL](bugs/bug-a-lock-outlasted-sigkill.md)
+- [A lock that gave EBADF stayed held](bugs/bug-a-lock-that-gave-ebadf-stayed-held.md)
+- [A lock that gave EIO stayed held](bugs/bug-a-lock-that-gave-eio-stayed-held.md)
+- [A long truncation was seen half done, and starved beside writers](bugs/bug-a-long-truncation-was-seen-half-done.md)
+- [A loss in another file failed a slow read](bugs/bug-a-loss-in-another-file-failed-a-slow-read.md)
+- [A lost lock barred the first process that had asked for it, and not its holder](bugs/bug-a-lost-lock-barred-its-first-asker.md)
+- [A lost lock did not bar sendfile](bugs/bug-a-lost-lock-did-not-bar-sendfile.md)
+- [A lost lock killed new tasks](bugs/bug-a-lost-lock-killed-new-tasks.md)
+- [The loser of two renames hid a directory that had not changed](bugs/bug-a-lost-rename-hid-a-directory.md)
+- [A map beside a synced write deadlocked the mount](bugs/bug-a-map-beside-a-synced-write-deadlocked.md)
+- [A map in shared memory deadlocked the mount](bugs/bug-a-map-in-shared-memory-deadlocked.md)
+- [A memory map undid a hole](bugs/bug-a-map-undid-a-hole.md)
+- [A memory map undid a plain write, before Linux 6.6](bugs/bug-a-map-undid-a-plain-write-on-older-kernels.md)
+- [A memory map undid a synced write](bugs/bug-a-map-undid-a-synced-write.md)
+- [A memory map undid another node's stores](bugs/bug-a-map-undid-another-nodes-stores.md)
+- [A mapped page overwrote confirmed writes](bugs/bug-a-mapped-page-overwrote-confirmed-writes.md)
+- [A map's filler hid another node's truncation, and then undid it](bugs/bug-a-maps-filler-undid-a-truncation.md)
+- [A map's last store gave way to an earlier write](bugs/bug-a-maps-last-store-gave-way-to-an-earlier-write.md)
+- [A mount believed servers that had gone back](bugs/bug-a-mount-believed-servers-that-had-gone-back.md)
+- [A mount refused a block server at a retired founder's address](bugs/bug-a-mount-refused-a-block-server-at-a-founders-address.md)
+- [A trial of a backup at a retired founder's address stopped live mounts](bugs/bug-a-mount-trusted-a-retired-founders-address.md)
+- [A mount was listed as rejoined too soon](bugs/bug-a-mount-was-listed-as-rejoined-too-soon.md)
+- [A moved directory that had mounts beneath it could not be renamed](bugs/bug-a-moved-directory-could-not-be-renamed.md)
+- [A FIFO or socket that had been renamed connected nobody](bugs/bug-a-moved-fifo-connected-nobody.md)
+- [A directory that moved while its mounts were sought lost them](bugs/bug-a-moving-bearer-was-taken-for-none.md)
+- [A new mount fenced one that was still publishing, before Linux 6.18](bugs/bug-a-new-mount-fenced-one-that-was-publishing.md)
+- [A new owner cannot change the top directory's mode](bugs/bug-a-new-owner-could-not-chmod.md)
+- [A scrubber's pass beside a down server forgot a loss](bugs/bug-a-pass-beside-a-down-server-forgot-a-loss.md)
+- [A pause detached what was mounted on the filesystem](bugs/bug-a-pause-detached-other-mounts.md)
+- [A name was found after another node had renamed it](bugs/bug-a-pinned-name-outlasted-its-rename.md)
+- [A repair that followed a salvage at once left forgotten arenas](bugs/bug-a-prompt-repair-left-forgotten-arenas.md)
+- [A proof of tiny files crawled](bugs/bug-a-proof-of-tiny-files-crawled.md)
+- [A draft that had been published hid a later write](bugs/bug-a-published-draft-hid-a-later-write.md)
+- [A quick start on an empty directory made the real disk old](bugs/bug-a-quick-empty-start-made-the-real-disk-old.md)
+- [A quota stopped a metadata server](bugs/bug-a-quota-stopped-a-metadata-server.md)
+- [A quota stopped block servers](bugs/bug-a-quota-stopped-block-servers.md)
+- [A read after a synced write stalled for a second](bugs/bug-a-read-after-a-synced-write-stalled.md)
+- [A read into a memory map was lost](bugs/bug-a-read-into-a-map-was-lost.md)
+- [A read of more extents than a reply holds starved](bugs/bug-a-read-of-more-extents-than-a-reply-starved.md)
+- [A piece that could be read was called lost](bugs/bug-a-readable-piece-was-called-lost.md)
+- [A reader wasted a slow link](bugs/bug-a-reader-wasted-a-slow-link.md)
+- [A refused lock waited for a process](bugs/bug-a-refused-lock-waited-for-a-process.md)
+- [A mount lost its open files just after it rejoined, or behind one bad route](bugs/bug-a-rejoined-mount-lost-its-open-files.md)
+- [A relayed lease kept a dead process's lock](bugs/bug-a-relayed-lease-kept-a-dead-holders-lock.md)
+- [A release counted a mount twice](bugs/bug-a-release-counted-a-mount-twice.md)
+- [A release passed over held mounts](bugs/bug-a-release-passed-over-held-mounts.md)
+- [A release that waited for the leader undid a fence](bugs/bug-a-release-that-waited-for-the-leader-undid-a-fence.md)
+- [A removed block server took its name back](bugs/bug-a-removed-block-server-took-its-name-back.md)
+- [A removal detached too many mounts, or too few](bugs/bug-a-removed-directory-and-its-mounts.md)
+- [A removed metadata server spoke for its successor](bugs/bug-a-removed-server-spoke-for-its-successor.md)
+- [A rename detached what was mounted beneath a directory](bugs/bug-a-rename-detached-other-mounts.md)
+- [A renewal was dated before the last credential](bugs/bug-a-renewal-was-dated-before-the-last-credential.md)
+- [A repair moved pieces without a note](bugs/bug-a-repair-moved-pieces-without-a-note.md)
+- [A repeated overwrite was never published](bugs/bug-a-repeated-overwrite-was-never-published.md)
+- [A rerun saw stores that had given way, and lost its own](bugs/bug-a-rerun-saw-stores-that-had-given-way.md)
+- [A restart beside a full server gave `ENOSPC`](bugs/bug-a-restart-beside-a-full-server-gave-enospc.md)
+- [The only copy was never rebuilt from a server that kept restarting](bugs/bug-a-restarting-server-was-no-source.md)
+- [A restore forgot revocations, and so did a renewal](bugs/bug-a-restore-forgot-revocations.md)
+- [A retrying task kept a mount from rejoining](bugs/bug-a-retrying-task-kept-a-mount-from-rejoining.md)
+- [A note of a revocation was passed over in silence](bugs/bug-a-revocation-note-was-passed-over.md)
+- [With no leader, a revocation skipped the block servers](bugs/bug-a-revocation-skipped-block-servers.md)
+- [A revocation whose save failed was never saved](bugs/bug-a-revocation-was-not-saved-again.md)
+- [A revoked metadata server could open a block server](bugs/bug-a-revoked-server-opened-a-block-server.md)
+- [A rotten record in the log's manifest went unnoticed](bugs/bug-a-rotten-manifest-went-unnoticed.md)
+- [A runaway node filled the queue for a leader's mutex](bugs/bug-a-runaway-filled-the-queue-for-a-mutex.md)
+- [A salvage could not find the pieces that compaction had moved](bugs/bug-a-salvage-could-not-find-moved-pieces.md)
+- [A salvage from a backup lost the files that compaction had moved](bugs/bug-a-salvage-from-a-backup-lost-moved-files.md)
+- [After a salvage, fsck gave two files the same bytes](bugs/bug-a-salvage-gave-two-files-the-same-bytes.md)
+- [After a salvage, half-written files stood under their final names, and fsck named none](bugs/bug-a-salvage-left-half-written-files-unnamed.md)
+- [After a salvage, catching up ended too soon, or never](bugs/bug-a-salvage-took-block-servers-for-whole.md)
+- [A second locker read old pages](bugs/bug-a-second-locker-read-old-pages.md)
+- [A thread's second synced write cleared another node's append](bugs/bug-a-second-synced-write-cleared-an-append.md)
+- [An open gave ESTALE on a mount in its own PID namespace](bugs/bug-a-second-try-met-a-twin.md)
+- [A seek kept the end from before a truncation](bugs/bug-a-seek-kept-the-old-end.md)
+- [A metadata server that was left out of a restore replaced what was confirmed since](bugs/bug-a-server-left-out-of-a-restore-took-over.md)
+- [A metadata server that ran through a restore wrecked it](bugs/bug-a-server-ran-through-a-restore.md)
+- [A block server could be removed before a salvage was repaired](bugs/bug-a-server-was-removed-before-a-salvage-was-repaired.md)
+- [After a salvage, a block server with the only copies was removed unasked](bugs/bug-a-server-was-removed-unasked-after-a-salvage.md)
+- [A setxattr after a splice waited for itself](bugs/bug-a-setxattr-after-a-splice-waited-for-itself.md)
+- [A short copy wrote beyond its count](bugs/bug-a-short-copy-wrote-beyond-its-count.md)
+- [A shorter lease fenced healthy mounts](bugs/bug-a-shorter-lease-fenced-healthy-mounts.md)
+- [A shorter lease left stale names](bugs/bug-a-shorter-lease-left-stale-names.md)
+- [A shredded file stopped every repack](bugs/bug-a-shredded-file-stopped-every-repack.md)
+- [A signal failed the sync of a large map](bugs/bug-a-signal-failed-the-sync-of-a-large-map.md)
+- [A slow holder delayed changes without bound](bugs/bug-a-slow-holder-delayed-changes-without-bound.md)
+- [A slow link hid a fence from a rejoin](bugs/bug-a-slow-link-hid-a-fence-from-a-rejoin.md)
+- [A read that waited for a block server kept a mount from rejoining](bugs/bug-a-slow-read-held-up-a-rejoin.md)
+- [A slow copy was never waited for while the other lacked the bytes](bugs/bug-a-slow-sound-copy-was-never-waited-for.md)
+- [A squashed root gave its files to any group](bugs/bug-a-squashed-root-gave-files-to-any-group.md)
+- [A stalled new leader kept its lead](bugs/bug-a-stalled-new-leader-kept-its-lead.md)
+- [A metadata server that restarted waited for a lost rack](bugs/bug-a-start-waited-for-a-lost-rack.md)
+- [A stat missed its own mount's write](bugs/bug-a-stat-missed-its-own-mounts-write.md)
+- [A stopped mount left attributes in the kernel](bugs/bug-a-stopped-mount-left-attributes-in-the-kernel.md)
+- [A store that followed a write was lost](bugs/bug-a-store-after-a-write-was-lost.md)
+- [A read or an msync missed a store that was made beside another thread's fault](bugs/bug-a-store-beside-a-fault-was-missed.md)
+- [A store into a page of a synced write was lost](bugs/bug-a-store-into-a-synced-page-was-lost.md)
+- [A store outlasted its own process's truncation](bugs/bug-a-store-outlasted-its-own-truncation.md)
+- [A store over another node's append was lost after a write](bugs/bug-a-store-over-an-append-was-lost-after-a-write.md)
+- [A store that undid a synced write was lost](bugs/bug-a-store-that-undid-a-synced-write-was-lost.md)
+- [A stray notice of a truncation never expired](bugs/bug-a-stray-notice-never-expired.md)
+- [A sweep after a salvage destroyed moved pieces](bugs/bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md)
+- [A synced append was also published over another node's](bugs/bug-a-synced-append-replaced-another-nodes.md)
+- [A synced copy beside a reader went in steps](bugs/bug-a-synced-copy-beside-a-reader-went-in-steps.md)
+- [A synced write further on cleared another node's append](bugs/bug-a-synced-write-cleared-another-nodes-append.md)
+- [A synced write into another node's append cleared the rest of it](bugs/bug-a-synced-write-cleared-the-rest-of-an-append.md)
+- [A synced write returned before it was published](bugs/bug-a-synced-write-returned-unpublished.md)
+- [A task ended with status 0 before its output was published](bugs/bug-a-task-ended-well-before-its-output-was-saved.md)
+- [A trial of a backup made live mounts refuse every call](bugs/bug-a-trial-of-a-backup-stopped-live-mounts.md)
+- [A backup that was tried beside its original destroyed the original's files](bugs/bug-a-trial-restore-destroyed-the-original.md)
+- [A trial's mount was led to the original](bugs/bug-a-trials-mount-reached-the-original.md)
+- [A truncation that lengthened a file cleared another node's append](bugs/bug-a-truncation-cleared-another-nodes-append.md)
+- [After 2 s, a revoked server's own word opened a block server](bugs/bug-a-wait-made-one-servers-word-enough.md)
+- [A waiting create stopped all freeing](bugs/bug-a-waiting-create-stopped-all-freeing.md)
+- [A waiting rejoin undid a fence](bugs/bug-a-waiting-rejoin-undid-a-fence.md)
+- [A release that was still waiting undid a fence](bugs/bug-a-waiting-release-undid-a-fence.md)
+- [A watch of the top directory got names that no file has](bugs/bug-a-watch-of-the-root-got-false-names.md)
+- [A write from its file's own map waited for itself](bugs/bug-a-write-from-its-own-map-waited-for-itself.md)
+- [A write to the log stopped the tests' clock](bugs/bug-a-write-stopped-virtual-time.md)
+- [A writer avoided a sound server for as long as another failed](bugs/bug-a-writer-avoided-a-sound-server-for-good.md)
+- [A writer said `ENOSPC` beside empty servers](bugs/bug-a-writer-gave-up-beside-empty-servers.md)
+- [A writer waited longer for each disk that it could not reach](bugs/bug-a-writer-waited-longer-for-each-unreachable-disk.md)
+- [A writer went back and forth between servers that it could not reach](bugs/bug-a-writer-went-back-to-unreachable-servers.md)
+- [Calls that were given up filled a connection, and waiters shut out the calls that would end their wait](bugs/bug-abandoned-calls-filled-connections.md)
+- [`access` misled a squashed root about directories and overlays](bugs/bug-access-misled-a-squashed-root-of-directories-and-overlays.md)
+- [Access said yes to a squashed root](bugs/bug-access-said-yes-to-a-squashed-root.md)
+- [`access` through an overlay refused a user its own file](bugs/bug-access-through-an-overlay-said-no.md)
+- [Limits that the documents admitted, and that no test showed](bugs/bug-admitted-limits-had-no-tests.md)
+- [An allocation cleared another node's append in a mapped page](bugs/bug-an-allocation-cleared-another-nodes-append.md)
+- [An append by AIO overwrote other nodes' appends](bugs/bug-an-append-by-aio-overwrote-others.md)
+- [An append from its own map went in parts](bugs/bug-an-append-from-its-own-map-went-in-parts.md)
+- [An append's guessed size outlasted a truncation](bugs/bug-an-appends-guessed-size-lasted.md)
+- [An arena with many ranges never healed](bugs/bug-an-arena-with-many-ranges-never-healed.md)
+- [An earlier release undid a fence](bugs/bug-an-earlier-release-undid-a-fence.md)
+- [An election freed a held mount's open files](bugs/bug-an-election-freed-a-held-mounts-files.md)
+- [An exit counted as having heard of a loss](bugs/bug-an-exit-counted-as-hearing-of-a-loss.md)
+- [An interrupted unlock kept its lock](bugs/bug-an-interrupted-unlock-kept-its-lock.md)
+- [An old block server took its name back while its replacement caught up](bugs/bug-an-old-disk-displaced-its-replacement.md)
+- [An old disk was too full to catch up](bugs/bug-an-old-disk-was-too-full-to-catch-up.md)
+- [An old server could resume a punch past its start](bugs/bug-an-old-server-could-resume-a-punch-past-its-start.md)
+- [After an older backup had been restored, a newer one lost files that nobody had changed](bugs/bug-an-older-backup-spoiled-a-newer.md)
+- [An open file's lock outlasted its close](bugs/bug-an-open-files-lock-outlasted-its-close.md)
+- [An outage dropped a map's stores, though no call was made in it](bugs/bug-an-outage-dropped-a-maps-stores.md)
+- [An overtaken stat let an owner give a file back to its old group](bugs/bug-an-overtaken-stat-gave-a-group.md)
+- [An owner gave a file back to a group that it was not in](bugs/bug-an-owner-gave-a-file-back-to-its-old-group.md)
+- [A restore that had been undone condemned the servers of the next](bugs/bug-an-undone-restore-condemned-the-restored.md)
+- [An append's flag cannot be heeded where its call is not seen](bugs/bug-an-unseen-append-flag-cannot-be-heeded.md)
+- [A caller outside the mount's PID namespace had no supplementary groups](bugs/bug-an-unseen-caller-had-no-groups.md)
+- [A caller that is not seen outlasts SIGKILL](bugs/bug-an-unseen-caller-outlasts-sigkill.md)
+- [An unseen holder read past its lost lock](bugs/bug-an-unseen-holder-read-past-its-lost-lock.md)
+- [An unseen caller's open was taken for a rename](bugs/bug-an-unseen-open-was-taken-for-a-rename.md)
+- [The kernel still answered some renames from outside the mount's PID namespace](bugs/bug-an-unseen-rename-was-answered-by-the-kernel.md)
+- [A rolling upgrade could leave a truncation half done](bugs/bug-an-upgrade-left-a-truncation-half-done.md)
+- [Another user's long synced appends were torn](bugs/bug-another-users-synced-appends-were-torn.md)
+- [autofs and the mount waited for each other](bugs/bug-autofs-and-the-mount-waited-for-each-other.md)
+- [Calls beside a memory map failed in a short outage](bugs/bug-calls-beside-a-map-failed-in-a-short-outage.md)
+- [Calls deadlocked on the top directory's lock](bugs/bug-calls-deadlocked-on-the-top-directory.md)
+- [A server was called caught up when its bytes were wrong or absent](bugs/bug-caught-up-without-proof.md)
+- [Changes waited for servers that had never held anything](bugs/bug-changes-waited-for-idle-servers.md)
+- [Changes waited for the wrong witnesses](bugs/bug-changes-waited-for-the-wrong-witnesses.md)
+- [A clean stop lost what had been stored to memory maps](bugs/bug-clean-stop-lost-mapped-stores.md)
+- [`meta add`, `meta drain` and `populate` reported what they had not done](bugs/bug-commands-reported-what-they-did-not-do.md)
+- [A salvage lost old files that compaction had moved](bugs/bug-compaction-outran-a-down-replica.md)
+- [Compaction wrote copies that an old leader refused](bugs/bug-compaction-wrote-copies-that-an-old-leader-refused.md)
+- [Concurrent truncations gave ESTALE](bugs/bug-concurrent-truncations-gave-estale.md)
+- [Both copies lay in one failure domain while all was said to be well](bugs/bug-copies-shared-a-failure-domain.md)
+- [An arena with too few copies was never noticed](bugs/bug-copies-were-not-counted.md)
+- [fsck did not check the counters of epochs and tokens](bugs/bug-counters-were-not-checked.md)
+- [A report of damage could overwrite the only sound copy](bugs/bug-damage-report-chose-the-checksums.md)
+- [Times and extended attributes that were damaged in memory went unnoticed](bugs/bug-damaged-times-and-attributes-went-unnoticed.md)
+- [The shared locks of dead mounts filled a file](bugs/bug-dead-shared-locks-filled-a-file.md)
+- [Deletes never reached a full metadata server](bugs/bug-deletes-never-reached-a-full-server.md)
+- [Directory locks and file leases stay in the kernel](bugs/bug-directory-locks-and-leases-stay-in-the-kernel.md)
+- [A server was called drained before its copies had been checked](bugs/bug-drained-too-soon.md)
+- [Earlier stores to a map undid later calls](bugs/bug-earlier-stores-undid-later-calls.md)
+- [An added server with an empty disk seemed well](bugs/bug-emptied-added-server-seemed-well.md)
+- [Empty directories founded a second filesystem](bugs/bug-empty-directories-founded-a-second-filesystem.md)
+- [A start on an empty directory made the real disk old](bugs/bug-empty-start-made-the-real-disk-old.md)
+- [A fence gave errors to processes that had lost nothing](bugs/bug-fence-failed-bystanders.md)
+- [A fenced task's mapping was written back under the next epoch](bugs/bug-fenced-mapping-was-written-back.md)
+- [A fenced node destroyed its successor's frames](bugs/bug-fenced-node-destroyed-its-successors-frames.md)
+- [`block remove --force` could give up a server that was up](bugs/bug-force-gave-up-a-live-server.md)
+- [Founders could not change their addresses once the roster had changed](bugs/bug-founders-could-not-be-renumbered.md)
+- [fsck named a sound file for bytes that it had given up](bugs/bug-fsck-named-a-file-for-bytes-that-it-had-given-up.md)
+- [fsck took a slow disk for a dead one](bugs/bug-fsck-took-a-slow-disk-for-a-dead-one.md)
+- [An fsync or an unlock succeeded for writes that were lost](bugs/bug-fsync-and-unlock-succeeded-for-lost-writes.md)
+- [`make fuzz` failed at random](bugs/bug-fuzzing-failed-at-random.md)
+- [F_GETLK named a closed file's lock](bugs/bug-getlk-named-a-closed-lock.md)
+- [Deleting half of the files did not cure a full server that had missed it](bugs/bug-half-the-deletes-never-reached-a-full-server.md)
+- [Archives took different files for links to one](bugs/bug-inode-numbers-collided-in-archives.md)
+- [Servers without their disks and their notes founded a second filesystem](bugs/bug-late-disks-needed-a-note.md)
+- [A merge or a mend that was late for a drop left bytes behind](bugs/bug-late-merge-outlived-a-drop.md)
+- [A block server that was left out of a restore destroyed files](bugs/bug-left-out-server-deleted-restored-files.md)
+- [A lone survivor left block servers shut](bugs/bug-a-lone-survivor-left-block-servers-shut.md)
+- [A link said that a busy name was missing](bugs/bug-link-missed-a-busy-name.md)
+- [`listxattr` exhausted a metadata server](bugs/bug-listxattr-exhausted-a-server.md)
+- [The look-up before a create, rename or unlink was answered by guess](bugs/bug-look-ups-were-answered-by-guess.md)
+- [A process that had lost its lock went on changing what it guarded](bugs/bug-lost-lock-barred-nobody.md)
+- [A process that had lost its lock read the next holder's half-done work](bugs/bug-lost-lock-read-the-next-holders-work.md)
+- [A piece that had once been given up was excused from every proof](bugs/bug-lost-mark-excused-a-found-piece.md)
+- [`make cases` skipped eight cases](bugs/bug-make-cases-skipped-eight-cases.md)
+- [Many epochs broke `fence` and `status`](bugs/bug-many-epochs-broke-fence-and-status.md)
+- [Many later mounts hid a waiting rejoin from a fence](bugs/bug-many-later-mounts-hid-a-rejoin-from-a-fence.md)
+- [Many open files got a mount fenced](bugs/bug-many-open-files-got-a-mount-fenced.md)
+- [Many stats used up the mount's threads](bugs/bug-many-stats-used-up-the-mounts-threads.md)
+- [Mending a bad sector stopped the server](bugs/bug-mend-stopped-on-a-bad-sector.md)
+- [A missing device became a directory in memory](bugs/bug-missing-device-became-a-directory.md)
+- [A directory that another node moved was a new one to the kernel](bugs/bug-moved-directories-got-new-nodes.md)
+- [A drain or a rebuild left its new copy rotten](bugs/bug-new-copy-stayed-rotten.md)
+- [Nothing went round one bad route](bugs/bug-nothing-went-round-one-bad-route.md)
+- [Pages outlasted a direct write, before Linux 6.6](bugs/bug-older-kernels-kept-pages-past-a-direct-write.md)
+- [One epoch took arenas without end](bugs/bug-one-epoch-took-arenas-without-end.md)
+- [One large file stopped the scrubber for good](bugs/bug-one-large-file-stopped-the-scrubber.md)
+- [Changes that waited for one partition stopped a mount's changes in all](bugs/bug-one-partition-took-every-slot.md)
+- [One rack had most of the metadata servers' seats](bugs/bug-one-rack-had-most-of-the-seats.md)
+- [One read mixed two states of a file](bugs/bug-one-read-mixed-two-states.md)
+- [One restored server did not show that a history was abandoned](bugs/bug-one-restored-server-did-not-show-an-abandoned-history.md)
+- [One unreachable server fenced every mount](bugs/bug-one-unreachable-server-fenced-every-mount.md)
+- [One wrong row let reclaiming erase live data](bugs/bug-one-wrong-row-freed-live-data.md)
+- [Open directories filled a mount](bugs/bug-open-directories-filled-a-mount.md)
+- [Edges of names that are still open](bugs/bug-open-edges-of-names.md)
+- [An open FIFO went stale once its name was removed](bugs/bug-open-fifo-went-stale.md)
+- [`bench populate` printed its retries](bugs/bug-populate-printed-its-retries.md)
+- [Readers got the kernel's old pages and sizes](bugs/bug-readers-got-the-kernels-old-pages.md)
+- [Readers of the kernel's pages can get wrong bytes](bugs/bug-readers-of-pages-get-wrong-bytes.md)
+- [A page that was refused after a fence failed a later task](bugs/bug-refused-page-failed-a-later-task.md)
+- [No deleted file was freed while mounts kept rejoining](bugs/bug-rejoins-kept-a-census-from-ending.md)
+- [A release waited for a mount whose name was taken](bugs/bug-release-waited-for-a-displaced-mount.md)
+- [Renames into one directory formed a convoy](bugs/bug-renames-into-one-directory-formed-a-convoy.md)
+- [A repack skipped the pieces that its first copy lacked](bugs/bug-repack-skipped-pieces.md)
+- [Repair believed a wrong extent, and listed no damage](bugs/bug-repair-believed-a-wrong-extent.md)
+- [A replica that lacked a file went unnoticed, and then cost the file](bugs/bug-replicas-were-never-compared.md)
+- [A restart believed pages that a failed sync had never written](bugs/bug-restart-believed-unwritten-pages.md)
+- [A restarted server seemed well before its log was checked](bugs/bug-restarted-server-seemed-well-before-its-log-was-checked.md)
+- [After a restore, an old descriptor wrote into another node's new file](bugs/bug-restore-reused-inode-numbers.md)
+- [A revocation did not reach added servers, or a block server that started alone](bugs/bug-revocation-missed-servers.md)
+- [`credential revoke` said "Revoked" and revoked nothing](bugs/bug-revoke-named-nobody.md)
+- [`revoke` ended nothing if the clock had gone back](bugs/bug-revoke-went-by-a-clock-that-was-behind.md)
+- [An rmdir made another directory list as empty](bugs/bug-rmdir-killed-a-swapped-directory.md)
+- [`rmdir` of a full directory that had been swapped gave `ESTALE`](bugs/bug-rmdir-of-a-swapped-full-directory-gave-estale.md)
+- [Room never returned where holes cannot be punched](bugs/bug-room-never-returned-without-holes.md)
+- [A salvage could choose a log that lacked a committed entry](bugs/bug-salvage-chose-a-log-without-a-commit.md)
+- [A crash in a salvage set aside the last copy of the metadata](bugs/bug-salvage-did-not-survive-a-crash.md)
+- [After a salvage, fsck called files lost that a running block server had](bugs/bug-salvage-forgot-a-block-server.md)
+- [A salvage gave out arena, epoch and token numbers again](bugs/bug-salvage-reused-numbers.md)
+- [After a salvage, adding servers took the votes of others](bugs/bug-salvage-reused-roster-versions.md)
+- [Scattered discards took quadratic time](bugs/bug-scattered-discards-took-quadratic-time.md)
+- [sendfile and io_uring lagged behind other nodes](bugs/bug-sendfile-and-io-uring-lagged.md)
+- [A sendfile gave zeros beside a synced append and a chmod](bugs/bug-sendfile-gave-zeros-beside-a-chmod.md)
+- [sendfile met the old end within a write](bugs/bug-sendfile-met-the-old-end-within-a-write.md)
+- [Slow disks elected no leader](bugs/bug-slow-disks-elected-no-leader.md)
+- [Slow publications starved a read of many extents](bugs/bug-slow-publications-starved-a-read-of-many-extents.md)
+- [Small writes took the last of a quota, and the server hung](bugs/bug-small-writes-took-the-last-of-a-quota.md)
+- [A squashed credential could rewrite root's files](bugs/bug-squashed-mount-rewrote-roots-files.md)
+- [Status advised deleting files that had only moved](bugs/bug-status-advised-deleting-files-that-had-only-moved.md)
+- [`status` asked for the renewal of a revoked credential](bugs/bug-status-asked-to-renew-a-revoked-credential.md)
+- [With no leader, `status` said that nobody was catching up](bugs/bug-status-called-unknown-caught-up.md)
+- [`status --json` gave `null` for no problems](bugs/bug-status-gave-null-for-no-problems.md)
+- [`status` said "All is well" after a scrub had found a loss](bugs/bug-status-said-all-is-well-after-a-loss.md)
+- [status showed a held mount as live](bugs/bug-status-showed-a-held-mount-as-live.md)
+- [`status` took slow servers for down](bugs/bug-status-took-slow-servers-for-down.md)
+- [A mount that was stopped unmounted its successor](bugs/bug-stopped-mount-unmounted-its-successor.md)
+- [Stopping a mount dropped writes that had finished](bugs/bug-stopping-a-mount-dropped-finished-writes.md)
+- [Stopping a mount published part of a writev](bugs/bug-stopping-a-mount-published-part-of-a-writev.md)
+- [A program's zeros were taken for the kernel's](bugs/bug-stored-zeros-were-taken-for-the-kernels.md)
+- [syncfs succeeded for writes that were not published](bugs/bug-syncfs-succeeded-for-unpublished-writes.md)
+- [syncfs succeeded without a loop device](bugs/bug-syncfs-succeeded-without-a-loop-device.md)
+- [The end of a call was guessed](bugs/bug-the-end-of-a-call-was-guessed.md)
+- [The kernel checked no permission](bugs/bug-the-kernel-checked-no-permission.md)
+- [The last founder never mended its store](bugs/bug-the-last-founder-never-mended-its-store.md)
+- [The runbook for a salvage waited for its own next step](bugs/bug-the-salvage-runbook-waited-for-its-next-step.md)
+- [The torture passed without injecting a fault](bugs/bug-the-torture-passed-without-a-fault.md)
+- [The torture starved its own disks, and left servers that could not be killed](bugs/bug-the-torture-starved-its-own-disks.md)
+- [The torture of a copy emptied the disks of the original](bugs/bug-torture-wiped-the-original.md)
+- [Two execs waited for each other](bugs/bug-two-execs-waited-for-each-other.md)
+- [Two mounts of one name overlapped, or fenced each other for ever](bugs/bug-two-mounts-of-one-name-overlapped.md)
+- [Two moves refused each other in step](bugs/bug-two-moves-refused-each-other-in-step.md)
+- [Two renames of one file both won](bugs/bug-two-renames-both-won.md)
+- [Two salvages at once crashed the servers for good](bugs/bug-two-salvages-mixed-their-logs.md)
+- [`umount` returned before the last stores were published](bugs/bug-umount-returned-before-stores-were-published.md)
+- [Unread replies filled a block server](bugs/bug-unread-replies-filled-a-block-server.md)
+- [A drain dropped the only sound copy while it could not be read](bugs/bug-unreadable-copy-was-dropped.md)
+- [`up` started nothing beside an added server](bugs/bug-up-took-an-added-server-for-a-mount.md)
+- [Thousands of waiting calls starved the router that they waited for](bugs/bug-waiting-calls-starved-their-own-router.md)
+- [Witnessing overloaded the disks that had made it necessary](bugs/bug-witnessing-overloaded-slow-disks.md)
+- [Writes at a file's end beside a map cleared another writer's record](bugs/bug-writes-at-the-end-beside-a-map-cleared-a-record.md)
+- [Zeros over a node's own append were lost](bugs/bug-zeros-over-a-nodes-own-append-were-lost.md)
 
 ## Attempts that failed
 
-- [A direct read from a disk into a map is lost now and then](open-a-direct-read-into-a-map-is-lost-now-and-then.md)
-- [A fast clock hides a restore from a running mount](open-a-fast-clock-hides-a-restore-from-a-mount.md)
-- [One start with a fast clock spoils a later restore](open-a-fast-clock-spoils-a-restore.md)
-- [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
-- [A map lags behind a read](open-a-map-lags-behind-a-read.md)
-- [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
-- [A short copy was seen in part](open-a-short-copy-was-seen-in-part.md)
-- [A server and all its witnesses go back to one moment](open-all-witnesses-go-back.md)
-- [Open: copies by unseen callers go in steps](open-copies-by-unseen-callers.md)
-- [Edges of restores, salvages and upgrades](open-edges-of-salvages-and-upgrades.md)
-- [Long calls are given up while they make progress](open-long-calls-are-given-up-while-they-move.md)
-- [Edges of moved directories, and of callers that cannot be seen](open-moved-directories-get-new-nodes.md)
-- [Overwritten bytes keep their room](open-overwritten-bytes-keep-their-room.md)
-- [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
-- [Stored zeros are lost beside an `O_DSYNC` descriptor](open-stored-zeros-are-lost-beside-a-synced-descriptor.md)
-- [False errors from a mount that cannot see its callers](open-truncations-and-locks-of-unseen-callers.md)
-- [Waits for the size of a growing file whose pages are in use](open-waits-for-a-growing-files-size.md)
-- [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)
+- [A direct read from a disk into a map is lost now and then](bugs/open-a-direct-read-into-a-map-is-lost-now-and-then.md)
+- [A fast clock hides a restore from a running mount](bugs/open-a-fast-clock-hides-a-restore-from-a-mount.md)
+- [One start with a fast clock spoils a later restore](bugs/open-a-fast-clock-spoils-a-restore.md)
+- [A killed mapper makes no close](bugs/open-a-killed-mapper-makes-no-close.md)
+- [A map lags behind a read](bugs/open-a-map-lags-behind-a-read.md)
+- [A second look-up of one name outlasts SIGKILL](bugs/open-a-second-look-up-outlasts-sigkill.md)
+- [A short copy was seen in part](bugs/open-a-short-copy-was-seen-in-part.md)
+- [A server and all its witnesses go back to one moment](bugs/open-all-witnesses-go-back.md)
+- [Open: copies by unseen callers go in steps](bugs/open-copies-by-unseen-callers.md)
+- [Edges of restores, salvages and upgrades](bugs/open-edges-of-salvages-and-upgrades.md)
+- [Long calls are given up while they make progress](bugs/open-long-calls-are-given-up-while-they-move.md)
+- [Edges of moved directories, and of callers that cannot be seen](bugs/open-moved-directories-get-new-nodes.md)
+- [Overwritten bytes keep their room](bugs/open-overwritten-bytes-keep-their-room.md)
+- [Open: a read into a map is lost if its caller is not seen](bugs/open-reads-into-maps-by-unseen-callers.md)
+- [Stored zeros are lost beside an `O_DSYNC` descriptor](bugs/open-stored-zeros-are-lost-beside-a-synced-descriptor.md)
+- [False errors from a mount that cannot see its callers](bugs/open-truncations-and-locks-of-unseen-callers.md)
+- [Waits for the size of a growing file whose pages are in use](bugs/open-waits-for-a-growing-files-size.md)
+- [Open: a starved reader of pages may get zeros](bugs/open-zeros-for-a-starved-reader.md)

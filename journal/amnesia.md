@@ -48,7 +48,7 @@ wiping at once would destroy the only copies. As it is, they wait, and `paddock 
 
 ## The last second
 
-What follows only narrowed the window. It has since been [closed](bug-a-disks-last-second-was-lost.md).
+What follows only narrowed the window. It has since been [closed](bugs/bug-a-disks-last-second-was-lost.md).
 
 We had written that a copy from a server's last second loses entries only if the other replica that has them is lost too. A review's random schedules showed that it need only be slow: the copy and the third replica elect
 one of themselves before it is heard. It then refused the new leader's log, which was sent again at once, for ever. Three things changed, each with a test that failed before.

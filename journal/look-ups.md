@@ -1,6 +1,6 @@
 # Fewer look-ups
 
-The preludes that this describes gave wrong answers, and [have been removed](bug-look-ups-were-answered-by-guess.md).
+The preludes that this describes gave wrong answers, and [have been removed](bugs/bug-look-ups-were-answered-by-guess.md).
 
 ## The problem
 

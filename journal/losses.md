@@ -11,3 +11,21 @@ Hangs, slowness and missing features are not on it.
 | Store | No format number; a start that founds; old disks of all witnesses; fast clocks; rows without checksums; a damaged revocation note; `release` and `rejoin` ordered by age; a backup of block servers in turn |
 | Blocks | A full disk that takes writes; `df`; a signed device taken for blank; the label's page; three kinds of damage that defeat the checker, and two that it does not report; the first wave of fences raises no alert |
 | Namespace | ACLs dropped in silence |
+
+## How it ended
+
+`cases/expected-failures` went from 69 cases to 4, none of them a loss or a wrong answer. The 22 cases of unseen callers are refused, not fixed.
+Those in `cases/impossible` rest on arguments that were checked independently. The ones that lose bytes are still known issues.
+
+Speed work began once the list was closed, though the follower's zeros before Linux 6.6 had then been tried only with that mode forced on a newer kernel.
+It merged after three later finds had been fixed or refused. A fourth, [on Linux 6.1](older-kernels.md), showed just after, and was fixed.
+
+Tests that failed by chance, and why:
+
+| Test | Cause |
+|---|---|
+| A change waits for a lingering key, 5 of 20,000 | The test's mount polled once, perhaps before the recall. The code served only old mounts, and is deleted. |
+| `TestClientsNeedNoMounts`, once | A data race: `client.Start` set its first life without the lock, while a detour read it. |
+| Simulation, seed 316 | A client trusted a recalled shared delegation after its revocation. |
+| `TestAStatBesideATruncationShowsNoReplacedSize`, once | By reading: a truncation's late reply lowered the size that a `stat` had raised. A harsher form failed 2 of 48 before the fix and 0 of 172 after. The first fix started a thread for each waiting `stat`, which another test caught. |
+| `lost-lock-bars-writes-after-restart`, once | The script read a status file before it was written. |

@@ -26,7 +26,7 @@ Our first guess was that a slow drop, given up on after 0.1 s, left a page to un
 
 ## A follower reads padding
 
-[An earlier mount](bug-a-follower-read-zeros-on-older-kernels.md) gave followers zeros on 6.1. With delegations we could not show it: 0 of 2,429 records.
+[An earlier mount](bugs/bug-a-follower-read-zeros-on-older-kernels.md) gave followers zeros on 6.1. With delegations we could not show it: 0 of 2,429 records.
 But only half a second protected a reader that had the last page in hand, and nothing did beside a local appender.
 To read directly would refuse every shared map. So a size now rises only once each thread that has asked has slept or run, and no attributes are lent, so that each `read` asks.
 

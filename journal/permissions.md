@@ -1,7 +1,7 @@
 # Who checks permissions
 
 **Choice:** we do, in `internal/access`, inside the transaction that the call makes anyway.
-That proved not to be enough, and [the kernel now checks too](bug-the-kernel-checked-no-permission.md).
+That proved not to be enough, and [the kernel now checks too](bugs/bug-the-kernel-checked-no-permission.md).
 
 ## The problem
 

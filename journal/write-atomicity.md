@@ -1,7 +1,7 @@
 # Finding the end of a `write`
 
 **Choice:** read the kernel's count of the calling thread's finished writes, `syscw` in `/proc/TID/io`, while a part is in hand.
-Where that does not count the call, [take the inode's lock](bug-the-end-of-a-call-was-guessed.md).
+Where that does not count the call, [take the inode's lock](bugs/bug-the-end-of-a-call-was-guessed.md).
 
 ## The problem
 
@@ -17,7 +17,7 @@ Publishing only at `fsync` and `close` does not settle it:
 
 ## What is certain
 
-The kernel holds the inode's lock for a whole call, so the parts of two calls never interleave ([copies are the exception](bug-a-copy-was-published-in-steps.md)). `FSYNC`, `SETATTR` and `FALLOCATE` take that
+The kernel holds the inode's lock for a whole call, so the parts of two calls never interleave ([copies are the exception](bugs/bug-a-copy-was-published-in-steps.md)). `FSYNC`, `SETATTR` and `FALLOCATE` take that
 lock too, and so come between calls. A thread that sends any other request is not in a write. A direct write is cut only when a request is full: at
 `max_write` bytes, or at 256 runs of memory, each within a page. A part under 256 bytes is therefore the last.
 

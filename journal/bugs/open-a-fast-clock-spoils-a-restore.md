@@ -10,4 +10,4 @@ and since `cbb6303` one recorded mark in a gap shows an abandoned history (`witn
 
 **Tried.** No fix was built. No size of `startLeap` would cure it, and to undo `cbb6303` would again let one restored server's abandoned history go unnoticed, which is worse than a false stop.
 
-Closed since, by [a random ID for each boot](founding-and-restoring.md).
+Closed since, by [a random ID for each boot](../founding-and-restoring.md).

@@ -1,6 +1,6 @@
 # A follower of a log read zeros, before Linux 6.6
 
-[older-kernels.md](older-kernels.md) has what came of this.
+[older-kernels.md](../older-kernels.md) has what came of this.
 
 ## Found by
 
@@ -27,7 +27,7 @@ That may be a reader that was kept off its CPU for the half second that the moun
 
 ## Test
 
-`TestASizeThatTheKernelIsToldPadsItsLastPage`, which checks only the rule. `cases/follower-gets-the-logs-bytes` under Linux 6.1, as [docs/conformance.md](../docs/conformance.md#older-kernels) says.
+`TestASizeThatTheKernelIsToldPadsItsLastPage`, which checks only the rule. `cases/follower-gets-the-logs-bytes` under Linux 6.1, as [docs/conformance.md](../../docs/conformance.md#older-kernels) says.
 
 ## Cost
 

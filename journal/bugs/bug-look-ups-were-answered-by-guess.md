@@ -14,4 +14,4 @@ its own checks only afterwards. Keeping the made-up attributes out of the kernel
 permissions), and "a refused open truncates nothing" in `TestChangesAreJudgedByWhatIsThereAndNotByWhatTheKernelBelieves`. Cases: `refused-open-truncates-nothing`, `cleared-setuid-stays-cleared`.
 A file that another node makes between the look-up and the create can still be emptied by an open that the kernel then refuses.
 
-**Cost.** One more round trip for each create and unlink, and two for a rename, with the directory locked. See [costs.md](costs.md).
+**Cost.** One more round trip for each create and unlink, and two for a rename, with the directory locked. See [costs.md](../costs.md).

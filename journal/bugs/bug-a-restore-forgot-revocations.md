@@ -9,7 +9,7 @@ And if a name had been revoked while the administrator's clock was fast, `renew`
 
 **Fix.** `revoke` leaves the signed revocation in `credentials/NAME.revoked`. A server takes up such notes when it starts, and `renew` dates a credential after its name's.
 
-**Not covered.** On separate hosts the operator has to copy the notes to a restored server, as [the manual](../docs/security.md#issuing-renewing-and-revoking) now says: nothing on those hosts can know.
+**Not covered.** On separate hosts the operator has to copy the notes to a restored server, as [the manual](../../docs/security.md#issuing-renewing-and-revoking) now says: nothing on those hosts can know.
 
 **Test.** `cmd/paddock`: `TestARevocationOutlastsEveryServersCopyOfIt`, `TestARenewalFollowsARevocationByAClockThatWasAhead`. Cases: `revocation-outlasts-a-restore`, `renewal-works-after-a-fast-revocation`.
 Three tests and a case in which a server must hear of a revocation from the others now remove the note.

@@ -9,4 +9,4 @@ The mount does not notice, and writes under a lock that the servers have forgott
 
 **Tried.** No fix has been tried. Stop every mount before a restore, as the runbook says.
 
-Closed since, by [a random ID for each boot](founding-and-restoring.md).
+Closed since, by [a random ID for each boot](../founding-and-restoring.md).

@@ -16,7 +16,7 @@ The race of [a synced write](bug-a-map-undid-a-synced-write.md). Before Linux 6.
 
 The write is protected in the same way, and the pages are dropped before its own request is answered (`mendPages` in `mount/pages.go`).
 That request may have its last page locked. So it stops waiting once the visitor is seen to sleep on a page, or after a second, and the drop ends just after the call.
-The write is safe then too, but a store to its bytes in that moment can be lost, as [docs/posix.md](../docs/posix.md#each-call-is-wholly-visible-or-absent) says.
+The write is safe then too, but a store to its bytes in that moment can be lost, as [docs/posix.md](../../docs/posix.md#each-call-is-wholly-visible-or-absent) says.
 
 Before Linux 5.16 a visitor's `close` takes the file's lock, which the write holds. There nobody waits for that close.
 

@@ -13,4 +13,4 @@ If that arrives, no rename is under way and the truth is safe. Otherwise the loo
 **Test.** `mount`: `TestAnUnseenRenameIsKnownByItsLock`, and both cases.
 
 **Cost.** A suspect look-up takes 4 ms, or 0.25 s if its name was suspect just before. `mkdir`, `link` and `open` with `O_CREAT` hold the lock too, and can
-[rarely](../docs/posix.md#names-and-attributes) get `ESTALE`. Without that 0.25 s, one such `open` in a thousand did, beside processes that kept opening each file under its earlier name.
+[rarely](../../docs/posix.md#names-and-attributes) get `ESTALE`. Without that 0.25 s, one such `open` in a thousand did, beside processes that kept opening each file under its earlier name.

@@ -13,4 +13,4 @@ on this node. If another node has moved it, the mount has the kernel move it to 
 **Test.** `mount`: `TestWhatIsMountedBeneathADirectoryStays`.
 
 **Cost.** Renaming a directory, or first meeting one that was moved, reads the mount table of every namespace: 3 ms with 740 processes in 12 namespaces.
-One call may get `EINTR`. [docs/posix.md](../docs/posix.md#mounts-on-its-directories) has the other edges.
+One call may get `EINTR`. [docs/posix.md](../../docs/posix.md#mounts-on-its-directories) has the other edges.

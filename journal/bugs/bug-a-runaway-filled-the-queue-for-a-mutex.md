@@ -6,7 +6,7 @@
 
 **Cause.** We found two. A server that is short of processors is slow to hand a mutex on. Its stacks showed about 900 of the runaway's calls queueing for the
 mutexes of the leader and its term, and each call of another node waited behind them all, several times over. And the test ran the runaway's 3000 goroutines in the process of the
-writers whose progress it measured: see [the changed tests](fault-tests.md#changed). We cannot tell how much each added to that run, and could not make the old test fail in the same way.
+writers whose progress it measured: see [the changed tests](../fault-tests.md#changed). We cannot tell how much each added to that run, and could not make the old test fail in the same way.
 
 **Fix.** `wire.Turns` lets only one call of each connection queue for those mutexes. The rest wait their turn behind it.
 

@@ -22,4 +22,4 @@ While a live process believes in a lost lock, nobody on that mount may load page
 
 ## Cost
 
-Until the old holder unlocks, closes or ends, [or the mount rejoins](bug-a-lost-lock-killed-new-tasks.md), a bystander's map of that file gives `SIGBUS`, and its `sendfile` gives `EIO`. Its `read` works, unless that [goes through the pages](../docs/posix.md#reading) too.
+Until the old holder unlocks, closes or ends, [or the mount rejoins](bug-a-lost-lock-killed-new-tasks.md), a bystander's map of that file gives `SIGBUS`, and its `sendfile` gives `EIO`. Its `read` works, unless that [goes through the pages](../../docs/posix.md#reading) too.

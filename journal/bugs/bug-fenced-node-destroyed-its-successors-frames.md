@@ -25,7 +25,7 @@ no process ids, so it also works for a mount in its own PID namespace. A wait fo
 A fixed thousand rounds was too few: with 800 renames queued for one directory over a slow link, 427 crossed the fence
 (`cases/queued-calls-cross-no-fence`). So the rounds go on while new callers are being refused. And a thousand rounds that each waited
 for every request took up to 100 s under the audit's load, so there are fewer, and most wait only for steps along a path. FUSE gives no exact sign that a call has ended,
-and [posix.md](../docs/posix.md#writing) says what is still assumed.
+and [posix.md](../../docs/posix.md#writing) says what is still assumed.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Limits that the documents admitted, and that no test showed
 
-**Found by** reading the known issues, and the costs of other fixes. **Those that [cases/expected-failures](../cases/expected-failures) lists are still open.** The others have since been fixed, some only in part, and each has its own file.
+**Found by** reading the known issues, and the costs of other fixes. **Those that [cases/expected-failures](../../cases/expected-failures) lists are still open.** The others have since been fixed, some only in part, and each has its own file.
 
 **How it showed.** Each of these cases fails, and holds with `CONTROL=1`.
 

@@ -19,6 +19,6 @@ That thread has since been given [a way that needs no lock](bug-calls-deadlocked
 **Test.** `mount`: `TestTheKernelChecksWhatItDoesNotAskAbout`, `TestSetuidAndDevicesCountOnlyIfAskedFor`. Cases: `cleared-setuid-stays-cleared`, `device-needs-permission`,
 `inotify-needs-permission`, `execute-only-is-not-read`, `dot-dot-needs-search`, `sticky-holds-under-overlay`, `barred-group-is-refused-own-pid-ns`, `ring-has-its-callers-groups`.
 
-**Cost.** One more request for each directory of a path, which goes to a server if the directory has just changed; [costs.md](costs.md) has the timing.
+**Cost.** One more request for each directory of a path, which goes to a server if the directory has just changed; [costs.md](../costs.md) has the timing.
 Setuid programs and devices need `-o suid,dev`. The kernel no longer passes `access` on, so it does not show that root is squashed, and it judges `fchmod` by
-the owner that it last heard of ([docs/posix.md](../docs/posix.md#permissions)).
+the owner that it last heard of ([docs/posix.md](../../docs/posix.md#permissions)).

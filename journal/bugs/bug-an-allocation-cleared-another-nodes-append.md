@@ -19,7 +19,7 @@ that is not zero is marked (`Handle.MayBeCleared`). If it comes back as zero it 
 The case then had no zeros in five runs, one of them in the mount's own PID namespace, and one without file handles.
 
 **What is left.** Until such a page is dropped as stale, within about a second, a map or `sendfile` can show the zeros (`pages-show-no-zeros-after-an-allocation`), and a program's own store of zero to a marked byte is lost,
-like any [store of what a stale map shows](../cases/store-of-what-a-stale-map-shows-survives). A page that is read over a second after the reply, after a write-back into the new space, or [while the file has other requests](bug-stored-zeros-were-taken-for-the-kernels.md), is not marked.
+like any [store of what a stale map shows](../../cases/store-of-what-a-stale-map-shows-survives). A page that is read over a second after the reply, after a write-back into the new space, or [while the file has other requests](bug-stored-zeros-were-taken-for-the-kernels.md), is not marked.
 
 **Test.** `TestZerosThatTheKernelPutsInAPageAreNotPublished` has the marks, and `cases/allocation-beside-a-map-spares-appends` the kernel's part.
 

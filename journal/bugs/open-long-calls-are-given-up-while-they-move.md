@@ -7,4 +7,4 @@ By the code, `rejoinPatience` then cancels the drain, and the next rejoin starts
 The drain could go on after the command has given up, for the next to join. That was not tried, since a mistake there lets an old call cross a fence.
 
 **A read** (`read-outlasts-the-patience-while-it-moves`). One read of 6,000 extents gave `EIO`, with `--patience 3s` and block servers 10 ms away. With the default patience it gave the right bytes.
-The whole read had one deadline. It is fixed: see [ordinary-programs.md](ordinary-programs.md).
+The whole read had one deadline. It is fixed: see [ordinary-programs.md](../ordinary-programs.md).

@@ -8,7 +8,7 @@
 It probably missed because the torture's own process, which serves every disk and link, had no processor. Linux shares the processors out by session. Each node has one, and
 the torture shared that of `go test` with every other test. In a later run of CI it waited 40 times as long as it ran, and the nodes twice as long.
 
-**Fix.** A run that has injected nothing goes on for up to a minute more, and if it still has not, its report says so, though it still passes. That loosened the test: see [the changed tests](fault-tests.md#changed).
+**Fix.** A run that has injected nothing goes on for up to a minute more, and if it still has not, its report says so, though it still passes. That loosened the test: see [the changed tests](../fault-tests.md#changed).
 
 **Test.** `internal/torture`: `TestARunGoesOnUntilAFaultHasStruck`.
 

@@ -18,7 +18,7 @@ Where the count of a thread's writes did not move, the mount went by the length 
 The kernel holds a file's lock from a call's first part to its last. So a visitor takes that lock, by an `fchownat` that changes nothing, and its request ends the call (`mount/calls.go`).
 A call that is counted is waited for however long it takes.
 
-Two guesses are left: where a visitor cannot reach the file, and where a read of pages and an append wait for each other. [docs/posix.md](../docs/posix.md#each-call-is-wholly-visible-or-absent) has them.
+Two guesses are left: where a visitor cannot reach the file, and where a read of pages and an append wait for each other. [docs/posix.md](../../docs/posix.md#each-call-is-wholly-visible-or-absent) has them.
 
 ## Test
 
