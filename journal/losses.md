@@ -28,6 +28,7 @@ Tests that failed by chance, and why:
 | `TestClientsNeedNoMounts`, once | A data race: `client.Start` set its first life without the lock, while a detour read it. |
 | Simulation, seed 316 | A client trusted a recalled shared delegation after its revocation. |
 | `TestAStatBesideATruncationShowsNoReplacedSize`, once | By reading: a truncation's late reply lowered the size that a `stat` had raised. A harsher form failed 2 of 48 before the fix and 0 of 172 after. The first fix started a thread for each waiting `stat`, which another test caught. |
+| `TestALostLockBarsItsHolderOnAMountThatCannotTraceIt`, once | By reading: after a rejoin such a mount may refuse one change of each thread, as the manual says, and the test moved between threads. It now keeps to one. |
 | `lost-lock-bars-writes-after-restart`, once | The script read a status file before it was written. |
 
 ## The last records
@@ -37,6 +38,7 @@ An independent recorder of calls under faults held in five seeds of five at `73c
 - Three seeds of five failed because `status` took 8.4 to 9.6 s. They shared four cores, and all did so within the same 40 s.
 - Of four more, on four cores each, none had that. One (8403) had a single `EROFS` from an `open`, about 4 s after its mount had rejoined, while other changes there succeeded.
   The rejoin may have taken that thread's call for one from before the fence. This is not traced.
+- A fifth, with a trash (8405), had a single `ESTALE` from writing a contended name. That is not traced either.
 
 At least five entries of `cases/impossible` are trades and not strict impossibilities: two moves between parents, write leases, a new owner's `chmod`,
 `sendfile` after a lost lock, and long untraced writes through `O_RDWR`. The refusal for `syncfs` was argued, and not built. What NFS does is from memory.

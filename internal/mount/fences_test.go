@@ -274,8 +274,10 @@ func expectNoLoadsUntil(t *testing.T, release func(c *clustertest.Cluster, endHo
 // expectBarredUntilClosed is for a test that has lost its lock on the file.
 func expectBarredUntilClosed(t *testing.T, dir string, locked *os.File) {
 	t.Helper()
-	if os.Mkdir(filepath.Join(dir, "holder"), 0o755) == nil || exec.Command("mkdir", filepath.Join(dir, "child")).Run() == nil {
-		t.Fatal("a process that had lost its lock made a change, or its child did")
+	for range 2 { // the first refusal could be the rejoin's
+		if os.Mkdir(filepath.Join(dir, "holder"), 0o755) == nil || exec.Command("mkdir", filepath.Join(dir, "child")).Run() == nil {
+			t.Fatal("a process that had lost its lock made a change, or its child did")
+		}
 	}
 	locked.Close()
 	clustertest.Eventually(t, "it may change things again", func() bool { return os.Mkdir(filepath.Join(dir, "later"), 0o755) == nil })
@@ -335,6 +337,9 @@ func TestALostLockBarsItsHolderOnAMountThatCannotTraceIt(t *testing.T) {
 	if ranApart(t) {
 		return
 	}
+	// After a rejoin such a mount may refuse one change of each thread, so the test keeps to one.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	c, place := smallCluster(t), t.TempDir()
 	process := mountAt(t, c, place, "blind", withoutTracing...)
 	for round, lose := range []func(){
