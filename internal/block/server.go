@@ -152,6 +152,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	SetPin.Handle(w, s.setPin)
 	GetPin.Handle(w, s.getPin)
 	Revert.Handle(w, s.revert)
+	SamplePin.Handle(w, s.samplePin)
 	return w
 }
 

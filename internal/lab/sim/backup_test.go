@@ -97,7 +97,7 @@ func TestAnOpenBackupRefusesASecondAndARestoreAndItsEndFreesTheDisks(t *testing.
 			c.Errorf("a second backup gave %v", err)
 		}
 		c.publish(a, "later")
-		if _, err := host.Restore(c.ctx, c.pool, Names(c.Metas)); err == nil {
+		if _, err := host.Restore(c.ctx, c.pool, Names(c.Metas), host.RestoreOptions{}); err == nil {
 			c.Error("servers that were never stopped were restored")
 		}
 		c.expect(a, "later")

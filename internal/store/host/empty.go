@@ -51,7 +51,7 @@ func (n *node) judgeDisk(ctx context.Context, found past) diskKind {
 	case found.mark != 0 && (n.panel.Incarnation() > found.incarnation || n.panel.IsAbandoned()):
 		n.Log.Warn(wentBack + ", so what only this disk has is given up")
 		return abandonedDisk
-	case found.mark == 0 || isOld || n.behind || n.highWater.Load().outdates(found, n.Origin()):
+	case found.mark == 0 || isOld || n.behind || n.highWater.Load().outdates(found, n.Origin()) || n.isCopy():
 		return replacementDisk
 	}
 	return currentDisk

@@ -15,6 +15,7 @@
 //	a wrong row   compare.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
 //	an old disk   mark.go, empty.go, highwater.go, attest.go, wary.go, lastcopy.go
+//	a backup      cut.go, backups.go, copies.go, parked.go, revert.go
 //	a command     survey.go, orders.go, format.go, restore.go, salvage.go
 package host
 
@@ -103,6 +104,7 @@ type Host struct {
 	// pending is an order that no node has answered yet.
 	pending   atomic.Pointer[order]
 	highWater atomic.Pointer[HighWater]
+	noting    sync.Mutex
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -175,6 +177,11 @@ func (h *Host) openNode(ctx context.Context, behind bool) error {
 			d.Patient.Store(false)
 			return cmp.Or(d.Close(), err)
 		}
+		if o.restore != nil && o.restore.Backup != 0 {
+			// The backup's roster has just been loaded, with the founders' present addresses. It must outrank
+			// the later ones in the copied databases, which servers that stand by have passed on to each other.
+			o.restore.Roster = n.roster.Leaped(o.restore.Incarnation)
+		}
 		h.node.Store(n)
 		return nil
 	})
@@ -187,7 +194,7 @@ func (h *Host) startAfresh(ctx context.Context, damage error) error {
 		others = n.roster.addrsExcept(h.Name)
 	}
 	if backup, _ := findBackup(h.Disk); backup != nil {
-		return h.park(damage, others)
+		return h.park(damage, others, backup)
 	}
 	if len(h.Founding.Placement[0]) == 1 {
 		return fmt.Errorf("%w; there is no other replica to rebuild it from", damage)

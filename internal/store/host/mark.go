@@ -155,6 +155,9 @@ func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error 
 	// This fails only if the operator has vouched, or the node has stopped.
 	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })
 	if n.ctx.Err() == nil {
+		if err := n.adoptBackup(); err != nil {
+			return err
+		}
 		n.noteHighWater()
 		n.panel.Own.SpeakFor(n.Name, lineage, mark)
 	}

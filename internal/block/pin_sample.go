@@ -1,0 +1,56 @@
+package block
+
+import (
+	"cmp"
+	"context"
+	"hash/crc32"
+	"slices"
+)
+
+// A copy is cut short from some point to its end. So a few pages from all over the disk show that, if the last is among them.
+const pinSamples = 256
+
+func (s *server) samplePin(_ context.Context, request *Pinned) (*PinSample, error) {
+	v := s.volume
+	v.pinning <- struct{}{}
+	defer func() { <-v.pinning }()
+	sample := &PinSample{Name: s.name, Backup: v.pinned().Backup}
+	if sample.Backup == 0 || sample.Backup != request.Backup {
+		return sample, nil
+	}
+	then, err := v.indexAtPin(sample.Backup)
+	if err != nil {
+		return nil, err
+	}
+	ends, page := then.chunkEnds(), make([]byte, pageBytes)
+	for i := len(ends) - 1; i >= 0; i -= 1 + len(ends)/pinSamples {
+		sum, bytes := uint32(0), page[:ends[i].length]
+		if _, err := v.disk.ReadAt(bytes, ends[i].offset); err == nil {
+			sum = max(1, crc32.ChecksumIEEE(bytes))
+		}
+		sample.Sums = append(sample.Sums, sum)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	sample.Later = v.heldBytes+v.pin.deadBytes > then.heldBytes
+	return sample, nil
+}
+
+// chunkEnds returns the last held bytes of each chunk, a page at most, in the order of the disk.
+func (x *index) chunkEnds() (ends []span) {
+	for _, h := range x.holdings {
+		for c := range cell(len(h.chunks)) {
+			if held := h.held.within(c.bytes()); len(held) > 0 {
+				last := held[len(held)-1]
+				ends = h.locate(ends, Range{last.To - min(last.Length(), pageBytes), last.To})
+			}
+		}
+	}
+	slices.SortFunc(ends, func(a, b span) int { return cmp.Compare(a.offset, b.offset) })
+	return ends
+}
+
+// Matches reports whether the sample has all that an earlier one could read.
+func (s *PinSample) Matches(earlier []uint32) bool {
+	return slices.EqualFunc(earlier, s.Sums, func(then, now uint32) bool { return then == 0 || then == now })
+}
