@@ -262,6 +262,11 @@ type BlockServer struct {
 	Owed bool
 	// DomainGiven says that an operator chose Domain.
 	DomainGiven bool
+	// FormerDisk is the last before Disk that held all it should, and ReplacedAt when Disk caught up, in Unix seconds.
+	FormerDisk uint64
+	ReplacedAt int64
+	// StandIn says that Disk has yet to be proved to hold all that FormerDisk did.
+	StandIn bool
 }
 
 // A ServerState is what the operator wants of a block server.

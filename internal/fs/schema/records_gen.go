@@ -200,8 +200,8 @@ func (z *Arena) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -210,6 +210,9 @@ func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Disk)
 	o = msgp.AppendBool(o, z.Owed)
 	o = msgp.AppendBool(o, z.DomainGiven)
+	o = msgp.AppendUint64(o, z.FormerDisk)
+	o = msgp.AppendInt64(o, z.ReplacedAt)
+	o = msgp.AppendBool(o, z.StandIn)
 	return
 }
 
@@ -290,6 +293,30 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FormerDisk, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDisk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplacedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StandIn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StandIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -304,7 +331,7 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockServer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
