@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	// preferredIOBytes sizes the buffers of stdio and the like. Each write is a trip through the kernel.
-	preferredIOBytes = 128 << 10
-	blockBytes       = 4 << 10
+	blockBytes = 4 << 10
 	// There is no table of inodes to run out of, but programs expect a figure.
 	freeInodes = 1 << 40
 )
@@ -221,7 +219,7 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 }
 
 func fillAttr(out *fuse.Attr, attr *api.Attr) {
-	*out = fuse.Attr{Ino: uint64(attr.Inode), Size: attr.Size, Blocks: (attr.Allocated + 511) / 512, Blksize: preferredIOBytes,
+	*out = fuse.Attr{Ino: uint64(attr.Inode), Size: attr.Size, Blocks: (attr.Allocated + 511) / 512, Blksize: client.BlockBytes,
 		Mode: attr.Mode, Nlink: attr.Links, Owner: fuse.Owner{Uid: attr.UID, Gid: attr.GID}, Rdev: attr.Rdev}
 	out.Atime, out.Atimensec = splitTime(attr.Atime)
 	out.Mtime, out.Mtimensec = splitTime(attr.Mtime)
