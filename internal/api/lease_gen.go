@@ -650,8 +650,8 @@ func (z *HeldRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -667,6 +667,14 @@ func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Room))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cramped)))
+	for za0001 := range z.Cramped {
+		o, err = z.Cramped[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -739,6 +747,31 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped")
+			return
+		}
+		if zb0003 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Cramped) >= int(zb0003) {
+			z.Cramped = (z.Cramped)[:zb0003]
+		} else {
+			z.Cramped = make([]paddock.Partition, zb0003)
+		}
+		for za0001 := range z.Cramped {
+			bts, err = z.Cramped[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cramped", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -753,7 +786,10 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinReply) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + z.InTheWay.Msgsize() + msgp.Uint8Size
+	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + z.InTheWay.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Cramped {
+		s += z.Cramped[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1168,8 +1204,8 @@ func (z *RenewForRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Roll)
 	o = msgp.AppendInt64(o, z.Time)
 	o, err = z.SealThrough.MarshalMsg(o)
@@ -1180,6 +1216,14 @@ func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ending)
 	o = msgp.AppendDuration(o, z.Lease)
 	o = msgp.AppendUint8(o, uint8(z.Room))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cramped)))
+	for za0001 := range z.Cramped {
+		o, err = z.Cramped[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1244,6 +1288,31 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped")
+			return
+		}
+		if zb0003 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Cramped) >= int(zb0003) {
+			z.Cramped = (z.Cramped)[:zb0003]
+		} else {
+			z.Cramped = make([]paddock.Partition, zb0003)
+		}
+		for za0001 := range z.Cramped {
+			bts, err = z.Cramped[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cramped", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1258,7 +1327,10 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.SealThrough.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.Uint8Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.SealThrough.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Cramped {
+		s += z.Cramped[za0001].Msgsize()
+	}
 	return
 }
 

@@ -31,6 +31,7 @@ type draft struct {
 	// The rest is guarded by file.mu.
 	err       error
 	loss      *loss // nil unless its failure dropped something
+	heard     bool  // a program has been told that all its pieces may be lost
 	pieces    []*piece
 	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
@@ -99,8 +100,7 @@ func (d *draft) fail(cause error) {
 		d.file.recallPages()
 		d.file.drops.Add(1)
 		d.file.dropped = d
-		d.loss = c.losses.add(d.file.inode, d.err, d.desertedPieces == len(d.pieces))
-		d.noteIncomplete()
+		d.noteLoss()
 		c.metrics.lostDrafts.Inc()
 		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)
 	}
@@ -130,13 +130,6 @@ func (d *draft) forget(n int) {
 		d.timer.Stop()
 		d.timer = nil
 	}
-}
-
-// told notes that an application has had the draft's error, if it has one.
-func (d *draft) told() {
-	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
-	d.file.client.losses.tell(d.loss)
 }
 
 // layOut puts the appended pieces where they would land if they were published now. It needs file.mu.

@@ -33,6 +33,8 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
+	// closedDeaf says that a close has failed whose caller gets no error. That is how a shell closes, and it heeds no later one either.
+	closedDeaf atomic.Bool
 	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
 	owner atomic.Pointer[uint64]
 }
@@ -258,6 +260,7 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	err := h.Publish(ctx)
 	if err != nil && ofWrite && h.draft != nil {
 		h.draft.desert()
+		h.draft.told()
 	}
 	return cmp.Or(err, h.file.client.losses.report(h.Inode(), &h.heard, !h.wrote.Load()))
 }
@@ -294,10 +297,12 @@ func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
 		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
 	}
-	if listens() {
+	h.draft.desert()
+	if !listens() {
+		h.closedDeaf.Store(true)
+	} else if !h.closedDeaf.Load() {
 		h.draft.told()
 	}
-	h.draft.desert()
 	h.outlastStores(ctx)
 	return err
 }

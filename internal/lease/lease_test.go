@@ -607,3 +607,5 @@ func TestAMountThatCannotHaveItsNameBackIsNotListedAsHeld(t *testing.T) {
 		})
 	}
 }
+
+func (*farm) Room(paddock.Partition) error { return nil }

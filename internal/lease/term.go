@@ -190,7 +190,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	if err := checkName(renewal.Holder, request.Epoch, tenant.holder); err != nil {
 		return nil, err
 	}
-	room := t.Room()
+	room, cramped := t.Room(), t.cramped()
 	if !request.Held && tenant.rejoining.Load() {
 		if err := t.noteRejoined(ctx, request.Epoch, tenant); err != nil {
 			return nil, err
@@ -211,7 +211,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	if max(tenant.partial.roll, 1) <= request.PartRoll && request.PartRoll <= t.roll {
 		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
-	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room}
+	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room, Cramped: cramped}
 	tenant.sealThrough = 0
 	return reply, nil
 }

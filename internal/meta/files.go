@@ -59,6 +59,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Extents.Handle(server, f.extents)
 	api.List.Handle(server, f.list)
 	api.Beneath.Handle(server, f.beneath)
+	api.HasRoom.Handle(server, f.hasRoom)
 
 	api.Clock.Handle(server, readClock)
 	api.Make.Handle(server, f.make)
@@ -198,6 +199,13 @@ func grow[Reply any](ctx context.Context, f *files, home paddock.Partition, requ
 		}
 		return run(c)
 	})
+}
+
+func (f *files) hasRoom(_ context.Context, r *api.HasRoomRequest) (*wire.Empty, error) {
+	if err := f.leads(r.Partition); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, f.store.Room(r.Partition)
 }
 
 // exists refuses a partition that no inode can be in.
