@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -80,7 +81,7 @@ func (m *Manager) Fleet(ctx context.Context) (*Fleet, error) {
 }
 
 // Needs returns sets of the servers that are up. One of each set, together, have all the data.
-// It fails if a server that is down, or on another disk, may have had something that none of the others has.
+// It fails if some of that may be only on a disk that no running server has.
 func (f *Fleet) Needs(ctx context.Context) ([][]string, error) {
 	var lacking error
 	needs := map[string][]string{}
@@ -89,6 +90,9 @@ func (f *Fleet) Needs(ctx context.Context) ([][]string, error) {
 		if record == nil {
 			lacking = fmt.Errorf(`arena %d has a record that needs "paddock fsck --repair"`, id)
 			return
+		}
+		if len(record.Unproved) > 0 && len(withoutAll(filled(record), record.Unproved)) == 0 {
+			lacking = fmt.Errorf(`no copy of arena %d, on %s, has been found whole; mount the right disks, or do as "paddock status" says`, id, strings.Join(record.Copies, " or "))
 		}
 		for _, set := range f.reliedOn(record) {
 			if m := f.members[set[0]]; !m.up {

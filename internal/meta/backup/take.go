@@ -114,12 +114,14 @@ func (t *term) prepare(ctx context.Context, backup uint64) (*survey, error) {
 
 // awaitSaves fills in the manifest's roster and holders. It fails unless most of each partition's replicas have saved it.
 func (t *term) awaitSaves(ctx context.Context, manifest *host.Manifest) (*survey, error) {
+	seen := progress{}
 	for busyAt := time.Now(); wait.For(ctx, pollPause); {
 		roster, err := t.Store.Roster(ctx)
 		if err != nil {
 			return nil, err
 		}
 		s := &survey{roster: roster, metas: t.askMetaServers(ctx, roster, manifest.Backup)}
+		s.metas = slices.DeleteFunc(s.metas, seen.isStuck)
 		if slices.ContainsFunc(s.metas, func(m metaServer) bool { return m.Saving }) {
 			busyAt = time.Now()
 			continue
@@ -137,6 +139,22 @@ func (t *term) awaitSaves(ctx context.Context, manifest *host.Manifest) (*survey
 		return s, nil
 	}
 	return nil, paddock.Interrupted(ctx)
+}
+
+// progress has, for each server, how much it has saved and since when.
+type progress map[string]savedSince
+
+type savedSince struct {
+	bytes uint64
+	time  time.Time
+}
+
+// isStuck reports whether the server says that it is saving, and has long written nothing.
+func (p progress) isStuck(m metaServer) bool {
+	if last, known := p[m.name]; !known || !m.Saving || last.bytes != m.Bytes {
+		p[m.name] = savedSince{m.Bytes, time.Now()}
+	}
+	return time.Since(p[m.name].time) > writeTimeout
 }
 
 func (s *survey) holders() [][]string {
