@@ -277,6 +277,7 @@ func (v *volume) describe() *Description {
 	return &Description{
 		Disk: v.diskID, Backup: v.pin.backup, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
 		CreditBytes: min(v.credits.setAsideBytes, v.unfilledBytes(v.reserveBytes())),
+		PinnedBytes: v.pin.deadBytes,
 		Stalled:     v.writingBytes > 0 && time.Since(v.progressAt) > stallTime,
 	}
 }

@@ -1,6 +1,9 @@
 package namespace
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -42,15 +45,21 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 		p.dir.trashState().KeptUntil = expires
 		p.dir.save(c.Tx)
 	}
-	c.putInTrash(p, n, schema.TrashEntry{Cause: cause, Expires: expires})
+	c.trashed(p, n, cause, expires).put(c.Tx, n)
 }
 
-// putInTrash completes the entry and stores it. The caller saves n.
-func (c *Call) putInTrash(p place, n node, entry schema.TrashEntry) {
-	entry.Inode, entry.Mode, entry.UID, entry.GID, entry.Size = n.id, n.Mode, n.UID, n.GID, n.visibleSize()
+// A trashRow is an entry with its place in the trash.
+type trashRow struct {
+	link schema.TrashLink
+	schema.TrashEntry
+}
+
+// trashed returns the row for deleting n from a place now.
+func (c *Call) trashed(p place, n node, cause schema.TrashCause, expires int64) trashRow {
+	entry := schema.TrashEntry{Cause: cause, Expires: expires, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.visibleSize()}
 	entry.HadOtherNames, entry.Version = !n.unlinked(), n.Version
 	if n.unlinked() {
-		entry.Allocated += n.Allocated
+		entry.Allocated = n.Allocated
 	}
 	entry.DirMode, entry.DirUID, entry.DirGID, entry.DirACL, entry.DirMtime = p.dir.Mode, p.dir.UID, p.dir.GID, p.dir.ACL, p.dir.Mtime
 	// To compare this key would be to conflict with every other change in the directory.
@@ -61,8 +70,14 @@ func (c *Call) putInTrash(p place, n node, entry schema.TrashEntry) {
 	for _, newest := range kv.ScanKeys(c.Tx, schema.TrashOf(link.Dir, link.Name), 1) {
 		link.Deleted = max(link.Deleted, schema.TrashLinkOf(newest).Deleted+1)
 	}
-	schema.Put(c.Tx, link.Key(), &entry)
-	n.trashState().Links = append(n.TrashState().Links, link)
+	return trashRow{link, entry}
+}
+
+// put stores the row as one that names n. The caller saves n.
+func (r trashRow) put(tx kv.Tx, n node) {
+	r.Inode = n.id
+	schema.Put(tx, r.link.Key(), &r.TrashEntry)
+	n.trashState().Links = append(n.TrashState().Links, r.link)
 }
 
 // DropFromTrash removes an entry for good, if it is still there, and lists its inode as Unlinked if nothing else names that.
@@ -88,30 +103,49 @@ func (c *Call) truncateIntoTrash(file node, old *schema.Inode) (kept bool) {
 	if c.Spare == 0 || file.Allocated == 0 {
 		return false
 	}
-	p, keep := c.longestKeeper(file)
-	if keep == 0 {
-		return false
-	}
 	heir := node{c.Spare, &schema.Inode{Mode: old.Mode, UID: old.UID, GID: old.GID, ACL: old.ACL, Size: old.Size,
 		Atime: old.Atime, Mtime: old.Mtime, Ctime: c.Now, Version: old.Version}}
-	c.putInTrash(p, heir, schema.TrashEntry{Cause: schema.Truncated, Source: file.id, Expires: c.Now + keep, Allocated: old.Allocated})
+	rows := c.rowsForHeir(file, heir, old.EmptiedAt)
+	if len(rows) == 0 {
+		return false
+	}
+	for i, row := range rows {
+		row.Cause, row.Source, row.Size, row.Allocated = schema.Truncated, file.id, old.Size, 0
+		if row.HadOtherNames = row.HadOtherNames || i < len(rows)-1; !row.HadOtherNames {
+			row.Allocated = old.Allocated
+		}
+		row.put(c.Tx, heir)
+	}
 	heir.save(c.Tx)
 	c.Tx.Add(schema.InodeCount.Key(heir.id.Partition()), 1)
 	file.handOver(c.Tx, heir.id)
 	return true
 }
 
-// longestKeeper returns the one of the file's names whose directory keeps things longest.
-func (c *Call) longestKeeper(file node) (p place, keep int64) {
-	for _, link := range file.Links {
-		if link.Dir.Partition() != file.id.Partition() && file.TrashState().Keep == 0 {
+// rowsForHeir returns a row for each name under which the file's bytes are wanted, since a call does not say which one it came by.
+// A name in the trash wants those that the file had when it was deleted. The row that is kept longest comes last.
+func (c *Call) rowsForHeir(file, heir node, lastEmptiedAt uint64) (rows []trashRow) {
+	for _, link := range file.TrashState().Links {
+		entry := schema.Get[schema.TrashEntry](c.Tx, link.Key())
+		if entry == nil || entry.Version < lastEmptiedAt || slices.Contains(file.Links, schema.Link{Dir: link.Dir, Name: link.Name}) ||
+			slices.ContainsFunc(rows, func(r trashRow) bool { return r.link.Dir == link.Dir && r.link.Name == link.Name }) {
 			continue
 		}
-		if dir, err := loadDir(c.Tx, link.Dir); err == nil && int64(dir.TrashState().Keep) > keep {
-			p, keep = place{dir: dir, name: link.Name}, int64(dir.Trash.Keep)
+		for c.Tx.Get(link.Key()) != nil {
+			link.Deleted++
+		}
+		rows = append(rows, trashRow{link, *entry})
+	}
+	for _, link := range file.Links {
+		if link.Dir.Partition() != file.id.Partition() && file.TrashState().Keep == 0 || len(rows) >= maxTrashLinks {
+			continue
+		}
+		if dir, err := loadDir(c.Tx, link.Dir); err == nil && dir.TrashState().Keep > 0 {
+			rows = append(rows, c.trashed(place{dir: dir, name: link.Name}, heir, schema.Truncated, c.Now+int64(dir.Trash.Keep)))
 		}
 	}
-	return p, keep
+	slices.SortStableFunc(rows, func(a, b trashRow) int { return cmp.Compare(a.Expires, b.Expires) })
+	return rows
 }
 
 // handOver takes one step in emptying the file into its heir, and leaves a Cut if there is more to do.
@@ -131,7 +165,9 @@ func (n node) handOver(tx kv.Tx, to paddock.Inode) {
 		parts, passed := n.extentsOfPiece(tx, first[0].Record)
 		if parts == nil { // better no copy than one with a hole
 			heir.save(tx)
-			DropFromTrash(tx, heir.Trash.Links[0], heir.Ctime)
+			for _, link := range heir.Trash.Links {
+				DropFromTrash(tx, link, heir.Ctime)
+			}
 			n.shorten(tx, 0)
 			return
 		}

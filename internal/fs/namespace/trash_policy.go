@@ -8,6 +8,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Each directory has a copy of the policy that it inherits, so that a delete reads no ancestor. A copy
@@ -70,6 +71,11 @@ func (c *Call) InheritTrash(name schema.Link) {
 	if changed := c.inheritTrash(dir, n); changed {
 		n.save(c.Tx)
 	}
+}
+
+// TakeTrashPolicy is InheritTrash for the checker, which holds the records itself. It reports whether the child's must be saved.
+func TakeTrashPolicy(tx kv.Tx, dir paddock.Inode, parent *schema.Inode, id paddock.Inode, child *schema.Inode, now int64) (changed bool) {
+	return (&Call{Tx: tx, Now: now}).inheritTrash(node{dir, parent}, node{id, child})
 }
 
 func (c *Call) inheritTrash(dir, n node) (changed bool) {

@@ -37,6 +37,9 @@ func (i *Inode) TrashState() TrashState {
 // InTrash reports whether any trash entry names the inode.
 func (i *Inode) InTrash() bool { return len(i.TrashState().Links) > 0 }
 
+// LastTrashLink returns the latest to be made. The inode must be in the trash.
+func (i *Inode) LastTrashLink() TrashLink { return i.Trash.Links[len(i.Trash.Links)-1] }
+
 // DropTrashLink reports whether the inode had the link.
 func (i *Inode) DropTrashLink(link TrashLink) bool {
 	at := slices.Index(i.TrashState().Links, link)

@@ -227,6 +227,24 @@ func TestTheTrashGivesWayWhenAMetadataServerIsShortOfRoom(t *testing.T) {
 	})
 }
 
+func TestTheTrashWeighsAFileWhoseOtherNameWentLater(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		dirs, content := c.dirsInEachPartition(a, "shot"), []byte("frame")
+		for _, dir := range dirs {
+			c.setTrash(a, dir, time.Hour)
+			c.Must(a.WriteFile("scratch", content))
+			c.Must(a.Link("scratch", dir+"/frame"))
+			c.Must(a.Unlink(dir + "/frame"))
+			c.Must(a.Unlink("scratch"))
+		}
+		c.Await("the trash has their weight", time.Minute, func() bool {
+			sum, err := reclaim.SumTrash(c.ctx, c.router, c.Shape.Partitions)
+			return err == nil && int(sum.Bytes) == len(dirs)*len(content)
+		})
+	})
+}
+
 func TestFsckKeepsAFileWhoseTrashEntryOrLinkIsLost(t *testing.T) {
 	t.Parallel()
 	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
@@ -255,5 +273,9 @@ func TestFsckKeepsAFileWhoseTrashEntryOrLinkIsLost(t *testing.T) {
 		_, err := trash.Restore(c.ctx, trashOn{a}, "/", trash.Options{})
 		c.Must(err)
 		c.expect(a, "condemned")
+		found := fmt.Sprint("lost+found/#", inodes["no link"])
+		if c.Must(a.Unlink(found)); !slices.Contains(c.trashed(a), found) {
+			c.Error("lost+found has no trash")
+		}
 	})
 }
