@@ -19,15 +19,16 @@ func (d *draft) noteLoss() {
 	if d.pin != nil {
 		version = *d.pin // a later one is a successor's
 	}
-	d.loss = d.file.client.losses.add(d.file.inode, version, d.err, d.heard)
+	d.loss = d.file.client.losses.add(d.file.inode, version, d.err, d.heard, d.markFile)
 }
 
 // told notes that a program has had an error for the draft's sake. Until the draft fails, that counts only for deserted pieces.
 func (d *draft) told() {
 	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
 	d.heard = d.failure() != nil || d.desertedPieces > 0 && d.desertedPieces == len(d.pieces)
-	d.file.client.losses.tell(d.loss)
+	lost := d.loss
+	d.file.mu.Unlock()
+	d.file.client.losses.tell(lost)
 }
 
 // CheckComplete fails if the file is incomplete.

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
@@ -43,6 +46,33 @@ func TestAFileThatLostWritesUnheardIsNotWhole(t *testing.T) {
 				}
 				cure(b, h.Inode())
 				b.Must(b.client.PublishWhole(ctx, h.Inode()))
+			})
+		})
+	}
+}
+
+func TestNoOtherMountGivesAnIncompleteFileANewName(t *testing.T) {
+	for name, cure := range map[string]func(b bench){
+		"until it is written again": func(b bench) { b.Must(b.Mounts[1].WriteFile("f", []byte("again"))) },
+		"until it has left":         func(b bench) { b.Must(b.Mounts[1].Unlink("shot/frames/f")) },
+		"until a sync has failed": func(b bench) {
+			b.expectErrno("the sync", b.create("f", os.O_RDONLY).Sync(b.Context()), syscall.EIO)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				h, other := b.create("f", os.O_WRONLY), b.Mounts[1]
+				b.Must(errors.Join(other.Mkdir("shot"), other.Mkdir("shot/frames"), other.Mkdir("shot/logs"), other.Link("f", "shot/frames/f")))
+				b.loseUnheard(h)
+				h.Release()
+				b.expectErrno("a link", other.Link("f", "current"), syscall.EIO)
+				for _, from := range []string{"f", "shot/frames", "shot"} {
+					b.expectErrno("the rename of "+from, other.Rename(from, "current", 0), syscall.EIO)
+				}
+				b.expectErrno("an exchange", other.Rename("shot/logs", "f", unix.RENAME_EXCHANGE), syscall.EIO)
+				b.Must(other.Rename("shot/logs", "logs", 0))
+				cure(b)
+				b.Must(other.Rename("shot", "current", 0))
 			})
 		})
 	}

@@ -28,6 +28,7 @@ type loss struct {
 	told bool
 	// incomplete keeps the file from a new name; see incomplete.go.
 	incomplete bool
+	mark       *mark // nil unless other mounts are to know
 }
 
 // hear needs losses.mu. On full disks a file stays incomplete, since so many programs go on regardless.
@@ -35,7 +36,7 @@ func (l *loss) hear() {
 	l.told, l.incomplete = true, l.incomplete && errors.Is(l.err, syscall.ENOSPC)
 }
 
-func (ls *losses) add(inode paddock.Inode, version uint64, err error, told bool) *loss {
+func (ls *losses) add(inode paddock.Inode, version uint64, err error, told bool, share func(*loss) *mark) *loss {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.byInode == nil {
@@ -44,6 +45,9 @@ func (ls *losses) add(inode paddock.Inode, version uint64, err error, told bool)
 	ls.latest = loss{number: ls.latest.number + 1, err: err, version: version, incomplete: true}
 	if told {
 		ls.latest.hear()
+	}
+	if ls.latest.incomplete {
+		ls.latest.mark = share(&ls.latest)
 	}
 	ls.byInode[inode] = new(ls.latest)
 	return ls.byInode[inode]
@@ -60,13 +64,14 @@ func (ls *losses) count() uint64 {
 // With untold it also returns an earlier one that nobody has been told of.
 func (ls *losses) report(inode paddock.Inode, through *uint64, untold bool) error {
 	ls.mu.Lock()
-	defer ls.mu.Unlock()
 	l := ls.byInode[inode]
 	if l == nil || l.number <= *through && (l.told || !untold) {
+		ls.mu.Unlock()
 		return nil
 	}
 	*through = max(*through, l.number)
-	l.hear()
+	ls.mu.Unlock()
+	ls.tell(l)
 	return l.err
 }
 
@@ -83,10 +88,15 @@ func (ls *losses) reportAny(through *uint64) error {
 
 // tell notes that a writer has had the loss's error. The loss may be nil.
 func (ls *losses) tell(l *loss) {
+	if l == nil {
+		return
+	}
 	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if l != nil {
-		l.hear()
+	l.hear()
+	lifts := !l.incomplete && l.mark != nil
+	ls.mu.Unlock()
+	if lifts {
+		l.mark.lift()
 	}
 }
 

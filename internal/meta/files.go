@@ -69,6 +69,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Rename.Handle(server, f.rename)
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
+	api.SetIncomplete.Handle(server, f.setIncomplete)
 	api.Allocate.Handle(server, f.allocate)
 	api.Delegate.Handle(server, f.delegate)
 
@@ -170,6 +171,10 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 		f.arbiter.Changed(r.Inode, r.ID.Epoch, api.NoDelegation)
 	}
 	return attr, err
+}
+
+func (f *files) setIncomplete(ctx context.Context, r *api.SetIncompleteRequest) (*wire.Empty, error) {
+	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetIncomplete(r) })
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {

@@ -97,7 +97,7 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 	case !n.hasRoomForLink():
 		return nil, syscall.EMLINK
 	}
-	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p)); err != nil {
+	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p), c.checkComplete(n)); err != nil {
 		return nil, err
 	}
 	c.attach(p, n)

@@ -47,6 +47,8 @@ type Inode struct {
 	ACL, DefaultACL string
 	// Trash is nil unless the inode has had to do with the trash.
 	Trash *TrashState
+	// Incomplete is nil unless the file, or one beneath the directory, has lost writes that its mount had accepted.
+	Incomplete *Incomplete
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

@@ -772,8 +772,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -824,6 +824,15 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Trash.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Trash")
+			return
+		}
+	}
+	if z.Incomplete == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Incomplete.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Incomplete")
 			return
 		}
 	}
@@ -1088,6 +1097,25 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Incomplete = nil
+		} else {
+			if z.Incomplete == nil {
+				z.Incomplete = new(Incomplete)
+			}
+			bts, err = z.Incomplete.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incomplete")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1117,6 +1145,11 @@ func (z *Inode) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Trash.Msgsize()
+	}
+	if z.Incomplete == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Incomplete.Msgsize()
 	}
 	return
 }
