@@ -56,6 +56,17 @@ func spreadWitnesses(config *cluster.Config) (addrs []string) {
 	return addrs
 }
 
+// blockServersNear returns the addresses of those that share the server's host or its failure domain.
+func blockServersNear(self cluster.Server, config *cluster.Config) (addrs []string) {
+	for _, s := range config.Block {
+		sharesHost := arena.DomainOf(s.Name, s.Addr, "") == arena.DomainOf(self.Name, self.Addr, "")
+		if sharesHost || arena.DomainOf(s.Name, s.Addr, s.Domain) == arena.DomainOf(self.Name, self.Addr, self.Domain) {
+			addrs = append(addrs, s.Addr)
+		}
+	}
+	return addrs
+}
+
 // checkDomains refuses a new filesystem that could not keep its copies apart.
 func checkDomains(config *cluster.Config) error {
 	if n := len(byDomain(config.Block)); n < config.Copies {
@@ -101,15 +112,18 @@ func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems 
 	if fleet == nil {
 		return nil
 	}
-	writable := map[string]bool{}
+	writable, onlyStandIns := map[string]bool{}, true
 	for _, s := range fleet.Servers {
 		if s.Up && s.State == schema.Active.String() && s.CapacityBytes-s.UsedBytes >= block.MinFreeBytes {
-			writable[s.Domain] = true
+			writable[s.Domain], onlyStandIns = true, onlyStandIns && s.StandIn
 		}
 	}
 	if len(writable) < fleet.Copies {
 		problems = append(problems, fmt.Sprintf("No file can be written: %d copies need as many failure domains with a block server that is up, "+
 			"in service and has room, and there are %d. Start or add a block server, undo a drain, or make room.", fleet.Copies, len(writable)))
+	} else if onlyStandIns {
+		problems = append(problems, "No file can be written: every block server that has room is on a new disk, which lacks what its last one held. "+
+			`If their disks were not mounted, stop them and mount those. If the disks are gone for good, run "paddock fsck --repair".`)
 	}
 	if fleet.HostsShared && !isOnOneLoopbackAddress(servers) {
 		problems = append(problems, fmt.Sprintf("The block servers are on too few hosts to keep %d copies apart, so one host may take every copy of a file with it. "+

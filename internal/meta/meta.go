@@ -50,7 +50,7 @@ type Config struct {
 	// RootUID and RootGID own the top directory when the filesystem is new.
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
-	BlockServers, SpreadBlockServers []string
+	BlockServers, SpreadBlockServers, NearBlockServers []string
 	// Peers are as in store.Config.
 	Peers []string
 	// HighWater and NoteHighWater show a disk to be old when no witness can. See store.Config.
@@ -87,7 +87,7 @@ func Run(ctx context.Context, cfg Config) error {
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
-		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers,
+		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
 	})

@@ -29,6 +29,8 @@ type Config struct {
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice of them, which no one failure domain has most of.
 	SpreadBlockServers []string
+	// NearBlockServers are those on this server's host or in its failure domain, whose disks may go back together with its own.
+	NearBlockServers []string
 	// Peers are addresses that other servers have had. They are asked for copies if the store is too damaged to name them.
 	Peers []string
 	// HighWater is what NoteHighWater was last given. That, if not nil, should keep it somewhere other than in Dir.

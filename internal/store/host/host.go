@@ -55,11 +55,12 @@ type Config struct {
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice for that seat.
 	SpreadBlockServers []string
-	// DomainOf, Peers, HighWater and NoteHighWater are as in store.Config.
-	DomainOf      func(name, addr string) string
-	Peers         []string
-	HighWater     HighWater
-	NoteHighWater func(HighWater)
+	// NearBlockServers, DomainOf, Peers, HighWater and NoteHighWater are as in store.Config.
+	NearBlockServers []string
+	DomainOf         func(name, addr string) string
+	Peers            []string
+	HighWater        HighWater
+	NoteHighWater    func(HighWater)
 
 	Disk   disk.Config
 	Pool   *wire.Pool

@@ -96,9 +96,6 @@ func (n *node) loadPast() (found past, _ error) {
 	log := n.disk.Log
 	err := errors.Join(load(log, incarnationKey, stored[:1]), load(log, markKey, stored[1:2]), load(log, restoringKey, stored[2:]), load(log, lineageKey, &found.lineage))
 	found.incarnation, found.mark, found.restoring = stored[0], stored[1], stored[2] != 0
-	if found.mark != 0 && len(found.lineage) == 0 {
-		found.lineage = witness.Format1Lineage()
-	}
 	return found, err
 }
 
@@ -118,6 +115,11 @@ func (n *node) takeOath() error {
 	n.excusedBefore, n.panel.OtherPeers = nil, nil
 	if n.ctx.Err() != nil {
 		return n.ctx.Err()
+	}
+	if kind == abandonedDisk {
+		if err := n.giveUpHistory(found); err != nil {
+			return err
+		}
 	}
 	batch := n.disk.Log.NewBatch()
 	if err := n.prepareDisk(ctx, kind, batch); err != nil {

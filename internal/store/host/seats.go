@@ -57,6 +57,30 @@ func (n *node) seatings() [][]string {
 	return seatings
 }
 
+// neighbours returns the addresses of the witnesses in this server's failure domain.
+// There are none if that has most of the metadata servers, since nobody outside it could know better than they do.
+func (n *node) neighbours() (addrs []string) {
+	servers := slices.DeleteFunc(slices.Clone(n.seated.Load().Servers), func(s Server) bool { return s.Removed })
+	self := slices.IndexFunc(servers, func(s Server) bool { return s.Name == n.Name })
+	for _, s := range servers {
+		if n.DomainOf != nil && self >= 0 && s.Name != n.Name && n.DomainOf(s.Name, s.Addr) == n.DomainOf(n.Name, servers[self].Addr) {
+			addrs = append(addrs, s.Addr)
+		}
+	}
+	if 2*(len(addrs)+1) > len(servers) {
+		return nil
+	}
+	return append(addrs, n.NearBlockServers...)
+}
+
+// record gives the witnesses a while to record the mark, and returns those that lack it if that was not enough.
+func (n *node) record(recorder *witness.Recorder, mark uint64) (missing []string) {
+	ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
+	defer cancel()
+	recorder.Neighbours = n.neighbours()
+	return recorder.Record(ctx, mark, n.seatings()...)
+}
+
 func (n *node) newRecorder() *witness.Recorder {
 	recorder := witness.NewRecorder(n.panel.Own, n.Pool, n.Name, n.BlockServers)
 	recorder.AlsoSeat(n.SpreadBlockServers)
@@ -136,10 +160,7 @@ func (n *node) outdateCopies() error {
 	recorder := n.newRecorder()
 	defer recorder.Close()
 	for n.ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
-		missing := recorder.Record(ctx, mark, n.seatings()...)
-		cancel()
-		if len(missing) == 0 {
+		if len(n.record(recorder, mark)) == 0 {
 			return nil
 		}
 	}
