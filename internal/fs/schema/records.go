@@ -296,8 +296,10 @@ type Scrub struct {
 	Last, Current ScrubPass
 	// Cursors has one for each partition and then one for the arenas. It is empty between passes.
 	Cursors []ScrubCursor
-	// FoundLoss says that some file has lost data. It stays set until a pass that reads all the data finds none.
+	// FoundLoss says that some file has lost data. It stays set until a later pass reads all the data, and finds none.
 	FoundLoss bool
+	// Losses counts the times that it has been set.
+	Losses uint64
 }
 
 // A ScrubCursor is the scan that is under way, and the number that it has reached.
@@ -320,4 +322,6 @@ type ScrubPass struct {
 	Tangled bool
 	// Partial says that some block server was not examined, so a loss may have gone unseen.
 	Partial bool
+	// LossesBefore is what Scrub.Losses was when it began.
+	LossesBefore uint64
 }
