@@ -200,7 +200,11 @@ type EpochStatus struct {
 }
 
 // A CensusRequest asks about one partition's inodes.
-type CensusRequest struct{ Partition paddock.Partition }
+type CensusRequest struct {
+	Partition paddock.Partition
+	// Among, unless it is empty, limits the question to these. A farm may have more open than fit in a reply.
+	Among []paddock.Inode
+}
 
 // A CensusReply lists those that are open.
 type CensusReply struct{ Open []paddock.Inode }

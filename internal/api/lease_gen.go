@@ -86,12 +86,20 @@ func (z *CensusReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Among)))
+	for za0001 := range z.Among {
+		o, err = z.Among[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Among", za0001)
+			return
+		}
 	}
 	return
 }
@@ -113,6 +121,31 @@ func (z *CensusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Among")
+			return
+		}
+		if zb0002 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Among) >= int(zb0002) {
+			z.Among = (z.Among)[:zb0002]
+		} else {
+			z.Among = make([]paddock.Inode, zb0002)
+		}
+		for za0001 := range z.Among {
+			bts, err = z.Among[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Among", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -127,7 +160,10 @@ func (z *CensusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CensusRequest) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize()
+	s = 1 + z.Partition.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Among {
+		s += z.Among[za0001].Msgsize()
+	}
 	return
 }
 
