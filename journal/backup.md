@@ -30,7 +30,7 @@ None of these was built. The saved files cost a read of the whole state, as each
 
 **The problem.** Seven scripts had `restore` or `begin` succeed without the files. Both believed whatever was in a directory, and `restore` never spoke to a block server.
 
-**The choice.** The manifest says which sets of block servers hold the arenas, and has checksums of 256 pages of each pinned disk. The server's note, which is not on its disk, says what became of its last backup.
+**The choice.** The manifest says which sets of block servers hold the arenas, and has checksums of 64 chunks of each pinned disk. The server's note, which is not on its disk, says what became of its last backup.
 
 | Option | Why it lost |
 |---|---|
@@ -42,5 +42,6 @@ None of these was built. The saved files cost a read of the whole state, as each
 | Always ask for `--to` | The manual's own steps would fail. |
 
 **What we got wrong.** We first had `begin` compare each server's disk with the one on record. But two empty disks catch up with each other in seconds, and the record then names them. What lasts is that the arena has no proved copy.
+An independent test of the first fix found [three gaps in it](bugs/bug-the-checks-of-a-restore-had-gaps.md).
 
 **Not done.** Whole machines that are put back with their notes still look like the originals.

@@ -31,6 +31,6 @@ type PinSample struct {
 	Backup uint64
 	// Sums are checksums of pinned bytes from all over the disk. Zero stands for some that could not be read.
 	Sums []uint32
-	// Later says that the disk also holds bytes that were written after the pin.
-	Later bool
+	// EndsBlank says that the last of them is of nothing but zeros.
+	EndsBlank bool
 }

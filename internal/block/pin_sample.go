@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// A copy is cut short from some point to its end. So a few pages from all over the disk show that, if the last is among them.
-const pinSamples = 256
+// A copy is cut short from some point to its end. So a few chunks from all over the disk show that, if the last is among them.
+const pinSamples = 64
 
 func (s *server) samplePin(_ context.Context, request *Pinned) (*PinSample, error) {
 	v := s.volume
@@ -22,27 +22,24 @@ func (s *server) samplePin(_ context.Context, request *Pinned) (*PinSample, erro
 	if err != nil {
 		return nil, err
 	}
-	ends, page := then.chunkEnds(), make([]byte, pageBytes)
+	ends, buffer := then.chunkEnds(), make([]byte, chunkBytes)
 	for i := len(ends) - 1; i >= 0; i -= 1 + len(ends)/pinSamples {
-		sum, bytes := uint32(0), page[:ends[i].length]
+		sum, bytes := uint32(0), buffer[:ends[i].length]
 		if _, err := v.disk.ReadAt(bytes, ends[i].offset); err == nil {
 			sum = max(1, crc32.ChecksumIEEE(bytes))
+			sample.EndsBlank = sample.EndsBlank || len(sample.Sums) == 0 && isZero(bytes)
 		}
 		sample.Sums = append(sample.Sums, sum)
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	sample.Later = v.heldBytes+v.pin.deadBytes > then.heldBytes
 	return sample, nil
 }
 
-// chunkEnds returns the last held bytes of each chunk, a page at most, in the order of the disk.
+// chunkEnds returns the last run of held bytes in each chunk, in the order of the disk.
 func (x *index) chunkEnds() (ends []span) {
 	for _, h := range x.holdings {
 		for c := range cell(len(h.chunks)) {
 			if held := h.held.within(c.bytes()); len(held) > 0 {
-				last := held[len(held)-1]
-				ends = h.locate(ends, Range{last.To - min(last.Length(), pageBytes), last.To})
+				ends = h.locate(ends, held[len(held)-1])
 			}
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/backup"
@@ -90,6 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
+		ShowsChange: func(key []byte) bool { return schema.TableOf(kv.Key(key)) == schema.Receipts },
 	})
 	if err != nil {
 		return err

@@ -6,7 +6,7 @@
 
 **Cause.** Only a clean stop left a sign that the disks were whole.
 
-**Fix.** The restore asks unless the notes say that the servers ran from `begin` to `end`. Without notes, it asks if the stores all open, are of one moment, and the block servers have later data.
+**Fix.** The restore asks unless the notes say that the servers ran from `begin` to `end`. Without notes, it asks if the stores all open, are of one moment, and their logs show a later change by a user.
 
 **Test.** `copy-after-a-power-cut-keeps-later-files`, `TestCopiesOfCrashedServersOnNewMachinesNeitherServeNorGoBackUnasked`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `nightly-copies-restore-the-last-night`, `TestOfManyNightsCopiesTheLastIsRestoredOnceItIsWhole`, `TestARestoreRefusesCopiesThatLackDataAndChangesNothing`.
 
-**Cost.** The manifest and the protocol grew. A restore reads the saved partitions twice, and needs block servers. `begin` scans the arenas twice, and each block server reads its journal and 256 pages.
+**Cost.** The manifest and the protocol grew. A restore reads the saved partitions twice, and needs block servers. `begin` scans the arenas twice, and each block server reads its journal and 64 MiB.

@@ -95,7 +95,6 @@ func (c DataCheck) Check(ctx context.Context, m *host.Manifest) (report host.Dat
 			flaws[parts[i].Name+" "+parts[i].flaw(m)] = true
 		}
 	}
-	report.Later = slices.ContainsFunc(parts, func(p part) bool { return p.sample != nil && p.sample.Later })
 	report.Lacking, report.Awaited = len(flaws) > 0, slices.Sorted(maps.Keys(awaited))
 	if !report.Lacking || c.AcceptLoss {
 		return report, nil
@@ -115,7 +114,7 @@ func (p part) flaw(m *host.Manifest) string {
 		return "does not answer"
 	case p.sample.Backup != m.Backup:
 		return "is on a disk that was not copied during it"
-	case m.Format > 2 && !p.sample.Matches(p.Sums):
+	case m.Format > 2 && !p.sample.Matches(p.Sums), m.Format == 2 && p.sample.EndsBlank: // which has no sums
 		return "is on a copy that is cut short or damaged"
 	}
 	return ""

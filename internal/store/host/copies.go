@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -121,12 +122,37 @@ func (n *node) describeSealed(all *endings) (bool, error) {
 	all.Backup, all.SealedHere = backup.Manifest, backup.Backup == n.sealed.Load()
 	mayHaveStopped := all.HighWater.Backup == backup.Backup && !all.HighWater.Unbroken
 	all.SeemsWhole = n.foundStopped || all.Current && n.HighWater.Mark != 0 || mayHaveStopped && n.parked == nil
+	all.Unchanged = !slices.ContainsFunc(backup.heldBy(n.Name), func(p paddock.Partition) bool { return n.checkUnchanged(p, backup) != nil })
 	return true, nil
 }
 
+var errChanged = errors.New("the partition has changed since the backup")
+
+// checkUnchanged reads p's log from the backup's cut on.
+func (n *node) checkUnchanged(p paddock.Partition, backup *sealedBackup) error {
+	var cut position
+	if err := backup.dir.Read(partitionFile(p), func(first []byte) error { return cmp.Or(decode(first, &cut), io.EOF) }); err != io.EOF {
+		return cmp.Or[error](err, paddock.ErrCorrupt)
+	}
+	state, last, err := n.loadCopy(p, backup.Roster.idOf(n.Name))
+	log := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}
+	for next := cut.Index + 1; err == nil && next <= last.Index; {
+		var written writeSet
+		entries, err := log.read(next, last.Index+1, lazyBytes)
+		if err := cmp.Or(err, written.add(entries)); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(written.writes, func(w keyValue) bool { return len(w.value) > 0 && n.ShowsChange(w.key) }) {
+			return errChanged
+		}
+		next += uint64(len(entries))
+	}
+	return err
+}
+
 // checkCopied refuses to give up, unasked, what came after the backup on disks that may be whole.
-// Some servers may have crashed before the rest were stopped. Later says that the block servers have data from after the backup.
-func (m *Manifest) checkCopied(parts []survivor, later bool) error {
+// Some servers may have crashed before the rest were stopped.
+func (m *Manifest) checkCopied(parts []survivor) error {
 	if err := checkJudged(slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return s.Mark == 0 })); err != nil {
 		return err
 	}
@@ -135,6 +161,7 @@ func (m *Manifest) checkCopied(parts []survivor, later bool) error {
 	ran := slices.ContainsFunc(parts, func(s survivor) bool {
 		return s.HighWater.Backup == m.Backup && s.HighWater.Unbroken || s.Mark == 0 || slices.ContainsFunc(parts, s.isLaterThan)
 	})
+	later := slices.ContainsFunc(parts, func(s survivor) bool { return !s.Unchanged })
 	if 2*len(whole) < len(parts) && (ran || !later) {
 		return nil
 	}

@@ -74,6 +74,8 @@ type Config struct {
 	Salvaged func(_ paddock.Partition, _ *pebble.Batch, term uint64, uneven bool) error
 	// MigrateRow is given each row on a disk of an older format.
 	MigrateRow disk.Rewrite
+	// ShowsChange is as in store.Config.
+	ShowsChange func(key []byte) bool
 	// Busy is as in store.Config.
 	Busy func(paddock.Partition) bool
 	// ChunkBytes is how much of a snapshot goes in one call.

@@ -171,6 +171,8 @@ type endings struct {
 	SealedHere bool
 	// SeemsWhole says that a disk with a backup is that of a stopped server, or the very one that the server last ran on.
 	SeemsWhole bool
+	// Unchanged says that its logs show that no user has changed anything since that backup.
+	Unchanged bool
 }
 
 // A HighWater says how far a server has got. It is zero for one that has never run. See highwater.go.

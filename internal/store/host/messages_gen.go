@@ -759,8 +759,8 @@ func (z digestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
 		// array header, size 2
@@ -837,6 +837,7 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SealedHere)
 	o = msgp.AppendBool(o, z.SeemsWhole)
+	o = msgp.AppendBool(o, z.Unchanged)
 	return
 }
 
@@ -1213,6 +1214,14 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unchanged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unchanged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1257,7 +1266,7 @@ func (z *endings) Msgsize() (s int) {
 	} else {
 		s += z.Backup.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

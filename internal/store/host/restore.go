@@ -58,9 +58,9 @@ type RestoreOptions struct {
 
 // A DataReport is what the block servers have of a backup.
 type DataReport struct {
-	// Later says that they also have data from after it, and Lacking that the operator has agreed to do without some of its own.
-	Later, Lacking bool
-	Awaited        []string
+	// Lacking says that the operator has agreed to do without some of it.
+	Lacking bool
+	Awaited []string
 }
 
 // Restore declares that the disks of the metadata servers were put back on purpose. It finds them through those at
@@ -73,11 +73,11 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 			return err
 		}
 		backup := backupAmong(servers)
-		if options.CheckData != nil && options.To != ToLatest {
-			data, err = options.CheckData(ctx, backup)
-		}
 		if backup != nil && options.To != ToBackup {
-			err = cmp.Or(backup.checkCopied(servers, data.Later), err)
+			err = backup.checkCopied(servers)
+		}
+		if err == nil && options.CheckData != nil && options.To != ToLatest {
+			data, err = options.CheckData(ctx, backup)
 		}
 		return err
 	})
