@@ -85,6 +85,9 @@ func layoutWarnings(config *cluster.Config) (warnings []string) {
 	if config.Copies > 1 && slices.ContainsFunc(config.Block, isLocal) {
 		warnings = append(warnings, "block servers on this machine's loopback address share one failure domain, though each is counted as its own.")
 	}
+	if limit := lossLimit(len(config.Meta), config.Replicas); limit != "" {
+		warnings = append(warnings, limit)
+	}
 	if domain, names := fatalDomain(config.Meta, config.Replicas); domain != "" {
 		warnings = append(warnings, fmt.Sprintf("%s share the failure domain %s, and a partition may lose its majority with it.", strings.Join(names, " and "), domain))
 	}

@@ -61,6 +61,9 @@ func newMetaOrder(action store.ServerAction, done string, command *cobra.Command
 		if _, err := callControl(ctx, c, store.ChangeServers, change); err != nil {
 			return metaResult{}, err
 		}
+		if action == store.AddServer {
+			c.warnOfLossLimit(ctx)
+		}
 		if action == store.RemoveServer {
 			return metaResult{Name: change.Name, State: done}, nil
 		} else if detach {
@@ -68,6 +71,16 @@ func newMetaOrder(action store.ServerAction, done string, command *cobra.Command
 		}
 		return metaResult{Name: change.Name, State: done}, c.awaitChange(ctx, change)
 	})
+}
+
+// warnOfLossLimit says nothing if the leader does not answer, since the order stands either way.
+func (c *console) warnOfLossLimit(ctx context.Context) {
+	if status, err := callControl(ctx, c, store.GetStatus, &wire.Empty{}); err == nil {
+		staying := slices.DeleteFunc(status.Members, func(m store.MemberStatus) bool { return m.Draining })
+		if limit := lossLimit(len(staying), c.config.Replicas); limit != "" {
+			fmt.Fprintln(os.Stderr, "Warning:", limit)
+		}
+	}
 }
 
 // awaitChange returns nil once the server is as the change asked, and no replica has yet to move.

@@ -22,7 +22,7 @@ const (
 	startLeap = 1 << 26
 	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
 	reminderInterval = 10 * time.Second
-	// witnessSeats bounds how many other metadata servers are witnesses, and so how many syncs a mark costs.
+	// witnessSeats bounds how many other metadata servers are witnesses, and so how many syncs a mark costs, unless a partition has more replicas.
 	witnessSeats = 6
 	// complaintDelay is how long a start waits for witnesses before it says so.
 	complaintDelay = 5 * time.Second

@@ -38,10 +38,20 @@ type seats struct {
 	raises chan chan uint64
 }
 
+// seats is never so few that a minority of a partition's replicas could have most of them.
+func (r *Roster) seats() int {
+	seats := witnessSeats
+	for _, place := range r.Placement {
+		seats = max(seats, len(place)-1)
+	}
+	return seats
+}
+
 // witnessesWithout returns the addresses of the metadata servers that have seats if those are excused.
 func (n *node) witnessesWithout(excused numbers) (addrs []string) {
-	for i, s := range n.seated.Load().Servers {
-		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < witnessSeats {
+	roster := n.seated.Load()
+	for i, s := range roster.Servers {
+		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < roster.seats() {
 			addrs = append(addrs, s.Addr)
 		}
 	}
@@ -118,7 +128,7 @@ func (r *Roster) excusable(name string, domainOf func(name, addr string) string)
 		}
 	}
 	inTurn := slices.Concat(rounds...)
-	return append(ids, inTurn[min(len(inTurn), witnessSeats):]...)
+	return append(ids, inTurn[min(len(inTurn), r.seats()):]...)
 }
 
 // keepSeats makes the excused servers follow the roster.
