@@ -42,6 +42,6 @@ None of these was built. The saved files cost a read of the whole state, as each
 | Always ask for `--to` | The manual's own steps would fail. |
 
 **What we got wrong.** We first had `begin` compare each server's disk with the one on record. But two empty disks catch up with each other in seconds, and the record then names them. What lasts is that the arena has no proved copy.
-An independent test of the first fix found [three gaps in it](bugs/bug-the-checks-of-a-restore-had-gaps.md).
+An independent test of the first fix found [four gaps in it](bugs/bug-the-checks-of-a-restore-had-gaps.md).
 
 **Not done.** Whole machines that are put back with their notes still look like the originals.

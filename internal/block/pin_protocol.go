@@ -31,6 +31,6 @@ type PinSample struct {
 	Backup uint64
 	// Sums are checksums of pinned bytes from all over the disk. Zero stands for some that could not be read.
 	Sums []uint32
-	// EndsBlank says that the last of them is of nothing but zeros.
-	EndsBlank bool
+	// CutShort says that the file was shorter than its journal says when the server started. It needs no pin.
+	CutShort bool
 }

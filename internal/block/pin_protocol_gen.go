@@ -84,7 +84,7 @@ func (z *PinSample) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sums {
 		o = msgp.AppendUint32(o, z.Sums[za0001])
 	}
-	o = msgp.AppendBool(o, z.EndsBlank)
+	o = msgp.AppendBool(o, z.CutShort)
 	return
 }
 
@@ -138,9 +138,9 @@ func (z *PinSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.EndsBlank, bts, err = msgp.ReadBoolBytes(bts)
+		z.CutShort, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "EndsBlank")
+			err = msgp.WrapError(err, "CutShort")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -14,7 +14,7 @@ func (s *server) samplePin(_ context.Context, request *Pinned) (*PinSample, erro
 	v := s.volume
 	v.pinning <- struct{}{}
 	defer func() { <-v.pinning }()
-	sample := &PinSample{Name: s.name, Backup: v.pinned().Backup}
+	sample := &PinSample{Name: s.name, Backup: v.pinned().Backup, CutShort: s.cutShort}
 	if sample.Backup == 0 || sample.Backup != request.Backup {
 		return sample, nil
 	}
@@ -27,11 +27,21 @@ func (s *server) samplePin(_ context.Context, request *Pinned) (*PinSample, erro
 		sum, bytes := uint32(0), buffer[:ends[i].length]
 		if _, err := v.disk.ReadAt(bytes, ends[i].offset); err == nil {
 			sum = max(1, crc32.ChecksumIEEE(bytes))
-			sample.EndsBlank = sample.EndsBlank || len(sample.Sums) == 0 && isZero(bytes)
 		}
 		sample.Sums = append(sample.Sums, sum)
 	}
 	return sample, nil
+}
+
+// endedEarly is for a volume that has just been opened. A crash may keep a record and lose its data, so this is no reason not to start.
+func (v *volume) endedEarly() bool {
+	file, isFile := v.disk.(*File)
+	if !isFile || !file.sparse {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.ContainsFunc(v.chunkEnds(), func(s span) bool { return s.offset+s.length > file.openedAt })
 }
 
 // chunkEnds returns the last run of held bytes in each chunk, in the order of the disk.

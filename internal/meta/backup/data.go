@@ -14,10 +14,15 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// sampleTimeout lets a block server read the journal of a full disk.
-const sampleTimeout = time.Minute
+const (
+	// sampleTimeout lets a block server read the journal of a full disk.
+	sampleTimeout = time.Minute
+	// startTimeout is how long a restore waits for a block server that it may be able to do without.
+	startTimeout = 3 * time.Second
+)
 
 // describeData puts in the manifest what a restore needs to check the block servers' parts.
 // An arena may have been made or moved just before the cut or just after, so the needs of both sides count.
@@ -72,9 +77,9 @@ type part struct {
 }
 
 // Check is a host.RestoreOptions.CheckData.
-func (c DataCheck) Check(ctx context.Context, m *host.Manifest) (report host.DataReport, _ error) {
+func (c DataCheck) Check(ctx context.Context, m *host.Manifest, to host.Point) (report host.DataReport, _ error) {
 	if m == nil {
-		return report, c.checkUnpinned(ctx)
+		return c.checkStopped(ctx, to)
 	}
 	parts := c.ask(ctx, m)
 	flaws, awaited, final := map[string]bool{}, map[string]bool{}, false
@@ -114,7 +119,7 @@ func (p part) flaw(m *host.Manifest) string {
 		return "does not answer"
 	case p.sample.Backup != m.Backup:
 		return "is on a disk that was not copied during it"
-	case m.Format > 2 && !p.sample.Matches(p.Sums), m.Format == 2 && p.sample.EndsBlank: // which has no sums
+	case m.Format > 2 && !p.sample.Matches(p.Sums), m.Format == 2 && p.sample.CutShort: // which has no sums
 		return "is on a copy that is cut short or damaged"
 	}
 	return ""
@@ -137,16 +142,33 @@ func (c DataCheck) needs(m *host.Manifest, parts []part) [][]int {
 	return [][]int{flawed}
 }
 
-// checkUnpinned refuses to take for those of stopped servers the copies of a backup whose manifests are missing.
-func (c DataCheck) checkUnpinned(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+// checkStopped is for copies of stopped servers, which have no manifest to say what is needed. So it goes by those that answer.
+func (c DataCheck) checkStopped(ctx context.Context, to host.Point) (report host.DataReport, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	pinned := slices.DeleteFunc(c.ask(ctx, &host.Manifest{}), func(p part) bool { return p.sample == nil || p.sample.Backup == 0 })
-	if 2*len(pinned) <= len(c.Blocks) {
-		return nil // a server that was down when a backup ended still has its pin
+	parts := c.ask(ctx, &host.Manifest{})
+	isSilent := func(p part) bool { return p.sample == nil }
+	for slices.ContainsFunc(parts, isSilent) && wait.For(ctx, pollPause) {
+		c.sample(ctx, parts, 0)
 	}
-	return errors.New(`the block servers' disks were copied during a backup, of which no metadata server has a part; ` +
-		`put back the right copies, or give "--to latest" to keep what they have`)
+	var pinned, short []string
+	for _, p := range slices.DeleteFunc(parts, isSilent) {
+		if p.sample.Backup != 0 {
+			pinned = append(pinned, p.Name)
+		}
+		if p.sample.CutShort {
+			short = append(short, p.Name)
+		}
+	}
+	report.Lacking = len(short) >= c.Copies
+	switch {
+	case to != host.ToLatest && 2*len(pinned) > len(c.Blocks): // one that was down when a backup ended still has its pin
+		return report, errors.New(`the block servers' disks were copied during a backup, of which no metadata server has a part; ` +
+			`put back the right copies, or give "--to latest" to keep what they have`)
+	case report.Lacking && !c.AcceptLoss:
+		return report, fmt.Errorf(`the copies of %s are cut short; put back whole ones, or give "--accept-loss"`, strings.Join(short, ", "))
+	}
+	return report, nil
 }
 
 // ask calls the servers that the manifest names or, if it names none, those of the description.
@@ -164,15 +186,20 @@ func (c DataCheck) ask(ctx context.Context, m *host.Manifest) (parts []part) {
 			parts = append(parts, part{BlockPart: host.BlockPart{Name: name, Addr: c.Blocks[name]}})
 		}
 	}
+	c.sample(ctx, parts, m.Backup)
+	return parts
+}
+
+// sample calls those that have yet to answer.
+func (c DataCheck) sample(ctx context.Context, parts []part, backup uint64) {
 	each(parts, func(p *part) error {
-		if p.Addr == "" {
+		if p.Addr == "" || p.sample != nil {
 			return nil
 		}
-		sample, err := block.SamplePin.Call(ctx, c.Pool.To(p.Addr), &block.Pinned{Backup: m.Backup})
+		sample, err := block.SamplePin.Call(ctx, c.Pool.To(p.Addr), &block.Pinned{Backup: backup})
 		if err == nil && sample.Name == p.Name {
 			p.sample = sample
 		}
 		return err
 	})
-	return parts
 }

@@ -53,7 +53,7 @@ const (
 type RestoreOptions struct {
 	To Point
 	// CheckData, if set, asks the block servers about the chosen backup, or about none if that is nil. Its failure refuses the restore.
-	CheckData func(context.Context, *Manifest) (DataReport, error)
+	CheckData func(context.Context, *Manifest, Point) (DataReport, error)
 }
 
 // A DataReport is what the block servers have of a backup.
@@ -76,8 +76,8 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 		if backup != nil && options.To != ToBackup {
 			err = backup.checkCopied(servers)
 		}
-		if err == nil && options.CheckData != nil && options.To != ToLatest {
-			data, err = options.CheckData(ctx, backup)
+		if err == nil && options.CheckData != nil {
+			data, err = options.CheckData(ctx, backup, options.To)
 		}
 		return err
 	})
