@@ -65,7 +65,6 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Make.Handle(server, f.make)
 	api.Link.Handle(server, f.link)
 	api.Remove.Handle(server, f.remove)
-	api.UnlinkMany.Handle(server, f.unlinkMany)
 	api.Rename.Handle(server, f.rename)
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
@@ -130,10 +129,6 @@ func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error)
 
 func (f *files) remove(ctx context.Context, r *api.RemoveRequest) (*api.Affected, error) {
 	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Remove(r) })
-}
-
-func (f *files) unlinkMany(ctx context.Context, r *api.UnlinkManyRequest) (*api.Affected, error) {
-	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.UnlinkMany(r) })
 }
 
 func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected, error) {

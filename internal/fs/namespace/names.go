@@ -128,24 +128,6 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 	return affected(n), nil
 }
 
-// UnlinkMany is many an unlink(2) in one transaction.
-func (c *Call) UnlinkMany(r *api.UnlinkManyRequest) (*api.Affected, error) {
-	if len(r.Names) > api.MaxUnlinks {
-		return nil, syscall.EINVAL
-	}
-	all := affected()
-	for _, name := range r.Names {
-		switch one, err := c.Remove(&api.RemoveRequest{Dir: r.Dir, Name: name}); err {
-		case nil:
-			all.Inodes = append(all.Inodes, one.Inodes...)
-		case syscall.ENOENT:
-		default:
-			return nil, err
-		}
-	}
-	return all, nil
-}
-
 // checkBelief refuses to empty a place if the caller would then take a directory that lives on elsewhere for removed.
 // It is the last check, since a call that fails anyway misleads nobody, and ESTALE spends the kernel's only retry.
 func (c *Call) checkBelief(p place, believed paddock.Inode) error {

@@ -108,10 +108,13 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 	c.detach(to, target)
 	c.attach(to, source)
 	c.attach(from, target)
+	c.carryGuards(to.dir, from.dir, target)
 	return c.finishRename(from, to, source, target), nil
 }
 
+// finishRename is given the source first.
 func (c *Call) finishRename(from, to place, nodes ...node) *api.Affected {
+	c.carryGuards(from.dir, to.dir, nodes[0])
 	for _, n := range nodes {
 		c.saveNames(n)
 	}

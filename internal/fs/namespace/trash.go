@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -21,6 +22,9 @@ import (
 
 // maxTrashLinks bounds the Inode record. Beyond it, only a file's last name is kept.
 const maxTrashLinks = 1024
+
+// expiryLag is how long an entry that has expired may wait to be dropped.
+const expiryLag = time.Hour
 
 // trashState returns the state for changing.
 func (n node) trashState() *schema.TrashState {
@@ -61,16 +65,20 @@ func (c *Call) trashed(p place, n node, cause schema.TrashCause, expires int64) 
 	if n.unlinked() {
 		entry.Allocated = n.Allocated
 	}
-	entry.DirMode, entry.DirUID, entry.DirGID, entry.DirACL, entry.DirMtime = p.dir.Mode, p.dir.UID, p.dir.GID, p.dir.ACL, p.dir.Mtime
-	// To compare this key would be to conflict with every other change in the directory.
-	if changed := kv.Peek(c.Tx, schema.ChangeTimeKey(p.dir.id)); kv.IsCounter(changed) {
-		entry.DirMtime = kv.Counter(changed)
-	}
+	entry.DirMode, entry.DirUID, entry.DirGID, entry.DirACL, entry.DirMtime = p.dir.Mode, p.dir.UID, p.dir.GID, p.dir.ACL, p.dir.peekMtime(c.Tx)
 	link := schema.TrashLink{Dir: p.dir.id, Name: p.name, Deleted: c.Now}
 	for _, newest := range kv.ScanKeys(c.Tx, schema.TrashOf(link.Dir, link.Name), 1) {
 		link.Deleted = max(link.Deleted, schema.TrashLinkOf(newest).Deleted+1)
 	}
 	return trashRow{link, entry}
+}
+
+// peekMtime returns a directory's. To compare it would be to conflict with every other change in the directory.
+func (n node) peekMtime(tx kv.Tx) int64 {
+	if changed := kv.Peek(tx, schema.ChangeTimeKey(n.id)); kv.IsCounter(changed) {
+		return kv.Counter(changed)
+	}
+	return n.Mtime
 }
 
 // put stores the row as one that names n. The caller saves n.
@@ -87,6 +95,7 @@ func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) {
 		return
 	}
 	tx.Delete(link.Key())
+	noteThinning(tx, link, entry, now)
 	n, err := load(tx, entry.Inode)
 	if err != nil {
 		return
@@ -94,6 +103,26 @@ func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) {
 	if linked := n.DropTrashLink(link); linked {
 		n.save(tx)
 		n.listIfNameless(tx, now)
+	}
+}
+
+// noteThinning marks the directory of an entry that is dropped, if a restore would miss the entry. It would if that goes before its time,
+// or if the directory was deleted soon after it: the removal of a tree takes a while, and so then does its expiry.
+func noteThinning(tx kv.Tx, link schema.TrashLink, entry *schema.TrashEntry, now int64) {
+	dir := node{link.Dir, schema.Decoded[schema.Inode](tx.Get(schema.InodeKey(link.Dir)))}
+	if dir.Inode == nil || entry.Cause != schema.Removed {
+		return
+	}
+	missedUntil := entry.Expires
+	if dir.InTrash() {
+		if later := dir.LastTrashLink().Deleted - link.Deleted; later < (entry.Expires-link.Deleted)/2 {
+			missedUntil += max(later, 0)
+		}
+	}
+	if missedUntil > now {
+		state := dir.trashState()
+		state.ThinnedThrough, state.ThinnedUntil = max(state.ThinnedThrough, link.Deleted), max(state.ThinnedUntil, missedUntil+int64(expiryLag))
+		dir.save(tx)
 	}
 }
 

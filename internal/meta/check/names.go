@@ -86,7 +86,7 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 			sound = append(sound, link)
 		}
 	}
-	inTrash := q.trashLinks(id, record)
+	inTrash := q.trashLinks(id, record, len(sound) > 0)
 	var f *fault
 	switch nameless := len(sound) == 0 && id != paddock.Root; {
 	case halfFreed(record) && !listed:

@@ -21,10 +21,18 @@ func (q *inquiry) trashEntry(k kv.Key, entry *schema.TrashEntry) {
 }
 
 // trashLinks is the rule that each of an inode's trash links has its entry. It reports whether any has.
-func (q *inquiry) trashLinks(id paddock.Inode, record *schema.Inode) (inTrash bool) {
+// A directory has one name only, of either kind.
+func (q *inquiry) trashLinks(id paddock.Inode, record *schema.Inode, isNamed bool) (inTrash bool) {
 	for _, link := range record.TrashState().Links {
 		if q.exists(link.Dir) {
 			if entry := schema.Decoded[schema.TrashEntry](q.tx.Get(link.Key())); entry != nil && entry.Inode == id {
+				if record.IsDir() && (isNamed || inTrash) {
+					q.find(StrayLink, func() {
+						q.tx.Delete(link.Key())
+						record.DropTrashLink(link)
+						q.save(id, record)
+					}, "it is also %q in the trash of directory %d", link.Name, link.Dir).Inode = id
+				}
 				inTrash = true
 				continue
 			}

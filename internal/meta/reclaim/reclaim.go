@@ -82,6 +82,7 @@ func Start(config Config) {
 	repack.Handle(config.Server, r.repack)
 	relocate.Handle(config.Server, r.relocate)
 	askTrash.Handle(config.Server, r.answerTrash)
+	AskPolicies.Handle(config.Server, r.answerPolicies)
 	Sweep.Handle(config.Server, r.sweepNow)
 	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
 		var duties sync.WaitGroup
