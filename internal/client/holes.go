@@ -72,7 +72,7 @@ func (f *file) nextWritten(ctx context.Context, offset, size uint64) (_ stretch,
 			return stretch{}, err
 		}
 		if extents := w.overlapping(offset, w.through); len(extents) > 0 {
-			return stretch{max(offset, extents[0].Start), extents[0].End()}, nil
+			return stretch{start: max(offset, extents[0].Start), end: extents[0].End()}, nil
 		}
 		offset = w.through
 	}

@@ -67,7 +67,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 		return syscall.EINTR
 	}
 	if d.endCallBefore(&part) {
-		if err := d.await(ctx, d.publishCut); err != nil {
+		if err := d.awaitThinning(ctx, &part); err != nil {
 			return err
 		}
 	}
@@ -213,7 +213,9 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
-	if !part.Mapped {
+	if part.Mapped {
+		d.hasStores = true // again, since a publication may have emptied the draft meanwhile
+	} else {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
 	}
 	if d.call == nil && d.cutWanted {

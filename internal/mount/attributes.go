@@ -82,6 +82,15 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	}
 	file := fs.inodes.Use(r.inode)
 	defer file.Done()
+	// The kernel passes on a reply that it ignores. A check of permissions would go by what it held before.
+	if size, shrunk := file.HasShrunkUnseen(answer.Size); shrunk && r.thread().IsInStat() {
+		kernel{fs}.Expire(r.inode)
+		answer.Size, answer.AttrLasts = size, 0
+		return answer, nil
+	}
+	if file.IsChanging(answer.Size) && r.thread().HoldsFileLock() {
+		file.Locked()
+	}
 	size, err := file.Stat(r.ctx, uint32(r.thread()), answer.Size)
 	if size != answer.Size || file.HasCachedReads() {
 		answer.Size, answer.AttrLasts = size, 0
