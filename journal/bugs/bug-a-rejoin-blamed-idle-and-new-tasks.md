@@ -8,6 +8,6 @@
 
 **Fix.** A suspect is known by its time of birth too. One that has not run by the time the other mounts owe nothing was not waiting for them, and is cleared.
 
-**Test.** `proc`: `TestASuspectIsNotMistakenForALaterThreadOfItsNumber`, `TestAThreadThatSleepsThroughAnotherMountsAnswersIsInNoOldCall`. Cases: `new-task-with-an-old-number-may-write-without-ptrace`, `idle-task-writes-after-a-rejoin-without-ptrace`.
+**Test.** `proc`: `TestASuspectIsNotMistakenForALaterThreadOfItsNumber`, `TestAThreadThatSleepsThroughAnotherMountsAnswersIsInNoOldCall`. Case: `new-task-with-an-old-number-may-write-without-ptrace`. `idle-task-writes-after-a-rejoin-without-ptrace` still failed twice, on a machine with other busy FUSE mounts.
 
 **Cost.** Ten looks a second at the other mounts, until they have answered.

@@ -6,11 +6,11 @@
 
 **Cause.** The loss was known only in the memory of one mount.
 
-**Fix.** The mount marks that version of the file before its close returns (`client/marks.go`). The same transaction lists the file in each directory above it, and `rename` and `link` look there (`namespace/incomplete.go`).
+**Fix.** The mount marks that version of the file as soon as the writes are dropped (`client/marks.go`). The same transaction lists the file in each directory above it, and `rename` and `link` look there (`namespace/incomplete.go`).
 A mark made at every create would also cover a writer that is fenced. It was rejected: each empty file would cost one more commit, and the logs of every dead node could not be rotated.
 
-So a mount that is fenced marks nothing. One that cannot reach the metadata servers marks the file when they return, and a rename can come first. A directory lists its last 256 such files.
+So a mount that is fenced marks nothing. One that cannot reach the metadata servers marks the file when they return, and a rename can come first. The close does not wait for the mark. A directory lists its last 256 such files.
 
 **Test.** `client`: `TestNoOtherMountGivesAnIncompleteFileANewName`.
 
-**Cost.** One byte in each inode, in a new last field, and one new call. A close that fails may take half a second longer.
+**Cost.** One byte in each inode, in a new last field, and one new call.
