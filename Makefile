@@ -14,9 +14,12 @@ demo: fuse build
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
 # Those on virtual time run twice, since the race detector keeps them to one thread: see internal/lab/bubble.
+# They take every core that they are given, so they give way to those that run real clusters.
+VIRTUAL = $(sort $(shell go list $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal)) ./internal/store/... ./internal/lab/sim/...))
 test: tools fuse lint
-	go test -race -count=1 -timeout 15m ./...
-	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
+	nice -n 19 go test -race -count=1 -timeout 15m $(VIRTUAL) && \
+		nice -n 19 go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal)) & \
+	go test -race -count=1 -timeout 15m $(filter-out $(VIRTUAL),$(shell go list ./...)); real=$$?; wait $$! && exit $$real
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }

@@ -34,7 +34,7 @@
 //
 // A recall waits for the inode's lock, so it serves requests until it has that. One that holds the lock and cannot be served stands in,
 // and the recall goes on under that request's lock. A write that faults on another file's map is waited for only so long (recall.go).
-// No user waits for a publication that needs another delegation. model/locks.pml checks the order.
+// No user waits for a publication that needs another delegation.
 package vfs
 
 import (

@@ -11,3 +11,5 @@
 **Test.** `samba-saves-what-the-crew-can-change`.
 
 **Cost.** A new file takes its read and write bits from its directory.
+
+**Undone.** An independent test found that this setting let anybody change a file that was saved in a directory of mode 1777 (`samba-save-is-not-writable-by-all`), which is worse. `inherit acls` has not been tried.
