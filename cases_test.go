@@ -45,11 +45,10 @@ func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 }
 
 func TestEveryListedCaseIsRunAndIsInTheManual(t *testing.T) {
-	names, notice := casesToRun(t)
-	names = append(names, strings.Fields(notice)...) // on-kernel runs those
-	text := readText(t, "README.md")
+	names, _ := casesToRun(t)
 	listed := map[string]bool{}
-	for _, list := range []string{"cases/expected-failures", "cases/impossible"} {
+	for list, page := range map[string]string{"cases/expected-failures": "docs/known-issues.md", "cases/impossible": "docs/posix.md"} {
+		text := readText(t, page)
 		for _, name := range regexp.MustCompile(`(?m)^[^#
 ].*`).FindAllString(readText(t, list), -1) {
 			switch {
@@ -58,7 +57,7 @@ func TestEveryListedCaseIsRunAndIsInTheManual(t *testing.T) {
 			case !slices.Contains(names, name):
 				t.Errorf("%s is in %s, but is not run", name, list)
 			case !strings.Contains(text, "`"+name+"`"):
-				t.Errorf("%s is in %s, but the README does not name it", name, list)
+				t.Errorf("%s is in %s, but %s does not name it", name, list, page)
 			}
 			listed[name] = true
 		}

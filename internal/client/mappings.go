@@ -49,8 +49,7 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if h.draft.fail(err); h.draft.loss == nil {
-		h.draft.heard = false
-		h.draft.noteLoss()
+		h.draft.loss = f.client.losses.add(f.inode, err, false)
 	}
 	return false
 }

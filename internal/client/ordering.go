@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -14,27 +13,18 @@ import (
 // parallelAncestries bounds the files that WrittenBeneath asks about at once.
 const parallelAncestries = 32
 
-// WrittenBeneath returns the files under dir, at any depth, that may hold writes of this mount which are not published, or are incomplete.
+// WrittenBeneath returns the files under dir, at any depth, that may hold writes of this mount which are not published.
 // The servers are asked, since any node may have moved them since they were opened.
 func (c *Client) WrittenBeneath(ctx context.Context, dir paddock.Inode) ([]paddock.Inode, error) {
-	files := c.losses.incomplete()
-	for _, f := range slices.DeleteFunc(c.files.all(), (*file).isPublished) {
-		files = append(files, f.inode)
-	}
-	slices.Sort(files)
-	files = slices.Compact(files)
+	files := slices.DeleteFunc(c.files.all(), (*file).isPublished)
 	beneath := make([]paddock.Inode, len(files))
 	questions, ctx := errgroup.WithContext(ctx)
 	questions.SetLimit(parallelAncestries)
-	for i, file := range files {
+	for i, f := range files {
 		questions.Go(func() error {
-			reply, err := ask(ctx, c, file.Partition(), api.Beneath, &api.BeneathRequest{Inode: file, Dir: dir})
-			switch {
-			case err != nil:
-			case reply.Beneath:
-				beneath[i] = file
-			default:
-				_, _, err = c.standingLoss(ctx, file) // or every later rename would ask about it
+			reply, err := ask(ctx, c, f.inode.Partition(), api.Beneath, &api.BeneathRequest{Inode: f.inode, Dir: dir})
+			if err == nil && reply.Beneath {
+				beneath[i] = f.inode
 			}
 			return err
 		})
@@ -43,20 +33,20 @@ func (c *Client) WrittenBeneath(ctx context.Context, dir paddock.Inode) ([]paddo
 	return slices.DeleteFunc(beneath, func(inode paddock.Inode) bool { return inode == 0 }), err
 }
 
-// PublishWhole publishes what this mount has written to the inode. It also fails if the file is incomplete,
-// or a writer that has it open has yet to hear that earlier writes were dropped.
+// PublishWhole publishes what this mount has written to the inode. It also fails while a writer has yet to
+// hear that earlier writes were dropped, since that one takes the file for whole.
 func (c *Client) PublishWhole(ctx context.Context, inode paddock.Inode) error {
-	if _, err := c.live(ctx); err != nil {
-		return err
-	}
 	f := c.files.find(inode)
 	if f == nil {
-		return c.CheckComplete(ctx, inode)
+		return nil
+	}
+	if _, err := c.live(ctx); err != nil {
+		return err
 	}
 	if err := f.flush(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(f.unreportedLoss(), c.CheckComplete(ctx, inode))
+	return f.unreportedLoss()
 }
 
 func (f *file) isPublished() bool {
@@ -69,7 +59,7 @@ func (f *file) isPublished() bool {
 func (f *file) unreportedLoss() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if d := f.dropped; d != nil && d.handles > 0 && !f.client.losses.last(f.inode).told {
+	if d := f.dropped; d != nil && d.handles > 0 && !f.client.losses.isTold(d.loss) {
 		return d.err
 	}
 	return nil

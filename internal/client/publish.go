@@ -60,20 +60,17 @@ func (d *draft) publishUnasked() {
 }
 
 func (d *draft) publish() error {
-	if err := d.awaitCut(d.partsSoFar(), func(*Call) bool { return false }); err != nil {
+	if err := d.awaitCut(); err != nil {
 		return err
 	}
 	return d.publishCut()
 }
 
-func (d *draft) partsSoFar() uint64 {
+// awaitCut returns once there is a cut after every part that has arrived so far.
+func (d *draft) awaitCut() error {
 	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
-	return d.parts
-}
-
-// awaitCut returns once there is a cut after that many parts, or the call that is in its way is left out.
-func (d *draft) awaitCut(parts uint64, leaveOut func(*Call) bool) error {
+	parts := d.parts
+	d.file.mu.Unlock()
 	ctx, began := d.life.lease.Context(), time.Now()
 	var returned *Call
 	for pause := minCallPause; ; pause = min(2*pause, maxCallPause) {
@@ -90,8 +87,6 @@ func (d *draft) awaitCut(parts uint64, leaveOut func(*Call) bool) error {
 			} else if err := d.dropCall(open); err != nil {
 				return err
 			}
-		case open != nil && leaveOut(open):
-			return nil
 		case !wait.For(ctx, pause) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)
 		}

@@ -19,9 +19,6 @@ type openDir struct {
 	mu sync.Mutex
 	// began is when it was last read from its start.
 	began time.Time
-	// given has the offsets after the entries of the last reply that had any. The first of those entries has the number givenFrom.
-	given     []uint64
-	givenFrom uint64
 }
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -42,32 +39,24 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	return r.end(err)
 }
 
+// ReadDir uses the number of the next entry as the offset.
 func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	dir := fs.dirs.get(in.Fh)
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
 	if in.Offset == 0 {
-		dir.began, dir.given = time.Now(), nil
+		dir.began = time.Now()
 	}
-	number, err := dir.seek(r.ctx, in.Offset)
-	if err != nil {
-		return r.end(err)
-	}
-	entries, err := dir.Read(r.ctx, number)
-	var given []uint64
+	entries, err := dir.Read(r.ctx, in.Offset)
+	given := 0
 	for _, entry := range entries {
-		offset := offsetAfter(entry.Name)
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type, Off: offset}) {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type}) {
 			break
 		}
-		listedNames.Add(offset, entry.Name)
-		given = append(given, offset)
+		given++
 	}
-	if len(given) > 0 {
-		dir.given, dir.givenFrom = given, number
-	}
-	dir.Gave(number, len(given))
+	dir.Gave(in.Offset, given)
 	return r.end(err)
 }
 

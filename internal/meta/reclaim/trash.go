@@ -3,7 +3,9 @@ package reclaim
 import (
 	"context"
 	"errors"
-	"sync"
+	"maps"
+	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +24,8 @@ const (
 	restPerEntry = 200 * time.Microsecond
 	// trashTimeout keeps a partition that is down from holding up the work in others.
 	trashTimeout = 10 * time.Second
-	// Reading an inode in another partition counts as farReadCost entries.
-	farReadCost = 10
+	// ageBits is how many bits of an entry's age tell its TrashAge.
+	ageBits = 7
 )
 
 // A trashTerm is what a partition's leader remembers of its trash. The trash has
@@ -57,12 +59,13 @@ func (r *reclaimer) expireTrash(term context.Context, p paddock.Partition) {
 	t, news := &trashTerm{hurry: wait.NewBell()}, r.lookout.follow(term, r.store, p, schema.TrashEntries).stirred
 	r.trashTerms.Store(p, t)
 	defer r.trashTerms.CompareAndDelete(p, t)
-	for short := (cramp{}); term.Err() == nil; {
+	for evictedAt := time.Now(); term.Err() == nil; {
+		isCramped := func() bool { return r.store.Room(p) != nil && time.Since(evictedAt) >= evictionPause }
 		through := t.evictThrough.Swap(0)
-		if last := t.summary.Load(); last != nil && short.hasLasted(term, r, p) {
-			through, short = max(through, last.oldestQuarter()), cramp{}
+		if last := t.summary.Load(); last != nil && isCramped() {
+			through, evictedAt = max(through, last.oldestQuarter()), time.Now()
 		}
-		summary, rest, err := r.passOverTrash(term, p, through)
+		summary, err := r.passOverTrash(term, p, through)
 		if err != nil {
 			r.trouble(term, "go through the trash", err)
 			wait.For(term, trashRest)
@@ -71,11 +74,11 @@ func (r *reclaimer) expireTrash(term context.Context, p paddock.Partition) {
 		t.summary.Store(summary)
 		if summary.Entries == 0 {
 			awaitRing(term, news, rescanEvery)
-			short = cramp{}
 		}
+		rest := time.Duration(summary.Entries) * restPerEntry
 		wait.For(term, rest/10) // even in a hurry
 		for ; rest >= 0; rest -= trashRest {
-			if awaitRing(term, t.hurry, trashRest) || short.hasLasted(term, r, p) {
+			if awaitRing(term, t.hurry, trashRest) || isCramped() {
 				break
 			}
 		}
@@ -94,10 +97,10 @@ func awaitRing(ctx context.Context, bell wait.Bell, limit time.Duration) bool {
 }
 
 // passOverTrash drops the entries that have expired or were deleted by evictThrough, and sums up what is left.
-func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evictThrough int64) (_ *TrashSummary, rest time.Duration, _ error) {
+func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evictThrough int64) (*TrashSummary, error) {
 	snapshot, err := r.store.Snapshot(ctx, p)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	defer snapshot.Close()
 	view, now := snapshot.Tx(p), time.Now().UnixNano()
@@ -117,24 +120,18 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evic
 			return nil
 		})
 	}
-	agreed := sync.OnceValue(func() int64 {
-		agreed, err := r.agreedTime(ctx)
-		if err != nil {
-			r.trouble(ctx, "expire the trash", err)
-		}
-		return agreed
-	})
-	kept, rows := &scale{reclaimer: r, view: view}, snapshot.Iterate(schema.TrashEntries.In(p))
+	ages, rows := map[int64]TrashAge{}, snapshot.Iterate(schema.TrashEntries.In(p))
 	for ctx.Err() == nil && rows.Next() {
 		link, entry := schema.TrashLinkOf(rows.Key()), schema.Decoded[schema.TrashEntry](rows.Value())
 		switch {
 		case entry == nil || link.Key() != rows.Key(): // it is left for the checker
-		case entry.Expires <= now && entry.Expires <= agreed():
+		case entry.Expires <= now:
 			batch = append(batch, link)
 		case link.Deleted <= evictThrough:
-			batch, evicted = append(batch, link), evicted.with(kept.weigh(ctx, link, entry))
+			batch, evicted = append(batch, link), evicted.with(link, heldBytes(view, link, entry))
 		default:
-			kept.add(kept.weigh(ctx, link, entry))
+			age := roughly(now - link.Deleted)
+			ages[age] = ages[age].with(link, heldBytes(view, link, entry))
 		}
 		if len(batch) == inodesPerTransaction {
 			flush()
@@ -149,8 +146,30 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evic
 			"entries", evicted.Entries, "bytes", evicted.Bytes, "deleted_through", time.Unix(0, evicted.Through))
 	}
 	summary.Entries = stuck.Load()
-	summary.add(kept.ages())
-	return summary, time.Duration(summary.Entries+farReadCost*kept.farReads) * restPerEntry, errors.Join(rows.Close(), ctx.Err())
+	summary.add(slices.Collect(maps.Values(ages)))
+	return summary, errors.Join(rows.Close(), ctx.Err())
+}
+
+// heldBytes is what the entry keeps from being freed. The inode knows best, since a deleted file may still be written.
+func heldBytes(view kv.Tx, link schema.TrashLink, entry *schema.TrashEntry) uint64 {
+	if entry.Inode.Partition() != link.Dir.Partition() {
+		return entry.Allocated
+	}
+	record := schema.Decoded[schema.Inode](view.Get(schema.InodeKey(entry.Inode)))
+	if record == nil || len(record.Links) > 0 || !record.InTrash() || record.Trash.Links[len(record.Trash.Links)-1] != link {
+		return 0
+	}
+	return record.Allocated
+}
+
+func roughly(age int64) int64 {
+	age = max(age, 0)
+	dropped := max(bits.Len64(uint64(age))-ageBits, 0)
+	return age >> dropped << dropped
+}
+
+func (a TrashAge) with(link schema.TrashLink, bytes uint64) TrashAge {
+	return TrashAge{max(a.Through, link.Deleted), a.Entries + 1, a.Bytes + bytes}
 }
 
 // dropFromTrash returns how many of the entries are left for the next pass.

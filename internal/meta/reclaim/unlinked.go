@@ -85,9 +85,8 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 		return nil, nil, err
 	}
 	var latest int64
-	question := &api.CensusRequest{Partition: p}
 	for _, u := range listed {
-		latest, question.Among = max(latest, u.time), append(question.Among, u.inode)
+		latest = max(latest, u.time)
 	}
 	err = r.store.Update(ctx, p, func(tx kv.Tx) error {
 		closeThrough(tx, p, latest, time.Now().UnixNano())
@@ -96,7 +95,7 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 	if err != nil {
 		return nil, nil, err
 	}
-	census, err := route.Call(ctx, r.store.Router(), paddock.Control, api.Census, question)
+	census, err := route.Call(ctx, r.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: p})
 	if err != nil {
 		return nil, nil, err
 	}

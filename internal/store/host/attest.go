@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -191,7 +192,9 @@ func (n *node) attest() {
 func (n *node) recordOrBeVouchedFor(recorder *witness.Recorder, mark uint64) {
 	defer n.awaited.Store(nil)
 	for n.ctx.Err() == nil && !n.waived.Load() {
-		missing := n.record(recorder, mark)
+		ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
+		missing := recorder.Record(ctx, mark, n.seatings()...)
+		cancel()
 		if len(missing) == 0 || n.ctx.Err() != nil {
 			return
 		}

@@ -15,16 +15,13 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *HighWater) MarshalMsg(b []byte) (o []byte, err error) {
+func (z HighWater) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Founding)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.Mark)
-	o = msgp.AppendUint64(o, z.Backup)
-	o = msgp.AppendBool(o, z.Removed)
-	o = msgp.AppendBool(o, z.Unbroken)
 	return
 }
 
@@ -61,30 +58,6 @@ func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Backup, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Backup")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Removed, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Removed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Unbroken, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unbroken")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -98,8 +71,8 @@ func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HighWater) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+func (z HighWater) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -759,8 +732,8 @@ func (z digestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
 		// array header, size 2
@@ -821,11 +794,11 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Seen")
 		return
 	}
-	o, err = z.HighWater.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "HighWater")
-		return
-	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.HighWater.Founding)
+	o = msgp.AppendUint64(o, z.HighWater.Incarnation)
+	o = msgp.AppendUint64(o, z.HighWater.Mark)
 	if z.Backup == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -837,7 +810,6 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SealedHere)
 	o = msgp.AppendBool(o, z.SeemsWhole)
-	o = msgp.AppendBool(o, z.Unchanged)
 	return
 }
 
@@ -1171,10 +1143,44 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.HighWater.UnmarshalMsg(bts)
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HighWater")
 			return
+		}
+		for zb0011 > 0 {
+			z.HighWater.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighWater", "Founding")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.HighWater.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighWater", "Incarnation")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.HighWater.Mark, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighWater", "Mark")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			for ; zb0011 > 0; zb0011-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1209,14 +1215,6 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.SeemsWhole, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SeemsWhole")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Unchanged, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unchanged")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1260,13 +1258,13 @@ func (z *endings) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0007) + msgp.Uint64Size
 		}
 	}
-	s += z.Seen.Msgsize() + z.HighWater.Msgsize()
+	s += z.Seen.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	if z.Backup == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Backup.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
