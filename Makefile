@@ -14,9 +14,12 @@ demo: fuse build
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
 # Those on virtual time run twice, since the race detector keeps them to one thread: see internal/lab/bubble.
+# They take every core that they are given, so they give way to those that run real clusters.
+VIRTUAL = $(sort $(shell go list $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal)) ./internal/store/... ./internal/lab/sim/...))
 test: tools fuse lint
-	go test -race -count=1 -timeout 15m ./...
-	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
+	nice -n 19 go test -race -count=1 -timeout 15m $(VIRTUAL) && \
+		nice -n 19 go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal)) & \
+	go test -race -count=1 -timeout 15m $(filter-out $(VIRTUAL),$(shell go list ./...)); real=$$?; wait $$! && exit $$real
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
@@ -78,10 +81,11 @@ hosts: tools fuse build
 # The scripts that have shown bugs. Many provoke a race or watch the clock, so check runs only those in cases/quick.
 JOBS ?= 5
 # The releases that upgrades are tried from.
+LAST = bin/paddock-7e310c6
 OLD = bin/paddock-abd52b1
 OLDER = bin/paddock-f7c9a75
-cases: fuse build $(OLD) $(OLDER)
-	OLD=$(CURDIR)/$(OLD) OLDER=$(CURDIR)/$(OLDER) JOBS=$(JOBS) cases/check bin/paddock $(CASES)
+cases: fuse build $(LAST) $(OLD) $(OLDER)
+	LAST=$(CURDIR)/$(LAST) OLD=$(CURDIR)/$(OLD) OLDER=$(CURDIR)/$(OLDER) JOBS=$(JOBS) cases/check bin/paddock $(CASES)
 
 bin/paddock-%:
 	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && \

@@ -45,10 +45,11 @@ func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 }
 
 func TestEveryListedCaseIsRunAndIsInTheManual(t *testing.T) {
-	names, _ := casesToRun(t)
+	names, notice := casesToRun(t)
+	names = append(names, strings.Fields(notice)...) // on-kernel runs those
+	text := readText(t, "README.md")
 	listed := map[string]bool{}
-	for list, page := range map[string]string{"cases/expected-failures": "docs/known-issues.md", "cases/impossible": "docs/posix.md"} {
-		text := readText(t, page)
+	for _, list := range []string{"cases/expected-failures", "cases/impossible"} {
 		for _, name := range regexp.MustCompile(`(?m)^[^#
 ].*`).FindAllString(readText(t, list), -1) {
 			switch {
@@ -57,7 +58,7 @@ func TestEveryListedCaseIsRunAndIsInTheManual(t *testing.T) {
 			case !slices.Contains(names, name):
 				t.Errorf("%s is in %s, but is not run", name, list)
 			case !strings.Contains(text, "`"+name+"`"):
-				t.Errorf("%s is in %s, but %s does not name it", name, list, page)
+				t.Errorf("%s is in %s, but the README does not name it", name, list)
 			}
 			listed[name] = true
 		}

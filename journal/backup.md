@@ -24,4 +24,24 @@ None of these was built. The saved files cost a read of the whole state, as each
   And a forgotten backup made a restore give up the later files of disks that were whole; it now asks.
 - A write is padded with zeros to the end of its page unless held bytes follow. Pinned bytes may be dead, so those count too.
 
-**Not done.** The notes that let a salvage find moved pieces stay, since a lagging replica pins nothing. Copies that all happen to open, and are of nearly one moment, serve before `paddock restore` is run: nothing on them shows that they are copies.
+**Not done.** The notes that let a salvage find moved pieces stay, since a lagging replica pins nothing.
+
+## Checking before a restore
+
+**The problem.** Seven scripts had `restore` or `begin` succeed without the files. Both believed whatever was in a directory, and `restore` never spoke to a block server.
+
+**The choice.** The manifest says which sets of block servers hold the arenas, and has checksums of 64 chunks of each pinned disk. The server's note, which is not on its disk, says what became of its last backup.
+
+| Option | Why it lost |
+|---|---|
+| Read every pinned byte at `begin` and at `restore` | Hours for each full disk, twice. Catching up reads it all anyway. The sample finds what a copying tool does wrong, which is to stop early. |
+| Store only how many block servers may be missing | It refuses a backup that lacks a whole rack, though that has every file. It remains for manifests of format 2. |
+| Compare the file's length | A device has none, and a server that starts on a short file may lengthen it. |
+| Order the manifests by their times | A clock may be wrong. Each already had the server's incarnation and mark. |
+| Refuse while any needed block server is silent | A server that was added later tells its address only to a leader, and there is none before the restore. |
+| Always ask for `--to` | The manual's own steps would fail. |
+
+**What we got wrong.** We first had `begin` compare each server's disk with the one on record. But two empty disks catch up with each other in seconds, and the record then names them. What lasts is that the arena has no proved copy.
+An independent test of the first fix found [four gaps in it](bugs/bug-the-checks-of-a-restore-had-gaps.md).
+
+**Not done.** Whole machines that are put back with their notes still look like the originals.

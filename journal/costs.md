@@ -1,3 +1,55 @@
+# What the fixes since `7e310c6` cost
+
+The format and the protocol rise to 3.
+
+| Fix | Cost in speed, availability or format |
+|---|---|
+| [A backup began on empty disks](bugs/bug-a-backup-began-on-empty-disks.md) | No backup begins between the finding of a loss by a proof and its repair. |
+| [A backup waited for a hung disk](bugs/bug-a-backup-waited-for-a-hung-disk.md) | None. |
+| [A dead server kept an empty disk from being refilled from a third copy](bugs/bug-a-dead-server-held-up-a-refill.md) | Each pass of the healer compares those copies' ranges again until the dead server is back or removed. |
+| [A file that had lost writes was renamed into place](bugs/bug-a-file-that-lost-writes-was-renamed-into-place.md) | The output of a task that was killed after its writes were dropped cannot be moved aside until it is synced, written again or removed. |
+| [A full metadata disk failed only the close](bugs/bug-a-full-metadata-disk-failed-only-the-close.md) | A new last field in two replies, and one new call, which is made only while a disk is full. |
+| [A lost metadata server that returned on a full disk was given a share](bugs/bug-a-full-spare-server-was-given-a-share.md) | None. |
+| [A hung block disk passed for well while no mount wrote to it](bugs/bug-a-hung-disk-passed-for-well.md) | The volume's lock is taken twice more for each write and each commit. |
+| [A minority of seven metadata servers could take a partition's majority](bugs/bug-a-minority-of-seven-servers-could-take-a-partition.md) | With seven servers or more and the defaults, every change goes to nearly all of them, so more servers add no speed. |
+| [A name could not be revoked without its file](bugs/bug-a-name-without-its-file-could-not-be-revoked.md) | None. |
+| [A short write that found no room dropped the writes before it](bugs/bug-a-refused-short-write-dropped-earlier-ones.md) | None. |
+| [A rejoin blamed idle and new tasks](bugs/bug-a-rejoin-blamed-idle-and-new-tasks.md) | Ten looks a second at the other mounts, until they have answered. |
+| [A restore freed files that had moved on later disks](bugs/bug-a-restore-freed-files-that-had-moved-on-later-disks.md) | One stored counter for each block server, and one more transaction for each server in a sweep. |
+| [A restore of crashed servers went back unasked](bugs/bug-a-restore-of-crashed-servers-went-back-unasked.md) | Some copies of running servers now need `--to backup`. |
+| [A restore took an earlier night's metadata](bugs/bug-a-restore-took-an-earlier-nights-metadata.md) | The manifest and the protocol grew. A restore reads the saved partitions twice, and needs block servers. `begin` scans the arenas twice, and each block server reads its journal and 64 MiB. |
+| [`trash restore` exited with 0 for part of a tree, or the wrong one](bugs/bug-a-restore-was-partial-in-silence.md) | New last fields in a directory's record and in a listing. Eviction, and the expiry of a deleted tree, write the directory's record. |
+| [A server on a busy copy went unseen](bugs/bug-a-server-on-a-busy-copy-went-unseen.md) | None. |
+| [A shared map went back in time](bugs/bug-a-shared-map-went-back-in-time.md) | A mapped file gives back its delegation after an unlock. |
+| [A shell wrote on after it had lost its lock](bugs/bug-a-shell-wrote-on-after-losing-its-lock.md) | One pass over all descriptors at such a rejoin or start. A process that merely has the file open is barred too, until it closes it. Heirs that the mount may not trace are not found. |
+| [A stalled leader went on renewing leases, and its successor fenced every mount](bugs/bug-a-stalled-leader-went-on-renewing.md) | Mounts repeat their renewals while the store takes over a tenth of a lease to answer. No silence counts meanwhile. |
+| [A stalled log output had every mount fenced](bugs/bug-a-stalled-log-fenced-every-mount.md) | A stalled log drops what comes after 4,096 lines, and says how many. |
+| [A witness went back together with the disk that it answered for](bugs/bug-a-witness-went-back-with-its-server.md) | Where metadata and block servers share three failure domains, one that boots while another is down waits for it, or for `paddock meta vouch`. Nothing that is up can tell that from the run above. Two new fields in an exchange of marks. An abandoned history takes room until it is deleted. |
+| [Absent servers, pinned room and a repack emptied the trash](bugs/bug-absent-servers-emptied-the-trash.md) | The trash gives way 3 s later for block servers, and 10 s later for metadata servers. One new call, and one new field in a block server's description. |
+| [An earlier pass cleared a loss that had been found](bugs/bug-an-earlier-pass-cleared-a-found-loss.md) | Two stored fields, and one in a message. |
+| [An empty server spread a later roster after a restore](bugs/bug-an-empty-server-spread-a-later-roster.md) | None. |
+| [A revocation that was not saved was confirmed](bugs/bug-an-unsaved-revocation-was-confirmed.md) | None. |
+| [An upgrade from format 1 revived an abandoned history](bugs/bug-an-upgrade-revived-an-abandoned-history.md) | One new last field in each boot of a lineage. |
+| [Another mount renamed a file that had lost writes](bugs/bug-another-mount-renamed-a-file-that-lost-writes.md) | One byte in each inode, in a new last field, and one new call. |
+| [Copies served before a restore](bugs/bug-copies-served-before-a-restore.md) | The note has a third line. If most metadata servers lose their notes and restart during a backup, they wait for `restore --to latest`. |
+| [The bytes of an emptied file missed the trash](bugs/bug-emptied-bytes-missed-the-trash.md) | A row for each name, up to 1,024. |
+| [fsck made lost+found without a trash, and gave deleted files no path](bugs/bug-fsck-ignored-the-trash.md) | None. |
+| [Holes that were exact to the byte made ordinary tools zero or miscopy data](bugs/bug-holes-finer-than-a-block-misled-tools.md) | A sparse copy carries up to 128 KiB of zeros at each edge of a hole. |
+| [Lost locks slowed every other task](bugs/bug-lost-locks-slowed-every-other-task.md) | None. |
+| [A million open files stopped all freeing](bugs/bug-many-open-files-stopped-all-freeing.md) | One more field in a message. |
+| [New files had every copy on disks that were only mount points](bugs/bug-new-files-went-to-bare-mount-points.md) | If every block disk is lost at once, writes wait until `fsck --repair` has recorded the loss, or the damaged files are deleted. Three new last fields in a block server's record, and one in its status. |
+| [The NFS export believed any user](bugs/bug-nfs-believed-any-user.md) | The operator must name the workstations. macOS needs the mount option `resvport`. |
+| [NFS confirmed writes that a fence had dropped](bugs/bug-nfs-confirmed-lost-writes.md) | Each NFS write waits for a publication. |
+| [NFS listings skipped and repeated files that nobody had touched](bugs/bug-nfs-listings-skipped-and-repeated.md) | A SHA-256 for each listed name, and 10 to 25 MB a mount. Offsets need 64 bits, as inode numbers do. |
+| [One fast clock expired the trash](bugs/bug-one-fast-clock-expired-the-trash.md) | One call to each metadata server in a pass that finds something expired, and a second's wait if one is silent. |
+| [An open backup filled the disks, and raised no alert](bugs/bug-pinned-room-was-not-counted.md) | Room that only compaction frees waits for the backup's end, even if it was written since the backup began. |
+| [Recalls and the kernel waited for each other](bugs/bug-recalls-and-the-kernel-waited-for-each-other.md) | Not timed by itself. |
+| [`paddock rm` and `trash` went round the kernel's checks](bugs/bug-rm-and-trash-went-round-the-kernel.md) | `paddock rm` takes a transaction for each name, not for 200, so in one directory it is no faster than `rm`. One call leaves the protocol. |
+| [The checks of a restore had gaps](bugs/bug-the-checks-of-a-restore-had-gaps.md) | A restore of stopped servers waits 3 s for a block server that is down. Without sums, a device that was copied in part, or not at all, still passes. |
+| [The trash gave users files that they could never reach](bugs/bug-the-trash-opened-private-files.md) | Up to 16 guards in a directory's record. Moving a directory under a policy, and listing or restoring another user's file, read the directories above, and so need their partitions. Moves before the upgrade left no guards. |
+| [The trash gave up too much, or nothing](bugs/bug-the-trash-was-weighed-wrongly.md) | A pass sorts its entries. Each deleted hard link across partitions costs it a read, and 2 ms more of rest. |
+| [`trash set` did not return on a busy farm](bugs/bug-trash-set-never-returned.md) | Setting an unchanged policy walks the tree. One new call between servers. It still waits for other `set`s that are under way. |
+
 # What the fixes since `f7c9a75` cost
 
 The main job on an idle machine of 32 cores: 32 mounts, flat out for 10 s, three runs in turn with `f7c9a75`.

@@ -120,3 +120,8 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestARunawayNodeCostsOthersNoLeaseAndNoError` | The runaway has a process and a session of its own, as a node does. It shared both with the writers that it was measured against, so the test could starve itself. Its 3000 callers, its 8 s and the checks are the same, and it gets more calls to the server on a busy machine. Its first form once passed with every rename starved, so what is published in the first second no longer counts. It can pass without `wire.Turns`. |
 | `TestALeaderIsCaughtInTheMiddleOfACommit` | It required that a random trap was sprung within a lease, which nothing promises. [The torture now sets new traps for up to a minute](bugs/bug-the-torture-passed-without-a-fault.md), so **by itself it is looser**: it passes with three of the four steps disarmed, and a pause of one lease in commits no longer fails it. `TestEveryStepOfACommitIsFoundInTheLogs` makes up for the first. A session of its own for the torture was tried too, and undone when a second reader found that it gave five tests more slack. |
 | `TestOnlyAServerOfItsOwnSiteJudgesABystander` | It expects `ErrUnavailable` from a server of a copy, since [the mount now hangs up on one](bugs/bug-a-mount-trusted-a-retired-founders-address.md). That server must still not be confronted. |
+
+## Real clusters starved beside the simulations
+
+In two runs of CI, at load averages of 160 and more, three tests of the torture were killed at their time limit, and in one a `status` timed out. We take the cause to be the tests on virtual time, which use every core.
+Those now run at the lowest priority. No test's limit, load or seed changed. Nobody else has checked this change.

@@ -40,7 +40,7 @@ Such a mount still gains nothing. A farm's mounts have no such namespace, so `co
 
 | Topic | Missed, or not shown | Not attempted |
 |---|---|---|
-| The mount's losses | None was to be left. [Four losses, a wrong answer on older kernels and a hang](../docs/known-issues.md) are. `docs/posix.md` was to get shorter, and did not. | More than [a few cases](../docs/kernels.md#what-has-been-tried) on older kernels |
+| The mount's losses | None was to be left. [Four losses, a wrong answer on older kernels and a hang](../README.md#known-issues) are. `docs/posix.md` was to get shorter, and did not. | More than [a few cases](../docs/kernels.md#what-has-been-tried) on older kernels |
 | The servers' hangs | A nearly full metadata server of many partitions may still not catch up. | |
 | Rates on the node | 0.92, 1.4 and 0.25 times MooseFS, for 3, 4 and 2. A file of the old load takes 38 requests and 12 calls to metadata servers, for 25 and 5. A fifth of the mount's CPU is not shown. A paused reader still delays changes by 4 s. | Timing real programs against MooseFS: as fast when they read, and within 1.5 times when they write |
 | The node's caches | The kernel keeps neither files' names nor missing ones. | The disk cache and `warm`; inputs in the kernel's pages; fetching ahead at a cold start; batching a loop of `write` and `stat`; fast small writes without Linux 6.18 or a loop device; 5 calls a second from an idle mount |

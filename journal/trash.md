@@ -34,3 +34,4 @@ The seeded simulation and the torture do not use the trash; fixed scenarios do.
 
 **`paddock rm`.** The command walks the tree and sends 200 names at a time, which the servers unlink by the usual rule. A walk on the servers would not know the caller's mount points.
 In one run on a busy machine it removed 202,976 entries into a trash in 6.9 s. A million were not tried. It shows a count and no bar, since nothing knows a tree's size.
+That call went round the kernel's checks, and [was taken out](bugs/bug-rm-and-trash-went-round-the-kernel.md).

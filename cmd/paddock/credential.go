@@ -157,7 +157,7 @@ down hears of it from the others. Renewing the name afterwards makes a credentia
 				return err
 			}
 			defer console.close()
-			revocation, err := console.signRevocation(args[0], keepNew)
+			revocation, known, err := console.signRevocation(args[0], keepNew)
 			if err != nil {
 				return err
 			}
@@ -165,7 +165,13 @@ down hears of it from the others. Renewing the name afterwards makes a credentia
 			if keepNew {
 				done = fmt.Sprintf("Revoked every credential of %s but the newest.", args[0])
 			}
-			return console.announce(command.Context(), revocation, done)
+			if !known {
+				done = fmt.Sprintf("Revoked any credential that %q has.", args[0])
+			}
+			if err := console.announce(command.Context(), revocation, done); err != nil || known {
+				return err
+			}
+			return fmt.Errorf(`%s does not exist, so check that the name is right; "paddock credential list" has those that are here`, console.config.CredentialPath(args[0]))
 		},
 	}
 	target.addFlags(command)
@@ -173,26 +179,30 @@ down hears of it from the others. Renewing the name afterwards makes a credentia
 	return command
 }
 
-func (c *console) signRevocation(name string, keepNewest bool) (none credential.Revocation, err error) {
+// signRevocation also reports whether the name has a file here. One that has none may be mistyped, or may have been moved to its holder.
+func (c *console) signRevocation(name string, keepNewest bool) (r credential.Revocation, known bool, err error) {
 	authority, err := loadAuthority(c.config)
 	if err != nil {
-		return none, err
+		return r, false, err
 	}
+	before := time.Now()
 	newest, err := credential.Load(c.config.CredentialPath(name))
-	if err != nil {
-		return none, fmt.Errorf("%w; \"paddock credential list\" has the names", err)
-	}
-	if newest.Name != name {
-		return none, fmt.Errorf("%s is a credential of %q, and is revoked under that name", c.config.CredentialPath(name), newest.Name)
-	}
-	before := newest.Cutoff(time.Now())
-	if keepNewest {
+	switch known = err == nil; {
+	case errors.Is(err, os.ErrNotExist) && !keepNewest && cluster.CheckName(name) == nil:
+	case err != nil:
+		return r, false, fmt.Errorf("%w; \"paddock credential list\" has the names", err)
+	case newest.Name != name:
+		return r, false, fmt.Errorf("%s is a credential of %q, and is revoked under that name", c.config.CredentialPath(name), newest.Name)
+	case keepNewest:
 		before = newest.Issued
+	default:
+		before = newest.Cutoff(before)
 	}
 	if own := c.network.Credential(); own.Name == name && own.Issued.Before(before) {
-		return none, fmt.Errorf("this command is itself using %q; renew it, and then revoke it with --keep-newest", name)
+		return r, false, fmt.Errorf("this command is itself using %q; renew it, and then revoke it with --keep-newest", name)
 	}
-	return authority.Revoke(name, before)
+	r, err = authority.Revoke(name, before)
+	return r, known, err
 }
 
 // announce tells every server that can be reached. It is enough that a metadata server hears, and then it says done.

@@ -56,6 +56,17 @@ func spreadWitnesses(config *cluster.Config) (addrs []string) {
 	return addrs
 }
 
+// blockServersNear returns the addresses of those that share the server's host or its failure domain.
+func blockServersNear(self cluster.Server, config *cluster.Config) (addrs []string) {
+	for _, s := range config.Block {
+		sharesHost := arena.DomainOf(s.Name, s.Addr, "") == arena.DomainOf(self.Name, self.Addr, "")
+		if sharesHost || arena.DomainOf(s.Name, s.Addr, s.Domain) == arena.DomainOf(self.Name, self.Addr, self.Domain) {
+			addrs = append(addrs, s.Addr)
+		}
+	}
+	return addrs
+}
+
 // checkDomains refuses a new filesystem that could not keep its copies apart.
 func checkDomains(config *cluster.Config) error {
 	if n := len(byDomain(config.Block)); n < config.Copies {
@@ -73,6 +84,9 @@ func layoutWarnings(config *cluster.Config) (warnings []string) {
 	isLocal := func(s cluster.Server) bool { return arena.IsLocal(s.Addr) }
 	if config.Copies > 1 && slices.ContainsFunc(config.Block, isLocal) {
 		warnings = append(warnings, "block servers on this machine's loopback address share one failure domain, though each is counted as its own.")
+	}
+	if limit := lossLimit(len(config.Meta), config.Replicas); limit != "" {
+		warnings = append(warnings, limit)
 	}
 	if domain, names := fatalDomain(config.Meta, config.Replicas); domain != "" {
 		warnings = append(warnings, fmt.Sprintf("%s share the failure domain %s, and a partition may lose its majority with it.", strings.Join(names, " and "), domain))
@@ -101,15 +115,18 @@ func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems 
 	if fleet == nil {
 		return nil
 	}
-	writable := map[string]bool{}
+	writable, onlyStandIns := map[string]bool{}, true
 	for _, s := range fleet.Servers {
 		if s.Up && s.State == schema.Active.String() && s.CapacityBytes-s.UsedBytes >= block.MinFreeBytes {
-			writable[s.Domain] = true
+			writable[s.Domain], onlyStandIns = true, onlyStandIns && s.StandIn
 		}
 	}
 	if len(writable) < fleet.Copies {
 		problems = append(problems, fmt.Sprintf("No file can be written: %d copies need as many failure domains with a block server that is up, "+
 			"in service and has room, and there are %d. Start or add a block server, undo a drain, or make room.", fleet.Copies, len(writable)))
+	} else if onlyStandIns && len(writable) > 0 {
+		problems = append(problems, "No file can be written: every block server that has room is on a new disk, which lacks what its last one held. "+
+			`If their disks were not mounted, stop them and mount those. If the disks are gone for good, run "paddock fsck --repair".`)
 	}
 	if fleet.HostsShared && !isOnOneLoopbackAddress(servers) {
 		problems = append(problems, fmt.Sprintf("The block servers are on too few hosts to keep %d copies apart, so one host may take every copy of a file with it. "+

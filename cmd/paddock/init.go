@@ -105,7 +105,7 @@ type shapeFlags struct {
 func (s *shapeFlags) addFlags(command *cobra.Command, partitions int) {
 	s.command = command
 	command.Flags().IntVar(&s.partitions, "partitions", partitions, "Raft groups that share the metadata; fixed for good")
-	command.Flags().IntVar(&s.replicas, "replicas", 0, "metadata servers that hold each partition (default all, up to 5)")
+	command.Flags().IntVar(&s.replicas, "replicas", 0, "metadata servers that hold each partition (default enough to outlast the loss of any minority)")
 	command.Flags().IntVar(&s.copies, "copies", 2, "block servers that hold each byte")
 	command.Flags().DurationVar(&s.lease, "lease", 10*time.Second, "how long a mount may be silent before it is fenced")
 }
@@ -114,7 +114,7 @@ func (s *shapeFlags) addFlags(command *cobra.Command, partitions int) {
 func (s *shapeFlags) apply(config *cluster.Config) error {
 	config.Partitions, config.Replicas, config.Copies, config.Lease.Duration = s.partitions, s.replicas, s.copies, s.lease
 	if !s.command.Flags().Changed("replicas") {
-		config.Replicas = min(len(config.Meta), 5)
+		config.Replicas = defaultReplicas(len(config.Meta))
 	}
 	if !s.command.Flags().Changed("copies") {
 		config.Copies = min(len(config.Block), s.copies)

@@ -51,7 +51,7 @@ func newMetaCommand() *cobra.Command {
 				for _, witness := range s.config.Block[:min(len(s.config.Block), maxBlockWitnesses)] {
 					config.BlockServers = append(config.BlockServers, witness.Addr)
 				}
-				config.SpreadBlockServers = spreadWitnesses(s.config)
+				config.SpreadBlockServers, config.NearBlockServers = spreadWitnesses(s.config), blockServersNear(self, s.config)
 				if s.metrics != nil {
 					s.metrics.MustRegister(&healthCollector{console: newConsole(s.config, s.network)})
 				}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 func newMetaAddCommand() *cobra.Command {
@@ -59,6 +61,9 @@ func newMetaOrder(action store.ServerAction, done string, command *cobra.Command
 		if _, err := callControl(ctx, c, store.ChangeServers, change); err != nil {
 			return metaResult{}, err
 		}
+		if action == store.AddServer {
+			c.warnOfLossLimit(ctx)
+		}
 		if action == store.RemoveServer {
 			return metaResult{Name: change.Name, State: done}, nil
 		} else if detach {
@@ -66,6 +71,16 @@ func newMetaOrder(action store.ServerAction, done string, command *cobra.Command
 		}
 		return metaResult{Name: change.Name, State: done}, c.awaitChange(ctx, change)
 	})
+}
+
+// warnOfLossLimit says nothing if the leader does not answer, since the order stands either way.
+func (c *console) warnOfLossLimit(ctx context.Context) {
+	if status, err := callControl(ctx, c, store.GetStatus, &wire.Empty{}); err == nil {
+		staying := slices.DeleteFunc(status.Members, func(m store.MemberStatus) bool { return m.Draining })
+		if limit := lossLimit(len(staying), c.config.Replicas); limit != "" {
+			fmt.Fprintln(os.Stderr, "Warning:", limit)
+		}
+	}
 }
 
 // awaitChange returns nil once the server is as the change asked, and no replica has yet to move.
@@ -142,7 +157,9 @@ on their old disks, and run "paddock fsck --repair" afterwards.`,
 			return metaResult{}, usagef("this can lose changes that were confirmed; give --accept-loss if there is no other way")
 		}
 		salvaged, err := callMember(ctx, c, args[0], store.Salvage)
-		if err != nil {
+		if errors.Is(err, host.ErrOnlyABackup) {
+			return c.salvageBackup(ctx, args[0])
+		} else if err != nil {
 			return metaResult{}, err
 		}
 		c.openBlockServers(ctx)
@@ -150,6 +167,16 @@ on their old disks, and run "paddock fsck --repair" afterwards.`,
 	})
 	command.Flags().BoolVar(&accepted, "accept-loss", false, "go ahead, although confirmed changes may be lost")
 	return command
+}
+
+func (c *console) salvageBackup(ctx context.Context, name string) (metaResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, upTimeout)
+	defer cancel()
+	restored, err := c.restore(ctx, host.ToBackup, true)
+	if err != nil {
+		return metaResult{}, fmt.Errorf(`%s has only its part of a backup, so run "paddock restore --accept-loss": %w`, name, err)
+	}
+	return metaResult{Name: name, State: "restored to the backup of " + restored.Backup.Format(time.DateTime)}, nil
 }
 
 type metaResult struct {

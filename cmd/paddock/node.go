@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"os/signal"
 	"runtime"
 	"syscall"
@@ -57,7 +58,7 @@ func (n *node) start(credentialName string) (err error) {
 		return err
 	}
 	signal.Ignore(syscall.SIGPIPE) // losing its log is no reason for a node to die
-	n.log = newLogger().With("node", n.name)
+	n.log = newLoggerTo(newLogQueue(os.Stderr), slog.LevelInfo).With("node", n.name)
 	n.network.ConnectTo, n.network.Log = n.connectTo, n.log
 	if n.pidfile != "" {
 		if err := cluster.ClaimPidfile(n.pidfile, n.mountpoint); err != nil {

@@ -30,14 +30,16 @@ func (o *output) print(result any, describe func(io.Writer)) error {
 func newLogger() *slog.Logger { return newLoggerFrom(slog.LevelInfo) }
 
 // newLoggerFrom has the level for when $PADDOCK_LOG gives none.
-func newLoggerFrom(usual slog.Level) *slog.Logger {
+func newLoggerFrom(usual slog.Level) *slog.Logger { return newLoggerTo(os.Stderr, usual) }
+
+func newLoggerTo(out io.Writer, usual slog.Level) *slog.Logger {
 	var level slog.Level
 	if level.UnmarshalText([]byte(os.Getenv("PADDOCK_LOG"))) != nil {
 		level = usual
 	}
 	options := &slog.HandlerOptions{Level: level}
 	if os.Getenv("PADDOCK_LOG_FORMAT") == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(out, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(out, options))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/paddockfs/paddock/internal/meta/backup"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -19,6 +20,7 @@ func newRestoreCommand() *cobra.Command {
 		order  order
 		output output
 		to     host.Point
+		accept bool
 	)
 	command := &cobra.Command{
 		Use:   "restore --dir DIR",
@@ -26,7 +28,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Servers that find their disks older than they should be wait for the right ones. Restore has them carry on
 from those that they have, and gives up all that came later. Stop every node, put the disks back, start
 the servers, and run it. It needs a majority of each partition's servers; the others are refilled when
-they start. A mount that was left running refuses every call until it is mounted again.`,
+they start. A mount that was left running refuses every call until it is mounted again.
+If the copies of a backup lack some of it, the command names them and changes nothing.`,
 		Example: "  paddock restore --dir /etc/paddock",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -37,7 +40,7 @@ they start. A mount that was left running refuses every call until it is mounted
 				if err := c.refuseIfInUse(ctx); err != nil {
 					return err
 				}
-				restored, err := host.RestoreTo(ctx, c.pool, c.config.MetaAddrs(), to)
+				restored, err := c.restore(ctx, to, accept)
 				if err != nil {
 					return err
 				}
@@ -46,8 +49,11 @@ they start. A mount that was left running refuses every call until it is mounted
 					if !restored.Backup.IsZero() {
 						fmt.Fprintf(w, "It is as it was when the backup began, at %s.\n", restored.Backup.Format(time.DateTime))
 					}
+					if len(restored.Awaited) > 0 {
+						fmt.Fprintf(w, "Some files cannot be read until %s have started, on copies that have not been checked.\n", someOf(restored.Awaited))
+					}
 					if restored.Uneven {
-						fmt.Fprintln(w, `Their disks are of different moments, so run "paddock fsck --repair" before any mount starts.`)
+						fmt.Fprintln(w, `The disks are not all of one moment, so run "paddock fsck --repair" before any mount starts.`)
 					}
 				})
 			})
@@ -56,7 +62,16 @@ they start. A mount that was left running refuses every call until it is mounted
 	order.addFlags(command)
 	output.addFlags(command)
 	command.Flags().StringVar((*string)(&to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
+	command.Flags().BoolVar(&accept, "accept-loss", false, "go back to a backup although the block servers lack some of its data")
 	return command
+}
+
+func (c *console) restore(ctx context.Context, to host.Point, acceptLoss bool) (*host.Restored, error) {
+	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, Copies: c.config.Copies, AcceptLoss: acceptLoss}
+	for _, server := range c.config.Block {
+		data.Blocks[server.Name] = server.Addr
+	}
+	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: to, CheckData: data.Check})
 }
 
 // refuseIfInUse keeps a restore that was aimed at the wrong filesystem from ending its mounts.

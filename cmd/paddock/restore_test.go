@@ -4,7 +4,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
+
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
 func TestDisksThatWerePutBackServeOnlyAfterARestore(t *testing.T) {
@@ -23,4 +27,58 @@ func TestDisksThatWerePutBackServeOnlyAfterARestore(t *testing.T) {
 	c.Must("restore")
 	c.Must("up", "--detach")
 	wantFile(t, frame, "pixels")
+}
+
+// copyOver adds the files of one of the cluster's directories to another, and deletes none.
+func copyOver(t *testing.T, c *clustertest.Cluster, from, to string) {
+	t.Helper()
+	const filesVanished = 24
+	rsync := exec.Command("rsync", "-a", "--sparse", "--ignore-times", filepath.Join(c.Dir(), from)+"/", filepath.Join(c.Dir(), to))
+	if said, err := rsync.CombinedOutput(); err != nil && rsync.ProcessState.ExitCode() != filesVanished {
+		t.Fatalf("%v: %s", err, said)
+	}
+}
+
+func TestOfManyNightsCopiesTheLastIsRestoredOnceItIsWhole(t *testing.T) {
+	t.Parallel()
+	c := startWithFile(t)
+	frame := c.Mount(1, "shot", "frame")
+	var last backupStatus
+	for _, night := range []string{"monday", "tuesday", "wednesday", "thursday"} {
+		writeFile(t, frame, night)
+		c.AwaitHealth()
+		c.JSON(&last, "backup", "begin")
+		copyOver(t, c, "data", "backup")
+		c.Must("backup", "end")
+	}
+	c.Must("down")
+	must(t, os.RemoveAll(filepath.Join(c.Dir(), "data")))
+	copyOver(t, c, "backup", "data")
+	part := filepath.Join(last.Servers[0], "store", "backups", strconv.FormatUint(last.ID, 16))
+	must(t, os.Truncate(filepath.Join(c.Dir(), "data", part, "partition-0"), 20))
+	if refused := c.Run("restore"); refused.Code == 0 || !strings.Contains(refused.Stderr, "cannot be used") || strings.Contains(refused.Stderr, "run it again") {
+		t.Fatalf("with a part that is cut short, the restore gave %+v", refused)
+	}
+	copyOver(t, c, filepath.Join("backup", part), filepath.Join("data", part))
+	c.Must("restore")
+	c.Must("up", "--detach")
+	wantFile(t, frame, "thursday")
+}
+
+func TestCopiesOfCrashedServersOnNewMachinesNeitherServeNorGoBackUnasked(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "1", "--meta", "1", "--block", "2")
+	frame := c.Mount(1, "frame")
+	c.Must("backup", "begin")
+	writeFile(t, frame, "later")
+	c.Kill("mount1", "meta1", "block1", "block2")
+	c.Must("down")
+	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
+	wantOneLine(t, c.Run("up", "--detach"), "paddock restore")
+	if asked := c.Run("restore"); asked.Code == 0 || !strings.Contains(asked.Stderr, "--to latest") {
+		t.Fatalf("the restore gave %+v", asked)
+	}
+	c.Must("restore", "--to", "latest")
+	c.Must("up", "--detach")
+	wantFile(t, frame, "later")
 }

@@ -17,17 +17,19 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-const removalsAtOnce = 16
+const (
+	removalsAtOnce = 16
+	namesPerRead   = 200
+)
 
 func newRmCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "rm PATH",
-		Short: `Remove a tree, much faster than "rm -r"`,
+		Short: "Remove a tree, many directories at once",
 		Long: `Rm acts with your own permissions, and what it removes goes to the trash if there is one. It follows no symbolic link, and enters
 no mount point. It names what it cannot remove, removes the rest, and then exits with 1.`,
 		Example: `  paddock rm /mnt/farm/scratch/sh010`,
@@ -58,7 +60,10 @@ func removeTree(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := mount.CheckUnlinkMany(parent.Name()); err != nil {
+	if !info.IsDir() && strings.HasSuffix(path, "/") {
+		return fmt.Errorf("%q: %w", path, unix.ENOTDIR)
+	}
+	if err := mount.IsPaddock(parent.Name()); err != nil {
 		return fmt.Errorf("the directory that holds %q: %w", path, err)
 	}
 	r := &removal{workers: semaphore.NewWeighted(removalsAtOnce)}
@@ -73,7 +78,7 @@ func removeTree(ctx context.Context, path string) error {
 	if info.IsDir() {
 		r.removeDir(parent, name)
 	} else {
-		r.unlink(parent, []string{name})
+		r.unlink(parent, name)
 	}
 	fmt.Printf("Removed %s.\n", count(&r.removed))
 	if err := context.Cause(r.ctx); err != nil || r.left.Load() == 0 {
@@ -87,7 +92,7 @@ func (r *removal) removeDir(parent *os.File, name string) {
 	if r.ctx.Err() != nil {
 		return
 	}
-	err := unix.Unlinkat(int(parent.Fd()), name, unix.AT_REMOVEDIR)
+	err := unlinkat(parent, name, unix.AT_REMOVEDIR)
 	if err != nil && unread != nil && unread != unix.EXDEV {
 		err = unread
 	}
@@ -109,17 +114,16 @@ func (r *removal) empty(parent *os.File, name string) error {
 	var below sync.WaitGroup
 	defer below.Wait()
 	for r.ctx.Err() == nil {
-		entries, err := dir.ReadDir(api.MaxUnlinks)
+		entries, err := dir.ReadDir(namesPerRead)
 		if err == io.EOF {
 			break
 		} else if err != nil {
 			return errors.Unwrap(err)
 		}
-		var files []string
 		for _, entry := range entries {
 			switch {
 			case !entry.IsDir():
-				files = append(files, entry.Name())
+				r.unlink(dir, entry.Name())
 			case r.workers.TryAcquire(1):
 				below.Go(func() {
 					defer r.workers.Release(1)
@@ -129,22 +133,22 @@ func (r *removal) empty(parent *os.File, name string) error {
 				r.removeDir(dir, entry.Name())
 			}
 		}
-		r.unlink(dir, files)
 	}
 	return nil
 }
 
-// unlink goes one by one after a refusal, to find out which names it is about.
-func (r *removal) unlink(dir *os.File, names []string) {
-	if len(names) == 0 || r.ctx.Err() != nil {
-		return
+// unlink is one system call for each name, since only the kernel knows the caller's sandbox and mount points.
+func (r *removal) unlink(dir *os.File, name string) {
+	if r.ctx.Err() == nil {
+		r.note(dir, name, unlinkat(dir, name, 0))
 	}
-	if err := mount.UnlinkMany(int(dir.Fd()), names); err == nil {
-		r.removed.Add(int64(len(names)))
-		return
-	}
-	for i := 0; i < len(names) && r.ctx.Err() == nil; i++ {
-		r.note(dir, names[i], unix.Unlinkat(int(dir.Fd()), names[i], 0))
+}
+
+func unlinkat(dir *os.File, name string, flags int) error {
+	for {
+		if err := unix.Unlinkat(int(dir.Fd()), name, flags); err != unix.EINTR {
+			return err
+		}
 	}
 }
 

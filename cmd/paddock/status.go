@@ -94,6 +94,9 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 	for _, problem := range s.Problems {
 		fmt.Fprintln(w, "!", problem)
 	}
+	if limit := s.lossLimit(); limit != "" {
+		fmt.Fprintln(w, "Note:", limit)
+	}
 	if len(held) > 0 {
 		fmt.Fprintf(w, "! Fenced, and refusing changes: %s. End their old tasks, and then run \"paddock rejoin\" there, or \"paddock release\".\n", someOf(namesOf(held)))
 	}

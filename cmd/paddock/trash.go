@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -60,6 +61,7 @@ What is in the trash already keeps its expiry.`,
 				case !wait.For(command.Context(), pause):
 					return errors.New("interrupted; the servers go on handing the policy down")
 				}
+				request.IsRepeat = true
 			}
 		},
 	}
@@ -140,7 +142,7 @@ func newTrashRestoreCommand() *cobra.Command {
 		Use:   "restore PATH",
 		Short: "Put back the file or tree that was at a path",
 		Long: `Restore puts back the newest version of PATH, and of every name that is missing below it. It never replaces anything.
-It exits with 1 if it had to leave something in the trash, and says what. If it is interrupted, run it again.`,
+It exits with 1 unless all of that is back, and says what is not. If it is interrupted, run it again.`,
 		Example: `  paddock trash restore /mnt/farm/shows/lantern/sh010 --since 10m
   paddock trash restore /mnt/farm/shows/lantern/edit.xml --as edit.old.xml`,
 		Args: cobra.ExactArgs(1),
@@ -169,7 +171,7 @@ It exits with 1 if it had to leave something in the trash, and says what. If it 
 				fmt.Printf("Restored %s.\n", english.Plural(result.Restored, "entry", "entries"))
 			}
 			if err == nil && len(result.Left) > 0 {
-				return fmt.Errorf("%s not restored; move aside whatever is in the way, or use --as", english.Plural(len(result.Left), "entry was", "entries were"))
+				return describeLeft(result.Left)
 			}
 			return err
 		},
@@ -178,6 +180,16 @@ It exits with 1 if it had to leave something in the trash, and says what. If it 
 	command.Flags().StringVar(&deleted, "deleted", "", "restore the version that was deleted at this `TIME`, as list shows it")
 	command.Flags().StringVar(&since, "since", "", "leave out what was deleted before this `TIME`, or longer ago than a duration such as 10m")
 	return command
+}
+
+func describeLeft(left map[string]error) error {
+	text := english.Plural(len(left), "entry was", "entries were") + " not restored"
+	for _, why := range left {
+		if why == trash.ErrNameTaken || why == trash.ErrOtherPermissions {
+			return errors.New(text + "; move aside whatever is in the way, or use --as")
+		}
+	}
+	return errors.New(text + " whole")
 }
 
 // parseMoment returns zero for no text.
@@ -195,25 +207,41 @@ func parseMoment(flag, text string) (int64, error) {
 // findTrash returns a path in the form that package trash needs, and the policy of the nearest directory that exists.
 // The last name is not followed, since it may be a symbolic link that is to be restored.
 func findTrash(given string) (path string, keep time.Duration, err error) {
-	if path, err = filepath.Abs(given); err != nil {
-		return "", 0, err
+	// Nothing may be cleaned before its links are resolved, since ".." leads up from where a link leads.
+	dir, missing := given, ""
+	if !filepath.IsAbs(given) {
+		working, err := syscall.Getwd()
+		if err != nil {
+			working = os.Getenv("PWD") // it has been deleted, and may be what is wanted
+		}
+		if !filepath.IsAbs(working) {
+			return "", 0, fmt.Errorf("%q: %w", given, syscall.ENOENT)
+		}
+		dir = working + "/" + given
 	}
-	dir, missing := path, ""
-	if isDir, _ := (mount.Trash{}).IsDir(given); !isDir {
-		dir, missing = filepath.Dir(path), filepath.Base(path)
+	goUp := func() {
+		above, name := filepath.Split(strings.TrimRight(dir, "/"))
+		dir, missing = above, filepath.Join(name, missing)
 	}
-	for {
+	if isDir, _ := (mount.Trash{}).IsDir(dir); !isDir {
+		goUp()
+	}
+	for ; ; goUp() {
 		var page *api.ListTrashReply
 		resolved, err := filepath.EvalSymlinks(dir)
 		if err == nil {
 			page, err = mount.Trash{}.List(resolved, api.ListTrashRequest{})
 		}
+		if errors.Is(err, trash.ErrNotPaddock) && missing != "" { // a link on another filesystem may lead to a mount
+			if beyond, failure := filepath.EvalSymlinks(filepath.Join(resolved, missing)); failure == nil && beyond != given {
+				return findTrash(beyond)
+			}
+		}
 		switch {
 		case err == nil:
 			return filepath.Join(resolved, missing), page.Keep, nil
-		case dir == "/" || !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR):
+		case strings.Trim(dir, "/") == "" || !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR):
 			return "", 0, fmt.Errorf("%q: %w", given, err)
 		}
-		dir, missing = filepath.Dir(dir), filepath.Join(filepath.Base(dir), missing)
 	}
 }

@@ -44,7 +44,7 @@ groups:
           summary: '{{ $labels.server }} is nearly out of disk.'
           action: 'Give it more room, or delete files.'
       - alert: PaddockIsFillingUp
-        expr: sum(paddock_block_used_bytes) / sum(paddock_block_used_bytes + paddock_block_free_bytes) > 0.85
+        expr: 1 - sum(paddock_block_free_bytes) / sum(paddock_block_used_bytes + paddock_block_pinned_bytes + paddock_block_free_bytes) > 0.85
         for: 10m
         labels: {severity: warning}
         annotations:

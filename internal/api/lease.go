@@ -69,6 +69,8 @@ type JoinReply struct {
 	// InTheWay, if set, is a live epoch that the request did not name. Nothing was granted.
 	InTheWay paddock.Epoch
 	Room     Room
+	// Cramped has the partitions that are on a full disk.
+	Cramped []paddock.Partition
 }
 
 // Room says whether the block servers are all but full.
@@ -117,8 +119,9 @@ type RenewReply struct {
 	// Ending says that the epoch's fence has begun.
 	Ending bool
 	// Lease is the server's length, which may have changed since the join.
-	Lease time.Duration
-	Room  Room
+	Lease   time.Duration
+	Room    Room
+	Cramped []paddock.Partition // as in JoinReply
 }
 
 // A HeldRequest has the mount's name, since the record of its epoch is not kept for long.
@@ -197,7 +200,11 @@ type EpochStatus struct {
 }
 
 // A CensusRequest asks about one partition's inodes.
-type CensusRequest struct{ Partition paddock.Partition }
+type CensusRequest struct {
+	Partition paddock.Partition
+	// Among, unless it is empty, limits the question to these. A farm may have more open than fit in a reply.
+	Among []paddock.Inode
+}
 
 // A CensusReply lists those that are open.
 type CensusReply struct{ Open []paddock.Inode }

@@ -86,12 +86,20 @@ func (z *CensusReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Among)))
+	for za0001 := range z.Among {
+		o, err = z.Among[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Among", za0001)
+			return
+		}
 	}
 	return
 }
@@ -113,6 +121,31 @@ func (z *CensusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Among")
+			return
+		}
+		if zb0002 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Among) >= int(zb0002) {
+			z.Among = (z.Among)[:zb0002]
+		} else {
+			z.Among = make([]paddock.Inode, zb0002)
+		}
+		for za0001 := range z.Among {
+			bts, err = z.Among[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Among", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -127,7 +160,10 @@ func (z *CensusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CensusRequest) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize()
+	s = 1 + z.Partition.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Among {
+		s += z.Among[za0001].Msgsize()
+	}
 	return
 }
 
@@ -650,8 +686,8 @@ func (z *HeldRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -667,6 +703,14 @@ func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Room))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cramped)))
+	for za0001 := range z.Cramped {
+		o, err = z.Cramped[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -739,6 +783,31 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped")
+			return
+		}
+		if zb0003 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Cramped) >= int(zb0003) {
+			z.Cramped = (z.Cramped)[:zb0003]
+		} else {
+			z.Cramped = make([]paddock.Partition, zb0003)
+		}
+		for za0001 := range z.Cramped {
+			bts, err = z.Cramped[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cramped", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -753,7 +822,10 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinReply) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + z.InTheWay.Msgsize() + msgp.Uint8Size
+	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + z.InTheWay.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Cramped {
+		s += z.Cramped[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1168,8 +1240,8 @@ func (z *RenewForRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Roll)
 	o = msgp.AppendInt64(o, z.Time)
 	o, err = z.SealThrough.MarshalMsg(o)
@@ -1180,6 +1252,14 @@ func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ending)
 	o = msgp.AppendDuration(o, z.Lease)
 	o = msgp.AppendUint8(o, uint8(z.Room))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cramped)))
+	for za0001 := range z.Cramped {
+		o, err = z.Cramped[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1244,6 +1324,31 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cramped")
+			return
+		}
+		if zb0003 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Cramped) >= int(zb0003) {
+			z.Cramped = (z.Cramped)[:zb0003]
+		} else {
+			z.Cramped = make([]paddock.Partition, zb0003)
+		}
+		for za0001 := range z.Cramped {
+			bts, err = z.Cramped[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cramped", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1258,7 +1363,10 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.SealThrough.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.Uint8Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.SealThrough.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Cramped {
+		s += z.Cramped[za0001].Msgsize()
+	}
 	return
 }
 

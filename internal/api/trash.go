@@ -28,6 +28,8 @@ type SetTrashRequest struct {
 	Dir     paddock.Inode
 	Keep    time.Duration
 	Inherit bool
+	// IsRepeat says that the request has been made, and only asks whether it has settled.
+	IsRepeat bool
 }
 
 // A SetTrashReply says whether every directory is known to have the policy that it inherits. If not, repeat the request.
@@ -56,6 +58,12 @@ type ListTrashReply struct {
 	Last TrashName
 	// Keep is Dir's policy.
 	Keep time.Duration
+	// The rest is of the directory that is listed.
+	Mtime int64
+	// RestoredFrom is the entry by which it last came back.
+	RestoredFrom TrashName
+	// Unless they are zero, it has lost entries that were deleted by ThinnedThrough, and keeps from the caller some that were by WithheldThrough.
+	ThinnedThrough, WithheldThrough int64
 }
 
 // A TrashEntry describes what was deleted.
@@ -65,6 +73,8 @@ type TrashEntry struct {
 	Expires   int64
 	Mode, UID uint32
 	Size      uint64
+	// DirMtime is its directory's from just before.
+	DirMtime int64
 }
 
 // IsDir reports whether it is a directory.

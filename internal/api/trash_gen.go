@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -29,6 +29,13 @@ func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Last.Name)
 	o = msgp.AppendInt64(o, z.Last.Deleted)
 	o = msgp.AppendDuration(o, z.Keep)
+	o = msgp.AppendInt64(o, z.Mtime)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.RestoredFrom.Name)
+	o = msgp.AppendInt64(o, z.RestoredFrom.Deleted)
+	o = msgp.AppendInt64(o, z.ThinnedThrough)
+	o = msgp.AppendInt64(o, z.WithheldThrough)
 	return
 }
 
@@ -108,6 +115,64 @@ func (z *ListTrashReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Mtime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mtime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoredFrom")
+			return
+		}
+		for zb0004 > 0 {
+			z.RestoredFrom.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredFrom", "Name")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.RestoredFrom.Deleted, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredFrom", "Deleted")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ThinnedThrough, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ThinnedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WithheldThrough, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithheldThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -126,7 +191,7 @@ func (z *ListTrashReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize
+	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -526,8 +591,8 @@ func (z SetTrashReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetTrashRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -540,6 +605,7 @@ func (z *SetTrashRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Keep)
 	o = msgp.AppendBool(o, z.Inherit)
+	o = msgp.AppendBool(o, z.IsRepeat)
 	return
 }
 
@@ -584,6 +650,14 @@ func (z *SetTrashRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRepeat, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRepeat")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -598,15 +672,15 @@ func (z *SetTrashRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetTrashRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Dir.Msgsize() + msgp.DurationSize + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Dir.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.TrashName.Name)
@@ -620,6 +694,7 @@ func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendInt64(o, z.DirMtime)
 	return
 }
 
@@ -706,6 +781,14 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DirMtime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DirMtime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -720,7 +803,7 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TrashEntry) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.TrashName.Name) + msgp.Int64Size + z.Cause.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.TrashName.Name) + msgp.Int64Size + z.Cause.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

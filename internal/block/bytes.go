@@ -70,6 +70,7 @@ func (v *volume) place(arena paddock.ArenaID, h *holding, free func() uint64, ra
 }
 
 func (v *volume) writeSpans(spans []span, data []byte) error {
+	defer v.owe()()
 	for _, s := range spans {
 		if _, err := v.disk.WriteAt(data[:s.length], s.offset); isFull(err) {
 			v.noteRefusal(err)

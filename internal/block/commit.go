@@ -81,6 +81,7 @@ func (v *volume) commitLoop() {
 }
 
 func (v *volume) commit() error {
+	defer v.owe()()
 	v.mu.Lock()
 	b, tail := v.open, v.tail
 	v.open, v.syncing = newBatch(), b
@@ -98,6 +99,7 @@ func (v *volume) commit() error {
 
 	v.mu.Lock()
 	v.tail, v.syncing, v.progressAt = tail, nil, time.Now()
+	v.owedSince = v.progressAt
 	v.pool.giveWarm(b.freed)
 	if len(b.freed) > 0 || v.rewriteDue() {
 		v.upkeepWanted.Ring()

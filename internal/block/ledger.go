@@ -47,6 +47,7 @@ func (l *ledger) Save(contents []byte) error {
 	saved := binary.LittleEndian.AppendUint64(make([]byte, 8), l.generation+1)
 	saved = append(binary.LittleEndian.AppendUint64(saved, uint64(len(contents))), contents...)
 	binary.LittleEndian.PutUint64(saved, xxhash.Sum64(saved[8:]))
+	defer l.volume.owe()()
 	if _, err := l.volume.disk.WriteAt(saved, ledgerOffset(l.generation+1)); err != nil {
 		return err
 	}

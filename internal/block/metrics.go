@@ -44,5 +44,6 @@ func (s *server) exportGauges(registerer prometheus.Registerer) {
 	}
 	gauge("used_bytes", "File data held.", func() float64 { return float64(s.volume.describe().UsedBytes) })
 	gauge("free_bytes", "Room for more file data.", func() float64 { return float64(s.volume.describe().FreeBytes) })
+	gauge("pinned_bytes", "Deleted file data that an open backup keeps.", func() float64 { return float64(s.volume.describe().PinnedBytes) })
 	gauge("tenures", "Arenas open for appends.", func() float64 { return float64(s.gate.tenures()) })
 }

@@ -134,6 +134,8 @@ type Description struct {
 	Backup uint64
 	// CreditBytes are free beyond FreeBytes, and set aside for open tenures.
 	CreditBytes uint64
+	// PinnedBytes belong to no file any more, and will be free once Backup ends.
+	PinnedBytes uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.

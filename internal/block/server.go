@@ -70,6 +70,8 @@ type server struct {
 	pace    *rate.Limiter // of merged bytes
 	log     *slog.Logger
 	metrics *metrics
+	// cutShort is as in PinSample.
+	cutShort bool
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -91,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
 	}
 	defer s.volume.close()
+	s.cutShort = s.volume.endedEarly()
 	s.exportGauges(config.Metrics)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -152,6 +155,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	SetPin.Handle(w, s.setPin)
 	GetPin.Handle(w, s.getPin)
 	Revert.Handle(w, s.revert)
+	SamplePin.Handle(w, s.samplePin)
 	return w
 }
 

@@ -15,9 +15,6 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// stallTime is how long the disk may owe a write before the server is called stalled.
-const stallTime = time.Second
-
 var errJournalMisleads = errors.New("its journal is damaged, and what is left tells of copies that are gone; empty it, and the server will be refilled from the other copies")
 
 // A volume keeps copies of arenas on one disk. It knows nothing of tokens or peers.
@@ -73,6 +70,8 @@ type volume struct {
 	writingBytes uint64    // admitted, and not yet synced
 	progressAt   time.Time // when writing last began or a sync last ended
 	writtenAt    time.Time // when a mount last wrote
+	owed         int       // the writes and syncs under way, whoever asked for them
+	owedSince    time.Time // when the first of those began or a sync last ended
 }
 
 // openVolume reads the disk's journal, and starts the goroutines that close ends.
@@ -277,7 +276,8 @@ func (v *volume) describe() *Description {
 	return &Description{
 		Disk: v.diskID, Backup: v.pin.backup, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
 		CreditBytes: min(v.credits.setAsideBytes, v.unfilledBytes(v.reserveBytes())),
-		Stalled:     v.writingBytes > 0 && time.Since(v.progressAt) > stallTime,
+		PinnedBytes: v.pin.deadBytes,
+		Stalled:     v.isStalled(),
 	}
 }
 

@@ -26,6 +26,8 @@ type Caller struct {
 	Groups func() []uint32
 	// UserNamespace finds what api.Caller has under that name. It may be nil.
 	UserNamespace func() *api.UserNamespace
+	// IsLimited says that even as root it has only what UserNamespace gives. It is for requests that the kernel has not checked.
+	IsLimited bool
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
 	Within func(pid uint32) bool
 }
@@ -35,7 +37,7 @@ func (who Caller) keepsSetuid() bool {
 }
 
 func (who Caller) userNamespace() *api.UserNamespace {
-	if who.UID == 0 || who.UserNamespace == nil {
+	if who.UID == 0 && !who.IsLimited || who.UserNamespace == nil {
 		return nil
 	}
 	return who.UserNamespace()

@@ -87,8 +87,6 @@ type Client struct {
 	desertions atomic.Uint64
 	losses     losses
 	heard      uint64 // of losses, by Sync
-	// incomplete has each inode whose accepted writes found no room, with the Version that lacks them.
-	incomplete sync.Map
 
 	// listedEntries is how many the open directories keep.
 	listedEntries atomic.Int64

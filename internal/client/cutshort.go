@@ -86,7 +86,7 @@ func (d *draft) dropCall(call *Call) error {
 	dropped, head := uncut[whole:], (*piece)(nil)
 	if whole > 0 && excess > 0 {
 		var err error
-		if head, err = d.storeHead(uncut[whole-1], uncut[whole-1].length-excess); err != nil {
+		if head, err = d.storePart(uncut[whole-1], 0, uncut[whole-1].length-excess); err != nil {
 			return d.abandon(err)
 		}
 		dropped = uncut[whole-1:]
@@ -106,24 +106,26 @@ func (d *draft) beginDrop(call *Call) (uncut []*piece, excess int, open bool) {
 	return slices.Clone(d.pieces[d.cutPieces:]), d.callBytes, true
 }
 
-// storeHead makes a piece of the first bytes of a stored one, since a piece is published whole or not at all.
-func (d *draft) storeHead(p *piece, length int) (*piece, error) {
+// storePart makes a piece of some bytes of a stored one, since a piece is published whole or not at all.
+func (d *draft) storePart(p *piece, skip, length int) (*piece, error) {
 	if p.write == nil {
 		return nil, errCutShort // it could not be stored, so the draft has failed already
 	}
 	c := d.file.client
 	ctx, cancel := c.patiently(d.life.lease.Context())
 	defer cancel()
-	bytes := make([]byte, length)
-	if err := c.reader.Read(ctx, schema.Extent{Start: p.start, Length: uint32(p.length), Piece: p.write.Piece}, p.start, bytes); err != nil {
+	d.file.mu.Lock()
+	start, bytes := p.start+uint64(skip), make([]byte, length)
+	d.file.mu.Unlock()
+	if err := c.reader.Read(ctx, schema.Extent{Start: start - uint64(skip), Length: uint32(p.length), Piece: p.write.Piece}, start, bytes); err != nil {
 		return nil, err
 	}
 	write, err := d.life.writer.Store(ctx, bytes)
 	if err != nil {
 		return nil, err
 	}
-	return &piece{start: p.start, length: length, appended: p.appended, mapped: p.mapped, stored: p.stored,
-		write: &api.Write{Start: p.start, Append: p.appended, Token: write.Token, Piece: write.Piece}}, nil
+	return &piece{start: start, length: length, appended: p.appended, mapped: p.mapped, stored: p.stored,
+		write: &api.Write{Start: start, Append: p.appended, Token: write.Token, Piece: write.Piece}}, nil
 }
 
 // endDrop puts head, if there is one, in place of the draft's last pieces.

@@ -76,10 +76,6 @@ func (c *Client) Delegation(inode paddock.Inode) delegation.Mode {
 	return c.latest().delegations.Lent(inode)
 }
 
-// Return gives a delegation back, once what has been written to the file is published. It does not wait.
-// The publication takes the release along, so call it before a Flush.
-func (c *Client) Return(inode paddock.Inode) { c.latest().delegations.Return(inode) }
-
 // willAcquire reports whether a file that is opened with these flags should bring its delegation along.
 // One that is only written has no pages, so it needs none, and nobody waits for its mount if that dies.
 func (c *Client) willAcquire(flags int) bool {
@@ -218,18 +214,6 @@ func longPoll[Request, Reply any](ctx context.Context, d delegate, p paddock.Par
 	return reply, d.lease.Notice(err)
 }
 
-// Drain tries again after a failure, which leaves either no draft or one whose open call has yet to end.
-func (d delegate) Drain(ctx context.Context, inode paddock.Inode) {
-	for f := d.files.find(inode); f != nil && ctx.Err() == nil; {
-		f.mu.Lock()
-		draft := f.draft
-		f.mu.Unlock()
-		if draft == nil || draft.publish() == nil {
-			return
-		}
-	}
-}
-
 func (d delegate) Recall(inode paddock.Inode, lost bool) {
 	if recall := d.recallDelegation.Load(); recall != nil {
 		go (*recall)(inode, lost) // it may wait for the kernel, which a client that stops must not
@@ -237,11 +221,3 @@ func (d delegate) Recall(inode paddock.Inode, lost bool) {
 }
 
 func (d delegate) Spawn(work func()) { d.spawn(work) }
-
-// persists reports whether a step that has run out of patience should be tried again. A recall or a lapse has the stores to a
-// map written back at a time that no program chose, and the kernel keeps no copy. So they wait until somebody can be told of their loss.
-func (d *draft) persists(err error) bool {
-	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
-	return paddock.Transient(err) && d.hasStores && d.waiters.Load() == 0 && d.failure() == nil && d.life.delegations.Guards(d.file.inode)
-}

@@ -100,6 +100,13 @@ func (d *Dir) Read(ctx context.Context, number uint64) ([]api.Listed, error) {
 	return d.entries[number-d.first:], nil
 }
 
+// ResumeAfter starts afresh behind a name, which need not exist. It returns the number of the next entry.
+func (d *Dir) ResumeAfter(name string) uint64 {
+	const afterDotsAndName = 3
+	d.first, d.after, d.entries, d.finished, d.bookmarks = afterDotsAndName, name, nil, false, nil
+	return d.first
+}
+
 // Gave says how many entries of the last Read, which was for number, were passed on. If the
 // mount's listings keep too much, this one keeps only those, among which its reader will go on.
 func (d *Dir) Gave(number uint64, count int) {

@@ -19,7 +19,10 @@ type publication struct {
 }
 
 // A stretch is a range of a file's bytes.
-type stretch struct{ start, end uint64 }
+type stretch struct {
+	start, end uint64
+	placed     bool // it is read with the draft's appends, which are not laid out again during a publication
+}
 
 // doubtAbout returns what to wait for if the draft may misstate the file's size or these bytes, and otherwise nil. It needs f.mu.
 func (f *file) doubtAbout(r stretch) <-chan struct{} {
@@ -27,7 +30,11 @@ func (f *file) doubtAbout(r stretch) <-chan struct{} {
 		return nil
 	}
 	sent := f.draft.sent
-	if sent == nil || sent.version == f.attr.Version || !slices.ContainsFunc(sent.pieces, func(p *piece) bool {
+	if sent == nil || sent.version == f.attr.Version {
+		return nil
+	}
+	misplaced := r.placed && slices.ContainsFunc(f.draft.pieces, func(p *piece) bool { return p.appended })
+	if !misplaced && !slices.ContainsFunc(sent.pieces, func(p *piece) bool {
 		return p.end() > f.attr.Size || !p.appended && p.start < r.end && r.start < p.end()
 	}) {
 		return nil

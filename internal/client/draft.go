@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A draft is what this mount has written to a file, under one epoch, and not yet published.
@@ -28,13 +29,17 @@ type draft struct {
 	writing, publishing chan struct{}
 	waiters             atomic.Int32 // for a publication
 
+	stalled wait.Bell // see awaitThinning
+
 	// The rest is guarded by file.mu.
 	err       error
 	loss      *loss // nil unless its failure dropped something
+	heard     bool  // a program has been told that all its pieces may be lost
 	pieces    []*piece
 	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
 	hasStores bool   // some of them may be of a map
+	persisted bool   // a step has been tried again for the sake of stores, since the last publication
 	author    Caller
 	writtenAt int64
 	timer     *time.Timer // runs while there are pieces
@@ -48,6 +53,8 @@ type draft struct {
 	cutPieces  int    // pieces[:cutPieces] are whole calls
 	cutParts   uint64 // parts, as of that cut
 	cutWanted  bool
+	// returnedParts is parts as of the Return of a delegation, until its drain begins.
+	returnedParts *uint64
 	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.
 	endedCopies map[uint32]step
 
@@ -68,7 +75,7 @@ func (f *file) draftUnder(under *life) *draft {
 	if f.draft != nil && f.draft.life == under {
 		return f.draft
 	}
-	d := &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1)}
+	d := &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1), stalled: wait.NewBell()}
 	if under.ended() == nil {
 		f.draft = d
 	}
@@ -99,8 +106,7 @@ func (d *draft) fail(cause error) {
 		d.file.recallPages()
 		d.file.drops.Add(1)
 		d.file.dropped = d
-		d.loss = c.losses.add(d.file.inode, d.err, d.desertedPieces == len(d.pieces))
-		d.noteIncomplete()
+		d.noteLoss()
 		c.metrics.lostDrafts.Inc()
 		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)
 	}
@@ -122,7 +128,7 @@ func (d *draft) abandon(cause error) error {
 
 // forget takes the first n pieces out of the draft. It needs file.mu.
 func (d *draft) forget(n int) {
-	d.hasStores = d.hasStores && n < len(d.pieces)
+	d.hasStores, d.persisted = d.hasStores && n < len(d.pieces), false
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
 	d.forgetDeserted(n)
 	d.layOut()
@@ -130,13 +136,6 @@ func (d *draft) forget(n int) {
 		d.timer.Stop()
 		d.timer = nil
 	}
-}
-
-// told notes that an application has had the draft's error, if it has one.
-func (d *draft) told() {
-	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
-	d.file.client.losses.tell(d.loss)
 }
 
 // layOut puts the appended pieces where they would land if they were published now. It needs file.mu.

@@ -33,6 +33,8 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
+	// closedDeaf says that a close has failed whose caller gets no error. That is how a shell closes, and it heeds no later one either.
+	closedDeaf atomic.Bool
 	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
 	owner atomic.Pointer[uint64]
 }
@@ -174,19 +176,19 @@ func (c *Client) OpenAttr(inode paddock.Inode) (attr api.Attr, open bool) {
 
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.
 func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
-	return h.read(ctx, into, offset, false)
+	return h.read(ctx, into, offset, api.NoDelegation)
 }
 
 // ReadDelegated is ReadAt for a caller that has acquired a delegation, and keeps it meanwhile.
 func (h *Handle) ReadDelegated(ctx context.Context, into []byte, offset uint64) (int, error) {
-	return h.read(ctx, into, offset, h.file.client.Delegation(h.Inode()) == api.Exclusive)
+	return h.read(ctx, into, offset, h.file.client.Delegation(h.Inode()))
 }
 
-func (h *Handle) read(ctx context.Context, into []byte, offset uint64, placed bool) (int, error) {
+func (h *Handle) read(ctx context.Context, into []byte, offset uint64, under api.Delegation) (int, error) {
 	if err := h.Err(); err != nil {
 		return 0, err
 	}
-	n, err := h.file.read(ctx, into, offset, &h.ahead, placed)
+	n, err := h.file.read(ctx, into, offset, &h.ahead, under)
 	if err == nil {
 		err = h.file.confirmLocks(ctx)
 	}
@@ -258,6 +260,7 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	err := h.Publish(ctx)
 	if err != nil && ofWrite && h.draft != nil {
 		h.draft.desert()
+		h.draft.told()
 	}
 	return cmp.Or(err, h.file.client.losses.report(h.Inode(), &h.heard, !h.wrote.Load()))
 }
@@ -294,10 +297,12 @@ func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
 		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
 	}
-	if listens() {
+	h.draft.desert()
+	if !listens() {
+		h.closedDeaf.Store(true)
+	} else if !h.closedDeaf.Load() {
 		h.draft.told()
 	}
-	h.draft.desert()
 	h.outlastStores(ctx)
 	return err
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"syscall"
 
@@ -23,39 +22,61 @@ func (h *Handle) Allocate(ctx context.Context, who Caller, mode uint32, offset, 
 	return err
 }
 
+// BlockBytes is a file's st_blksize. It sizes the buffers of stdio and the like, since each write is a trip through the kernel.
+//
+// Only whole, aligned blocks are reported as holes. Programs count on that: tar and qemu-img round
+// to sectors, and fallocate --dig-holes punches a whole block beyond a run of zeros that ends at a hole.
+const BlockBytes = 128 << 10
+
+func blockOf(offset uint64) uint64 { return offset - offset%BlockBytes }
+
 // NextData is lseek(2) with SEEK_DATA.
 func (h *Handle) NextData(ctx context.Context, offset uint64) (uint64, error) {
 	size, err := h.sizeBeyond(ctx, offset)
-	for err == nil && offset < size {
-		var w window
-		if w, size, err = h.file.needWindow(ctx, offset); err != nil {
-			break
-		}
-		if extents := w.overlapping(offset, w.through); len(extents) > 0 {
-			return max(offset, extents[0].Start), nil
-		}
-		offset = w.through
+	if err != nil {
+		return 0, err
 	}
-	return 0, cmp.Or(err, error(syscall.ENXIO))
+	written, err := h.file.nextWritten(ctx, blockOf(offset), size)
+	return max(offset, blockOf(written.start)), err
 }
 
 // NextHole is lseek(2) with SEEK_HOLE. Every file ends in a hole.
 func (h *Handle) NextHole(ctx context.Context, offset uint64) (uint64, error) {
 	size, err := h.sizeBeyond(ctx, offset)
-	for err == nil && offset < size {
-		var w window
-		w, size, err = h.file.needWindow(ctx, offset)
-		for _, extent := range w.overlapping(offset, w.through) {
-			if extent.Start > offset {
-				break
-			}
-			offset = extent.End()
+	for block := blockOf(offset); err == nil && block < size; {
+		var written stretch
+		written, err = h.file.nextWritten(ctx, block, size)
+		if err == syscall.ENXIO || err == nil && blockOf(written.start) > block {
+			return max(offset, block), nil
 		}
-		if offset < w.through {
-			break
-		}
+		block = blockOf(written.end + BlockBytes - 1)
 	}
-	return offset, err
+	return size, err
+}
+
+// IsUnwritten reports whether the file is known to have no extent among these bytes.
+func (h *Handle) IsUnwritten(ctx context.Context, start, end uint64) bool {
+	var written stretch
+	size, err := h.sizeBeyond(ctx, start)
+	if err == nil {
+		written, err = h.file.nextWritten(ctx, start, size)
+	}
+	return err == syscall.ENXIO || err == nil && written.start >= end
+}
+
+// nextWritten returns what the first extent has from offset on, or ENXIO if there is none.
+func (f *file) nextWritten(ctx context.Context, offset, size uint64) (_ stretch, err error) {
+	for offset < size {
+		var w window
+		if w, size, err = f.needWindow(ctx, offset); err != nil {
+			return stretch{}, err
+		}
+		if extents := w.overlapping(offset, w.through); len(extents) > 0 {
+			return stretch{start: max(offset, extents[0].Start), end: extents[0].End()}, nil
+		}
+		offset = w.through
+	}
+	return stretch{}, syscall.ENXIO
 }
 
 // sizeBeyond publishes this mount's writes, so that the extent map is the whole

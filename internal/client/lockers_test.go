@@ -19,10 +19,14 @@ import (
 // deadTakers lists the processes that it is told of, each of which then ends.
 type deadTakers []uint32
 
-func (d *deadTakers) Note(pid uint32, _ paddock.Inode) client.Taker { *d = append(*d, pid); return d }
-func (*deadTakers) Bars(client.Caller) bool                         { return false }
-func (*deadTakers) Alive() bool                                     { return false }
-func (*deadTakers) Forget()                                         {}
+func (d *deadTakers) Note(pid uint32, _ paddock.Inode, _ bool) client.Taker {
+	*d = append(*d, pid)
+	return d
+}
+func (*deadTakers) Bars(client.Caller) bool       { return false }
+func (*deadTakers) Alive() bool                   { return false }
+func (*deadTakers) Covers(who client.Caller) bool { return who.Within(1) }
+func (*deadTakers) Forget()                       {}
 
 func TestALockIsNotedForWhoeverTookItLast(t *testing.T) {
 	run(t, func(b bench) {
@@ -35,6 +39,24 @@ func TestALockIsNotedForWhoeverTookItLast(t *testing.T) {
 		b.Must(h.TryLock(ctx, schema.Lock{Flock: true, PID: 3, Exclusive: true}))
 		if !slices.Equal(noted, deadTakers{1, 2, 3}) {
 			t.Fatalf("the takers that were noted are %v", noted)
+		}
+	})
+}
+
+func TestAChangeAsksOnceAboutAProcessThatLostManyLocks(t *testing.T) {
+	run(t, func(b bench) {
+		b.client.SetTakers(new(deadTakers))
+		for _, name := range []string{"a", "b", "c"} {
+			b.Must(b.create(name, os.O_RDWR).TryLock(b.Context(), schema.Lock{Flock: true, PID: 1}))
+		}
+		epoch, mend := b.client.Epoch(), b.Net.Isolate("mount1")
+		time.Sleep(3 * b.Shape.Lease)
+		mend()
+		b.Await("the mount has rejoined", time.Minute, func() bool { return b.client.Epoch() > epoch })
+		asked := 0
+		b.Must(b.client.Unlink(b.Context(), client.Caller{Within: func(uint32) bool { asked++; return false }}, paddock.Root, "a"))
+		if asked != 1 {
+			t.Errorf("it asked %d times", asked)
 		}
 	})
 }

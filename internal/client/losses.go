@@ -1,7 +1,9 @@
 package client
 
 import (
+	"errors"
 	"sync"
+	"syscall"
 
 	"github.com/paddockfs/paddock"
 )
@@ -14,23 +16,39 @@ import (
 type losses struct {
 	mu     sync.Mutex
 	latest loss
-	// byInode has a file's last loss for as long as the file is open, or nobody has been told.
+	// byInode has a file's last loss for as long as the file is open, nobody has been told, or it is incomplete.
 	byInode map[paddock.Inode]*loss
 }
 
 type loss struct {
-	number uint64
-	err    error
-	told   bool
+	number  uint64
+	err     error
+	version uint64 // of the file, which lacks the writes
+
+	told bool
+	// incomplete keeps the file from a new name; see incomplete.go.
+	incomplete bool
+	mark       *mark // nil unless other mounts are to know
 }
 
-func (ls *losses) add(inode paddock.Inode, err error, told bool) *loss {
+// hear needs losses.mu. On full disks a file stays incomplete, since so many programs go on regardless.
+func (l *loss) hear() {
+	l.told, l.incomplete = true, l.incomplete && errors.Is(l.err, syscall.ENOSPC)
+}
+
+func (ls *losses) add(inode paddock.Inode, version uint64, err error, told bool, share func(*loss) *mark) *loss {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.byInode == nil {
 		ls.byInode = map[paddock.Inode]*loss{}
 	}
-	ls.latest = loss{ls.latest.number + 1, err, told}
+	ls.latest = loss{number: ls.latest.number + 1, err: err, version: version, incomplete: true}
+	if told {
+		ls.latest.hear()
+	}
+	if ls.latest.incomplete {
+		ls.latest.mark = share(&ls.latest)
+	}
 	ls.byInode[inode] = new(ls.latest)
 	return ls.byInode[inode]
 }
@@ -42,50 +60,81 @@ func (ls *losses) count() uint64 {
 	return ls.latest.number
 }
 
-// report returns the file's loss if it is later than *heard, which it moves on.
+// report returns the file's loss if it is later than *through, which it moves on.
 // With untold it also returns an earlier one that nobody has been told of.
-func (ls *losses) report(inode paddock.Inode, heard *uint64, untold bool) error {
+func (ls *losses) report(inode paddock.Inode, through *uint64, untold bool) error {
 	ls.mu.Lock()
-	defer ls.mu.Unlock()
 	l := ls.byInode[inode]
-	if l == nil || l.number <= *heard && (l.told || !untold) {
+	if l == nil || l.number <= *through && (l.told || !untold) {
+		ls.mu.Unlock()
 		return nil
 	}
-	*heard, l.told = max(*heard, l.number), true
+	*through = max(*through, l.number)
+	ls.mu.Unlock()
+	ls.tell(l)
 	return l.err
 }
 
 // reportAny is report for all files together.
-func (ls *losses) reportAny(heard *uint64) error {
+func (ls *losses) reportAny(through *uint64) error {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if ls.latest.number <= *heard {
+	if ls.latest.number <= *through {
 		return nil
 	}
-	*heard = ls.latest.number
+	*through = ls.latest.number
 	return ls.latest.err
 }
 
 // tell notes that a writer has had the loss's error. The loss may be nil.
 func (ls *losses) tell(l *loss) {
+	if l == nil {
+		return
+	}
 	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if l != nil {
-		l.told = true
+	l.hear()
+	lifts := !l.incomplete && l.mark != nil
+	ls.mu.Unlock()
+	if lifts {
+		l.mark.lift()
 	}
 }
 
-func (ls *losses) isTold(l *loss) bool {
+// last returns a copy of the file's last loss, or the zero loss.
+func (ls *losses) last(inode paddock.Inode) loss {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	return l.told
+	if l := ls.byInode[inode]; l != nil {
+		return *l
+	}
+	return loss{}
+}
+
+func (ls *losses) incomplete() (files []paddock.Inode) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for inode, l := range ls.byInode {
+		if l.incomplete {
+			files = append(files, inode)
+		}
+	}
+	return files
+}
+
+// excuse lets the file have new names in spite of the loss with that number.
+func (ls *losses) excuse(inode paddock.Inode, number uint64) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := ls.byInode[inode]; l != nil && l.number == number {
+		l.incomplete = false
+	}
 }
 
 // closed must be called when the file's last use ends.
 func (ls *losses) closed(inode paddock.Inode) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if l := ls.byInode[inode]; l != nil && l.told {
+	if l := ls.byInode[inode]; l != nil && l.told && !l.incomplete {
 		delete(ls.byInode, inode)
 	}
 }

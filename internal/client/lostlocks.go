@@ -17,7 +17,8 @@ var errLockLost = fmt.Errorf("a lock was lost: %w", paddock.ErrFenced)
 // A restart of the mount takes their locks as a fence does, and they are not told of that either.
 type Takers interface {
 	// Note is called before the process is told that it has a lock on the file.
-	Note(pid uint32, inode paddock.Inode) Taker
+	// A heritable lock belongs to the open file, and so to every process that has inherited that.
+	Note(pid uint32, inode paddock.Inode, heritable bool) Taker
 	// Bars reports whether the caller still believes in a lock that it had through an earlier mount.
 	Bars(who Caller) bool
 }
@@ -26,6 +27,8 @@ type Takers interface {
 type Taker interface {
 	// Alive is false once the process has ended, even if another has its number.
 	Alive() bool
+	// Covers reports whether the caller is, or descends from, the process or one that shares its open file.
+	Covers(who Caller) bool
 	Forget()
 }
 
@@ -109,7 +112,7 @@ func (l *locker) hold(ranges []byteRange) {
 	h.ranges = ranges
 	switch {
 	case len(ranges) > 0 && h.taker == nil && takers != nil:
-		h.taker = takers.Note(h.pid, l.file.inode)
+		h.taker = takers.Note(h.pid, l.file.inode, l.key.flocked != nil || l.number&ofOpenFile != 0)
 	case len(ranges) == 0 && h.taker != nil:
 		h.taker.Forget()
 		h.taker = nil
@@ -119,20 +122,35 @@ func (l *locker) hold(ranges []byteRange) {
 // isLost reports whether the owner still believes in a lock that a fence has taken.
 func (l *locker) isLost() bool { return l.life.ended() != nil && l.holding.any() }
 
-// isOf reports whether the caller took the locker's locks, or descends from whoever did.
+// isOf reports whether the caller counts on the locker's locks.
 // Those that the mount cannot see are all process 0, and so each answers for the locks of the others.
 func (l *locker) isOf(who Caller) bool {
-	taker, pid := l.holding.takenBy()
-	return taker != nil && who.Within != nil && who.Within(pid) && taker.Alive()
+	taker, _ := l.holding.takenBy()
+	return taker != nil && who.Within != nil && taker.Covers(who)
 }
 
 // mayChange refuses a process that has lost a lock. Call it after choosing the life for the change.
 func (c *Client) mayChange(who Caller) error {
+	if who.Within == nil {
+		return nil
+	}
+	who.Within = remembering(who.Within)
 	fenced := c.lockers.fenced.Load()
 	if fenced != nil && slices.ContainsFunc(*fenced, func(l *locker) bool { return l.isOf(who) }) || c.takers != nil && c.takers.Bars(who) {
 		return errLockLost
 	}
 	return nil
+}
+
+// remembering asks about each process once, however many locks it had.
+func remembering(within func(pid uint32) bool) func(uint32) bool {
+	answers := map[uint32]bool{}
+	return func(pid uint32) bool {
+		if _, asked := answers[pid]; !asked {
+			answers[pid] = within(pid)
+		}
+		return answers[pid]
+	}
 }
 
 // lostOn returns errLockLost if one of the chosen lockers of the file is lost.

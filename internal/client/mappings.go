@@ -49,7 +49,8 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if h.draft.fail(err); h.draft.loss == nil {
-		h.draft.loss = f.client.losses.add(f.inode, err, false)
+		h.draft.heard = false
+		h.draft.noteLoss()
 	}
 	return false
 }

@@ -82,13 +82,6 @@ func (c *Client) Unlink(ctx context.Context, who Caller, dir paddock.Inode, name
 	return err
 }
 
-// UnlinkMany unlinks those of the names that exist, or none.
-func (c *Client) UnlinkMany(ctx context.Context, who Caller, dir paddock.Inode, names []string) error {
-	c.habits.wrote(dir)
-	_, err := change(ctx, c, who, dir.Partition(), api.UnlinkMany, &api.UnlinkManyRequest{Dir: dir, Names: names})
-	return err
-}
-
 // Rmdir is rmdir(2). Believed is as in api.RemoveRequest.
 func (c *Client) Rmdir(ctx context.Context, who Caller, dir paddock.Inode, name string, believed paddock.Inode) error {
 	_, err := change(ctx, c, who, dir.Partition(), api.Remove, &api.RemoveRequest{Dir: dir, Name: name, IsDir: true, Believed: believed})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -13,18 +14,27 @@ import (
 // parallelAncestries bounds the files that WrittenBeneath asks about at once.
 const parallelAncestries = 32
 
-// WrittenBeneath returns the files under dir, at any depth, that may hold writes of this mount which are not published.
+// WrittenBeneath returns the files under dir, at any depth, that may hold writes of this mount which are not published, or are incomplete.
 // The servers are asked, since any node may have moved them since they were opened.
 func (c *Client) WrittenBeneath(ctx context.Context, dir paddock.Inode) ([]paddock.Inode, error) {
-	files := slices.DeleteFunc(c.files.all(), (*file).isPublished)
+	files := c.losses.incomplete()
+	for _, f := range slices.DeleteFunc(c.files.all(), (*file).isPublished) {
+		files = append(files, f.inode)
+	}
+	slices.Sort(files)
+	files = slices.Compact(files)
 	beneath := make([]paddock.Inode, len(files))
 	questions, ctx := errgroup.WithContext(ctx)
 	questions.SetLimit(parallelAncestries)
-	for i, f := range files {
+	for i, file := range files {
 		questions.Go(func() error {
-			reply, err := ask(ctx, c, f.inode.Partition(), api.Beneath, &api.BeneathRequest{Inode: f.inode, Dir: dir})
-			if err == nil && reply.Beneath {
-				beneath[i] = f.inode
+			reply, err := ask(ctx, c, file.Partition(), api.Beneath, &api.BeneathRequest{Inode: file, Dir: dir})
+			switch {
+			case err != nil:
+			case reply.Beneath:
+				beneath[i] = file
+			default:
+				_, _, err = c.standingLoss(ctx, file) // or every later rename would ask about it
 			}
 			return err
 		})
@@ -33,20 +43,20 @@ func (c *Client) WrittenBeneath(ctx context.Context, dir paddock.Inode) ([]paddo
 	return slices.DeleteFunc(beneath, func(inode paddock.Inode) bool { return inode == 0 }), err
 }
 
-// PublishWhole publishes what this mount has written to the inode. It also fails while a writer has yet to
-// hear that earlier writes were dropped, since that one takes the file for whole.
+// PublishWhole publishes what this mount has written to the inode. It also fails if the file is incomplete,
+// or a writer that has it open has yet to hear that earlier writes were dropped.
 func (c *Client) PublishWhole(ctx context.Context, inode paddock.Inode) error {
-	f := c.files.find(inode)
-	if f == nil {
-		return nil
-	}
 	if _, err := c.live(ctx); err != nil {
 		return err
+	}
+	f := c.files.find(inode)
+	if f == nil {
+		return c.CheckComplete(ctx, inode)
 	}
 	if err := f.flush(ctx); err != nil {
 		return err
 	}
-	return f.unreportedLoss()
+	return cmp.Or(f.unreportedLoss(), c.CheckComplete(ctx, inode))
 }
 
 func (f *file) isPublished() bool {
@@ -59,7 +69,7 @@ func (f *file) isPublished() bool {
 func (f *file) unreportedLoss() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if d := f.dropped; d != nil && d.handles > 0 && !f.client.losses.isTold(d.loss) {
+	if d := f.dropped; d != nil && d.handles > 0 && !f.client.losses.last(f.inode).told {
 		return d.err
 	}
 	return nil

@@ -60,17 +60,20 @@ func (d *draft) publishUnasked() {
 }
 
 func (d *draft) publish() error {
-	if err := d.awaitCut(); err != nil {
+	if err := d.awaitCut(d.partsSoFar(), func(*Call) bool { return false }); err != nil {
 		return err
 	}
 	return d.publishCut()
 }
 
-// awaitCut returns once there is a cut after every part that has arrived so far.
-func (d *draft) awaitCut() error {
+func (d *draft) partsSoFar() uint64 {
 	d.file.mu.Lock()
-	parts := d.parts
-	d.file.mu.Unlock()
+	defer d.file.mu.Unlock()
+	return d.parts
+}
+
+// awaitCut returns once there is a cut after that many parts, or the call that is in its way is left out.
+func (d *draft) awaitCut(parts uint64, leaveOut func(*Call) bool) error {
 	ctx, began := d.life.lease.Context(), time.Now()
 	var returned *Call
 	for pause := minCallPause; ; pause = min(2*pause, maxCallPause) {
@@ -87,6 +90,8 @@ func (d *draft) awaitCut() error {
 			} else if err := d.dropCall(open); err != nil {
 				return err
 			}
+		case open != nil && leaveOut(open):
+			return nil
 		case !wait.For(ctx, pause) || time.Since(began) > d.file.client.config.Patience:
 			return gaveUp(ctx)
 		}

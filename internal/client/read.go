@@ -28,13 +28,14 @@ const (
 // out to be stale it starts over, so it never mixes two states of the file that way.
 //
 // Appends are published first, unless they are placed: under the exclusive delegation they will land where they are.
-func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead, placed bool) (int, error) {
+// Under a shared one they are left out. They came after the read began, and their publication would wait for its end.
+func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead, under api.Delegation) (int, error) {
 	ctx, cancel := f.client.whileMoving(ctx)
 	defer cancel()
 	if _, err := f.recent(ctx); err != nil {
 		return 0, err
 	}
-	if !placed && f.appendsBefore(offset+uint64(len(into))) {
+	if under == api.NoDelegation && f.appendsBefore(offset+uint64(len(into))) {
 		err := f.flush(ctx)
 		// Appends that were refused are gone, and the error is for their writers.
 		if err != nil && f.appendsBefore(offset+uint64(len(into))) {
@@ -42,7 +43,7 @@ func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *read
 		}
 	}
 	ahead.advance(f, offset, len(into))
-	return f.readAfresh(ctx, span{offset, into}, ahead, placed)
+	return f.readAfresh(ctx, span{offset, into}, ahead, under == api.Exclusive)
 }
 
 // readAfresh takes new maps while bytes are gone. It fetches again only what has changed, or it might never outrun the file's writers.
@@ -156,7 +157,7 @@ func (f *file) planWhole(ctx context.Context, s span, placed bool) (whole, older
 		rest := s.within(s.from+uint64(whole.length), s.end())
 		p, ok := f.plan(rest, placed)
 		if !ok {
-			if err := f.readyToPlan(ctx, rest); err != nil {
+			if err := f.readyToPlan(ctx, rest, placed); err != nil {
 				return plan{}, plan{}, err
 			}
 			continue
@@ -173,8 +174,8 @@ func (f *file) planWhole(ctx context.Context, s span, placed bool) (whole, older
 	return whole, older, nil
 }
 
-func (f *file) readyToPlan(ctx context.Context, s span) error {
-	if _, err := f.awaitCertainty(ctx, stretch{s.from, s.end()}); err != nil {
+func (f *file) readyToPlan(ctx context.Context, s span, placed bool) error {
+	if _, err := f.awaitCertainty(ctx, stretch{s.from, s.end(), placed}); err != nil {
 		return err
 	}
 	_, _, err := f.needWindow(ctx, s.from)
@@ -222,7 +223,7 @@ func (f *file) plan(s span, placed bool) (p plan, ok bool) {
 	defer f.mu.Unlock()
 	end := f.attr.Size
 	w, ok := f.windowAt(s.from)
-	if !ok && s.from < f.attr.Size || f.doubtAbout(stretch{s.from, s.end()}) != nil {
+	if !ok && s.from < f.attr.Size || f.doubtAbout(stretch{s.from, s.end(), placed}) != nil {
 		return plan{}, false
 	}
 	var pieces []*piece

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
@@ -51,6 +50,9 @@ func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 	}
 	err := d.takesNoParts()
 	d.file.mu.Unlock()
+	if err == nil {
+		err = d.checkPartition(ctx)
+	}
 	if err != nil {
 		return admission{}, err
 	}
@@ -65,12 +67,25 @@ func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 	return admission{stored: stored}, err
 }
 
+// checkPartition fails if the file's metadata servers have no room to publish anything.
+// They are asked only while the lease says so, which may be out of date.
+func (d *draft) checkPartition(ctx context.Context) error {
+	p := d.file.inode.Partition()
+	if !d.life.lease.IsCramped(p) {
+		return nil
+	}
+	_, err := ask(ctx, d.file.client, p, api.HasRoom, &api.HasRoomRequest{Partition: p})
+	return err
+}
+
 // refuse leaves the calls that came before the part in the draft, unless some of its own call has taken effect.
+// But a call that runs out of room ends there, since the kernel then returns a short count that is true.
 func (d *draft) refuse(part *Part, cause error) error {
 	cause = cmp.Or(d.life.ended(), cause)
 	d.file.mu.Lock()
-	continues := d.call != nil && !d.cutShort // dropCall sees to one that is
+	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
+	continues := open != nil && !cutShort && (part.Ahead || !errors.Is(cause, syscall.ENOSPC) && !open.Returned())
 	if continues || part.Exposed {
 		return d.abandon(cause)
 	}
@@ -143,29 +158,4 @@ func (d *draft) writeThrough(ctx context.Context, part *Part) (pieces []*piece, 
 		return nil, err
 	}
 	return pieces, nil
-}
-
-// noteIncomplete follows the loss of the draft's pieces. It needs file.mu.
-func (d *draft) noteIncomplete() {
-	if errors.Is(d.err, syscall.ENOSPC) {
-		d.file.client.incomplete.Store(d.file.inode, d.file.attr.Version)
-	}
-}
-
-// CheckComplete fails if writes that this mount accepted found no room, and the file's bytes have not changed since.
-// Their writer may have ignored what close(2) returned, and must not put the file in the place of a good one.
-func (c *Client) CheckComplete(ctx context.Context, inode paddock.Inode) error {
-	lacking, found := c.incomplete.Load(inode)
-	if !found {
-		return nil
-	}
-	attr, err := c.GetAttr(ctx, inode)
-	switch {
-	case errors.Is(err, syscall.ESTALE) || attr.Version > lacking.(uint64):
-		c.incomplete.CompareAndDelete(inode, lacking)
-		return nil
-	case err != nil:
-		return err
-	}
-	return fmt.Errorf("inode %d lacks writes that found no room: %w", inode, syscall.ENOSPC)
 }

@@ -13,14 +13,16 @@ func (c *Client) SetTrash(ctx context.Context, who Caller, request api.SetTrashR
 	return err == nil && reply.Settled, err
 }
 
-// ListTrash returns a page of a directory's trash, which is empty only at the end. It says nothing of entries that the caller may not see.
+// ListTrash returns a page of a directory's trash, which is empty only at the end. It names no entry that the caller may not see.
 func (c *Client) ListTrash(ctx context.Context, who Caller, request api.ListTrashRequest) (*api.ListTrashReply, error) {
-	request.Caller = api.Caller{} // as in SetTrash
-	for {
+	request.Caller = api.Caller{UserNamespace: who.userNamespace()} // at once, since entries are left out with no refusal
+	for withheld := int64(0); ; {
 		reply, err := askAs(ctx, c, who, request.Dir.Partition(), api.ListTrash, &request, &request.Caller)
 		if err != nil {
 			return nil, err
 		}
+		withheld = max(withheld, reply.WithheldThrough)
+		reply.WithheldThrough = withheld
 		request.After, reply.Last = reply.Last, api.TrashName{}
 		if len(reply.Entries) > 0 || request.After.Name == "" {
 			return reply, nil

@@ -35,6 +35,8 @@ type Part struct {
 	Mapped bool
 	// Exposed marks a part that the kernel has put in pages which a map may share. It cannot simply be refused.
 	Exposed bool
+	// Ahead marks a part that was fetched from its caller before the kernel has had an answer for those before it.
+	Ahead bool
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -65,7 +67,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 		return syscall.EINTR
 	}
 	if d.endCallBefore(&part) {
-		if err := d.await(ctx, d.publishCut); err != nil {
+		if err := d.awaitThinning(ctx, &part); err != nil {
 			return err
 		}
 	}
@@ -189,6 +191,7 @@ func (d *draft) beginPart(part *Part) error {
 	}
 	d.callBytes += len(part.Data)
 	d.parts++
+	d.heard = false
 	d.copying = true
 	d.hasStores = d.hasStores || part.Mapped
 	// Another node may have just made the file setuid. Root's write must not carry anyone else's bytes into it.
@@ -210,7 +213,9 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
-	if !part.Mapped {
+	if part.Mapped {
+		d.hasStores = true // again, since a publication may have emptied the draft meanwhile
+	} else {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
 	}
 	if d.call == nil && d.cutWanted {

@@ -9,7 +9,11 @@ import (
 )
 
 // A HighWater is a metadata server's note of how far it has got. It is zero if the server has never run.
-type HighWater struct{ Founding, Incarnation, Mark uint64 }
+type HighWater struct {
+	Founding, Incarnation, Mark uint64
+	Backup                      uint64
+	Removed, Unbroken           bool
+}
 
 // HighWaterPath is outside the server's data, because the note must outlast that disk's being put back, or failing to mount.
 func (c *Config) HighWaterPath(name string) string { return c.path("joined", name) }
@@ -19,11 +23,11 @@ func (c *Config) HighWater(name string) HighWater {
 	text, err := os.ReadFile(c.HighWaterPath(name))
 	var filesystem string
 	var note HighWater
-	_, unreadable := fmt.Sscanf(string(text), "%s\n%d %d %d\n", &filesystem, &note.Founding, &note.Incarnation, &note.Mark)
+	fields, _ := fmt.Sscan(string(text), &filesystem, &note.Founding, &note.Incarnation, &note.Mark, &note.Backup, &note.Removed, &note.Unbroken)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || filesystem != "" && filesystem != c.Filesystem:
 		return HighWater{}
-	case unreadable != nil:
+	case fields < 4: // a note of format 2 ends there
 		return HighWater{Mark: 1}
 	}
 	return note
@@ -35,5 +39,6 @@ func (c *Config) NoteHighWater(name string, note HighWater) error {
 	if err := os.Mkdir(filepath.Dir(path), 0o755); err == nil {
 		syncDir(c.Dir())
 	}
-	return WriteFile(path, fmt.Appendf(nil, "%s\n%d %d %d\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark), 0o644)
+	return WriteFile(path, fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t\n", c.Filesystem,
+		note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken), 0o644)
 }

@@ -33,12 +33,23 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 	for heldUntil := time.Now().Add(heldSilence); ; {
 		open, again := t.count(request.Partition, roll, newest, heldUntil)
 		if again == nil {
-			return &api.CensusReply{Open: open}, nil
+			return &api.CensusReply{Open: among(open, request.Among)}, nil
 		}
 		if err := t.await(ctx, again); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// among returns those of a sorted list that were asked about.
+func among(open, asked []paddock.Inode) []paddock.Inode {
+	if len(asked) == 0 {
+		return open
+	}
+	return slices.DeleteFunc(slices.Clone(asked), func(inode paddock.Inode) bool {
+		_, isOpen := slices.BinarySearch(open, inode)
+		return !isOpen
+	})
 }
 
 // count returns p's open inodes once every epoch up to newest has answered the

@@ -50,6 +50,9 @@ func (t *term) noteHeld(ctx context.Context, request *api.HeldRequest) (*api.Hel
 	if len(request.Name) > maxNameBytes {
 		return nil, fmt.Errorf("malformed name: %w", syscall.EINVAL)
 	}
+	if err := t.checkLead(); err != nil {
+		return nil, err
+	}
 	key := heldKey{wire.PeerOf(ctx).Name, request.Epoch}
 	t.mu.Lock()
 	defer t.mu.Unlock()

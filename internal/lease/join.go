@@ -54,7 +54,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 		}
 	}
 	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot,
-		Time: time.Now().UnixNano(), Room: t.Room()}, nil
+		Time: time.Now().UnixNano(), Room: t.Room(), Cramped: t.cramped()}, nil
 }
 
 // meet makes the epoch a tenant at once, for a census or a fence that comes before its first renewal.

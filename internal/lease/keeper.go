@@ -25,9 +25,16 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
+// A Store holds the epochs.
+type Store interface {
+	kv.DB
+	// Room fails if a disk that holds the partition is nearly full.
+	Room(paddock.Partition) error
+}
+
 // Config is what a Keeper needs.
 type Config struct {
-	DB     kv.DB
+	DB     Store
 	Server *wire.Server
 	// Router, if not nil, lets this server pass renewals on to the leader.
 	Router *route.Router

@@ -110,7 +110,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	l.roundTrip.note(asked)
 	l.noteTime(reply.Time)
 	l.space.saidLow = wait.NewBell()
-	l.noteSpace(reply.Room)
+	l.noteSpace(reply.Room, reply.Cramped)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
 	return l, nil
@@ -279,7 +279,7 @@ func (l *Lease) keepAlive() {
 			request.Lease = reply.Lease
 			ticker.Reset(reply.Lease / renewalsPerLease)
 		}
-		l.noteSpace(reply.Room)
+		l.noteSpace(reply.Room, reply.Cramped)
 		if reply.SealThrough != 0 && len(l.seals) == 0 {
 			l.seals <- reply.SealThrough
 		}

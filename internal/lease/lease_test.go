@@ -485,6 +485,24 @@ func (f *farm) census(p paddock.Partition) []paddock.Inode {
 	return reply.Open
 }
 
+func TestACensusAnswersThoughMoreFilesAreOpenThanFitInAReply(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		const each = 530_000
+		for m, name := range []string{"a", "b"} {
+			open := make([]paddock.Inode, each)
+			for i := range open {
+				open[i] = paddock.MakeInode(1, uint64(1+m*each+i))
+			}
+			f.take(f.router(name, paddock.RoleMount), lease.Request{Name: name, Open: func(time.Time) ([]paddock.Inode, bool) { return open, true }})
+		}
+		held, free := paddock.MakeInode(1, 2*each), paddock.MakeInode(1, 2*each+1)
+		reply, err := route.Call(f.Context(), f.router("admin", paddock.RoleAdmin), paddock.Control, api.Census, &api.CensusRequest{Partition: 1, Among: []paddock.Inode{free, held}})
+		if err != nil || !slices.Equal(reply.Open, []paddock.Inode{held}) {
+			f.Errorf("the census failed, or named other files: %v", err)
+		}
+	})
+}
+
 func TestACensusWaitsForTheNewEpochOfAMountThatRejoins(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		file, node := paddock.MakeInode(1, 7), f.router("node", paddock.RoleMount)
@@ -607,3 +625,5 @@ func TestAMountThatCannotHaveItsNameBackIsNotListedAsHeld(t *testing.T) {
 		})
 	}
 }
+
+func (*farm) Room(paddock.Partition) error { return nil }

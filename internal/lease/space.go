@@ -1,8 +1,10 @@
 package lease
 
 import (
+	"slices"
 	"sync/atomic"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -11,9 +13,20 @@ import (
 type spaceNews struct {
 	low     atomic.Bool
 	saidLow wait.Bell
+	cramped atomic.Pointer[[]paddock.Partition]
 }
 
-func (l *Lease) noteSpace(room api.Room) {
+func (t *term) cramped() (partitions []paddock.Partition) {
+	for p := range t.DB.Partitions() {
+		if t.DB.Room(paddock.Partition(p)) != nil {
+			partitions = append(partitions, paddock.Partition(p))
+		}
+	}
+	return partitions
+}
+
+func (l *Lease) noteSpace(room api.Room, cramped []paddock.Partition) {
+	l.space.cramped.Store(&cramped)
 	switch room {
 	case api.RoomAmple:
 		l.space.low.Store(false)
@@ -28,3 +41,8 @@ func (l *Lease) IsSpaceLow() bool { return l.space.low.Load() }
 
 // LowSpace rings each time that they say so.
 func (l *Lease) LowSpace() wait.Bell { return l.space.saidLow }
+
+// IsCramped reports whether the servers last said that a metadata server of the partition was full.
+func (l *Lease) IsCramped(p paddock.Partition) bool {
+	return slices.Contains(*l.space.cramped.Load(), p)
+}

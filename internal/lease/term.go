@@ -16,6 +16,9 @@ import (
 // ticksPerLease is how finely silence is measured.
 const ticksPerLease = 40
 
+// A leader doubts its lead once the store has not confirmed it for doubtTicks.
+const doubtTicks = ticksPerLease / 10
+
 // A term is what one leader knows of the epochs that are not yet fenced.
 //
 // It measures silence in ticks, not by the clock, and a tick counts only if the
@@ -29,6 +32,8 @@ type term struct {
 	joining chan struct{} // joins would all conflict on one counter, so they queue here
 	// lastFence is the last fence number that was drawn. None is given twice, even once its name has been forgotten.
 	lastFence atomic.Uint64
+	// confirmed is how long after began the store last answered.
+	confirmed atomic.Int64
 
 	mu       sync.Mutex
 	tenants  map[paddock.Epoch]*tenant
@@ -101,6 +106,7 @@ func (t *term) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	t.confirmed.Store(int64(time.Since(t.began)))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, record := range found {
@@ -118,6 +124,15 @@ func (t *term) catchUp(ctx context.Context) error {
 		}
 	}
 	t.newest = max(t.newest, newest)
+	return nil
+}
+
+// checkLead sends a mount to look for another leader, if this one may have been deposed without hearing of it.
+// A successor would count the mount as silent for as long as this one answered.
+func (t *term) checkLead() error {
+	if time.Since(t.began)-time.Duration(t.confirmed.Load()) > doubtTicks*t.Length/ticksPerLease {
+		return paddock.ErrNotLeader
+	}
 	return nil
 }
 
@@ -146,6 +161,7 @@ func (t *term) run() {
 }
 
 func (t *term) tick() {
+	t.Room() // a renewal waits for this too, and that wait is nobody's silence
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, tenant := range t.tenants {
@@ -190,7 +206,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	if err := checkName(renewal.Holder, request.Epoch, tenant.holder); err != nil {
 		return nil, err
 	}
-	room := t.Room()
+	room, cramped := t.Room(), t.cramped()
 	if !request.Held && tenant.rejoining.Load() {
 		if err := t.noteRejoined(ctx, request.Epoch, tenant); err != nil {
 			return nil, err
@@ -199,6 +215,9 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tenant.silentTicks, tenant.roundTrip = 0, request.RoundTrip
+	if err := t.checkLead(); err != nil {
+		return nil, err
+	}
 	if request.Lease > 0 {
 		tenant.lease = min(tenant.lease, request.Lease)
 	}
@@ -211,7 +230,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	if max(tenant.partial.roll, 1) <= request.PartRoll && request.PartRoll <= t.roll {
 		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
-	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room}
+	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room, Cramped: cramped}
 	tenant.sealThrough = 0
 	return reply, nil
 }

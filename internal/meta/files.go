@@ -59,15 +59,16 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Extents.Handle(server, f.extents)
 	api.List.Handle(server, f.list)
 	api.Beneath.Handle(server, f.beneath)
+	api.HasRoom.Handle(server, f.hasRoom)
 
 	api.Clock.Handle(server, readClock)
 	api.Make.Handle(server, f.make)
 	api.Link.Handle(server, f.link)
 	api.Remove.Handle(server, f.remove)
-	api.UnlinkMany.Handle(server, f.unlinkMany)
 	api.Rename.Handle(server, f.rename)
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
+	api.SetIncomplete.Handle(server, f.setIncomplete)
 	api.Allocate.Handle(server, f.allocate)
 	api.Delegate.Handle(server, f.delegate)
 
@@ -130,10 +131,6 @@ func (f *files) remove(ctx context.Context, r *api.RemoveRequest) (*api.Affected
 	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Remove(r) })
 }
 
-func (f *files) unlinkMany(ctx context.Context, r *api.UnlinkManyRequest) (*api.Affected, error) {
-	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.UnlinkMany(r) })
-}
-
 func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected, error) {
 	if err := f.exists(r.ToDir.Partition()); err != nil {
 		return nil, err
@@ -171,6 +168,10 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 	return attr, err
 }
 
+func (f *files) setIncomplete(ctx context.Context, r *api.SetIncompleteRequest) (*wire.Empty, error) {
+	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetIncomplete(r) })
+}
+
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.Allocate(r) })
 }
@@ -198,6 +199,13 @@ func grow[Reply any](ctx context.Context, f *files, home paddock.Partition, requ
 		}
 		return run(c)
 	})
+}
+
+func (f *files) hasRoom(_ context.Context, r *api.HasRoomRequest) (*wire.Empty, error) {
+	if err := f.leads(r.Partition); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, f.store.Room(r.Partition)
 }
 
 // exists refuses a partition that no inode can be in.

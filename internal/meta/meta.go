@@ -21,6 +21,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/backup"
@@ -50,7 +51,7 @@ type Config struct {
 	// RootUID and RootGID own the top directory when the filesystem is new.
 	RootUID, RootGID uint32
 	// BlockServers are the addresses of those that are witnesses. See store.Config.
-	BlockServers, SpreadBlockServers []string
+	BlockServers, SpreadBlockServers, NearBlockServers []string
 	// Peers are as in store.Config.
 	Peers []string
 	// HighWater and NoteHighWater show a disk to be old when no witness can. See store.Config.
@@ -87,9 +88,10 @@ func Run(ctx context.Context, cfg Config) error {
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
-		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers,
+		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
+		ShowsChange: func(key []byte) bool { return schema.TableOf(kv.Key(key)) == schema.Receipts },
 	})
 	if err != nil {
 		return err

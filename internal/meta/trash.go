@@ -7,8 +7,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
-	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 // settledTimeout is short, because the caller's kernel has the directory locked meanwhile.
@@ -21,20 +21,29 @@ func (f *files) setTrash(ctx context.Context, r *api.SetTrashRequest) (*api.SetT
 	}
 	ctx, cancel := context.WithTimeout(ctx, settledTimeout)
 	defer cancel()
-	var settled bool
-	// One transaction, since the work moves from partition to partition.
-	err = f.store.View(ctx, r.Dir.Partition(), func(tx kv.Tx) error {
-		settled = true
-		for p := range paddock.Partition(f.store.Partitions()) {
-			settled = settled && len(tx.Scan(schema.TrashPolicies.In(p), 1)) == 0
+	// The work moves from partition to partition, so one look at each could miss it.
+	first, wasIdle := f.thoroughPolicies(ctx)
+	second, isIdle := f.thoroughPolicies(ctx)
+	return &api.SetTrashReply{Settled: wasIdle && isIdle && first == second}, nil
+}
+
+// thoroughPolicies returns how many such requests there have ever been, and whether it has seen that none is left.
+func (f *files) thoroughPolicies(ctx context.Context) (total int64, idle bool) {
+	for p := range paddock.Partition(f.store.Partitions()) {
+		work, err := route.Call(ctx, f.store.Router(), p, reclaim.AskPolicies, &reclaim.PoliciesRequest{Partition: p})
+		if err != nil || work.IsPending {
+			return 0, false
 		}
-		return nil
-	})
-	return &api.SetTrashReply{Settled: settled && err == nil}, nil
+		total += work.Count
+	}
+	return total, true
 }
 
 func (f *files) listTrash(ctx context.Context, r *api.ListTrashRequest) (*api.ListTrashReply, error) {
-	return view(ctx, f, r.Dir.Partition(), r.Caller, func(c *namespace.Call) (*api.ListTrashReply, error) { return c.ListTrash(r) })
+	return view(ctx, f, r.Dir.Partition(), r.Caller, func(c *namespace.Call) (*api.ListTrashReply, error) {
+		c.Now = time.Now().UnixNano()
+		return c.ListTrash(r)
+	})
 }
 
 func (f *files) restore(ctx context.Context, r *api.RestoreRequest) (*api.Attr, error) {

@@ -53,7 +53,7 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 		}
 	}
 	r.fs.client.Between(r.inode, 0) // it is its call's first part
-	if data, unknown := f.NextData(r.ctx, w.Offset); unknown == syscall.ENXIO || unknown == nil && data >= w.Offset+uint64(len(w.Data)) {
+	if f.IsUnwritten(r.ctx, w.Offset, w.Offset+uint64(len(w.Data))) {
 		return f.record.Write(r.ctx, w, take) // a hole, as where nodes fill a file in parts
 	}
 	return cmp.Or(f.record.Extend(r.ctx), err)

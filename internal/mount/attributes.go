@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	// preferredIOBytes sizes the buffers of stdio and the like. Each write is a trip through the kernel.
-	preferredIOBytes = 128 << 10
-	blockBytes       = 4 << 10
+	blockBytes = 4 << 10
 	// There is no table of inodes to run out of, but programs expect a figure.
 	freeInodes = 1 << 40
 )
@@ -84,6 +82,15 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	}
 	file := fs.inodes.Use(r.inode)
 	defer file.Done()
+	// The kernel passes on a reply that it ignores. A check of permissions would go by what it held before.
+	if size, shrunk := file.HasShrunkUnseen(answer.Size); shrunk && r.thread().IsInStat() {
+		kernel{fs}.Expire(r.inode)
+		answer.Size, answer.AttrLasts = size, 0
+		return answer, nil
+	}
+	if file.IsChanging(answer.Size) && r.thread().HoldsFileLock() {
+		file.Locked()
+	}
 	size, err := file.Stat(r.ctx, uint32(r.thread()), answer.Size)
 	if size != answer.Size || file.HasCachedReads() {
 		answer.Size, answer.AttrLasts = size, 0
@@ -221,7 +228,7 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 }
 
 func fillAttr(out *fuse.Attr, attr *api.Attr) {
-	*out = fuse.Attr{Ino: uint64(attr.Inode), Size: attr.Size, Blocks: (attr.Allocated + 511) / 512, Blksize: preferredIOBytes,
+	*out = fuse.Attr{Ino: uint64(attr.Inode), Size: attr.Size, Blocks: (attr.Allocated + 511) / 512, Blksize: client.BlockBytes,
 		Mode: attr.Mode, Nlink: attr.Links, Owner: fuse.Owner{Uid: attr.UID, Gid: attr.GID}, Rdev: attr.Rdev}
 	out.Atime, out.Atimensec = splitTime(attr.Atime)
 	out.Mtime, out.Mtimensec = splitTime(attr.Mtime)

@@ -19,6 +19,9 @@ type openDir struct {
 	mu sync.Mutex
 	// began is when it was last read from its start.
 	began time.Time
+	// given has the offsets after the entries of the last reply that had any. The first of those entries has the number givenFrom.
+	given     []uint64
+	givenFrom uint64
 }
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -39,24 +42,32 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	return r.end(err)
 }
 
-// ReadDir uses the number of the next entry as the offset.
 func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	dir := fs.dirs.get(in.Fh)
 	dir.mu.Lock()
 	defer dir.mu.Unlock()
 	if in.Offset == 0 {
-		dir.began = time.Now()
+		dir.began, dir.given = time.Now(), nil
 	}
-	entries, err := dir.Read(r.ctx, in.Offset)
-	given := 0
+	number, err := dir.seek(r.ctx, in.Offset)
+	if err != nil {
+		return r.end(err)
+	}
+	entries, err := dir.Read(r.ctx, number)
+	var given []uint64
 	for _, entry := range entries {
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type}) {
+		offset := offsetAfter(entry.Name)
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type, Off: offset}) {
 			break
 		}
-		given++
+		listedNames.Add(offset, entry.Name)
+		given = append(given, offset)
 	}
-	dir.Gave(in.Offset, given)
+	if len(given) > 0 {
+		dir.given, dir.givenFrom = given, number
+	}
+	dir.Gave(number, len(given))
 	return r.end(err)
 }
 

@@ -52,6 +52,7 @@ type filesystem struct {
 	followed   *lru.Cache[paddock.Inode, *followedFile]
 	truncators truncators
 	visitors   visitors
+	loads      atomic.Int64 // that are under way
 
 	mountpoint string // absolute, and through no symbolic link
 	number     uint64 // of its device

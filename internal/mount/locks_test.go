@@ -83,3 +83,25 @@ func TestALockThatGivesEBADFIsNotHeldOnAMountThatCannotTraceItsCaller(t *testing
 	}
 	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock))
 }
+
+func TestALostLockBarsTheShellThatInheritedIt(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	script := command(t, `cd "$1"; exec 9>lock; flock 9; echo locked; read -r; mkdir old || echo barred; exec 9>&-
+		until mkdir new; do sleep 0.1; done`, c.Mount(1))
+	goOn, err := script.StdinPipe()
+	must(t, err)
+	said, err := script.StdoutPipe()
+	must(t, errors.Join(err, script.Start()))
+	_, err = io.ReadFull(said, make([]byte, len("locked\n")))
+	must(t, err)
+	c.Must("fence", "mount1")
+	must(t, mount.Rejoin(c.Mount(1)))
+	put(t, c.Mount(1), "bystander", nil)
+	_, err = io.WriteString(goOn, "\n")
+	must(t, err)
+	if rest, _ := io.ReadAll(said); string(rest) != "barred\n" {
+		t.Error("the shell made a directory after it had lost its lock")
+	}
+	must(t, script.Wait())
+}

@@ -22,7 +22,10 @@ import (
 const (
 	subtype = "paddock"
 	// maxBackground bounds the kernel's read-ahead and write-back requests. Reads that wait for a delegation must not crowd out the write-backs of a recall.
-	maxBackground = 1024
+	// So it is all that FUSE allows, and maxLoads bounds their memory.
+	maxBackground = 1<<16 - 1
+	// Beyond maxLoads, read-ahead of several pages is refused. The kernel asks again for each page that is wanted.
+	maxLoads = 1024
 	// lingerFor is how long Run waits for the kernel to let go of a mount that it has detached.
 	lingerFor = cache.LongestLoan
 	// "umount -f" ends the connection first. It is given unmountLooks of unmountPause to take the mount away too.
@@ -82,7 +85,10 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 	select {
 	case err := <-served:
-		return cmp.Or(err, fs.checkUnmounted())
+		if err = cmp.Or(err, fs.checkUnmounted()); err != nil {
+			time.Sleep(time.Until(fs.loans.stop()))
+		}
+		return err
 	case <-ctx.Done():
 	}
 	time.Sleep(time.Until(fs.loans.stop()))

@@ -61,10 +61,7 @@ func (fs *filesystem) lookedUp(r *request, name schema.Link) (_ paddock.Inode, i
 // publishLocked is for a file whose lock the kernel holds, so that no write is under way. It is about to get a name.
 func (fs *filesystem) publishLocked(r *request, file paddock.Inode) error {
 	fs.client.Between(file, 0)
-	if err := fs.publishFile(*r, file); err != nil {
-		return err
-	}
-	return fs.client.CheckComplete(r.ctx, file)
+	return fs.publishFile(*r, file)
 }
 
 func (fs *filesystem) publishFile(r request, file paddock.Inode) error {

@@ -21,7 +21,8 @@ import (
 )
 
 // noteName has the version of its format, the device and its incarnation, the inode, the process and its start, and a serial number.
-const noteName = "v1.%d.%d.%d.%d.%d.%d"
+// heritableSuffix follows it if the lock belongs to an open file.
+const noteName, heritableSuffix = "v1.%d.%d.%d.%d.%d.%d", ".heritable"
 
 // takers keeps an empty file for each holder of a lock, where the next mount at this place will find it.
 //
@@ -37,6 +38,8 @@ type takers struct {
 
 	mu        sync.Mutex
 	inherited []*taker
+	// heritable has the *taker of each such lock that is held through this mount.
+	heritable sync.Map
 }
 
 type taker struct {
@@ -44,6 +47,8 @@ type taker struct {
 	device, incarnation uint64
 	inode               paddock.Inode
 	note                string
+	of                  *takers
+	heirs               atomic.Pointer[[]proc.Process] // as of the last rejoin
 }
 
 // newTakers reads what the earlier mounts at the place have left. The device is this one's.
@@ -51,23 +56,30 @@ func newTakers(mountpoint string, device uint64, log *slog.Logger) *takers {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc no process can be seen either
 	place := sha256.Sum256(append(boot, mountpoint...))
 	ts := &takers{device: device, incarnation: incarnation(device), log: log}
-	dir := notesDir()
+	dir, isNew := notesDir()
 	if dir == "" {
 		return ts
 	}
 	ts.prefix = filepath.Join(dir, fmt.Sprintf("lock.%x.", place[:8]))
 	notes, _ := filepath.Glob(ts.prefix + "*")
+	holders := sync.OnceValue(proc.Holders)
 	for _, note := range notes {
-		t := &taker{note: note}
+		t := &taker{note: note, of: ts}
 		if _, err := fmt.Sscanf(strings.TrimPrefix(note, ts.prefix), noteName, &t.device, &t.incarnation, &t.inode, &t.PID, &t.Started, new(uint64)); err != nil {
 			continue
 		}
 		// A device number is used again only once nothing is open on it.
+		if t.device != device && strings.HasSuffix(note, heritableSuffix) && incarnation(t.device) == t.incarnation {
+			ts.inherit(t.file(), t.heirsAmong(holders()))
+		}
 		if t.device == device || !t.believes() {
 			t.Forget()
 			continue
 		}
 		ts.inherited = append(ts.inherited, t)
+	}
+	if isNew {
+		ts.suspectStranded(holders())
 	}
 	if len(ts.inherited) > 0 {
 		log.Warn("processes lost locks with the last mount here, and may change nothing until they close those files",
@@ -76,25 +88,33 @@ func newTakers(mountpoint string, device uint64, log *slog.Logger) *takers {
 	return ts
 }
 
-// notesDir returns a directory that only this user can change, or nothing.
-func notesDir() string {
+// notesDir returns a directory that only this user can change, or nothing, and whether it had to be made.
+func notesDir() (_ string, isNew bool) {
 	uid := os.Geteuid()
 	for _, dir := range []string{"/run/paddock-locks", fmt.Sprintf("/run/user/%d/paddock-locks", uid), fmt.Sprintf("/tmp/paddock-locks.%d", uid)} {
-		_ = os.Mkdir(dir, 0o700) // what counts is what is there afterwards
+		isNew = os.Mkdir(dir, 0o700) == nil // what counts is what is there afterwards
 		var stat syscall.Stat_t
 		if syscall.Lstat(dir, &stat) == nil && stat.Mode == syscall.S_IFDIR|0o700 && int(stat.Uid) == uid && unix.Access(dir, unix.W_OK) == nil {
-			return dir
+			return dir, isNew
 		}
 	}
-	return ""
+	return "", false
 }
 
 // Note implements client.Takers.
-func (ts *takers) Note(pid uint32, inode paddock.Inode) client.Taker {
-	t := &taker{Process: proc.Find(pid), device: ts.device, incarnation: ts.incarnation, inode: inode}
+func (ts *takers) Note(pid uint32, inode paddock.Inode, heritable bool) client.Taker {
+	t, suffix := &taker{Process: proc.Find(pid), device: ts.device, incarnation: ts.incarnation, inode: inode, of: ts}, ""
+	if heritable {
+		ts.heritable.Store(t, nil)
+		suffix = heritableSuffix
+	}
+	return ts.write(t, suffix)
+}
+
+func (ts *takers) write(t *taker, suffix string) *taker {
 	err := os.ErrNotExist
 	if ts.prefix != "" {
-		t.note = ts.prefix + fmt.Sprintf(noteName, t.device, t.incarnation, uint64(inode), t.PID, t.Started, ts.serial.Add(1))
+		t.note = ts.prefix + fmt.Sprintf(noteName, t.device, t.incarnation, uint64(t.inode), t.PID, t.Started, ts.serial.Add(1)) + suffix
 		err = unix.Mknod(t.note, unix.S_IFREG|0o600, 0)
 	}
 	if err != nil {
@@ -110,15 +130,20 @@ func (ts *takers) Bars(who client.Caller) bool {
 	ts.mu.Lock()
 	inherited := slices.Clone(ts.inherited)
 	ts.mu.Unlock()
+	over, ended := map[*taker]bool{}, map[proc.Process]bool{}
 	for _, t := range inherited {
-		theirs := who.Within != nil && who.Within(t.PID)
+		theirs := who.Within(t.PID)
 		if theirs && t.believes() {
 			return true
 		}
-		if theirs || !t.Alive() {
-			ts.drop(func(other *taker) bool { return other == t })
+		if _, asked := ended[t.Process]; !asked {
+			ended[t.Process] = !t.Alive()
+		}
+		if theirs || ended[t.Process] {
+			over[t] = true
 		}
 	}
+	ts.drop(func(t *taker) bool { return over[t] })
 	return false
 }
 
@@ -167,5 +192,6 @@ func incarnation(device uint64) uint64 {
 
 // Forget implements client.Taker.
 func (t *taker) Forget() {
+	t.of.heritable.Delete(t)
 	_ = syscall.Unlink(t.note) // it may never have been made
 }

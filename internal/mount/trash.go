@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/trash"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
@@ -27,13 +28,22 @@ const (
 	errUnsettled = syscall.EINPROGRESS
 )
 
+// unchecked returns the caller of a request for which the kernel has checked no permission, and so no capability either.
+func (r *request) unchecked() client.Caller {
+	who := r.caller
+	if who.UID == 0 {
+		who.IsLimited, who.UserNamespace = true, r.thread().Privileges
+	}
+	return who
+}
+
 func (fs *filesystem) setTrash(r *request, value []byte) error {
 	var request api.SetTrashRequest
 	if _, err := request.UnmarshalMsg(value); err != nil {
 		return syscall.EINVAL
 	}
 	request.Dir = r.inode
-	settled, err := fs.client.SetTrash(r.ctx, r.caller, request)
+	settled, err := fs.client.SetTrash(r.ctx, r.unchecked(), request)
 	if err == nil && !settled {
 		return errUnsettled
 	}
@@ -46,7 +56,7 @@ func (fs *filesystem) restore(r *request, value []byte) error {
 		return syscall.EINVAL
 	}
 	request.Dir = r.inode
-	return fs.client.Restore(r.ctx, r.caller, request)
+	return fs.client.Restore(r.ctx, r.unchecked(), request)
 }
 
 func (fs *filesystem) Ioctl(cancel <-chan struct{}, in *fuse.IoctlIn, given []byte, _ *fuse.IoctlOut, into []byte) fuse.Status {
@@ -59,7 +69,7 @@ func (fs *filesystem) Ioctl(cancel <-chan struct{}, in *fuse.IoctlIn, given []by
 		return r.end(syscall.EINVAL)
 	}
 	request.Dir = r.inode
-	reply, err := fs.client.ListTrash(r.ctx, r.caller, request)
+	reply, err := fs.client.ListTrash(r.ctx, r.unchecked(), request)
 	if err != nil {
 		return r.end(err)
 	}
@@ -85,6 +95,18 @@ func (Trash) Set(dir string, request api.SetTrashRequest) (settled bool, err err
 // Restore takes one entry out of the trash.
 func (Trash) Restore(dir string, request api.RestoreRequest) error {
 	return setAttribute(dir, restoreAttribute, &request)
+}
+
+// IsPaddock fails unless the directory is on a Paddock mount that is not read-only. It needs no right to read it.
+func IsPaddock(dir string) error {
+	switch err := unix.Setxattr(dir, restoreAttribute, nil, 0); err {
+	case syscall.EINVAL:
+		return nil
+	case nil, syscall.EOPNOTSUPP:
+		return trash.ErrNotPaddock
+	default:
+		return err
+	}
 }
 
 func setAttribute(dir, name string, request wire.Message) error {

@@ -50,8 +50,6 @@ func (fs *filesystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name
 		return r.endChange(fs.setTrash(&r, value))
 	case restoreAttribute:
 		return r.endChange(fs.restore(&r, value))
-	case unlinkAttribute:
-		return r.endChange(fs.unlinkMany(&r, value))
 	case acl.AccessName:
 		r.findFsetid() // it sets the mode too
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -274,4 +275,34 @@ func TestADiskWhoseLastStartNoWitnessHeardOfCondemnsNobody(t *testing.T) {
 			c.awaitHealth()
 		})
 	}
+}
+
+func TestAHistoryThatNoRestoreGaveUpCanBeSalvaged(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		late := c.servers[0]
+		c.restoreAllBut(late)
+		c.start(late)
+		time.Sleep(20 * time.Second)
+		c.awaitHealth()
+		c.expect(key(0, "undone"), "")
+
+		c.crash(late)
+		names, err := late.fs.List("data")
+		kept := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "abandoned-") })
+		if kept < 0 {
+			t.Fatalf("it has only %v: %v", names, err)
+		}
+		disk := vfs.NewCrashableMem()
+		_, err = vfs.Clone(late.fs, disk, "data/"+names[kept], "data")
+		c.must(err)
+		c.loseDisks(c.except(late)...)
+		late.fs = disk
+		c.start(late)
+		time.Sleep(3 * time.Second)
+		c.must(c.salvage(late))
+		c.expect(key(0, "undone"), "v")
+		c.awaitHealth()
+	})
 }

@@ -29,6 +29,8 @@ type Config struct {
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice of them, which no one failure domain has most of.
 	SpreadBlockServers []string
+	// NearBlockServers are those on this server's host or in its failure domain, whose disks may go back together with its own.
+	NearBlockServers []string
 	// Peers are addresses that other servers have had. They are asked for copies if the store is too damaged to name them.
 	Peers []string
 	// HighWater is what NoteHighWater was last given. That, if not nil, should keep it somewhere other than in Dir.
@@ -57,6 +59,8 @@ type Config struct {
 	// Salvaged, if not nil, makes changes to a partition in the same step as its salvage. It can reach no other.
 	// A restore is a salvage of every partition, and is uneven only if their copies are of different moments.
 	Salvaged func(_ kv.Tx, _ paddock.Partition, _ kv.Leap, uneven bool)
+	// ShowsChange reports whether a row is stored only by a change that a user asked for. A store that is backed up needs it.
+	ShowsChange func(key []byte) bool
 	// MigrateRow, if not nil, returns the value that a row of an older format has in paddock.Format. It must be a pure function.
 	MigrateRow func(from int, k kv.Key, value []byte) []byte
 

@@ -95,3 +95,23 @@ func TestAServerWithNoRoomForTwoStatesDropsItsOldOneButOnlyBesideAllOtherVoters(
 		c.expect(key(0, rows-1), string(noise))
 	})
 }
+
+func TestALostServerThatReturnsFullIsGivenNoShareUntilItHasRoom(t *testing.T) {
+	t.Parallel()
+	simulate(t, 4, 4, func(t *testing.T, c *cluster) {
+		c.config.Replicas, c.config.Grace = 3, 5*time.Second
+		c.boot()
+		spare := c.servers[3]
+		isLost := func() bool { return c.status(c.servers[0]).Members[3].Lost }
+		c.crash(spare)
+		c.eventually("it was lost", isLost)
+		spare.usage.Store(&vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: 3 << 20})
+		c.start(spare)
+		time.Sleep(30 * time.Second)
+		if err := c.changeServers(AddServer, spare); err == nil || !isLost() {
+			t.Fatalf("it was given a share, and adding it gave %v", err)
+		}
+		spare.usage.Store(nil)
+		c.eventually("it was given a share", func() bool { return !isLost() })
+	})
+}

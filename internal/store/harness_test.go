@@ -65,7 +65,8 @@ func (s *slowness) MaybeError(op errorfs.Op) error {
 // A server is a name and a disk, and perhaps a store running on them.
 type server struct {
 	name string
-	addr string // if it is not the name
+	addr string   // if it is not the name
+	near []string // the block servers on its host
 	fs   *vfs.MemFS
 	// onSync, if set, runs before each sync of the log while the store runs, and may fail it.
 	// Pebble makes other syncs under a mutex, where a sleep would stop virtual time.
@@ -220,6 +221,7 @@ func (c *cluster) tryStart(s *server) (err error) {
 	config := c.config
 	config.Name, config.FS, config.Metrics = s.name, sizedFS{errorfs.Wrap(s.fs, s), s}, l.metrics
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
+	config.NearBlockServers = s.near
 	if c.keepsNotes {
 		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater) {
 			if !l.crashed.Load() {

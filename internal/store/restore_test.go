@@ -14,7 +14,7 @@ import (
 )
 
 func (c *cluster) restore() (*host.Restored, error) {
-	return host.Restore(within(c.t, 20*time.Second), c.admin, c.founders())
+	return host.Restore(within(c.t, 20*time.Second), c.admin, c.founders(), host.RestoreOptions{})
 }
 
 func (c *cluster) mustRestore() {
@@ -170,7 +170,7 @@ func TestARestoreThatAPowerCutEndsAnywhereCanBeRunAgain(t *testing.T) {
 			c.slowSyncs(time.Millisecond)
 			ctx, cancel := context.WithTimeout(t.Context(), after)
 			defer cancel()
-			_, err := host.Restore(ctx, c.admin, c.founders())
+			_, err := host.Restore(ctx, c.admin, c.founders(), host.RestoreOptions{})
 			ended = err == nil
 			c.crash(c.servers...)
 			c.start(c.servers...)

@@ -145,3 +145,13 @@ func TestARackWithMostOfTheFirstSeatsIsNotWaitedFor(t *testing.T) {
 		c.put(key(0, "k"), "v")
 	})
 }
+
+func TestNineReplicasOutlastTheLossOfTheFirstFour(t *testing.T) {
+	t.Parallel()
+	simulate(t, 9, 1, func(t *testing.T, c *cluster) {
+		c.config.Replicas = 9
+		c.boot()
+		c.crash(c.servers[:4]...)
+		c.put(key(0, "k"), "v")
+	})
+}

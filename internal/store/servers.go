@@ -136,7 +136,7 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 func (c *ServerChange) apply(server host.Server, r *host.Roster, status *Status) (host.Server, error) {
 	switch c.Action {
 	case AddServer:
-		return host.Server{Name: c.Name, Addr: c.Addr}, mayAdd(c, r)
+		return host.Server{Name: c.Name, Addr: c.Addr}, mayAdd(c, r, status)
 	case DrainServer:
 		server.Draining = true
 		return server, mayDrain(c.Name, len(r.Placement[0]), status)
@@ -148,7 +148,12 @@ func (c *ServerChange) apply(server host.Server, r *host.Roster, status *Status)
 	return server, fmt.Errorf("action %d: %w", c.Action, paddock.ErrVersion)
 }
 
-func mayAdd(c *ServerChange, r *host.Roster) error {
+func mayAdd(c *ServerChange, r *host.Roster, status *Status) error {
+	for _, m := range status.Members {
+		if m.Name == c.Name && m.Up && m.Full && (m.Lost || m.Draining) {
+			return fmt.Errorf("the disk of %s is nearly full, and every partition that it held would refuse to grow; make room there first", m.Name)
+		}
+	}
 	for _, s := range r.Servers {
 		if !s.Removed && (s.Name == c.Name) != (s.Addr == c.Addr) {
 			return fmt.Errorf("%s is already at %s; drain and remove it first, or choose another name and address", s.Name, s.Addr)

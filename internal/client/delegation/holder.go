@@ -168,13 +168,24 @@ func (h *Holder) Guards(file paddock.Inode) bool {
 	return r != nil && r.guards()
 }
 
+// IsWaiting reports whether the mount waits to acquire any file.
+func (h *Holder) IsWaiting() bool {
+	return h.anyRecord(func(r *record) bool {
+		return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.borrows })
+	})
+}
+
 // AnyAwaited reports whether another mount may be waiting for some of this one's writes.
 func (h *Holder) AnyAwaited() bool {
+	return h.anyRecord(func(r *record) bool { return r.recalled && r.guards() })
+}
+
+func (h *Holder) anyRecord(is func(*record) bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, w := range h.watches {
 		for _, r := range w.records {
-			if r.recalled && r.guards() {
+			if is(r) {
 				return true
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ var (
 	ErrNotInTrash       = errors.New("the trash has nothing there that you may restore")
 	ErrNameTaken        = errors.New("something newer has its name")
 	ErrOtherPermissions = errors.New("a directory above it has been made again, with other owners or permissions")
+	ErrThinned          = errors.New("the trash no longer has all that was deleted from it")
+	ErrWithheld         = errors.New("you may not restore all that was deleted from it")
 )
 
 // Options narrow what Restore puts back.
@@ -39,7 +42,7 @@ type Options struct {
 // A Result says what Restore did.
 type Result struct {
 	Restored int
-	// Left has the paths that stay in the trash, and why.
+	// Left has the paths that are not back whole, and why.
 	Left map[string]error
 }
 
@@ -66,29 +69,51 @@ func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Re
 }
 
 func (r *restoration) begin(at string, options Options) error {
-	versions, err := r.versions(at)
+	versions, err := r.chosen(at, options)
+	if err == nil && len(versions) > 0 && len(versions[0].in.via) > 0 {
+		if err = r.revive(versions[0].in); err == nil {
+			versions, err = r.chosen(at, options) // they are reached in another way now
+		}
+	}
 	if err != nil {
 		return err
 	}
-	chosen := slices.IndexFunc(versions, func(e Entry) bool {
-		return e.Deleted >= r.since && (options.Deleted == 0 || e.Deleted == options.Deleted)
-	})
-	if chosen < 0 {
-		if isDir, err := r.isLiveDir(at); !isDir || options.Deleted != 0 || options.As != "" {
+	target := path.Join(path.Dir(at), cmp.Or(options.As, path.Base(at)))
+	if target != at || options.Deleted != 0 && len(versions) == 0 {
+		// Only a directory that an earlier call has brought back is filled.
+		isDir, err := r.isLiveDir(target)
+		if err != nil {
 			return err
 		}
-		return r.fill(at, false, directory{base: at})
+		if isDir && !r.isBegun(target, api.TrashName{Name: path.Base(at), Deleted: options.Deleted}, versions) {
+			if len(versions) > 0 {
+				r.leave(target, ErrNameTaken)
+			}
+			return nil
+		}
 	}
-	e := versions[chosen]
-	if e.in, err = r.revive(e.in); err != nil {
-		return err
-	}
-	e.Path = path.Join(path.Dir(at), cmp.Or(options.As, e.Name))
-	return r.put(e, false)
+	return r.put(target, versions, false)
 }
 
-// revive restores the missing directories on the way to a deleted one, and nothing else in them. It returns where that one then is.
-func (r *restoration) revive(dir directory) (directory, error) {
+// chosen returns the versions of a path that the options ask for.
+func (r *restoration) chosen(at string, options Options) ([]Entry, error) {
+	versions, err := r.versions(at)
+	return slices.DeleteFunc(versions, func(e Entry) bool {
+		return e.Deleted < r.since || options.Deleted != 0 && e.Deleted != options.Deleted
+	}), err
+}
+
+// isBegun reports whether the directory came back as the wanted version, which with no time is any that is newer than the rest.
+func (r *restoration) isBegun(dir string, wanted api.TrashName, rest []Entry) bool {
+	page, err := r.fs.List(dir, api.ListTrashRequest{})
+	if err != nil || page.RestoredFrom.Name != wanted.Name {
+		return false
+	}
+	return page.RestoredFrom == wanted || wanted.Deleted == 0 && (len(rest) == 0 || rest[0].Deleted < page.RestoredFrom.Deleted)
+}
+
+// revive restores the missing directories on the way to a deleted one, and nothing else in them.
+func (r *restoration) revive(dir directory) error {
 	at, now := dir.base, directory{base: dir.base}
 	for _, step := range dir.via {
 		at = path.Join(at, step.Name)
@@ -99,13 +124,13 @@ func (r *restoration) revive(dir directory) (directory, error) {
 		case ErrNameTaken:
 			now = e.contents()
 			if isDir, err := r.isLiveDir(at); !isDir {
-				return now, cmp.Or(err, fmt.Errorf("%q: %w", at, ErrNameTaken))
+				return cmp.Or(err, fmt.Errorf("%q: %w", at, ErrNameTaken))
 			}
 		default:
-			return now, fmt.Errorf("%q: %w", at, err)
+			return fmt.Errorf("%q: %w", at, err)
 		}
 	}
-	return now, nil
+	return nil
 }
 
 // restore makes one request.
@@ -129,73 +154,117 @@ func (r *restoration) restore(e Entry, rewind bool) error {
 	return err
 }
 
-// put restores an entry with its contents. A directory whose name a newer one has is merged into that.
-func (r *restoration) put(e Entry, rewind bool) error {
-	refusal, live := r.restore(e, rewind), directory{base: e.Path}
-	switch {
-	case refusal == nil && e.IsDir():
-		return r.fillSoon(e.Path, true, live)
-	case refusal == nil:
-		return nil
-	case refusal == ErrNameTaken && e.IsDir():
-		isDir, err := r.isLiveDir(e.Path)
-		if err != nil {
-			return err
-		}
-		if isDir {
-			return r.fillSoon(e.Path, false, live, e.contents())
-		}
-	}
-	for _, ownFault := range []error{ErrNameTaken, ErrNotInTrash, ErrOtherPermissions, syscall.EACCES, syscall.EMLINK} {
-		if errors.Is(refusal, ownFault) {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.result.Left[e.Path] = refusal
+func (r *restoration) leave(at string, why error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.Left[at] = why
+}
+
+// unlessLeft notes a failure that is about the one path, and returns any other.
+func (r *restoration) unlessLeft(at string, failure error) error {
+	for _, ownFault := range []error{ErrNameTaken, ErrNotInTrash, ErrOtherPermissions, syscall.EACCES, syscall.EMLINK, syscall.ENAMETOOLONG} {
+		if errors.Is(failure, ownFault) {
+			r.leave(at, ownFault)
 			return nil
 		}
 	}
-	return fmt.Errorf("%q: %w", e.Path, refusal)
+	return failure
 }
 
-func (r *restoration) fillSoon(at string, isRestored bool, from ...directory) error {
-	fill := func() error { return r.fill(at, isRestored, from...) }
+// put gives a path the newest of its versions, if there is any. A directory that is then there is filled from all that have had its path.
+func (r *restoration) put(at string, versions []Entry, rewind bool) error {
+	var refusal error
+	if len(versions) > 0 {
+		newest := versions[0]
+		newest.Path = at
+		if refusal = r.restore(newest, rewind); refusal == nil {
+			if versions = versions[1:]; !newest.IsDir() && !slices.ContainsFunc(versions, isDir) {
+				return nil
+			}
+		}
+	}
+	isLive, err := r.isLiveDir(at)
+	switch {
+	case err != nil:
+		return r.unlessLeft(at, err)
+	case refusal != nil && !(isLive && versions[0].IsDir() && (refusal == ErrNameTaken || refusal == ErrOtherPermissions)):
+		err = r.unlessLeft(at, fmt.Errorf("%q: %w", at, refusal))
+	case !isLive && len(versions) > 0:
+		r.leave(at, ErrNameTaken)
+	}
+	if err != nil || !isLive {
+		return err
+	}
+	from := []directory{{base: at}}
+	for _, e := range versions {
+		if e.IsDir() {
+			from = append(from, e.contents())
+		}
+	}
+	fill := func() error { return r.unlessLeft(at, r.fill(at, from)) }
 	if r.filling.TryGo(fill) {
 		return nil
 	}
 	return fill()
 }
 
+func isDir(e Entry) bool { return e.IsDir() }
+
 // fill restores what is missing in the live directory at a path, and below it.
-func (r *restoration) fill(at string, isRestored bool, from ...directory) error {
-	entries, err := r.entries(at, "", from...)
+func (r *restoration) fill(at string, from []directory) error {
+	found, err := r.list(at, "", from...)
 	if err != nil {
 		return err
+	}
+	if found.thinnedThrough >= max(r.since, 1) {
+		r.leave(at, ErrThinned)
+	} else if found.withheldThrough >= max(r.since, 1) {
+		r.leave(at, ErrWithheld)
 	}
 	subdirectories, err := r.fs.Subdirectories(at)
 	if err := unlessOutOfSight(at, err); err != nil {
 		return err
 	}
-	// What was replaced or truncated had a successor under its name, and so is not what the tree has lost.
-	isDir := map[string]bool{}
-	entries = slices.DeleteFunc(entries, func(e Entry) bool {
-		if _, hasNewer := isDir[e.Name]; hasNewer || e.Cause != schema.Removed || e.Deleted < r.since {
-			return true
-		}
-		isDir[e.Name] = e.IsDir()
-		return false
-	})
-	for i, e := range entries {
-		// The last is the first that was deleted, and knows the directory's mtime from before.
-		if err := r.put(e, isRestored && i == len(entries)-1); err != nil {
+	entries := slices.DeleteFunc(found.entries, func(e Entry) bool { return e.Deleted < r.since })
+	versions := map[string][]Entry{}
+	for _, name := range subdirectories {
+		versions[name] = nil
+	}
+	for _, e := range entries {
+		versions[e.Name] = append(versions[e.Name], e)
+	}
+	// The one that knows the directory's old mtime must come back last.
+	names, first := slices.Sorted(maps.Keys(versions)), firstRemoved(entries, found.mtime)
+	if i, isFound := slices.BinarySearch(names, first); isFound {
+		names = append(slices.Delete(names, i, i+1), first)
+	}
+	for _, name := range names {
+		below := path.Join(at, name)
+		if err := r.put(below, r.unsucceeded(below, versions[name]), name == first); err != nil {
 			return err
 		}
 	}
-	for _, name := range subdirectories {
-		if below := path.Join(at, name); !isDir[name] {
-			if err := r.fillSoon(below, false, directory{base: below}); err != nil {
-				return err
-			}
+	return nil
+}
+
+// unsucceeded leaves out files that were saved over, if their name is still in use. The tree has not lost those.
+func (r *restoration) unsucceeded(at string, versions []Entry) []Entry {
+	if len(versions) > 0 && versions[0].Cause != schema.Removed {
+		if _, err := r.fs.IsDir(at); err == nil {
+			return slices.DeleteFunc(versions, func(e Entry) bool { return !e.IsDir() })
 		}
 	}
-	return nil
+	return versions
+}
+
+// firstRemoved returns the name that began the removals which were the last changes to a directory, or "" if another change came last.
+// Each removal leaves its own time as the mtime, and records the one before.
+func firstRemoved(entries []Entry, mtime int64) (name string) {
+	const slack = 1000 // each change that commits out of turn adds a nanosecond
+	for _, e := range entries {
+		if e.Cause == schema.Removed && e.Deleted <= mtime && mtime <= e.Deleted+slack {
+			name, mtime = e.Name, e.DirMtime
+		}
+	}
+	return name
 }

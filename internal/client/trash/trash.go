@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"syscall"
@@ -77,11 +78,11 @@ func (w walk) visitDeleted(entries []Entry, visit func(Entry)) error {
 }
 
 func (w walk) visitTrashOf(at string, dir directory, visit func(Entry)) error {
-	entries, err := w.entries(at, "", dir)
+	found, err := w.list(at, "", dir)
 	if err != nil {
 		return err
 	}
-	return w.visitDeleted(entries, visit)
+	return w.visitDeleted(found.entries, visit)
 }
 
 func (w walk) visitLive(at string, visit func(Entry)) error {
@@ -120,27 +121,48 @@ func (w walk) versions(at string) ([]Entry, error) {
 			dirs = append(dirs, e.contents())
 		}
 	}
-	return w.entries(parent, path.Base(at), dirs...)
+	found, err := w.list(parent, path.Base(at), dirs...)
+	return found.entries, err
 }
 
-// entries returns the trash of directories that have had the same path, from the newest. Only is as in a request.
-func (w walk) entries(at, only string, dirs ...directory) (entries []Entry, _ error) {
-	for _, dir := range dirs {
+// A listing is the trash of directories that have had the same path.
+type listing struct {
+	entries []Entry // from the newest
+	mtime   int64   // of the first directory
+	// These are the latest of those in the replies. A directory that cannot be read withholds everything.
+	thinnedThrough, withheldThrough int64
+}
+
+// list takes only as a request does.
+func (w walk) list(at, only string, dirs ...directory) (found listing, _ error) {
+	for i, dir := range dirs {
 		for request := (api.ListTrashRequest{Via: dir.via, Only: only}); w.ctx.Err() == nil; {
 			page, err := w.fs.List(dir.base, request)
 			if failure := unlessOutOfSight(at, err); failure != nil {
-				return nil, failure
+				return found, failure
 			}
-			if err != nil || len(page.Entries) == 0 {
+			if errors.Is(err, syscall.EACCES) {
+				found.withheldThrough = math.MaxInt64
+			} else if errors.Is(err, syscall.ENOENT) && len(dir.via) > 0 {
+				found.thinnedThrough = max(found.thinnedThrough, dir.via[len(dir.via)-1].Deleted)
+			}
+			if err != nil {
+				break
+			}
+			if i == 0 {
+				found.mtime = page.Mtime
+			}
+			found.thinnedThrough, found.withheldThrough = max(found.thinnedThrough, page.ThinnedThrough), max(found.withheldThrough, page.WithheldThrough)
+			if len(page.Entries) == 0 {
 				break
 			}
 			for _, e := range page.Entries {
-				entries, request.After = append(entries, Entry{e, path.Join(at, e.Name), dir}), e.TrashName
+				found.entries, request.After = append(found.entries, Entry{e, path.Join(at, e.Name), dir}), e.TrashName
 			}
 		}
 	}
-	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(b.Deleted, a.Deleted) })
-	return entries, w.ctx.Err()
+	slices.SortStableFunc(found.entries, func(a, b Entry) int { return cmp.Compare(b.Deleted, a.Deleted) })
+	return found, w.ctx.Err()
 }
 
 func (w walk) isLiveDir(at string) (bool, error) {

@@ -158,7 +158,7 @@ func AfterWrite(a *api.Attr, c *api.Caller) (uint32, error) {
 // SquashRoot returns the caller with nobody in the place of root, as user and as group.
 func SquashRoot(c api.Caller) api.Caller {
 	if c.UID == root {
-		c.UID = nobody
+		c.UID, c.UserNamespace = nobody, nil
 	}
 	if c.GID == root {
 		c.GID = nobody

@@ -51,6 +51,7 @@ func (c *Call) setACL(id paddock.Inode, name string, value []byte) (*api.Attr, e
 	default:
 		return nil, syscall.EACCES
 	}
+	c.retireGuard(n)
 	switch err = access.SetACL(n.attr(), &c.Caller); {
 	case err != nil:
 	case name == acl.DefaultName:

@@ -97,7 +97,7 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 	case !n.hasRoomForLink():
 		return nil, syscall.EMLINK
 	}
-	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p)); err != nil {
+	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p), c.checkComplete(n)); err != nil {
 		return nil, err
 	}
 	c.attach(p, n)
@@ -126,24 +126,6 @@ func (c *Call) Remove(r *api.RemoveRequest) (*api.Affected, error) {
 	c.saveNames(n)
 	c.stamp(p.dir)
 	return affected(n), nil
-}
-
-// UnlinkMany is many an unlink(2) in one transaction.
-func (c *Call) UnlinkMany(r *api.UnlinkManyRequest) (*api.Affected, error) {
-	if len(r.Names) > api.MaxUnlinks {
-		return nil, syscall.EINVAL
-	}
-	all := affected()
-	for _, name := range r.Names {
-		switch one, err := c.Remove(&api.RemoveRequest{Dir: r.Dir, Name: name}); err {
-		case nil:
-			all.Inodes = append(all.Inodes, one.Inodes...)
-		case syscall.ENOENT:
-		default:
-			return nil, err
-		}
-	}
-	return all, nil
 }
 
 // checkBelief refuses to empty a place if the caller would then take a directory that lives on elsewhere for removed.

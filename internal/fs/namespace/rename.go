@@ -63,6 +63,7 @@ func (c *Call) move(from, to place, source node, believed paddock.Inode) (*api.A
 		c.mayVacate(from, source, source.IsDir()),
 		c.mayFill(to),
 		c.mayReparent(from, to, source),
+		c.checkComplete(source),
 		c.checkBelief(to, believed),
 	); err != nil {
 		return nil, err
@@ -79,6 +80,7 @@ func (c *Call) replace(from, to place, source, target node, believed paddock.Ino
 		c.mayVacate(to, target, source.IsDir()),
 		c.mayReparent(from, to, source),
 		c.checkEmpty(target),
+		c.checkComplete(source),
 		c.checkBelief(to, believed),
 	); err != nil {
 		return nil, err
@@ -97,6 +99,8 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 		c.mayVacate(to, target, target.IsDir()),
 		c.mayReparent(from, to, source),
 		c.mayReparent(to, from, target),
+		c.checkComplete(source),
+		c.checkComplete(target),
 	); err != nil {
 		return nil, err
 	}
@@ -104,10 +108,13 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 	c.detach(to, target)
 	c.attach(to, source)
 	c.attach(from, target)
+	c.carryGuards(to.dir, from.dir, target)
 	return c.finishRename(from, to, source, target), nil
 }
 
+// finishRename is given the source first.
 func (c *Call) finishRename(from, to place, nodes ...node) *api.Affected {
+	c.carryGuards(from.dir, to.dir, nodes[0])
 	for _, n := range nodes {
 		c.saveNames(n)
 	}

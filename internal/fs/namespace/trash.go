@@ -1,6 +1,10 @@
 package namespace
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -18,6 +22,9 @@ import (
 
 // maxTrashLinks bounds the Inode record. Beyond it, only a file's last name is kept.
 const maxTrashLinks = 1024
+
+// expiryLag is how long an entry that has expired may wait to be dropped.
+const expiryLag = time.Hour
 
 // trashState returns the state for changing.
 func (n node) trashState() *schema.TrashState {
@@ -42,27 +49,43 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 		p.dir.trashState().KeptUntil = expires
 		p.dir.save(c.Tx)
 	}
-	c.putInTrash(p, n, schema.TrashEntry{Cause: cause, Expires: expires})
+	c.trashed(p, n, cause, expires).put(c.Tx, n)
 }
 
-// putInTrash completes the entry and stores it. The caller saves n.
-func (c *Call) putInTrash(p place, n node, entry schema.TrashEntry) {
-	entry.Inode, entry.Mode, entry.UID, entry.GID, entry.Size = n.id, n.Mode, n.UID, n.GID, n.visibleSize()
+// A trashRow is an entry with its place in the trash.
+type trashRow struct {
+	link schema.TrashLink
+	schema.TrashEntry
+}
+
+// trashed returns the row for deleting n from a place now.
+func (c *Call) trashed(p place, n node, cause schema.TrashCause, expires int64) trashRow {
+	entry := schema.TrashEntry{Cause: cause, Expires: expires, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.visibleSize()}
 	entry.HadOtherNames, entry.Version = !n.unlinked(), n.Version
 	if n.unlinked() {
-		entry.Allocated += n.Allocated
+		entry.Allocated = n.Allocated
 	}
-	entry.DirMode, entry.DirUID, entry.DirGID, entry.DirACL, entry.DirMtime = p.dir.Mode, p.dir.UID, p.dir.GID, p.dir.ACL, p.dir.Mtime
-	// To compare this key would be to conflict with every other change in the directory.
-	if changed := kv.Peek(c.Tx, schema.ChangeTimeKey(p.dir.id)); kv.IsCounter(changed) {
-		entry.DirMtime = kv.Counter(changed)
-	}
+	entry.DirMode, entry.DirUID, entry.DirGID, entry.DirACL, entry.DirMtime = p.dir.Mode, p.dir.UID, p.dir.GID, p.dir.ACL, p.dir.peekMtime(c.Tx)
 	link := schema.TrashLink{Dir: p.dir.id, Name: p.name, Deleted: c.Now}
 	for _, newest := range kv.ScanKeys(c.Tx, schema.TrashOf(link.Dir, link.Name), 1) {
 		link.Deleted = max(link.Deleted, schema.TrashLinkOf(newest).Deleted+1)
 	}
-	schema.Put(c.Tx, link.Key(), &entry)
-	n.trashState().Links = append(n.TrashState().Links, link)
+	return trashRow{link, entry}
+}
+
+// peekMtime returns a directory's. To compare it would be to conflict with every other change in the directory.
+func (n node) peekMtime(tx kv.Tx) int64 {
+	if changed := kv.Peek(tx, schema.ChangeTimeKey(n.id)); kv.IsCounter(changed) {
+		return kv.Counter(changed)
+	}
+	return n.Mtime
+}
+
+// put stores the row as one that names n. The caller saves n.
+func (r trashRow) put(tx kv.Tx, n node) {
+	r.Inode = n.id
+	schema.Put(tx, r.link.Key(), &r.TrashEntry)
+	n.trashState().Links = append(n.TrashState().Links, r.link)
 }
 
 // DropFromTrash removes an entry for good, if it is still there, and lists its inode as Unlinked if nothing else names that.
@@ -72,6 +95,7 @@ func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) {
 		return
 	}
 	tx.Delete(link.Key())
+	noteThinning(tx, link, entry, now)
 	n, err := load(tx, entry.Inode)
 	if err != nil {
 		return
@@ -82,36 +106,75 @@ func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) {
 	}
 }
 
+// noteThinning marks the directory of an entry that is dropped, if a restore would miss the entry. It would if that goes before its time,
+// or if the directory was deleted soon after it: the removal of a tree takes a while, and so then does its expiry.
+func noteThinning(tx kv.Tx, link schema.TrashLink, entry *schema.TrashEntry, now int64) {
+	dir := node{link.Dir, schema.Decoded[schema.Inode](tx.Get(schema.InodeKey(link.Dir)))}
+	if dir.Inode == nil || entry.Cause != schema.Removed {
+		return
+	}
+	missedUntil := entry.Expires
+	if dir.InTrash() {
+		if later := dir.LastTrashLink().Deleted - link.Deleted; later < (entry.Expires-link.Deleted)/2 {
+			missedUntil += max(later, 0)
+		}
+	}
+	if missedUntil > now {
+		state := dir.trashState()
+		state.ThinnedThrough, state.ThinnedUntil = max(state.ThinnedThrough, link.Deleted), max(state.ThinnedUntil, missedUntil+int64(expiryLag))
+		dir.save(tx)
+	}
+}
+
 // truncateIntoTrash gives the bytes of a file that is being emptied to a new inode in the trash, if a policy asks for that.
 // The file keeps its number, for those who have it open. Old is its record from before the call.
 func (c *Call) truncateIntoTrash(file node, old *schema.Inode) (kept bool) {
 	if c.Spare == 0 || file.Allocated == 0 {
 		return false
 	}
-	p, keep := c.longestKeeper(file)
-	if keep == 0 {
-		return false
-	}
 	heir := node{c.Spare, &schema.Inode{Mode: old.Mode, UID: old.UID, GID: old.GID, ACL: old.ACL, Size: old.Size,
 		Atime: old.Atime, Mtime: old.Mtime, Ctime: c.Now, Version: old.Version}}
-	c.putInTrash(p, heir, schema.TrashEntry{Cause: schema.Truncated, Source: file.id, Expires: c.Now + keep, Allocated: old.Allocated})
+	rows := c.rowsForHeir(file, heir, old.EmptiedAt)
+	if len(rows) == 0 {
+		return false
+	}
+	for i, row := range rows {
+		row.Cause, row.Source, row.Size, row.Allocated = schema.Truncated, file.id, old.Size, 0
+		if row.HadOtherNames = row.HadOtherNames || i < len(rows)-1; !row.HadOtherNames {
+			row.Allocated = old.Allocated
+		}
+		row.put(c.Tx, heir)
+	}
 	heir.save(c.Tx)
 	c.Tx.Add(schema.InodeCount.Key(heir.id.Partition()), 1)
 	file.handOver(c.Tx, heir.id)
 	return true
 }
 
-// longestKeeper returns the one of the file's names whose directory keeps things longest.
-func (c *Call) longestKeeper(file node) (p place, keep int64) {
-	for _, link := range file.Links {
-		if link.Dir.Partition() != file.id.Partition() && file.TrashState().Keep == 0 {
+// rowsForHeir returns a row for each name under which the file's bytes are wanted, since a call does not say which one it came by.
+// A name in the trash wants those that the file had when it was deleted. The row that is kept longest comes last.
+func (c *Call) rowsForHeir(file, heir node, lastEmptiedAt uint64) (rows []trashRow) {
+	for _, link := range file.TrashState().Links {
+		entry := schema.Get[schema.TrashEntry](c.Tx, link.Key())
+		if entry == nil || entry.Version < lastEmptiedAt || slices.Contains(file.Links, schema.Link{Dir: link.Dir, Name: link.Name}) ||
+			slices.ContainsFunc(rows, func(r trashRow) bool { return r.link.Dir == link.Dir && r.link.Name == link.Name }) {
 			continue
 		}
-		if dir, err := loadDir(c.Tx, link.Dir); err == nil && int64(dir.TrashState().Keep) > keep {
-			p, keep = place{dir: dir, name: link.Name}, int64(dir.Trash.Keep)
+		for c.Tx.Get(link.Key()) != nil {
+			link.Deleted++
+		}
+		rows = append(rows, trashRow{link, *entry})
+	}
+	for _, link := range file.Links {
+		if link.Dir.Partition() != file.id.Partition() && file.TrashState().Keep == 0 || len(rows) >= maxTrashLinks {
+			continue
+		}
+		if dir, err := loadDir(c.Tx, link.Dir); err == nil && dir.TrashState().Keep > 0 {
+			rows = append(rows, c.trashed(place{dir: dir, name: link.Name}, heir, schema.Truncated, c.Now+int64(dir.Trash.Keep)))
 		}
 	}
-	return p, keep
+	slices.SortStableFunc(rows, func(a, b trashRow) int { return cmp.Compare(a.Expires, b.Expires) })
+	return rows
 }
 
 // handOver takes one step in emptying the file into its heir, and leaves a Cut if there is more to do.
@@ -131,7 +194,9 @@ func (n node) handOver(tx kv.Tx, to paddock.Inode) {
 		parts, passed := n.extentsOfPiece(tx, first[0].Record)
 		if parts == nil { // better no copy than one with a hole
 			heir.save(tx)
-			DropFromTrash(tx, heir.Trash.Links[0], heir.Ctime)
+			for _, link := range heir.Trash.Links {
+				DropFromTrash(tx, link, heir.Ctime)
+			}
 			n.shorten(tx, 0)
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Each directory has a copy of the policy that it inherits, so that a delete reads no ancestor. A copy
@@ -34,12 +35,19 @@ func (c *Call) SetTrash(r *api.SetTrashRequest) (*api.SetTrashReply, error) {
 		}
 		keep = parent.TrashState().Keep
 	}
-	if old := dir.TrashState(); old.Keep != keep || old.IsOwn == r.Inherit {
+	if !r.IsRepeat {
 		c.setKeep(dir, keep)
+		c.handDownThoroughly(dir)
 		dir.Trash.IsOwn = !r.Inherit
 		dir.save(c.Tx)
 	}
 	return &api.SetTrashReply{}, nil
+}
+
+// handDownThoroughly makes the kind of request that SetTrash waits for. Those of moves may never all be done at once.
+func (c *Call) handDownThoroughly(dir node) {
+	c.Tx.Add(schema.TrashPolicyKey(dir.id), schema.ThoroughPolicy)
+	c.Tx.Add(schema.ThoroughPolicies.Key(dir.id.Partition()), 1)
 }
 
 func (c *Call) setKeep(dir node, keep time.Duration) {
@@ -70,6 +78,14 @@ func (c *Call) InheritTrash(name schema.Link) {
 	if changed := c.inheritTrash(dir, n); changed {
 		n.save(c.Tx)
 	}
+	if n.IsDir() && !n.TrashState().IsOwn && kv.Counter(c.Tx.Get(schema.TrashPolicyKey(dir.id))) >= schema.ThoroughPolicy {
+		c.handDownThoroughly(n)
+	}
+}
+
+// TakeTrashPolicy is InheritTrash for the checker, which holds the records itself. It reports whether the child's must be saved.
+func TakeTrashPolicy(tx kv.Tx, dir paddock.Inode, parent *schema.Inode, id paddock.Inode, child *schema.Inode, now int64) (changed bool) {
+	return (&Call{Tx: tx, Now: now}).inheritTrash(node{dir, parent}, node{id, child})
 }
 
 func (c *Call) inheritTrash(dir, n node) (changed bool) {

@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A user names a directory that the kernel has let it reach, and goes on from there by names. No request
@@ -36,15 +37,24 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	if err := firstOf(err, access.Check(dir.attr(), &c.Caller, needs)); err != nil {
 		return nil, err
 	}
+	state, look := dir.TrashState(), &lookIn{Call: c, dir: dir}
+	reply.Mtime, reply.RestoredFrom = dir.peekMtime(c.Tx), api.TrashName{Name: state.RestoredFrom.Name, Deleted: state.RestoredFrom.Deleted}
+	if c.Now < state.ThinnedUntil {
+		reply.ThinnedThrough = state.ThinnedThrough
+	}
 	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
 	for _, row := range rows {
 		link, e := schema.TrashLinkOf(row.Key), row.Record
 		reply.Last = api.TrashName{Name: link.Name, Deleted: link.Deleted}
-		switch err := c.maySee(dir, e); err {
+		switch err := look.maySee(e, link.Deleted); err {
 		case nil:
-			reply.Entries = append(reply.Entries, api.TrashEntry{TrashName: reply.Last, Cause: e.Cause, Expires: e.Expires, Mode: e.Mode, UID: e.UID, Size: e.Size})
+			reply.Entries = append(reply.Entries, api.TrashEntry{TrashName: reply.Last, Cause: e.Cause, Expires: e.Expires, Mode: e.Mode, UID: e.UID, Size: e.Size, DirMtime: e.DirMtime})
 		case paddock.ErrNeedGroups:
 			return nil, err
+		default:
+			if kv.Peek(c.Tx, schema.EntryKey(dir.id, link.Name)) == nil {
+				reply.WithheldThrough = max(reply.WithheldThrough, link.Deleted)
+			}
 		}
 	}
 	if len(rows) < entriesPerReply {
@@ -68,7 +78,7 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 		return nil, err
 	}
 	link := from.trashLink(r.Entry)
-	if err := firstOf(c.mayFill(to), c.mayReparent(place{dir: from}, to, n), c.mayRelink(n, entry)); err != nil {
+	if err := firstOf(c.mayFill(to), c.mayReparent(place{dir: from}, to, n), c.mayRelink(n, link, entry)); err != nil {
 		return nil, err
 	}
 	if !n.hasRoomForLink() {
@@ -81,9 +91,9 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 		}
 	}
 	n.Mode = access.AfterRestore(n.attr(), &c.Caller)
-	c.Tx.Delete(link.Key())
-	n.DropTrashLink(link)
+	c.takeFromTrash(n, link)
 	c.attach(to, n)
+	c.carryGuards(from, to.dir, n)
 	c.saveNames(n)
 	if r.Rewind {
 		c.setTimes(to.dir, &api.SetAttrRequest{Set: api.SetMtime, Mtime: entry.DirMtime})
@@ -94,9 +104,28 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 	return n.attr(), nil
 }
 
+// takeFromTrash must be followed by attach.
+func (c *Call) takeFromTrash(n node, link schema.TrashLink) {
+	if last := n.LastTrashLink(); last != link && n.unlinked() {
+		if entry := schema.Get[schema.TrashEntry](c.Tx, last.Key()); entry != nil {
+			entry.HadOtherNames, entry.Allocated = true, 0
+			schema.Put(c.Tx, last.Key(), entry)
+		}
+	}
+	c.Tx.Delete(link.Key())
+	if n.DropTrashLink(link); n.IsDir() {
+		n.Trash.RestoredFrom = link
+	}
+}
+
 // mayRelink refuses a link to a file that has lived on under other names, where the caller could not reach it.
-func (c *Call) mayRelink(n node, entry *schema.TrashEntry) error {
-	if !entry.HadOtherNames && n.unlinked() || access.Owns(n.attr(), &c.Caller) || n.unlinked() && n.Version == entry.Version {
+// It also refuses one that would cost such a file its setuid or setgid bit.
+func (c *Call) mayRelink(n node, link schema.TrashLink, entry *schema.TrashEntry) error {
+	if !n.unlinked() && access.AfterRestore(n.attr(), &c.Caller) != n.Mode {
+		return syscall.EACCES
+	}
+	wasLastName := !entry.HadOtherNames && n.LastTrashLink() == link
+	if access.Owns(n.attr(), &c.Caller) || n.unlinked() && (wasLastName || n.Version == entry.Version) {
 		return nil
 	}
 	for _, link := range n.Links {
@@ -124,16 +153,6 @@ func (n node) trashLink(name api.TrashName) schema.TrashLink {
 	return schema.TrashLink{Dir: n.id, Name: name.Name, Deleted: name.Deleted}
 }
 
-// maySee fails with ENOENT for an entry that is not the caller's to restore.
-func (c *Call) maySee(dir node, e *schema.TrashEntry) error {
-	then, victim := &api.Attr{Mode: e.DirMode, UID: e.DirUID, GID: e.DirGID, ACL: e.DirACL}, &api.Attr{Mode: e.Mode, UID: e.UID, GID: e.GID}
-	err := firstOf(access.RemoveEntry(dir.attr(), victim, &c.Caller), access.RemoveEntry(then, victim, &c.Caller))
-	if err != nil && err != paddock.ErrNeedGroups {
-		return syscall.ENOENT
-	}
-	return err
-}
-
 func (c *Call) findDeleted(dir node, name api.TrashName) (*schema.TrashEntry, node, error) {
 	if err := CheckName(name.Name); err != nil {
 		return nil, node{}, err
@@ -143,7 +162,7 @@ func (c *Call) findDeleted(dir node, name api.TrashName) (*schema.TrashEntry, no
 	if entry == nil {
 		return nil, node{}, syscall.ENOENT
 	}
-	if err := c.maySee(dir, entry); err != nil {
+	if err := (&lookIn{Call: c, dir: dir}).maySee(entry, link.Deleted); err != nil {
 		return nil, node{}, err
 	}
 	n, err := load(c.Tx, entry.Inode)
@@ -166,7 +185,7 @@ func (c *Call) enterDeleted(dir node, name api.TrashName) (node, error) {
 func (c *Call) predecessor(dir node, via []api.TrashName) (_ node, err error) {
 	newer := make([]node, len(via))
 	for i, step := range slices.Backward(via) {
-		if len(dir.Links) == 0 || dir.Links[0].Name != step.Name {
+		if len(dir.Links) == 0 || dir.Links[0].Name != step.Name && dir.TrashState().RestoredFrom.Name != step.Name {
 			return node{}, syscall.ENOENT
 		}
 		newer[i] = dir

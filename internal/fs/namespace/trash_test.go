@@ -307,6 +307,29 @@ func TestTruncatedBytesComeBackWholeWhoeverTakesTheLaterSteps(t *testing.T) {
 	}
 }
 
+func TestEmptiedBytesComeBackUnderEachOfTheFilesNames(t *testing.T) {
+	for _, deleted := range [][]string{nil, {"d/b"}, {"a", "d/b"}} {
+		t.Run(fmt.Sprint(deleted), func(t *testing.T) {
+			tr := newTree(t, "d/", "a")
+			tr.keep("", time.Hour)
+			id := tr.resolve("a")
+			tr.fragment(id, 2)
+			do(tr, (*Call).Link, api.LinkRequest{Dir: tr.resolve("d"), Name: "b", Inode: id})
+			layout := tr.layout(id)
+			for _, name := range deleted {
+				tr.must(tr.remove(name))
+			}
+			tr.watch(tr.emptying(id))
+			for _, name := range []string{"a", "d/b"} {
+				request := tr.restoring(name)
+				if request.As = "old"; tr.layout(do(tr, (*Call).Restore, request).Inode) != layout {
+					t.Errorf("%s has other bytes", name)
+				}
+			}
+		})
+	}
+}
+
 func TestATruncationWhoseTrashEntryExpiresHalfwayLeaksNothing(t *testing.T) {
 	tr := newTree(t, "f")
 	id := tr.resolve("f")

@@ -319,5 +319,8 @@ func ScrubKey() kv.Key { return Scrubs.key(paddock.Control, "") }
 // it adds one, so that a sweep that is already under way cannot clear the request.
 func SweepKey(a paddock.ArenaID) kv.Key { return Sweeps.key(paddock.Control, "", uint64(a)) }
 
+// MetSinceRestore has the last restored backup after which the block server's disk was judged.
+func MetSinceRestore(server string) Counter { return Counter("restored " + server) }
+
 // RollbackNoted is set once a block server has shown a mark that a metadata server's boot had lost, and Salvaged was set for that.
 func RollbackNoted(boot uint64) Counter { return Counter("rollback " + strconv.FormatUint(boot, 16)) }

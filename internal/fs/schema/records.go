@@ -47,6 +47,8 @@ type Inode struct {
 	ACL, DefaultACL string
 	// Trash is nil unless the inode has had to do with the trash.
 	Trash *TrashState
+	// Incomplete is nil unless the file, or one beneath the directory, has lost writes that its mount had accepted.
+	Incomplete *Incomplete
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
@@ -262,6 +264,11 @@ type BlockServer struct {
 	Owed bool
 	// DomainGiven says that an operator chose Domain.
 	DomainGiven bool
+	// FormerDisk is the last before Disk that held all it should, and ReplacedAt when Disk caught up, in Unix seconds.
+	FormerDisk uint64
+	ReplacedAt int64
+	// StandIn says that Disk has yet to be proved to hold all that FormerDisk did.
+	StandIn bool
 }
 
 // A ServerState is what the operator wants of a block server.
@@ -289,8 +296,10 @@ type Scrub struct {
 	Last, Current ScrubPass
 	// Cursors has one for each partition and then one for the arenas. It is empty between passes.
 	Cursors []ScrubCursor
-	// FoundLoss says that some file has lost data. It stays set until a pass that reads all the data finds none.
+	// FoundLoss says that some file has lost data. It stays set until a later pass reads all the data, and finds none.
 	FoundLoss bool
+	// Losses counts the times that it has been set.
+	Losses uint64
 }
 
 // A ScrubCursor is the scan that is under way, and the number that it has reached.
@@ -313,4 +322,6 @@ type ScrubPass struct {
 	Tangled bool
 	// Partial says that some block server was not examined, so a loss may have gone unseen.
 	Partial bool
+	// LossesBefore is what Scrub.Losses was when it began.
+	LossesBefore uint64
 }

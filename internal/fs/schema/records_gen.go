@@ -200,8 +200,8 @@ func (z *Arena) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -210,6 +210,9 @@ func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Disk)
 	o = msgp.AppendBool(o, z.Owed)
 	o = msgp.AppendBool(o, z.DomainGiven)
+	o = msgp.AppendUint64(o, z.FormerDisk)
+	o = msgp.AppendInt64(o, z.ReplacedAt)
+	o = msgp.AppendBool(o, z.StandIn)
 	return
 }
 
@@ -290,6 +293,30 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FormerDisk, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDisk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplacedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StandIn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StandIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -304,7 +331,7 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockServer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -745,8 +772,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -797,6 +824,15 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Trash.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Trash")
+			return
+		}
+	}
+	if z.Incomplete == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Incomplete.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Incomplete")
 			return
 		}
 	}
@@ -1061,6 +1097,25 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Incomplete = nil
+		} else {
+			if z.Incomplete == nil {
+				z.Incomplete = new(Incomplete)
+			}
+			bts, err = z.Incomplete.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incomplete")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1090,6 +1145,11 @@ func (z *Inode) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Trash.Msgsize()
+	}
+	if z.Incomplete == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Incomplete.Msgsize()
 	}
 	return
 }
@@ -1662,8 +1722,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Scrub) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Paused)
 	o = msgp.AppendInt64(o, z.Rate)
 	o = msgp.AppendUint64(o, z.Passes)
@@ -1686,6 +1746,7 @@ func (z *Scrub) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Cursors[za0001].Offset)
 	}
 	o = msgp.AppendBool(o, z.FoundLoss)
+	o = msgp.AppendUint64(o, z.Losses)
 	return
 }
 
@@ -1805,6 +1866,14 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Losses, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Losses")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1819,7 +1888,7 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Scrub) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -1888,8 +1957,8 @@ func (z ScrubCursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScrubPass) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.Began)
 	o = msgp.AppendInt64(o, z.Ended)
 	o = msgp.AppendInt64(o, z.Files)
@@ -1900,6 +1969,7 @@ func (z *ScrubPass) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.LostPieces)
 	o = msgp.AppendBool(o, z.Tangled)
 	o = msgp.AppendBool(o, z.Partial)
+	o = msgp.AppendUint64(o, z.LossesBefore)
 	return
 }
 
@@ -1992,6 +2062,14 @@ func (z *ScrubPass) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LossesBefore, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LossesBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2006,7 +2084,7 @@ func (z *ScrubPass) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScrubPass) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

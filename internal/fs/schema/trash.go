@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple TrashState TrashLink TrashEntry
+//msgp:vartuple TrashState TrashLink TrashEntry Guard
 
 // A TrashState is the part of an Inode that only the trash needs.
 type TrashState struct {
@@ -24,6 +24,20 @@ type TrashState struct {
 	KeptUntil int64
 	// Links are exactly the trash entries that name this inode.
 	Links []TrashLink
+	// Guards kept users out of a directory once, and no longer do. It has had its present permissions since GuardedSince.
+	Guards       []Guard
+	GuardedSince int64
+	// RestoredFrom is the entry by which a directory last came back.
+	RestoredFrom TrashLink
+	// Entries that were deleted by ThinnedThrough have been dropped from a directory's trash, and are missed until ThinnedUntil.
+	ThinnedThrough, ThinnedUntil int64
+}
+
+// A Guard is the permissions that a directory, or one above it, had from one time until another.
+type Guard struct {
+	From, Until    int64
+	Mode, UID, GID uint32
+	ACL            string
 }
 
 // TrashState returns a copy, which is zero if the record has none.
@@ -36,6 +50,9 @@ func (i *Inode) TrashState() TrashState {
 
 // InTrash reports whether any trash entry names the inode.
 func (i *Inode) InTrash() bool { return len(i.TrashState().Links) > 0 }
+
+// LastTrashLink returns the latest to be made. The inode must be in the trash.
+func (i *Inode) LastTrashLink() TrashLink { return i.Trash.Links[len(i.Trash.Links)-1] }
 
 // DropTrashLink reports whether the inode had the link.
 func (i *Inode) DropTrashLink(link TrashLink) bool {
@@ -95,7 +112,7 @@ type TrashEntry struct {
 	// Source is the file that was truncated. Inode then has its old bytes, once Source has no Cut into it.
 	Source  paddock.Inode
 	Expires int64
-	// These describe the inode when it was deleted. Allocated is zero if it had another name.
+	// These describe the inode when it was deleted. Allocated is zero if it had another name then, or has had one since.
 	Mode, UID, GID           uint32
 	Size, Allocated, Version uint64
 	HadOtherNames            bool
@@ -115,3 +132,10 @@ const (
 func TrashPolicyKey(dir paddock.Inode) kv.Key {
 	return TrashPolicies.key(dir.Partition(), "", uint64(dir))
 }
+
+// ThoroughPolicy is added to a request that must reach every directory below, even one whose parent had the policy already.
+// ThoroughPolicies counts those that a partition has ever had.
+const (
+	ThoroughPolicy           = 1 << 32
+	ThoroughPolicies Counter = "thorough trash policies"
+)

@@ -12,6 +12,95 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Guard) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.Until)
+	o = msgp.AppendUint32(o, z.Mode)
+	o = msgp.AppendUint32(o, z.UID)
+	o = msgp.AppendUint32(o, z.GID)
+	o = msgp.AppendString(o, z.ACL)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Guard) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Mode, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ACL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Guard) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.ACL)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z TrashCause) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -299,8 +388,8 @@ func (z *TrashLink) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendDuration(o, z.Keep)
 	o = msgp.AppendBool(o, z.IsOwn)
 	o = msgp.AppendInt64(o, z.KeptUntil)
@@ -316,6 +405,26 @@ func (z *TrashState) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Links[za0001].Name)
 		o = msgp.AppendInt64(o, z.Links[za0001].Deleted)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Guards)))
+	for za0002 := range z.Guards {
+		o, err = z.Guards[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Guards", za0002)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.GuardedSince)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.RestoredFrom.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RestoredFrom", "Dir")
+		return
+	}
+	o = msgp.AppendString(o, z.RestoredFrom.Name)
+	o = msgp.AppendInt64(o, z.RestoredFrom.Deleted)
+	o = msgp.AppendInt64(o, z.ThinnedThrough)
+	o = msgp.AppendInt64(o, z.ThinnedUntil)
 	return
 }
 
@@ -411,6 +520,97 @@ func (z *TrashState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guards")
+			return
+		}
+		if zb0004 > z81f78874limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Guards) >= int(zb0004) {
+			z.Guards = (z.Guards)[:zb0004]
+		} else {
+			z.Guards = make([]Guard, zb0004)
+		}
+		for za0002 := range z.Guards {
+			bts, err = z.Guards[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Guards", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GuardedSince, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GuardedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoredFrom")
+			return
+		}
+		for zb0005 > 0 {
+			bts, err = z.RestoredFrom.Dir.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredFrom", "Dir")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.RestoredFrom.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredFrom", "Name")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.RestoredFrom.Deleted, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredFrom", "Deleted")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ThinnedThrough, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ThinnedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ThinnedUntil, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ThinnedUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -429,5 +629,10 @@ func (z *TrashState) Msgsize() (s int) {
 	for za0001 := range z.Links {
 		s += 1 + z.Links[za0001].Dir.Msgsize() + msgp.StringPrefixSize + len(z.Links[za0001].Name) + msgp.Int64Size
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Guards {
+		s += z.Guards[za0002].Msgsize()
+	}
+	s += msgp.Int64Size + 1 + z.RestoredFrom.Dir.Msgsize() + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

@@ -49,18 +49,3 @@ func TestTheTrashRefusesOtherUsersOtherEpochsAndFencedOnes(t *testing.T) {
 		}
 	})
 }
-
-func TestManyUnlinksAreRefusedTogether(t *testing.T) {
-	onFarm(t, func(f *farm) {
-		m := f.mount("vandal")
-		must(m, api.Link, api.LinkRequest{Change: m.change(), Dir: paddock.Root, Name: "plate", Inode: m.file})
-		unlink := func(uid uint32, names ...string) error {
-			change := api.Change{ID: m.change().ID, Caller: api.Caller{UID: uid, HasGroups: true}}
-			return errorOf(call(m, api.UnlinkMany, api.UnlinkManyRequest{Change: change, Dir: paddock.Root, Names: names}))
-		}
-		if other, bad := unlink(7, "missing", "plate"), unlink(0, "plate", ".."); !errors.Is(other, syscall.EACCES) || !errors.Is(bad, syscall.EINVAL) {
-			f.Errorf("another user got %v, and a bad name %v", other, bad)
-		}
-		must(m, api.Lookup, api.LookupRequest{Dir: paddock.Root, Name: "plate"})
-	})
-}

@@ -30,17 +30,22 @@ func holesAreFoundAndPunched(t *testing.T, here, there string) {
 		_, err := f.WriteAt([]byte{1}, offset)
 		expect(t, "write", err, nil)
 	}
+	var stat unix.Stat_t
+	expect(t, "fstat", unix.Fstat(int(f.Fd()), &stat), nil)
+	block := int64(stat.Blksize)
 	write(terabyte)
+	write(2*block - 1)
+	write(4 * block)
 	for i := range int64(run) {
-		write(100 + run - 1 - i)
+		write(3*block + 100 + run - 1 - i)
 	}
-	if got, want := dataIn(t, f), []int64{100, 100 + run, terabyte, terabyte + 1}; !slices.Equal(got, want) {
+	if got, want := dataIn(t, f), []int64{block, 2 * block, 3 * block, 5 * block, terabyte, terabyte + 1}; !slices.Equal(got, want) {
 		t.Errorf("data lies at %v, want %v", got, want)
 	}
-	expect(t, "punch", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 110, run-20), nil)
+	expect(t, "punch", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 3*block+100, run), nil)
 	expect(t, "zero", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_ZERO_RANGE, terabyte, terabyte), nil)
 	other := open(t, there, os.O_RDONLY)
-	if got, want := dataIn(t, other), []int64{100, 110, 90 + run, 100 + run}; !slices.Equal(got, want) {
+	if got, want := dataIn(t, other), []int64{block, 2 * block, 4 * block, 5 * block}; !slices.Equal(got, want) {
 		t.Errorf("data lies at %v, want %v", got, want)
 	}
 	if info, err := other.Stat(); err != nil || info.Size() != 2*terabyte {

@@ -94,13 +94,26 @@ func (c *Cluster) CopyBackup(open *backup.Status, steps ...func()) (putBack func
 // RestoreBackup stops everything, puts the copies in place, and restores. It leaves the mounts stopped.
 func (c *Cluster) RestoreBackup(putBack func()) {
 	c.Helper()
+	c.startOn(putBack)
+	_, err := c.restore(false)
+	c.Must(err)
+	c.AwaitHealth()
+}
+
+func (c *Cluster) startOn(putBack func()) {
 	c.unmountAll()
 	restart := Together(c.Servers(), (*Node).Kill)
 	putBack()
 	restart()
-	_, err := host.Restore(c.ctx, c.pool, Names(c.Metas[:c.Shape.Meta]))
-	c.Must(err)
-	c.AwaitHealth()
+}
+
+// restore says that the copies are of running servers, since these keep no notes that would.
+func (c *Cluster) restore(acceptLoss bool) (*host.Restored, error) {
+	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, Copies: c.Shape.Copies, AcceptLoss: acceptLoss}
+	for _, name := range Names(c.Blocks[:c.Shape.Block]) {
+		data.Blocks[name] = name
+	}
+	return host.Restore(c.ctx, c.pool, Names(c.Metas[:c.Shape.Meta]), host.RestoreOptions{To: host.ToBackup, CheckData: data.Check})
 }
 
 // stormWithBackup takes a backup at some point of the storm. While that is open, old files are deleted, and every

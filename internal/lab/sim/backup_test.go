@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -97,7 +98,7 @@ func TestAnOpenBackupRefusesASecondAndARestoreAndItsEndFreesTheDisks(t *testing.
 			c.Errorf("a second backup gave %v", err)
 		}
 		c.publish(a, "later")
-		if _, err := host.Restore(c.ctx, c.pool, Names(c.Metas)); err == nil {
+		if _, err := host.Restore(c.ctx, c.pool, Names(c.Metas), host.RestoreOptions{}); err == nil {
 			c.Error("servers that were never stopped were restored")
 		}
 		c.expect(a, "later")
@@ -105,5 +106,65 @@ func TestAnOpenBackupRefusesASecondAndARestoreAndItsEndFreesTheDisks(t *testing.
 		c.CopyBackup(open)
 		restart()
 		c.RemoveEverything()
+	})
+}
+
+func TestARestoreRefusesCopiesThatLackDataAndChangesNothing(t *testing.T) {
+	pixels := bytes.Repeat([]byte("pixels"), 1<<20)
+	for flaw, spoil := range map[string]func(*BlockServer){
+		"not copied during it": (*BlockServer).Wipe,
+		"cut short":            func(b *BlockServer) { b.Disk().Trim(4<<20, 1<<30) },
+	} {
+		t.Run(flaw, func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+				c.Must(a.WriteFile("plate", pixels))
+				c.publish(a, "frame")
+				copies, putBack := c.copiesOf(a, "plate"), c.CopyBackup(c.beginBackup())
+				var mend func()
+				c.startOn(func() {
+					putBack()
+					mend = copies[0].BackUp()
+					spoil(copies[0])
+					spoil(copies[1])
+				})
+				if _, err := c.restore(false); err == nil || !strings.Contains(err.Error(), flaw) || !strings.Contains(err.Error(), copies[1].Name) {
+					c.Fatalf("the restore gave %v", err)
+				}
+				c.RestoreBackup(mend)
+				c.remountAll()
+				if got, err := a.ReadFile("plate"); err != nil || !bytes.Equal(got, pixels) {
+					c.Errorf("with one whole copy, the file has %d bytes: %v", len(got), err)
+				}
+			})
+		})
+	}
+}
+
+func TestARestoreThatAcceptsALossAsksForARepair(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		c.startOn(all(c.CopyBackup(c.beginBackup()), copies[0].Wipe, copies[1].Wipe))
+		if restored, err := c.restore(true); err != nil || !restored.Uneven {
+			c.Errorf("the restore gave %+v, %v", restored, err)
+		}
+	})
+}
+
+func TestNoBackupBeginsWhileAFilesDisksAreNotMounted(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		restart := Together(copies, (*Node).Kill)
+		mountDisks := all(copies[0].BackUp(), copies[1].BackUp())
+		all(copies[0].Wipe, copies[1].Wipe, restart)()
+		for range 2 { // before and after healing has looked at them
+			if _, err := c.BeginBackup(); err == nil {
+				c.Fatal("a backup began without the file")
+			}
+		}
+		all(mountDisks, Together(copies, (*Node).Kill))()
+		c.AwaitHealth()
+		c.expectRestored(c.CopyBackup(c.beginBackup()), "frame")
 	})
 }

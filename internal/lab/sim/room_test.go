@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // fillThrough writes files until one is refused. No close may fail after its write has succeeded.
@@ -114,5 +117,42 @@ func TestAFileWhoseAcceptedBytesFoundNoRoomIsIncompleteUntilItIsWrittenAgain(t *
 		}
 		c.Await("the file is written again", time.Minute, func() bool { return b.WriteFile("frame", contentOf("frame")) == nil })
 		c.Must(a.Client().CheckComplete(c.ctx, c.inodeOf(a, "frame")))
+	})
+}
+
+func TestAShortWriteThatFindsNoRoomSparesTheCallBeforeIt(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		h, err := a.Client().Create(c.ctx, client.Caller{}, paddock.Root, "log", 0o644, os.O_WRONLY)
+		c.Must(err)
+		var returned atomic.Bool
+		body := make([]byte, schema.MaxPieceBytes) // so it is stored at once
+		c.Must(h.WritePart(c.ctx, client.Part{Data: body, Call: &client.Call{Thread: 7, Returned: returned.Load}}))
+		time.Sleep(time.Second)
+		for _, server := range c.Blocks {
+			defer server.Fill()()
+		}
+		time.Sleep(5 * time.Second)
+		returned.Store(true)
+		if err := h.WriteAt(c.ctx, []byte("header"), uint64(len(body))); !errors.Is(err, syscall.ENOSPC) {
+			c.Errorf("got %v, want ENOSPC", err)
+		}
+		c.Must(h.Close(c.ctx))
+		c.expectBytes(b, "log", body)
+	})
+}
+
+func TestAWriteFailsForJustAsLongAsAMetadataDiskIsFull(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		f, err := a.Open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		c.Must(err)
+		makeRoom := c.Metas[0].Fill()
+		time.Sleep(5 * time.Second)
+		if err := f.Write([]byte("one"), 0); !errors.Is(err, syscall.ENOSPC) {
+			c.Errorf("got %v, want ENOSPC", err)
+		}
+		makeRoom()
+		c.Await("creates succeed", time.Minute, func() bool { return b.Mkdir("probe") == nil })
+		c.Must(errors.Join(f.Write([]byte("two"), 0), f.Close()))
+		c.expectBytes(b, "log", []byte("two"))
 	})
 }

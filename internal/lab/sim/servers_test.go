@@ -392,11 +392,11 @@ func TestFullDisksRefuseGrowthButNotDeletes(t *testing.T) {
 func TestReadIsNotFailedByAnAppendBesideItThatFindsNoRoom(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
 		c.publish(a, "log")
-		defer c.Metas[0].Fill()()
-		time.Sleep(2 * time.Second)
 		appender, err := a.Open("log", os.O_WRONLY|os.O_APPEND)
 		c.Must(err)
 		c.Must(appender.Write([]byte("more"), 0))
+		defer c.Metas[0].Fill()()
+		time.Sleep(1500 * time.Millisecond) // the server has noticed, and the mount has yet to publish
 		c.expect(a, "log")
 		if err := appender.Close(); paddock.Errno(err) != syscall.ENOSPC {
 			c.Fatalf("the close gave %v", err)

@@ -8,8 +8,12 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -64,9 +68,9 @@ func (t trashOn) Subdirectories(dir string) ([]string, error) {
 
 var errUnsettled = errors.New("the policy is still being handed down")
 
-func (t trashOn) set(dir string, keep time.Duration) error {
+func (t trashOn) set(dir string, keep time.Duration, isRepeat bool) error {
 	return t.m.at(dir, func(k *kernel, inode paddock.Inode) error {
-		settled, err := k.client.SetTrash(k.ctx, root, api.SetTrashRequest{Dir: inode, Keep: keep})
+		settled, err := k.client.SetTrash(k.ctx, root, api.SetTrashRequest{Dir: inode, Keep: keep, IsRepeat: isRepeat})
 		if err == nil && !settled {
 			return errUnsettled
 		}
@@ -76,7 +80,11 @@ func (t trashOn) set(dir string, keep time.Duration) error {
 
 func (c *Cluster) setTrash(m *Mount, dir string, keep time.Duration) {
 	c.Helper()
-	c.Await("the policy is handed down", time.Minute, func() bool { return trashOn{m}.set(dir, keep) == nil })
+	var err error
+	c.Await("the policy is handed down", time.Minute, func() bool {
+		err = trashOn{m}.set(dir, keep, errors.Is(err, errUnsettled))
+		return err == nil
+	})
 }
 
 func (c *Cluster) trashed(m *Mount) (paths []string) {
@@ -127,7 +135,7 @@ func TestATreeComesBackWholeThoughEachStepMeetsAFault(t *testing.T) {
 				}
 				c.Must(a.Mkdir("show"))
 				files := c.publishEverywhere(a, "show/shot")
-				interrupt(15*time.Millisecond, func() error { return trashOn{a}.set("show", time.Hour) })
+				interrupt(15*time.Millisecond, func() error { return trashOn{a}.set("show", time.Hour, false) })
 				c.setTrash(b, "show", time.Hour)
 
 				before := c.describeTree(b, files)
@@ -227,6 +235,24 @@ func TestTheTrashGivesWayWhenAMetadataServerIsShortOfRoom(t *testing.T) {
 	})
 }
 
+func TestTheTrashWeighsAFileWhoseOtherNameWentLater(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		dirs, content := c.dirsInEachPartition(a, "shot"), []byte("frame")
+		for _, dir := range dirs {
+			c.setTrash(a, dir, time.Hour)
+			c.Must(a.WriteFile("scratch", content))
+			c.Must(a.Link("scratch", dir+"/frame"))
+			c.Must(a.Unlink(dir + "/frame"))
+			c.Must(a.Unlink("scratch"))
+		}
+		c.Await("the trash has their weight", time.Minute, func() bool {
+			sum, err := reclaim.SumTrash(c.ctx, c.router, c.Shape.Partitions)
+			return err == nil && int(sum.Bytes) == len(dirs)*len(content)
+		})
+	})
+}
+
 func TestFsckKeepsAFileWhoseTrashEntryOrLinkIsLost(t *testing.T) {
 	t.Parallel()
 	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
@@ -255,5 +281,58 @@ func TestFsckKeepsAFileWhoseTrashEntryOrLinkIsLost(t *testing.T) {
 		_, err := trash.Restore(c.ctx, trashOn{a}, "/", trash.Options{})
 		c.Must(err)
 		c.expect(a, "condemned")
+		found := fmt.Sprint("lost+found/#", inodes["no link"])
+		if c.Must(a.Unlink(found)); !slices.Contains(c.trashed(a), found) {
+			c.Error("lost+found has no trash")
+		}
+	})
+}
+
+func TestFsckTakesANamedDirectoryOutOfTheTrash(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		c.Must(a.Mkdir("shot"))
+		entry := &schema.Entry{Inode: c.inodeOf(a, "shot"), Type: syscall.S_IFDIR}
+		c.Must(a.Rmdir("shot"))
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
+			schema.Put(tx, schema.EntryKey(paddock.Root, "earlier"), entry)
+			tx.Add(schema.SubdirectoriesKey(paddock.Root), 1)
+		})
+		c.CheckOffline(check.MissingLink, check.StrayLink)
+		if c.remountAll(); len(c.trashed(a)) > 0 {
+			c.Errorf("the trash has %q", c.trashed(a))
+		}
+	})
+}
+
+func TestSettingAPolicyWaitsForNoMove(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		for _, dir := range []string{"show", "other"} {
+			c.Must(a.Mkdir(dir))
+		}
+		c.setTrash(a, "show", time.Hour)
+		var stop atomic.Bool
+		var tasks errgroup.Group
+		for task := range 8 {
+			here, there := fmt.Sprint(task), fmt.Sprint("show/", task)
+			c.Must(b.Mkdir(here))
+			tasks.Go(func() (err error) {
+				for ; err == nil && !stop.Load(); here, there = there, here {
+					err = b.Rename(here, there, 0)
+				}
+				return err
+			})
+		}
+		trashOn{a}.set("other", time.Hour, false)
+		time.Sleep(time.Second)
+		for range 10 {
+			if err := (trashOn{a}).set("other", time.Hour, true); err != nil {
+				c.Error(err)
+			}
+		}
+		stop.Store(true)
+		c.Must(tasks.Wait())
 	})
 }

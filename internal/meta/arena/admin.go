@@ -53,7 +53,7 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 func (m member) status() ServerStatus {
 	s := ServerStatus{
 		Name: m.name, Addr: m.record.Addr, Domain: m.record.Domain, State: m.record.State.String(), Up: m.up,
-		CatchingUp: m.catchingUp(), Drained: m.drained(),
+		CatchingUp: m.catchingUp(), Drained: m.drained(), StandIn: m.up && m.standsIn(),
 		UsedBytes: m.said.UsedBytes, CapacityBytes: m.capacity(), Tenures: m.said.Tenures,
 	}
 	if !m.up {

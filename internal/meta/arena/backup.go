@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -21,8 +23,26 @@ func (t *term) revertIfRestored(ctx context.Context, name string, pinned uint64)
 	if pinned != t.restored {
 		return nil
 	}
-	_, err := ask(ctx, t.client(t.member(name)), block.Revert, &block.Pinned{Backup: pinned})
+	err := t.update(ctx, func(tx kv.Tx) error {
+		schema.MetSinceRestore(name).Set(tx, paddock.Control, int64(pinned))
+		return nil
+	})
+	if err == nil {
+		_, err = ask(ctx, t.client(t.member(name)), block.Revert, &block.Pinned{Backup: pinned})
+	}
 	return errors.Join(errReverting, err)
+}
+
+// missedRestore reports, once, whether the server holds data and did not go back with the metadata to a backup.
+// Its disk is then of some other moment, though it may be no witness, and so have nothing to show for that.
+func missedRestore(tx kv.Tx, said *block.Description) bool {
+	restored, met := int64(store.RestoredBackup(tx)), schema.MetSinceRestore(said.Name)
+	if restored == 0 || met.Read(tx, paddock.Control) == restored {
+		return false
+	}
+	met.Set(tx, paddock.Control, restored)
+	record := getServer(tx, said.Name)
+	return said.UsedBytes > 0 && (record == nil || record.Boot == 0) // one that has caught up since was judged then
 }
 
 func (t *term) readRestored(tx kv.Tx) error {
@@ -60,36 +80,46 @@ func (m *Manager) Fleet(ctx context.Context) (*Fleet, error) {
 	return f, nil
 }
 
-// CheckComplete fails if a server that is down may have something that none of the others has.
-func (f *Fleet) CheckComplete(ctx context.Context) error {
-	if len(f.Up) == len(f.members) {
-		return nil
-	}
+// Needs returns sets of the servers that are up. One of each set, together, have all the data.
+// It fails if some of that may be only on a disk that no running server has.
+func (f *Fleet) Needs(ctx context.Context) ([][]string, error) {
 	var lacking error
+	needs := map[string][]string{}
 	err := f.term.scan(ctx, schema.Arenas, func(k kv.Key, value []byte) {
 		id, record := schema.Number[paddock.ArenaID](k, 0), schema.Decoded[schema.Arena](value)
 		if record == nil {
 			lacking = fmt.Errorf(`arena %d has a record that needs "paddock fsck --repair"`, id)
-		} else if name := f.reliedOn(record); name != "" {
-			lacking = fmt.Errorf("%s is down, and no other server is known to have all of arena %d", name, id)
+			return
+		}
+		if len(record.Unproved) > 0 && len(withoutAll(filled(record), record.Unproved)) == 0 {
+			lacking = fmt.Errorf(`no copy of arena %d, on %s, has been found whole; mount the right disks, or do as "paddock status" says`, id, strings.Join(record.Copies, " or "))
+		}
+		for _, set := range f.reliedOn(record) {
+			if m := f.members[set[0]]; !m.up {
+				lacking = fmt.Errorf("%s is down, and no other server is known to have all of arena %d", m.name, id)
+			} else if !m.sameDisk() {
+				lacking = fmt.Errorf("%s is not on the disk that it had, and no other server is known to have all of arena %d", m.name, id)
+			}
+			needs[fmt.Sprintf("%q", set)] = set
 		}
 	})
-	return errors.Join(err, lacking)
+	return slices.SortedFunc(maps.Values(needs), slices.Compare), errors.Join(err, lacking)
 }
 
-// reliedOn names a server that is down and that the arena cannot do without, if there is one.
-func (f *Fleet) reliedOn(record *schema.Arena) string {
-	for _, name := range filled(record) {
-		if f.members[name].whole() && !slices.Contains(record.Unproved, name) {
-			return ""
-		}
+// reliedOn returns the arena's share of Needs. Any copy that is known to be whole will do. If none is, each may have what the others lack.
+func (f *Fleet) reliedOn(record *schema.Arena) (sets [][]string) {
+	whole := slices.DeleteFunc(slices.Sorted(slices.Values(filled(record))), func(name string) bool {
+		return !f.members[name].whole() || slices.Contains(record.Unproved, name)
+	})
+	if len(whole) > 0 {
+		return [][]string{whole}
 	}
 	for _, name := range slices.Concat(record.Copies, record.Missed) {
-		if m, known := f.members[name]; known && !m.up && m.record.State != schema.Abandoned {
-			return name
+		if m, known := f.members[name]; known && m.record.State != schema.Abandoned {
+			sets = append(sets, []string{name})
 		}
 	}
-	return ""
+	return sets
 }
 
 // CheckUnchanged fails if a server that is not among Up may have been given data since.

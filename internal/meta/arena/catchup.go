@@ -45,7 +45,7 @@ func (p *pass) noteStep(m member, id paddock.ArenaID, reached step) {
 	p.healer.progress[runCopy{m.said.Boot, id}] = reached
 }
 
-// catchUp has each of the arena's servers that is behind merge from all the others.
+// catchUp has each of the arena's servers that is behind merge from the others that are up. It has caught up only if all of them are.
 func (p *pass) catchUp(id paddock.ArenaID) error {
 	record, readErr := p.readArena(p.ctx, id)
 	var errs []error
@@ -67,18 +67,24 @@ func (p *pass) catchUpCopy(m member, id paddock.ArenaID, record *schema.Arena) e
 		return nil
 	}
 	var sources []string
+	var unfinished error
 	for _, name := range without(record.Copies, m.name) {
 		if source := p.member(name); source.up {
 			sources = append(sources, source.record.Addr)
 		} else if source.record.State != schema.Abandoned {
-			return fmt.Errorf("%s cannot catch up while %s is down", m.name, name)
+			unfinished = fmt.Errorf("%s cannot catch up while %s is down", m.name, name)
 		}
+	}
+	if unfinished != nil && len(sources) == 0 {
+		return unfinished
 	}
 	if err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Token: record.Token, Sources: sources}); err != nil {
 		return err
 	}
-	p.noteStep(m, id, merged)
-	return nil
+	if unfinished == nil {
+		p.noteStep(m, id, merged)
+	}
+	return unfinished
 }
 
 // checkAll proves the arenas of the servers that have restarted. Nothing else shows that a disk is as its server left it.
@@ -137,6 +143,9 @@ func (p *pass) conclude(m member) error {
 	if p.ctx.Err() != nil || p.unmerged[m.name] {
 		return p.ctx.Err()
 	}
+	if err := p.acceptDisk(m); err != nil {
+		return err
+	}
 	if m.up && (m.behind() || m.record.State != schema.Active || !m.tidied || p.routine) {
 		if err := p.tidy(m); err != nil {
 			return errors.Join(p.keepForRepair(m), fmt.Errorf("%s: %w", m.name, err))
@@ -157,7 +166,13 @@ func (p *pass) tidy(m member) error {
 	}
 	p.change(m.name, func(m *member) { m.tidied = err == nil && kept == nil })
 	if err == nil && m.behind() {
-		err = p.changeServer(m.name, func(s *schema.BlockServer) { s.Boot, s.Disk = m.said.Boot, m.said.Disk })
+		if m.standsIn() {
+			p.rescan.Store(true)
+		}
+		err = p.changeServer(m.name, func(s *schema.BlockServer) {
+			s.Boot = m.said.Boot
+			noteDisk(s, m.said.Disk)
+		})
 	}
 	if p.listed[m.name] > 0 {
 		return err // its moves say for themselves what holds them up

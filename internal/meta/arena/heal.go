@@ -100,6 +100,10 @@ type pass struct {
 	salvaged bool
 	// doubted has the servers that the scan found reason to show as catching up.
 	doubted map[string]bool
+	// unproved has those of them that are not known to hold all of some arena.
+	unproved map[string]bool
+	// missing says that some arena is not known to be whole on any disk that is up.
+	missing bool
 	// tasks are the arenas whose copies need work, and checks those that list a server which has restarted.
 	// Those that have missed a server are in offers if it is back, or else in proofs, with those that are unproved.
 	tasks, checks, offers, proofs []task
@@ -161,7 +165,7 @@ func (p *pass) noteOutcome(err error) {
 }
 
 func (t *term) newPass() *pass {
-	p := &pass{term: t, listed: map[string]int{}, doubted: map[string]bool{}, unmerged: map[string]bool{}, overfull: map[string]bool{}}
+	p := &pass{term: t, listed: map[string]int{}, doubted: map[string]bool{}, unproved: map[string]bool{}, unmerged: map[string]bool{}, overfull: map[string]bool{}}
 	t.mu.Lock()
 	if t.healer.cancel != nil {
 		t.healer.cancel()

@@ -53,6 +53,9 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	}
 	isUpkeep := block.MayUseReserve(wire.PeerOf(ctx))
 	site, err := t.findSite(request.Avoid, isUpkeep)
+	if errors.Is(err, syscall.ENOSPC) && !isUpkeep {
+		t.refusedAt.Store(new(time.Now()))
+	}
 	if err != nil {
 		return nil, err
 	}

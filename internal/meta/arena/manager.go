@@ -89,6 +89,7 @@ func New(config Config) *Manager {
 	handle(m, api.Space, (*term).space)
 	handle(m, api.ReportDamage, (*term).mend)
 	handle(m, block.Register, (*term).register)
+	handle(m, GetAccount, (*term).account)
 	handle(m, GetStatus, (*term).status)
 	handle(m, SetState, (*term).setState)
 	getReach.Handle(m.Server, m.reach)
@@ -123,6 +124,8 @@ type term struct {
 	// rollbacks are those that are known to be stored.
 	rollbacks sync.Map
 	lowSpace  atomic.Pointer[spaceVerdict]
+	// refusedAt is when a mount was last told that there is no room.
+	refusedAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	running sync.WaitGroup

@@ -72,12 +72,16 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 		return nil, err
 	}
 	var domains []string
+	old := p.member(leaving)
+	isLastSure := old.up && !old.standsIn()
 	for _, name := range without(record.Copies, leaving) {
-		domains = append(domains, p.member(name).record.Domain)
+		m := p.member(name)
+		domains, isLastSure = append(domains, m.record.Domain), isLastSure && m.standsIn()
 	}
 	p.mu.Lock()
 	chosen := p.choose(1, nil, func(m member) bool {
-		return m.roomy() && !slices.Contains(record.Copies, m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
+		return m.roomy() && !(isLastSure && m.standsIn()) &&
+			!slices.Contains(record.Copies, m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
 	})
 	p.mu.Unlock()
 	if len(chosen) == 0 {

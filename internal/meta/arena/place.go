@@ -12,12 +12,26 @@ import (
 )
 
 // choose returns up to count servers that pass the test, in different failure domains, the best first.
+func (t *term) choose(count int, avoid []string, test func(member) bool) []*member {
+	return firstApart(count, t.rank(avoid, test))
+}
+
+func firstApart(count int, candidates []*member) (chosen []*member) {
+	for _, c := range candidates {
+		if len(chosen) < count && !slices.ContainsFunc(chosen, func(m *member) bool { return m.record.Domain == c.record.Domain }) {
+			chosen = append(chosen, c)
+		}
+	}
+	return chosen
+}
+
+// rank returns the servers that pass the test, the best first.
 //
 // The best has the least load for its room. Room counts by its square root, so that
 // an empty server fills sooner than the rest without becoming the farm's hot spot.
 // A little chance keeps the same servers from always sharing their arenas, which
 // would leave the whole rebuild of each to one partner. The caller holds the lock.
-func (t *term) choose(count int, avoid []string, test func(member) bool) (chosen []*member) {
+func (t *term) rank(avoid []string, test func(member) bool) (ranked []*member) {
 	type candidate struct {
 		*member
 		cost float64
@@ -35,11 +49,9 @@ func (t *term) choose(count int, avoid []string, test func(member) bool) (chosen
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
 	for _, c := range candidates {
-		if len(chosen) < count && !slices.ContainsFunc(chosen, func(m *member) bool { return m.record.Domain == c.record.Domain }) {
-			chosen = append(chosen, c.member)
-		}
+		ranked = append(ranked, c.member)
 	}
-	return chosen
+	return ranked
 }
 
 // A spare is an arena that waits to be handed on.
@@ -76,15 +88,28 @@ func (t *term) findSite(avoid []string, mayUseReserve bool) (site, error) {
 
 // siteAmong returns a spare and its servers, or else 0 and as many of the servers for a new arena as it can find.
 func (t *term) siteAmong(avoid []string, fit func(member) bool) (paddock.ArenaID, []*member) {
-	if spare, holders := t.takeSpare(avoid, fit); spare != 0 {
+	ranked := t.rank(avoid, fit)
+	// One of the servers must have a disk that is sure to stay: see standin.go.
+	isSure := func(m *member) bool { return m.established() && !slices.Contains(avoid, m.record.Addr) }
+	if !slices.ContainsFunc(ranked, isSure) {
+		isSure = func(m *member) bool { return !m.standsIn() }
+	}
+	sure := slices.IndexFunc(ranked, isSure)
+	if sure < 0 {
+		return 0, nil
+	}
+	if spare, holders := t.takeSpare(avoid, fit, isSure); spare != 0 {
 		return spare, holders
 	}
-	servers := t.choose(t.Copies, avoid, fit)
+	servers := firstApart(t.Copies, ranked)
+	if !slices.ContainsFunc(servers, isSure) {
+		servers = firstApart(t.Copies, slices.Insert(ranked, 0, ranked[sure]))
+	}
 	// A server may be avoided for good. If it is needed all the same, each tenure must not make a new arena.
 	for _, m := range servers {
 		avoid = without(avoid, m.record.Addr)
 	}
-	if spare, holders := t.takeSpare(avoid, fit); spare != 0 {
+	if spare, holders := t.takeSpare(avoid, fit, isSure); spare != 0 {
 		return spare, holders
 	}
 	return 0, servers
@@ -94,6 +119,9 @@ func (t *term) siteAmong(avoid []string, fit func(member) bool) (paddock.ArenaID
 func (t *term) whyNoSite() error {
 	if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
 		return fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
+	}
+	if len(t.choose(t.Copies, nil, member.writable)) == t.Copies {
+		return fmt.Errorf("every block server that has room is on a new disk, which lacks what its last one held: %w", paddock.ErrBusy)
 	}
 	if len(t.choose(t.Copies, nil, member.soonWritable)) == t.Copies {
 		return fmt.Errorf("a block server that has room is down: %w", paddock.ErrBusy)
@@ -129,7 +157,7 @@ func (t *term) withNeighbours(avoid []string) []string {
 	return wider
 }
 
-func (t *term) takeSpare(avoid []string, fit func(member) bool) (paddock.ArenaID, []*member) {
+func (t *term) takeSpare(avoid []string, fit func(member) bool, isSure func(*member) bool) (paddock.ArenaID, []*member) {
 	unfit := func(name string) bool {
 		m := t.members[name]
 		return m == nil || !fit(*m) || slices.Contains(avoid, m.record.Addr)
@@ -137,12 +165,14 @@ func (t *term) takeSpare(avoid []string, fit func(member) bool) (paddock.ArenaID
 	domainOf := func(name string) string { return t.members[name].record.Domain }
 	for i, s := range slices.Backward(t.spares) {
 		if len(s.copies) == t.Copies && !slices.ContainsFunc(s.copies, unfit) && t.crowdedCopy(s.copies, domainOf) == "" {
-			t.spares = slices.Delete(t.spares, i, i+1)
 			servers := make([]*member, len(s.copies))
 			for i, name := range s.copies {
 				servers[i] = t.members[name]
 			}
-			return s.arena, servers
+			if slices.ContainsFunc(servers, isSure) {
+				t.spares = slices.Delete(t.spares, i, i+1)
+				return s.arena, servers
+			}
 		}
 	}
 	return 0, nil

@@ -57,11 +57,19 @@ func (p *pass) planArena(id paddock.ArenaID, record *schema.Arena, fleet map[str
 	for _, name := range doubted {
 		p.doubted[name] = true
 	}
+	for _, name := range record.Unproved {
+		p.unproved[name] = true
+	}
 	for _, name := range slices.Concat(record.Copies, record.Missed) {
 		p.listed[name]++
 	}
 	anyCopy := func(test func(member) bool) bool {
 		return slices.ContainsFunc(record.Copies, func(name string) bool { return test(fleet[name]) })
+	}
+	if !anyCopy(func(m member) bool {
+		return m.up && !m.standsIn() || m.whole() && !slices.Contains(record.Unproved, m.name)
+	}) {
+		p.missing = true
 	}
 	restarted := anyCopy(func(m member) bool { return m.up && m.behind() })
 	// A name that is no server's is replaced like a lost one, if there is a copy to fill another from.

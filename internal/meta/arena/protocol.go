@@ -68,6 +68,8 @@ type ServerStatus struct {
 	UsedBytes     uint64 `json:"used_bytes"`
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	Tenures       int    `json:"tenures"`
+	// StandIn says that it is on another disk than before, and has not been proved to hold all that it should.
+	StandIn bool `json:"stand_in,omitempty"`
 }
 
 // CatchingUp returns the names of the servers that may lack something that they should hold.

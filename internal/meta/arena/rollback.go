@@ -33,15 +33,16 @@ func WentBack(tx kv.Tx, p paddock.Partition) bool {
 // Epochs are left alone: mounts may have joined since, and one that saw the lost history stops by itself.
 func NoteRollback(ctx context.Context, s *store.Store, said *block.Description, log *slog.Logger) error {
 	rollback, isNews := rollbackShown(s, said), false
-	if rollback == 0 {
-		return nil
-	}
 	err := s.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		if said.Backup != 0 && said.Backup == store.RestoredBackup(tx) {
 			return errReverting
 		}
-		if isNews = schema.RollbackNoted(rollback).Read(tx, paddock.Control) == 0; isNews {
+		isNews = missedRestore(tx, said)
+		if rollback != 0 && schema.RollbackNoted(rollback).Read(tx, paddock.Control) == 0 {
 			schema.RollbackNoted(rollback).Set(tx, paddock.Control, 1)
+			isNews = true
+		}
+		if isNews {
 			schema.Salvaged.Set(tx, paddock.Control, everyPartition)
 			Salvaged(tx, func(counter int64) int64 { return max(counter+leastLeap, clockFloor(time.Now())) })
 		}
@@ -58,10 +59,13 @@ func rollbackShown(s *store.Store, said *block.Description) uint64 {
 	return cmp.Or(s.RollbackPast(said.Marks), said.Rollback)
 }
 
-// noteRollback asks the store once in a term, since a block server shows its latest rollback for good.
+// A showing is what one run of a block server tells of lost histories.
+type showing struct{ boot, rollback uint64 }
+
+// noteRollback asks the store once for each run of a server, which shows its latest rollback for good.
 func (t *term) noteRollback(ctx context.Context, said *block.Description) error {
-	rollback := rollbackShown(t.Store, said)
-	if _, noted := t.rollbacks.Load(rollback); noted || rollback == 0 {
+	shown := showing{said.Boot, rollbackShown(t.Store, said)}
+	if _, noted := t.rollbacks.Load(shown); noted || shown.rollback == 0 && t.restored == 0 {
 		return nil
 	}
 	err := NoteRollback(ctx, t.Store, said, t.Log)
@@ -69,7 +73,7 @@ func (t *term) noteRollback(ctx context.Context, said *block.Description) error 
 		err = t.reload(ctx) // every server may have to catch up again
 	}
 	if err == nil {
-		t.rollbacks.Store(rollback, true)
+		t.rollbacks.Store(shown, true)
 	}
 	return err
 }

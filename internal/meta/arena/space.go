@@ -20,15 +20,8 @@ const (
 )
 
 func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
-	fleet := t.fleet()
-	used, _ := sumSpace(fleet)
-	free := usableBytes(fleet, t.Copies, func(m member) uint64 {
-		if m.lost() {
-			return 0
-		}
-		return m.unfilled()
-	})
-	return &api.SpaceReply{UsedBytes: used, CapacityBytes: used + free*uint64(t.Copies), Copies: t.Copies}, nil
+	usage := usageOf(slices.DeleteFunc(t.fleet(), member.lost), t.Copies, member.usage)
+	return &api.SpaceReply{UsedBytes: usage.LiveBytes, CapacityBytes: usage.LiveBytes + usage.FreeBytes, Copies: t.Copies}, nil
 }
 
 // sumSpace counts every copy, and all room, whether or not files can use it.

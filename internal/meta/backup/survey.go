@@ -27,6 +27,7 @@ type survey struct {
 	metas  []metaServer
 	fleet  *arena.Fleet
 	blocks []blockServer
+	needs  [][]string // those of the fleet, before the cut
 }
 
 type metaServer struct {

@@ -74,7 +74,10 @@ func (t *term) attempt(ctx context.Context, nonce int64, pause time.Duration) er
 	if err != nil {
 		return err
 	}
-	manifest := &host.Manifest{Backup: r.ID, Time: r.Time}
+	manifest := &host.Manifest{Backup: r.ID, Time: r.Time, Format: paddock.Format}
+	if err := before.describeData(ctx, manifest); err != nil {
+		return err
+	}
 	after, err := t.awaitSaves(ctx, manifest)
 	if err != nil {
 		return err
@@ -103,7 +106,7 @@ func (t *term) prepare(ctx context.Context, backup uint64) (*survey, error) {
 	if len(s.blocks) < len(s.fleet.Up) {
 		return nil, errors.New("a block server has stopped answering")
 	}
-	if err := s.fleet.CheckComplete(ctx); err != nil {
+	if s.needs, err = s.fleet.Needs(ctx); err != nil {
 		return nil, err
 	}
 	return s, t.freeOthers(ctx, s)
@@ -111,12 +114,14 @@ func (t *term) prepare(ctx context.Context, backup uint64) (*survey, error) {
 
 // awaitSaves fills in the manifest's roster and holders. It fails unless most of each partition's replicas have saved it.
 func (t *term) awaitSaves(ctx context.Context, manifest *host.Manifest) (*survey, error) {
+	seen := progress{}
 	for busyAt := time.Now(); wait.For(ctx, pollPause); {
 		roster, err := t.Store.Roster(ctx)
 		if err != nil {
 			return nil, err
 		}
 		s := &survey{roster: roster, metas: t.askMetaServers(ctx, roster, manifest.Backup)}
+		s.metas = slices.DeleteFunc(s.metas, seen.isStuck)
 		if slices.ContainsFunc(s.metas, func(m metaServer) bool { return m.Saving }) {
 			busyAt = time.Now()
 			continue
@@ -134,6 +139,22 @@ func (t *term) awaitSaves(ctx context.Context, manifest *host.Manifest) (*survey
 		return s, nil
 	}
 	return nil, paddock.Interrupted(ctx)
+}
+
+// progress has, for each server, how much it has saved and since when.
+type progress map[string]savedSince
+
+type savedSince struct {
+	bytes uint64
+	time  time.Time
+}
+
+// isStuck reports whether the server says that it is saving, and has long written nothing.
+func (p progress) isStuck(m metaServer) bool {
+	if last, known := p[m.name]; !known || !m.Saving || last.bytes != m.Bytes {
+		p[m.name] = savedSince{m.Bytes, time.Now()}
+	}
+	return time.Since(p[m.name].time) > writeTimeout
 }
 
 func (s *survey) holders() [][]string {

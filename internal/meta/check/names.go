@@ -55,6 +55,7 @@ func (q *inquiry) entry(k kv.Key, value []byte, inDirectory bool) {
 		f = q.find(MissingLink, func() {
 			target.Links = append(target.Links, link)
 			q.save(entry.Inode, target)
+			q.inheritTrash(entry.Inode, target, link.Dir)
 			q.tx.Delete(schema.UnlinkedKey(entry.Inode))
 		}, "inode %d does not link back to it", entry.Inode)
 		// A record none of whose names is right may be another file's.
@@ -85,7 +86,7 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 			sound = append(sound, link)
 		}
 	}
-	inTrash := q.trashLinks(id, record)
+	inTrash := q.trashLinks(id, record, len(sound) > 0)
 	var f *fault
 	switch nameless := len(sound) == 0 && id != paddock.Root; {
 	case halfFreed(record) && !listed:
@@ -190,6 +191,7 @@ func (q *inquiry) attach(id paddock.Inode, record *schema.Inode, link schema.Lin
 	if record.IsDir() {
 		q.tx.Add(schema.SubdirectoriesKey(link.Dir), 1)
 	}
+	q.inheritTrash(id, record, link.Dir)
 }
 
 // orphanage returns lost+found, and makes it if need be. Only root may enter it,
@@ -199,6 +201,7 @@ func (q *inquiry) orphanage() paddock.Inode {
 	for ; q.tx.Get(entryKey(link)) != nil; link.Name += "+" {
 		id := decodeEntry(q.tx.Get(entryKey(link))).Inode
 		if dir := q.inode(id); dir != nil && dir.IsDir() && dir.UID == 0 {
+			q.inheritTrash(id, dir, paddock.Root)
 			return id
 		}
 	}
@@ -207,15 +210,16 @@ func (q *inquiry) orphanage() paddock.Inode {
 	return id
 }
 
-// path returns a path of the inode. Where the links give out before the root, it begins with an inode's number.
+// path returns a path of the inode, or the one that it had if it is in the trash. Where the links give out before the root, it begins with an inode's number.
 func (q *inquiry) path(id paddock.Inode) string {
 	var names []string
 	for seen := map[paddock.Inode]bool{}; id != paddock.Root; {
 		record := q.inode(id)
-		if record == nil || len(record.Links) == 0 || seen[id] || len(names) == maxDepth {
+		if record == nil || len(record.Links) == 0 && !record.InTrash() || seen[id] || len(names) == maxDepth {
 			break
 		}
-		seen[id], id, names = true, record.Links[0].Dir, append(names, record.Links[0].Name)
+		link := nameOf(record)
+		seen[id], id, names = true, link.Dir, append(names, link.Name)
 	}
 	slices.Reverse(names)
 	if id != paddock.Root {

@@ -26,6 +26,10 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 	if err != nil {
 		return nil, err
 	}
+	before, err := route.Call(reaching, router, paddock.Control, Scrub, &ScrubRequest{})
+	if err != nil {
+		return nil, err
+	}
 	p, report := &pass{router: router, partitions: len(leads.Leads), progress: options.Progress}, newReport()
 	if err := p.plan(ctx); err != nil {
 		return nil, err
@@ -54,19 +58,19 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 	}
 	report.Files, report.Remaining = totals.Files, totals.Unmended
 	report.ReclaimedBytes, report.RepairedExtents = totals.ReclaimedBytes, totals.RepairedExtents
-	noteOutcome(ctx, router, report, options.Log)
+	noteOutcome(ctx, router, report, before.Losses, options.Log)
 	return report, ctx.Err()
 }
 
 // noteOutcome leaves word for "paddock status" of whether files have lost data. The report stands even if that fails.
-func noteOutcome(ctx context.Context, router *route.Router, report *Report, log *slog.Logger) {
+func noteOutcome(ctx context.Context, router *route.Router, report *Report, lossesBefore uint64, log *slog.Logger) {
 	found := len(report.damaged)+len(report.lost) > 0
 	if !found && len(report.Unexamined) > 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, serverPatience)
 	defer cancel()
-	if _, err := route.Call(ctx, router, paddock.Control, Scrub, &ScrubRequest{FoundLoss: &found}); err != nil {
+	if _, err := route.Call(ctx, router, paddock.Control, Scrub, &ScrubRequest{FoundLoss: &found, LossesBefore: lossesBefore}); err != nil {
 		log.Warn("could not record the outcome", "error", err)
 	}
 }

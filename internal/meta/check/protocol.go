@@ -221,4 +221,6 @@ type ScrubRequest struct {
 	Rate   *int64
 	// FoundLoss is the outcome of a whole pass that was made apart from the scrubber.
 	FoundLoss *bool
+	// LossesBefore is as in schema.ScrubPass.
+	LossesBefore uint64
 }

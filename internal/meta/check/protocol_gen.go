@@ -371,8 +371,8 @@ func (z *Salvage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScrubRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Paused == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -388,6 +388,7 @@ func (z *ScrubRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	} else {
 		o = msgp.AppendBool(o, *z.FoundLoss)
 	}
+	o = msgp.AppendUint64(o, z.LossesBefore)
 	return
 }
 
@@ -457,6 +458,14 @@ func (z *ScrubRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LossesBefore, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LossesBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -487,6 +496,7 @@ func (z *ScrubRequest) Msgsize() (s int) {
 	} else {
 		s += msgp.BoolSize
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -99,7 +99,7 @@ func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.
 			state.Rate = *request.Rate
 		}
 		if request.FoundLoss != nil {
-			state.FoundLoss = *request.FoundLoss
+			noteVerdict(state, *request.FoundLoss, request.LossesBefore)
 		}
 	})
 	s.stirred.Ring()
@@ -140,7 +140,7 @@ func (s *scrubber) work(ctx context.Context, termBegan time.Time) (rest time.Dur
 		if rest := time.Until(nextPass(state, termBegan)); rest > 0 {
 			return min(rest, day), nil
 		}
-		state.Cursors, state.Current, s.plans = make([]schema.ScrubCursor, s.partitions+1), schema.ScrubPass{Began: time.Now().UnixNano()}, nil
+		state.Cursors, state.Current, s.plans = make([]schema.ScrubCursor, s.partitions+1), schema.ScrubPass{Began: time.Now().UnixNano(), LossesBefore: state.Losses}, nil
 		state.Cursors[s.partitions].Part = uint8(arenasPart)
 	}
 	if s.plans == nil {
@@ -163,10 +163,22 @@ func (s *scrubber) save(ctx context.Context, state *schema.Scrub, lostBefore int
 	allSound := ended && shares == 1 && lost == 0 && !state.Last.Partial
 	_, err := s.change(ctx, func(_ kv.Tx, stored *schema.Scrub) {
 		state.Paused, state.Rate = stored.Paused, stored.Rate
-		state.FoundLoss = lost > lostBefore || stored.FoundLoss && !allSound
+		state.FoundLoss, state.Losses = stored.FoundLoss, stored.Losses
+		if found := lost > lostBefore; found || allSound {
+			noteVerdict(state, found, state.Last.LossesBefore)
+		}
 		*stored = *state
 	})
 	return err
+}
+
+// noteVerdict lets no pass deny a loss that was found after it began, since it may have read that file before.
+func noteVerdict(state *schema.Scrub, foundLoss bool, lossesBefore uint64) {
+	if foundLoss {
+		state.FoundLoss, state.Losses = true, state.Losses+1
+	} else if state.Losses == lossesBefore {
+		state.FoundLoss = false
+	}
 }
 
 func nextPass(state *schema.Scrub, termBegan time.Time) time.Time {

@@ -250,3 +250,16 @@ func TestBytesThatATruncationHidesAreNoLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestAPassForgetsNoLossThatWasFoundAfterItBegan(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		before := f.scrubber(check.ScrubRequest{}).Losses
+		after := f.scrubber(check.ScrubRequest{FoundLoss: new(true)}).Losses
+		if !f.scrubber(check.ScrubRequest{FoundLoss: new(false), LossesBefore: before}).FoundLoss {
+			t.Error("an earlier pass cleared the loss")
+		}
+		if f.scrubber(check.ScrubRequest{FoundLoss: new(false), LossesBefore: after}).FoundLoss {
+			t.Error("a later pass did not clear it")
+		}
+	})
+}

@@ -204,6 +204,7 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 	rest := kv.Range{From: schema.OwnerKey(p, id, stretch.From), To: schema.OwnerKey(p, id, stretch.To)}
 	for {
 		c.awaitReplicas(ctx, l, id)
+		c.awaitUnpinned(ctx, l, id)
 		var rows []kv.Pair
 		err := c.store.View(ctx, p, func(tx kv.Tx) error {
 			rows = tx.Scan(rest, piecesPerMove)
@@ -230,6 +231,13 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
 	isShort := func(said *block.Description) bool { return said.FreeBytes < max(said.UsedBytes, ampleBytes) }
 	for !c.eager && !c.store.IsWhole(ctx) && !c.anyCopy(ctx, l, id, isShort) && wait.For(ctx, time.Second) {
+	}
+}
+
+// awaitUnpinned holds up background compaction while a backup pins the arena. A move would then take room, and give none back.
+func (c *compactor) awaitUnpinned(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
+	isPinned := func(said *block.Description) bool { return said.Backup != 0 }
+	for !c.eager && c.anyCopy(ctx, l, id, isPinned) && wait.For(ctx, time.Second) {
 	}
 }
 
@@ -292,6 +300,7 @@ func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.Ar
 	if len(moves) == 0 {
 		return nil
 	}
+	c.moved.Add(uint64(len(packed)))
 	written, err := c.write(ctx, packed)
 	if err != nil {
 		return err

@@ -1,7 +1,7 @@
 // Package reclaim gives space back. It is the only code that destroys anything,
 // and each of its duties first makes sure that nobody can want the thing again:
 //
-//   - A trash entry is dropped when it expires (trash.go), or sooner if a disk is filling (trash_evict.go). Its inode may then be unlinked.
+//   - A trash entry is dropped when it expires (trash.go), or sooner if a disk is filling (trash_evict.go), but on no single reading (trash_gate.go). Its inode may then be unlinked.
 //   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
 //   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
 //   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go).
@@ -17,6 +17,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -51,6 +52,8 @@ type reclaimer struct {
 	whole *lru.Cache[paddock.ArenaID, map[string]uint64]
 	// trashTerms has a *trashTerm for each partition that this server leads.
 	trashTerms sync.Map
+	// moved counts the bytes that compaction has begun to write.
+	moved atomic.Uint64
 }
 
 type metrics struct {
@@ -79,6 +82,7 @@ func Start(config Config) {
 	repack.Handle(config.Server, r.repack)
 	relocate.Handle(config.Server, r.relocate)
 	askTrash.Handle(config.Server, r.answerTrash)
+	AskPolicies.Handle(config.Server, r.answerPolicies)
 	Sweep.Handle(config.Server, r.sweepNow)
 	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
 		var duties sync.WaitGroup

@@ -3,9 +3,7 @@ package reclaim
 import (
 	"context"
 	"errors"
-	"maps"
-	"math/bits"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +22,8 @@ const (
 	restPerEntry = 200 * time.Microsecond
 	// trashTimeout keeps a partition that is down from holding up the work in others.
 	trashTimeout = 10 * time.Second
-	// ageBits is how many bits of an entry's age tell its TrashAge.
-	ageBits = 7
+	// Reading an inode in another partition counts as farReadCost entries.
+	farReadCost = 10
 )
 
 // A trashTerm is what a partition's leader remembers of its trash. The trash has
@@ -59,13 +57,12 @@ func (r *reclaimer) expireTrash(term context.Context, p paddock.Partition) {
 	t, news := &trashTerm{hurry: wait.NewBell()}, r.lookout.follow(term, r.store, p, schema.TrashEntries).stirred
 	r.trashTerms.Store(p, t)
 	defer r.trashTerms.CompareAndDelete(p, t)
-	for evictedAt := time.Now(); term.Err() == nil; {
-		isCramped := func() bool { return r.store.Room(p) != nil && time.Since(evictedAt) >= evictionPause }
+	for short := (cramp{}); term.Err() == nil; {
 		through := t.evictThrough.Swap(0)
-		if last := t.summary.Load(); last != nil && isCramped() {
-			through, evictedAt = max(through, last.oldestQuarter()), time.Now()
+		if last := t.summary.Load(); last != nil && short.hasLasted(term, r, p) {
+			through, short = max(through, last.oldestQuarter()), cramp{}
 		}
-		summary, err := r.passOverTrash(term, p, through)
+		summary, rest, err := r.passOverTrash(term, p, through)
 		if err != nil {
 			r.trouble(term, "go through the trash", err)
 			wait.For(term, trashRest)
@@ -74,11 +71,11 @@ func (r *reclaimer) expireTrash(term context.Context, p paddock.Partition) {
 		t.summary.Store(summary)
 		if summary.Entries == 0 {
 			awaitRing(term, news, rescanEvery)
+			short = cramp{}
 		}
-		rest := time.Duration(summary.Entries) * restPerEntry
 		wait.For(term, rest/10) // even in a hurry
 		for ; rest >= 0; rest -= trashRest {
-			if awaitRing(term, t.hurry, trashRest) || isCramped() {
+			if awaitRing(term, t.hurry, trashRest) || short.hasLasted(term, r, p) {
 				break
 			}
 		}
@@ -97,10 +94,10 @@ func awaitRing(ctx context.Context, bell wait.Bell, limit time.Duration) bool {
 }
 
 // passOverTrash drops the entries that have expired or were deleted by evictThrough, and sums up what is left.
-func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evictThrough int64) (*TrashSummary, error) {
+func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evictThrough int64) (_ *TrashSummary, rest time.Duration, _ error) {
 	snapshot, err := r.store.Snapshot(ctx, p)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer snapshot.Close()
 	view, now := snapshot.Tx(p), time.Now().UnixNano()
@@ -120,18 +117,24 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evic
 			return nil
 		})
 	}
-	ages, rows := map[int64]TrashAge{}, snapshot.Iterate(schema.TrashEntries.In(p))
+	agreed := sync.OnceValue(func() int64 {
+		agreed, err := r.agreedTime(ctx)
+		if err != nil {
+			r.trouble(ctx, "expire the trash", err)
+		}
+		return agreed
+	})
+	kept, rows := &scale{reclaimer: r, view: view}, snapshot.Iterate(schema.TrashEntries.In(p))
 	for ctx.Err() == nil && rows.Next() {
 		link, entry := schema.TrashLinkOf(rows.Key()), schema.Decoded[schema.TrashEntry](rows.Value())
 		switch {
 		case entry == nil || link.Key() != rows.Key(): // it is left for the checker
-		case entry.Expires <= now:
+		case entry.Expires <= now && entry.Expires <= agreed():
 			batch = append(batch, link)
 		case link.Deleted <= evictThrough:
-			batch, evicted = append(batch, link), evicted.with(link, heldBytes(view, link, entry))
+			batch, evicted = append(batch, link), evicted.with(kept.weigh(ctx, link, entry))
 		default:
-			age := roughly(now - link.Deleted)
-			ages[age] = ages[age].with(link, heldBytes(view, link, entry))
+			kept.add(kept.weigh(ctx, link, entry))
 		}
 		if len(batch) == inodesPerTransaction {
 			flush()
@@ -146,30 +149,8 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evic
 			"entries", evicted.Entries, "bytes", evicted.Bytes, "deleted_through", time.Unix(0, evicted.Through))
 	}
 	summary.Entries = stuck.Load()
-	summary.add(slices.Collect(maps.Values(ages)))
-	return summary, errors.Join(rows.Close(), ctx.Err())
-}
-
-// heldBytes is what the entry keeps from being freed. The inode knows best, since a deleted file may still be written.
-func heldBytes(view kv.Tx, link schema.TrashLink, entry *schema.TrashEntry) uint64 {
-	if entry.Inode.Partition() != link.Dir.Partition() {
-		return entry.Allocated
-	}
-	record := schema.Decoded[schema.Inode](view.Get(schema.InodeKey(entry.Inode)))
-	if record == nil || len(record.Links) > 0 || !record.InTrash() || record.Trash.Links[len(record.Trash.Links)-1] != link {
-		return 0
-	}
-	return record.Allocated
-}
-
-func roughly(age int64) int64 {
-	age = max(age, 0)
-	dropped := max(bits.Len64(uint64(age))-ageBits, 0)
-	return age >> dropped << dropped
-}
-
-func (a TrashAge) with(link schema.TrashLink, bytes uint64) TrashAge {
-	return TrashAge{max(a.Through, link.Deleted), a.Entries + 1, a.Bytes + bytes}
+	summary.add(kept.ages())
+	return summary, time.Duration(summary.Entries+farReadCost*kept.farReads) * restPerEntry, errors.Join(rows.Close(), ctx.Err())
 }
 
 // dropFromTrash returns how many of the entries are left for the next pass.

@@ -9,9 +9,6 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -57,7 +54,7 @@ func (s *TrashSummary) add(ages []TrashAge) {
 		s.Entries, s.Bytes = s.Entries+age.Entries, s.Bytes+age.Bytes
 	}
 	s.Ages = append(s.Ages, ages...)
-	slices.SortFunc(s.Ages, func(a, b TrashAge) int { return cmp.Compare(a.Through, b.Through) })
+	sortAges(s.Ages)
 }
 
 // oldest returns the time through which entries must go to shed the wanted weight, or as much as there is, and what they weigh.
@@ -88,9 +85,14 @@ type eviction struct {
 // evictTrash is the control partition's duty. It picks one time for all partitions, so that the oldest go first wherever they are.
 func (r *reclaimer) evictTrash(term context.Context) {
 	router, partitions := r.store.Router(), r.store.Partitions()
+	var short shortage
 	for last := (eviction{}); wait.For(term, trashRest); {
-		wanted, percent, err := r.wantedBytes(term)
-		if err == nil && (wanted == 0 || percent >= urgentAbove && time.Since(last.at) >= evictionPause) {
+		account, err := route.Call(term, router, paddock.Control, arena.GetAccount, &wire.Empty{})
+		if err != nil {
+			continue
+		}
+		wanted, urgent := short.note(account, r.moved.Load())
+		if wanted == 0 || urgent && time.Since(last.at) >= evictionPause {
 			last = eviction{}
 		}
 		if wanted <= last.bytes {
@@ -108,28 +110,4 @@ func (r *reclaimer) evictTrash(term context.Context) {
 			r.trouble(term, "have the trash give way", err)
 		}
 	}
-}
-
-// wantedBytes returns how much file data should go, and how full the disks are. It is zero if dropping it would not help.
-func (r *reclaimer) wantedBytes(ctx context.Context) (wanted, percent uint64, _ error) {
-	isFull := func(used, capacity uint64) bool { return used > capacity/100*evictAbove }
-	space, err := route.Call(ctx, r.store.Router(), paddock.Control, api.Space, &wire.Empty{})
-	if err != nil || !isFull(space.UsedBytes, space.CapacityBytes) {
-		return 0, 0, err
-	}
-	// The figures of a server that is down do not move, however much is dropped.
-	fleet, err := route.Call(ctx, r.store.Router(), paddock.Control, arena.GetStatus, &wire.Empty{})
-	if err != nil || !slices.ContainsFunc(fleet.Servers, func(s arena.ServerStatus) bool { return s.Up && isFull(s.UsedBytes, s.CapacityBytes) }) {
-		return 0, 0, err
-	}
-	// An open backup pins the room of all that was written before it.
-	var backup *schema.Backup
-	err = r.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
-		backup = schema.Decoded[schema.Backup](tx.Get(schema.BackupKey()))
-		return nil
-	})
-	if err != nil || backup != nil && backup.ID != 0 {
-		return 0, 0, err
-	}
-	return (space.UsedBytes - space.CapacityBytes/100*evictDownTo) / uint64(space.Copies), 100 * space.UsedBytes / space.CapacityBytes, nil
 }

@@ -97,3 +97,18 @@ func (r *reclaimer) inherit(ctx context.Context, name schema.Link) error {
 	}
 	return err
 }
+
+func (r *reclaimer) answerPolicies(ctx context.Context, request *PoliciesRequest) (*PoliciesReply, error) {
+	p := request.Partition
+	snapshot, err := r.store.Snapshot(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	view, rows := snapshot.Tx(p), snapshot.Iterate(schema.TrashPolicies.In(p))
+	reply := &PoliciesReply{Count: schema.ThoroughPolicies.Read(view, p)}
+	for !reply.IsPending && rows.Next() {
+		reply.IsPending = kv.Counter(rows.Value()) >= schema.ThoroughPolicy
+	}
+	return reply, errors.Join(rows.Close(), view.Err())
+}

@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:vartuple trashRequest TrashSummary TrashAge
+//msgp:vartuple trashRequest TrashSummary TrashAge PoliciesRequest PoliciesReply
 
 // askTrash returns what a partition's leader found in its last pass over the trash.
 var askTrash = wire.Method[trashRequest, TrashSummary]{ID: 710, Name: "reclaim.Trash", Roles: servers}
@@ -32,4 +32,16 @@ type TrashSummary struct {
 type TrashAge struct {
 	Through        int64
 	Entries, Bytes uint64
+}
+
+// AskPolicies asks a partition's leader about its thorough requests to hand a policy down.
+var AskPolicies = wire.Method[PoliciesRequest, PoliciesReply]{ID: 711, Name: "reclaim.Policies", Roles: paddock.RoleServer}
+
+// A PoliciesRequest names the partition.
+type PoliciesRequest struct{ Partition paddock.Partition }
+
+// A PoliciesReply says how many it has ever had, and whether any is left.
+type PoliciesReply struct {
+	Count     int64
+	IsPending bool
 }

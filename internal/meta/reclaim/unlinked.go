@@ -85,8 +85,9 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 		return nil, nil, err
 	}
 	var latest int64
+	question := &api.CensusRequest{Partition: p}
 	for _, u := range listed {
-		latest = max(latest, u.time)
+		latest, question.Among = max(latest, u.time), append(question.Among, u.inode)
 	}
 	err = r.store.Update(ctx, p, func(tx kv.Tx) error {
 		closeThrough(tx, p, latest, time.Now().UnixNano())
@@ -95,7 +96,7 @@ func (r *reclaimer) closeAndCount(ctx context.Context, p paddock.Partition, keys
 	if err != nil {
 		return nil, nil, err
 	}
-	census, err := route.Call(ctx, r.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: p})
+	census, err := route.Call(ctx, r.store.Router(), paddock.Control, api.Census, question)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -82,6 +82,10 @@ func (t Thread) IsIn(number int) bool {
 	return ok && call.Number == number
 }
 
+// IsExecuting reports whether execve(2) has given the thread new memory, and has yet to load the program. It closes
+// its files then, and on some kernels holds a lock meanwhile that most of its files in /proc wait for. This one does not.
+func (t Thread) IsExecuting() bool { return field(t.read("status"), "VmExe") == "0 kB" }
+
 // Calls that amd64 still has, and newer architectures only in their *at forms.
 const (
 	sysOpen      = 2

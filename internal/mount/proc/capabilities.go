@@ -25,7 +25,12 @@ func (t Thread) UserNamespace() *api.UserNamespace {
 	if len(users) == 0 || bytes.Equal(users, ownUsers()) {
 		return nil
 	}
-	return &api.UserNamespace{Capabilities: t.capabilities(), UIDs: outerIDs(users), GIDs: outerIDs(t.read("gid_map"))}
+	return t.Privileges()
+}
+
+// Privileges returns the thread's capabilities, and whom they reach, in whichever namespace.
+func (t Thread) Privileges() *api.UserNamespace {
+	return &api.UserNamespace{Capabilities: t.capabilities(), UIDs: outerIDs(t.read("uid_map")), GIDs: outerIDs(t.read("gid_map"))}
 }
 
 func (t Thread) capabilities() uint64 {

@@ -24,6 +24,8 @@ const (
 	seenRunsFor   = time.Second
 	// A thread is looked at again after firstPause, or an eighth of the time for which it has been watched.
 	firstPause = 2 * time.Millisecond
+	// acquittalPause is between two looks at the mounts that may be holding threads up.
+	acquittalPause = 100 * time.Millisecond
 	// sleepPatience is how long the caller of a request may take to fall asleep.
 	sleepPatience = 10 * time.Second
 )
@@ -51,7 +53,8 @@ type watched struct {
 	// for io_uring and has no call to show, it must be seen in a sleep that is not for a lock, and never be heard from.
 	traced, dozed atomic.Bool
 	// suspected has such a thread taken to be in its old call, until it is known to have left. See Suspect.
-	suspected atomic.Bool
+	// It has the thread's time of birth, since nothing watches for its end.
+	suspected atomic.Pointer[Process]
 }
 
 // TakeCensus lists the threads. Once Heard is being told of every request, call Watch.
@@ -134,10 +137,36 @@ func (c *Census) SeesAll() bool {
 // On its way along a path a thread sleeps uninterruptibly, except for an answer from FUSE. So one that
 // looks idle is marked only if another FUSE mount in its namespace has owed an answer all along. A wrong mark costs its thread one refused change.
 func (c *Census) Suspect(others BusyConnections) {
+	idle := map[Thread]time.Duration{}
 	for key, entry := range c.threads.Range {
 		t, w := key.(Thread), entry.(*watched)
-		if !w.traced.Load() && (!w.dozed.Load() || t.Uninterruptible() || others.mayHoldUp(t)) {
-			w.suspected.Store(!w.hasLeftTheKernel(t, false))
+		if w.traced.Load() {
+			continue
+		}
+		looksIdle := w.dozed.Load() && !t.Uninterruptible()
+		if looksIdle && !others.mayHoldUp(t) || w.hasLeftTheKernel(t, false) || t.IsExecuting() {
+			continue
+		}
+		if w.suspected.Store(new(Find(uint32(t)))); looksIdle {
+			idle[t] = t.hasRun()
+		}
+	}
+	go c.acquit(idle, others)
+}
+
+// acquit clears each thread that sleeps on until all the other mounts that it sees have owed nothing. It was not waiting for them.
+func (c *Census) acquit(idle map[Thread]time.Duration, others BusyConnections) {
+	for busy := len(others); len(idle) > 0 && wait.For(c.open, acquittalPause); busy = len(others) {
+		if others.LookAgain(); len(others) == busy {
+			continue
+		}
+		for t, hadRun := range idle {
+			if others.mayHoldUp(t) {
+				continue
+			}
+			if delete(idle, t); hadRun != 0 && !t.IsRunnable() && t.hasRun() == hadRun {
+				c.Ended(t)
+			}
 		}
 	}
 }
@@ -195,7 +224,12 @@ func (c *Census) look(t Thread) sighting {
 	text, err := os.ReadFile(t.path("syscall"))
 	if os.IsPermission(err) || bytes.HasPrefix(t.read("comm"), []byte("iou-")) {
 		w.traced.Store(false)
-		if left := w.hasLeftTheKernel(t, false); w.suspected.Load() && !left {
+		suspect := w.suspected.Load()
+		if suspect != nil && !suspect.Alive() {
+			c.Ended(t)
+			return outside
+		}
+		if left := w.hasLeftTheKernel(t, false); suspect != nil && !left {
 			return inside
 		}
 		if w.dozed.Load() || strings.HasPrefix(field(t.read("status"), "State"), "S") {

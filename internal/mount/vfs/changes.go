@@ -115,11 +115,12 @@ func (f *File) awaitLanding(ctx context.Context, r *reply, patience time.Duratio
 
 // change runs a request that holds the inode's lock.
 func (f *File) change(ctx context.Context, n need, work func() error) error {
+	defer f.beginLocked()()
 	f.land()
 	if n == forNothing {
 		return f.alone(ctx, work)
 	}
-	return f.under(ctx, n, func() error {
+	return f.under(ctx, n, true, func() error {
 		f.awaitFor(ctx, offerPatience, func() bool { return f.offers == 0 && !f.busy })
 		return f.alone(ctx, work)
 	})
@@ -150,15 +151,15 @@ type Write struct {
 func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 	f.mu.Lock()
 	defer f.unlock()
-	if w.Copies && !w.Begun {
+	if w.Copies && !w.Begun && f.held == delegation.Exclusive && !(w.Cached && f.hasPages()) { // a drop would wait for the page that it has locked
 		if err := f.standIn(ctx); err != nil {
 			return err
 		}
 	}
 	kept := f.isKept()
 	length, n := uint64(len(w.Data)), forChange
-	holdsUpDrop := f.recalled && f.held != delegation.Exclusive && f.copiedTo && f.storable // which waits for the inode's lock
-	if (w.Begun || holdsUpDrop || !w.Ordered && !w.Unfinished && !f.paged) && (f.held != delegation.Exclusive || f.closed) {
+	wanted := w.Ordered || w.Unfinished || f.paged || w.Cached && f.readers > 0
+	if (w.Begun || w.Cached && f.holdsUpDrop() || !wanted) && (f.held != delegation.Exclusive || f.closed) {
 		n = forNothing // the client takes the delegation when it publishes, if any other node holds one
 	}
 	return f.change(ctx, n, func() (err error) {
@@ -216,6 +217,8 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 	n := forPages
 	if f.readers == 0 {
 		n = forNothing // since the file can have no pages
+	} else if c.Resizes && f.holdsUpDrop() {
+		n = forNothing
 	} else if c.Resizes {
 		n = forChange
 	}

@@ -32,8 +32,9 @@ type File struct {
 	recalled    bool
 	closed      bool // to new users
 	sharesPages bool // pages may be loaded under the shared delegation that is held
-	standsIn    bool // a write holds the inode's lock for the recall, and waits
+	standsIn    bool // a request holds the inode's lock for the recall, and waits
 	unfinished  bool // see Write.Unfinished
+	handedOver  bool // see NoteUnlock
 	users       int
 	usedAt      time.Time
 	turn        time.Duration // for which the delegation is kept once a page has been loaded
@@ -47,6 +48,11 @@ type File struct {
 
 	// busy keeps loads out while the bytes, the size or the pages are being changed.
 	busy bool
+
+	// See drop.go.
+	lockers  int                     // the requests here that hold the inode's lock
+	lockedAt time.Time               // when the last of them ended
+	yield    context.CancelCauseFunc // nil unless dropOrYield has busy
 
 	// See sizes.go.
 	least, most uint64    // of the size that the kernel has

@@ -23,11 +23,14 @@ func (f *File) Keep(ctx context.Context, locked bool, change func() error) (err 
 		return err
 	}
 	if locked {
+		defer f.beginLocked()()
+	}
+	if locked && f.held == delegation.Exclusive {
 		if err := f.standIn(ctx); err != nil {
 			return err
 		}
 	}
-	if err := f.enter(ctx, forChange); err != nil {
+	if err := f.enter(ctx, forChange, locked); err != nil {
 		return err
 	}
 	f.users, f.keepers = f.users-1, f.keepers+1
@@ -52,15 +55,4 @@ func (f *File) outlastKeeping() {
 	for began := time.Now(); f.isKept() && time.Since(began) < copyPatience; {
 		f.awaitFor(context.Background(), longestTurn, func() bool { return !f.isKept() })
 	}
-}
-
-// standIn lets a recall go first, on the strength of the inode's lock that the request holds.
-func (f *File) standIn(ctx context.Context) error {
-	if !f.recalled || f.held != delegation.Exclusive {
-		return nil
-	}
-	f.land()
-	f.standsIn, f.keptUntil = true, time.Time{}
-	defer func() { f.standsIn = false }()
-	return f.await(ctx, func() bool { return !f.standsIn })
 }

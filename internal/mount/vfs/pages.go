@@ -1,15 +1,14 @@
 package vfs
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client/delegation"
 )
 
@@ -63,7 +62,11 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 		f.forgetPage(index)
 	}
 	served := false
-	unpark := func() { f.parked = slices.DeleteFunc(f.parked, func(other *load) bool { return other == l }) }
+	f.table.parked.Add(1)
+	unpark := sync.OnceFunc(func() {
+		f.table.parked.Add(-1)
+		f.parked = slices.DeleteFunc(f.parked, func(other *load) bool { return other == l })
+	})
 	defer unpark()
 	serve := func() (err error) {
 		unpark()
@@ -76,7 +79,7 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 		served = true
 		return err
 	}
-	err = f.under(parking, forPages, func() error {
+	err = f.under(parking, forPages, false, func() error {
 		f.outlastCopies(parking)
 		_, err := f.settle(parking, 0, true)
 		if err == nil && f.held == delegation.Exclusive && f.mayClear() {
@@ -161,89 +164,6 @@ func (f *File) forgetPages(serial uint64) {
 	}
 	if f.untracked <= serial {
 		f.untracked = 0
-	}
-}
-
-// Drop returns once the kernel has written back and dropped the pages.
-func (f *File) Drop(ctx context.Context) error {
-	f.mu.Lock()
-	defer f.unlock()
-	if !f.hasPages() {
-		return nil
-	}
-	return f.alone(ctx, func() error { return f.drop(ctx, everyPage) })
-}
-
-// drop returns once the kernel has no page in the span, and the client has all that was stored to them. It needs busy.
-//
-// The kernel stops at each page that a parked load has locked, so those loads are answered, and their pages go as it passes.
-// One that comes later may lie behind it or ahead. If the kernel is slow, the last of them goes first, as the likeliest to lie ahead.
-func (f *File) drop(ctx context.Context, s span) (err error) {
-	if s.from >= s.to || !f.storable && !f.hasPages() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, f.table.client.Patience())
-	defer cancel()
-	if s != everyPage {
-		f.forgetMissing(s) // the kernel drops those that a write covers by itself
-	}
-	var suspects []*load
-	for patience := grace; f.mayHavePages(s); {
-		if !f.invalidating {
-			f.invalidate()
-			patience = min(2*patience, time.Second)
-		}
-		if f.awaitFor(ctx, patience, func() bool { return !f.invalidating || !f.mayHavePages(s) }) {
-			f.forgetMissing(s)
-			continue
-		}
-		if ctx.Err() != nil {
-			return paddock.ErrUnavailable
-		}
-		if suspects = slices.DeleteFunc(suspects, func(l *load) bool { return !slices.Contains(f.parked, l) }); len(suspects) == 0 {
-			suspects = slices.SortedFunc(slices.Values(f.parked), func(a, b *load) int { return cmp.Compare(b.from, a.from) })
-		}
-		if len(suspects) > 0 {
-			f.letThrough(suspects[0])
-		}
-	}
-	if f.storable {
-		f.unlocked(func() { err = f.table.kernel.AwaitWriteBacks(ctx, f.inode) })
-	}
-	return err
-}
-
-func (f *File) letThrough(l *load) {
-	l.through = true
-	l.hurry()
-	f.admit(l)
-}
-
-func (f *File) invalidate() {
-	serial := f.serial
-	f.invalidating = true
-	f.spawn(func() { f.table.kernel.Invalidate(f.inode) }, func() {
-		f.invalidating = false
-		f.forgetPages(serial)
-	})
-	for _, l := range f.parked {
-		f.letThrough(l)
-	}
-}
-
-// forgetMissing asks the kernel about the span's pages if they are few.
-func (f *File) forgetMissing(s span) {
-	if f.untracked != 0 || min(s.to-s.from, uint64(len(f.pages))) > fewPages {
-		return
-	}
-	asked, indices := f.serial, f.pagesIn(s)
-	if len(indices) > 0 {
-		f.unlocked(func() { indices = f.table.kernel.Missing(f.inode, indices) })
-	}
-	for _, index := range indices {
-		if p, ok := f.pages[index]; ok && p.load <= asked {
-			f.forgetPage(index)
-		}
 	}
 }
 

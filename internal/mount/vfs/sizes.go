@@ -100,7 +100,7 @@ func (f *File) Settle(ctx context.Context, thread uint32) (uint64, error) {
 }
 
 func (f *File) settleUnder(ctx context.Context) (size uint64, err error) {
-	err = f.under(ctx, forPages, func() (err error) {
+	err = f.under(ctx, forPages, false, func() (err error) {
 		size, err = f.settle(ctx, 0, true)
 		return err
 	})

@@ -44,3 +44,19 @@ func (f *File) outlastReply(ctx context.Context, r *reply, thread uint32, known 
 	defer func() { r.watched = false }()
 	return f.awaitLanding(ctx, r, time.Until(deadline))
 }
+
+// IsChanging reports whether a Stat may wait for the inode's lock.
+func (f *File) IsChanging(known uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r := f.unlanded
+	return r != nil && !r.isWrite && r.answered && r.size < f.size(known)
+}
+
+// HasShrunkUnseen returns the size, and whether a Stat would take a delegation to lower the kernel's, though no page goes by that.
+func (f *File) HasShrunkUnseen(known uint64) (size uint64, shrunk bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	size = f.size(known)
+	return size, f.least > size && f.readers > f.opening && !f.paged && f.unlanded == nil && !f.table.client.Writes(f.inode)
+}

@@ -63,7 +63,7 @@ func (f *File) TakeStores(ctx context.Context, offset, end uint64) error {
 		case ctx.Err() != nil:
 			return paddock.ErrUnavailable
 		case pause > lastDirtyPause:
-			return f.alone(ctx, func() error { return f.drop(ctx, s) })
+			return f.dropInOrder(ctx, s)
 		}
 		f.sleepUntil(ctx, time.Now().Add(pause))
 		done := false

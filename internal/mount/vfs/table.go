@@ -3,17 +3,38 @@
 // It has one record for each inode, a File, and does no I/O of its own. The rules:
 //
 //  1. The kernel holds a file's pages only under a delegation, which is exclusive while the file is open for writing.
-//     A recall writes them back and drops them before the delegation goes (delegation.go).
+//     A recall writes them back and drops them before the delegation goes (delegation.go, recall.go).
 //  2. No page is loaded until the kernel has the true size (sizes.go).
 //  3. While a file is open for reading, a reply only repeats the size that the kernel has. One that changed it would cut
 //     or clear pages whenever its caller next ran. A reply that the kernel cannot ignore is made under a delegation,
 //     which is kept until it has landed (changes.go).
-//  4. A write first drops the pages that it covers, so that no older page is written back over it (pages.go).
+//  4. A write first drops the pages that it covers, so that no older page is written back over it (drop.go).
 //  5. The size does not rise over the padding of a page that a reader has in hand (padding.go).
 //
 // A file that is only written, or only read with read(2), needs no delegation here, unless a Write asks for one.
 //
-// Table.mu is never held with a File's mutex, and neither is held during a call that may wait.
+// # Lock order
+//
+// Whoever holds one of these waits only for those below it. The kernel takes the first three before it makes a request.
+//
+//  1. The inode's lock, after any directory's.
+//  2. Page locks, and a truncation's hold on write-backs.
+//  3. Background slots, which read-ahead and write-backs take.
+//  4. The delegation, and so the end of its recall.
+//  5. A place among its users.
+//  6. File.busy.
+//  7. File.copying.
+//  8. File.mu or Table.mu, never both, and neither during a call that may wait.
+//
+// A drop goes against the order: it holds busy, often for a recall, while the kernel waits for 2 and 3. So it makes way for whoever holds those:
+//
+//   - A write or a truncation holds the inode's lock too. The drop has that lock, or yields to the request that does (drop.go).
+//   - A load is answered at once, with no delegation, and its pages go with the rest.
+//   - The mount keeps read-ahead from taking every slot.
+//
+// A recall waits for the inode's lock, so it serves requests until it has that. One that holds the lock and cannot be served stands in,
+// and the recall goes on under that request's lock. A write that faults on another file's map is waited for only so long (recall.go).
+// No user waits for a publication that needs another delegation.
 package vfs
 
 import (
@@ -83,8 +104,10 @@ type Table struct {
 	// slack passes between the drop of a file's pages and a rise of its size. See padding.go.
 	slack time.Duration
 
-	// These count the pages whose sums are kept, the files that may have been stored to, and those that wait for a delegation.
-	tracked, storable, acquiring atomic.Int64
+	// These count the pages whose sums are kept, the files that may have been stored to, and the loads that have yet to be let in.
+	tracked, storable, parked atomic.Int64
+	// recalls holds a value for each that is under way, by File.storable. Those with nothing to write back do not queue behind those that need servers.
+	recalls map[bool]chan struct{}
 
 	mu   sync.Mutex
 	used map[paddock.Inode]*File
@@ -94,7 +117,8 @@ type Table struct {
 // NewTable returns an empty one. See Table.slack.
 func NewTable(kernel Kernel, client Client, slack time.Duration) *Table {
 	idle, _ := simplelru.NewLRU[paddock.Inode, *File](idleFilesKept, nil) // fails only for a size below 1
-	return &Table{kernel: kernel, client: client, slack: slack, used: map[paddock.Inode]*File{}, idle: idle}
+	recalls := map[bool]chan struct{}{false: make(chan struct{}, maxRecalls), true: make(chan struct{}, maxRecalls)}
+	return &Table{kernel: kernel, client: client, slack: slack, recalls: recalls, used: map[paddock.Inode]*File{}, idle: idle}
 }
 
 // Use returns the inode's record, which is kept at least until Done.

@@ -92,12 +92,13 @@ func (n *Network) save() (err error) {
 }
 
 // saveAgain repeats a save that failed, since those revocations will never be news again.
-func (n *Network) saveAgain() {
+func (n *Network) saveAgain() error {
 	n.learning.Lock()
 	defer n.learning.Unlock()
-	if n.unsaved {
-		n.save()
+	if !n.unsaved {
+		return nil
 	}
+	return n.save()
 }
 
 func (n *Network) isNews(r Revocation) bool {
@@ -120,7 +121,11 @@ func (n *Network) record(news []Revocation) {
 // Serve answers Exchange.
 func (n *Network) Serve(server *wire.Server) {
 	Exchange.Handle(server, func(_ context.Context, theirs *Revocations) (*Revocations, error) {
-		if err := n.Learn(theirs.List); err != nil {
+		err := n.Learn(theirs.List)
+		if err == nil && len(theirs.List) > 0 {
+			err = n.saveAgain() // they may be known only in memory
+		}
+		if err != nil {
 			return nil, err
 		}
 		ours := n.Revocations()

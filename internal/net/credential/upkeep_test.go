@@ -101,3 +101,23 @@ func TestARenewalCountsAsLaterThoughTheClockHasGoneBack(t *testing.T) {
 		t.Errorf("a revocation that is dated %v would spare the credential of %v", renewed.Issued, first.Issued)
 	}
 }
+
+func TestARevocationIsNotConfirmedUntilItIsSaved(t *testing.T) {
+	a := must(NewAuthority("farm"))
+	server, saves := join(t, a, aServer, time.Hour), 0
+	server.Save = func(*Revocations) error {
+		if saves++; saves <= 2 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	addr, _ := serve(t, server)
+	client := wire.NewClient(join(t, a, aServer, time.Hour), addr)
+	defer client.Close()
+	news := &Revocations{List: []Revocation{must(a.Revoke("stolen", time.Now()))}}
+	for try := 1; try <= 3; try++ {
+		if _, err := Exchange.Call(t.Context(), client, news); (err == nil) != (try == 3) {
+			t.Errorf("try %d gave %v", try, err)
+		}
+	}
+}

@@ -27,7 +27,7 @@ func (l Lineage) EndedAt(mark uint64) Lineage {
 // Lost reports whether the server once reached the mark, and has carried on from before it.
 // What came before the first boot is unknown: it may have been on a disk that this one replaced.
 func (l Lineage) Lost(m Mark) bool {
-	reached := func(b Boot) bool { return b.ID == m.Boot && m.Count <= b.Last }
+	reached := func(b Boot) bool { return b.ID == m.Boot && b.First <= m.Count && m.Count <= b.Last }
 	return len(l) > 0 && m.Count > l[0].Last && !slices.ContainsFunc(l, reached)
 }
 
@@ -36,3 +36,6 @@ func (l Lineage) Lost(m Mark) bool {
 func (l Lineage) Abandons(m Mark) bool {
 	return l.Lost(m) && !slices.ContainsFunc(l, func(b Boot) bool { return b.Vouched && m.Count <= b.Last })
 }
+
+// told returns the end of the lineage, which is all that a witness keeps.
+func (l Lineage) told() Lineage { return l[max(len(l)-toldBoots, 0):] }

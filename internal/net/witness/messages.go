@@ -2,7 +2,7 @@ package witness
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit maps:65536 arrays:65536
-//msgp:vartuple statement Mark Boot View
+//msgp:vartuple statement Mark Boot View gap
 
 // testimony is what a witness knows, and what its ledger holds.
 type testimony struct {
@@ -38,6 +38,9 @@ type statement struct {
 	// In a reply, Abandons is about the mark that the caller has Seen.
 	Judged         Mark
 	Lost, Abandons bool
+	// Asker is a server that is judging its disk. A reply says whether the witness has Outlived it: see neighbours.go.
+	Asker    string
+	Outlived bool
 }
 
 // A Mark is a point in one metadata server's history. Two copies of a disk reach the same counts, but never in the same boot.
@@ -57,6 +60,21 @@ type Boot struct {
 	Last uint64
 	// Vouched means that it did not wait for its witnesses.
 	Vouched bool
+	// First is the mark that it began with, if it was of format 1. Those boots all have the ID zero.
+	First uint64
+}
+
+// A format1Ledger is what a ledger of format 1 knows of the servers' starts.
+type format1Ledger struct {
+	Marks map[string]uint64
+	// Gaps has the newest first.
+	Gaps []gap
+}
+
+// A gap is the marks between two, which a server skipped at a start.
+type gap struct {
+	Server        string
+	After, Before uint64
 }
 
 // A View is what a witness has been told first hand: each server's last recorded mark, and the boots that led to it. See forks.go.

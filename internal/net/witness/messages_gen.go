@@ -13,13 +13,14 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Boot) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, z.Last)
 	o = msgp.AppendBool(o, z.Vouched)
+	o = msgp.AppendUint64(o, z.First)
 	return
 }
 
@@ -56,6 +57,14 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.First, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -69,8 +78,8 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Boot) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+func (z *Boot) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -79,11 +88,11 @@ func (z Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z[za0001].ID)
-		o = msgp.AppendUint64(o, z[za0001].Last)
-		o = msgp.AppendBool(o, z[za0001].Vouched)
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
 	}
 	return
 }
@@ -106,44 +115,10 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		(*z) = make(Lineage, zb0002)
 	}
 	for zb0001 := range *z {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, zb0001)
 			return
-		}
-		for zb0003 > 0 {
-			(*z)[zb0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "ID")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			(*z)[zb0001].Last, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "Last")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			(*z)[zb0001].Vouched, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "Vouched")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 	}
 	o = bts
@@ -152,7 +127,10 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Lineage) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (17 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
 	return
 }
 
@@ -635,11 +613,11 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, za0003)
 		o = msgp.AppendArrayHeader(o, uint32(len(za0004)))
 		for za0005 := range za0004 {
-			// array header, size 3
-			o = append(o, 0x93)
-			o = msgp.AppendUint64(o, za0004[za0005].ID)
-			o = msgp.AppendUint64(o, za0004[za0005].Last)
-			o = msgp.AppendBool(o, za0004[za0005].Vouched)
+			o, err = za0004[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineages", za0003, za0005)
+				return
+			}
 		}
 	}
 	return
@@ -756,44 +734,10 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				za0004 = make(Lineage, zb0005)
 			}
 			for za0005 := range za0004 {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = za0004[za0005].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lineages", za0003, za0005)
 					return
-				}
-				for zb0006 > 0 {
-					za0004[za0005].ID, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lineages", za0003, za0005, "ID")
-						return
-					}
-					if zb0006--; zb0006 == 0 {
-						break
-					}
-					za0004[za0005].Last, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lineages", za0003, za0005, "Last")
-						return
-					}
-					if zb0006--; zb0006 == 0 {
-						break
-					}
-					za0004[za0005].Vouched, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lineages", za0003, za0005, "Vouched")
-						return
-					}
-					if zb0006--; zb0006 == 0 {
-						break
-					}
-					for ; zb0006 > 0; zb0006-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
 				}
 			}
 			z.Lineages[za0003] = za0004
@@ -826,17 +770,245 @@ func (z *View) Msgsize() (s int) {
 	if z.Lineages != nil {
 		for za0003, za0004 := range z.Lineages {
 			_ = za0004
-			s += msgp.StringPrefixSize + len(za0003) + msgp.ArrayHeaderSize + (len(za0004) * (17 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
+			s += msgp.StringPrefixSize + len(za0003) + msgp.ArrayHeaderSize
+			for za0005 := range za0004 {
+				s += za0004[za0005].Msgsize()
+			}
 		}
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *format1Ledger) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Marks"
+	o = append(o, 0x82, 0xa5, 0x4d, 0x61, 0x72, 0x6b, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Marks)))
+	for za0001, za0002 := range z.Marks {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendUint64(o, za0002)
+	}
+	// string "Gaps"
+	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+	for za0003 := range z.Gaps {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Gaps[za0003].Server)
+		o = msgp.AppendUint64(o, z.Gaps[za0003].After)
+		o = msgp.AppendUint64(o, z.Gaps[za0003].Before)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *format1Ledger) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z2c18a699limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Marks":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks")
+				return
+			}
+			if zb0002 > z2c18a699limitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Marks == nil {
+				z.Marks = make(map[string]uint64, zb0002)
+			} else if len(z.Marks) > 0 {
+				clear(z.Marks)
+			}
+			for zb0002 > 0 {
+				var za0002 uint64
+				zb0002--
+				var za0001 string
+				za0001, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks")
+					return
+				}
+				za0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks", za0001)
+					return
+				}
+				z.Marks[za0001] = za0002
+			}
+		case "Gaps":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Gaps) >= int(zb0003) {
+				z.Gaps = (z.Gaps)[:zb0003]
+			} else {
+				z.Gaps = make([]gap, zb0003)
+			}
+			for za0003 := range z.Gaps {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0003)
+					return
+				}
+				for zb0004 > 0 {
+					z.Gaps[za0003].Server, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Gaps", za0003, "Server")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Gaps[za0003].After, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Gaps", za0003, "After")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Gaps[za0003].Before, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Gaps", za0003, "Before")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *format1Ledger) Msgsize() (s int) {
+	s = 1 + 6 + msgp.MapHeaderSize
+	if z.Marks != nil {
+		for za0001, za0002 := range z.Marks {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
+		}
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Gaps {
+		s += 1 + msgp.StringPrefixSize + len(z.Gaps[za0003].Server) + msgp.Uint64Size + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z gap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Server)
+	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendUint64(o, z.Before)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Server, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Server")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.After, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Before, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Before")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z gap) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Server) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *statement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Testimony.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Testimony")
@@ -849,11 +1021,11 @@ func (z *statement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Recorded.Count)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
 	for za0001 := range z.Lineage {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Lineage[za0001].ID)
-		o = msgp.AppendUint64(o, z.Lineage[za0001].Last)
-		o = msgp.AppendBool(o, z.Lineage[za0001].Vouched)
+		o, err = z.Lineage[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage", za0001)
+			return
+		}
 	}
 	// array header, size 2
 	o = append(o, 0x92)
@@ -861,6 +1033,8 @@ func (z *statement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Judged.Count)
 	o = msgp.AppendBool(o, z.Lost)
 	o = msgp.AppendBool(o, z.Abandons)
+	o = msgp.AppendString(o, z.Asker)
+	o = msgp.AppendBool(o, z.Outlived)
 	return
 }
 
@@ -939,62 +1113,28 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Lineage = make(Lineage, zb0003)
 		}
 		for za0001 := range z.Lineage {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lineage", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				z.Lineage[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lineage", za0001, "ID")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Lineage[za0001].Last, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lineage", za0001, "Last")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Lineage[za0001].Vouched, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lineage", za0001, "Vouched")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Judged")
 			return
 		}
-		for zb0005 > 0 {
+		for zb0004 > 0 {
 			z.Judged.Boot, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Judged", "Boot")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
 			z.Judged.Count, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1002,10 +1142,10 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Judged", "Count")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			for ; zb0005 > 0; zb0005-- {
+			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -1032,6 +1172,22 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Asker, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Asker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Outlived, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outlived")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1046,7 +1202,11 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *statement) Msgsize() (s int) {
-	s = 1 + z.Testimony.Msgsize() + msgp.StringPrefixSize + len(z.Teller) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Lineage) * (17 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Testimony.Msgsize() + msgp.StringPrefixSize + len(z.Teller) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Lineage {
+		s += z.Lineage[za0001].Msgsize()
+	}
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Asker) + msgp.BoolSize
 	return
 }
 
@@ -1130,11 +1290,11 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, za0005)
 				o = msgp.AppendArrayHeader(o, uint32(len(za0006)))
 				for za0007 := range za0006 {
-					// array header, size 3
-					o = append(o, 0x93)
-					o = msgp.AppendUint64(o, za0006[za0007].ID)
-					o = msgp.AppendUint64(o, za0006[za0007].Last)
-					o = msgp.AppendBool(o, za0006[za0007].Vouched)
+					o, err = za0006[za0007].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Lineages", za0005, za0007)
+						return
+					}
 				}
 			}
 		}
@@ -1332,44 +1492,10 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					za0006 = make(Lineage, zb0006)
 				}
 				for za0007 := range za0006 {
-					var zb0007 uint32
-					zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					bts, err = za0006[za0007].UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Lineages", za0005, za0007)
 						return
-					}
-					for zb0007 > 0 {
-						za0006[za0007].ID, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lineages", za0005, za0007, "ID")
-							return
-						}
-						if zb0007--; zb0007 == 0 {
-							break
-						}
-						za0006[za0007].Last, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lineages", za0005, za0007, "Last")
-							return
-						}
-						if zb0007--; zb0007 == 0 {
-							break
-						}
-						za0006[za0007].Vouched, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lineages", za0005, za0007, "Vouched")
-							return
-						}
-						if zb0007--; zb0007 == 0 {
-							break
-						}
-						for ; zb0007 > 0; zb0007-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
 					}
 				}
 				z.Lineages[za0005] = za0006
@@ -1387,24 +1513,24 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Recorded":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Format1Seen")
 				return
 			}
-			if zb0008 > z2c18a699limitMaps {
+			if zb0007 > z2c18a699limitMaps {
 				err = msgp.ErrLimitExceeded
 				return
 			}
 			if z.Format1Seen == nil {
-				z.Format1Seen = make(map[string]uint64, zb0008)
+				z.Format1Seen = make(map[string]uint64, zb0007)
 			} else if len(z.Format1Seen) > 0 {
 				clear(z.Format1Seen)
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				var za0009 uint64
-				zb0008--
+				zb0007--
 				var za0008 string
 				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
@@ -1450,7 +1576,10 @@ func (z *testimony) Msgsize() (s int) {
 	if z.Lineages != nil {
 		for za0005, za0006 := range z.Lineages {
 			_ = za0006
-			s += msgp.StringPrefixSize + len(za0005) + msgp.ArrayHeaderSize + (len(za0006) * (17 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
+			s += msgp.StringPrefixSize + len(za0005) + msgp.ArrayHeaderSize
+			for za0007 := range za0006 {
+				s += za0006[za0007].Msgsize()
+			}
 		}
 	}
 	s += 7 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.MapHeaderSize

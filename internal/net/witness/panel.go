@@ -38,14 +38,18 @@ type Panel struct {
 	// abandoned means that a witness has abandoned what this server saw of it.
 	abandoned bool
 	// While the disk is being judged, disk is its own side of any fork, and rivals are the witnesses that have seen another.
-	disk    View
-	rivals  map[string]bool
-	missing atomic.Pointer[[]string]
+	disk   View
+	rivals map[string]bool
+	// outlived has the witnesses whose processes have run since this server last did.
+	outlived map[string]bool
+	missing  atomic.Pointer[[]string]
 	// Peers are the addresses of the metadata servers that have seats. They may change
 	// between calls, a few at a time, since every call tells them all every mark.
 	Peers []string
 	// OtherPeers are the other seatings that a Recorder may have used since the disk was written.
 	OtherPeers [][]string
+	// Neighbours are the addresses of the witnesses in this server's failure domain. See neighbours.go.
+	Neighbours []string
 	// Own, if not nil, is this server's witness. It has no seat, but its disk says which founding the server belongs to.
 	Own *Witness
 	// Foreign, if not nil, is called with the address of a witness that belongs to another, and so counts as down.
@@ -54,7 +58,7 @@ type Panel struct {
 
 // NewPanel returns the panel of the named server, given the addresses of the block servers.
 func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
-	return &Panel{pool: pool, name: name, blocks: blocks, known: testimony{Marks: map[string]uint64{}}}
+	return &Panel{pool: pool, name: name, blocks: blocks, outlived: map[string]bool{}, known: testimony{Marks: map[string]uint64{}}}
 }
 
 // AlsoSeat names a second choice of block servers, which a Recorder may use instead of the first.
@@ -62,13 +66,13 @@ func (p *Panel) AlsoSeat(blocks []string) { p.spread = blocks }
 
 // Ask returns once a quorum has said what it knows, or the disk is known to be abandoned.
 func (p *Panel) Ask(ctx context.Context) error {
-	_, err := p.ask(ctx)
+	_, err := p.ask(ctx, p.isQuorum)
 	return err
 }
 
-func (p *Panel) ask(ctx context.Context) (answered map[string]bool, _ error) {
+func (p *Panel) ask(ctx context.Context, isEnough func(answered map[string]bool) bool) (answered map[string]bool, _ error) {
 	p.abandoned = false
-	return p.consult(ctx, func(answered map[string]bool) bool { return p.IsAbandoned() || p.isQuorum(answered) }, grace)
+	return p.consult(ctx, func(answered map[string]bool) bool { return p.IsAbandoned() || isEnough(answered) }, grace)
 }
 
 // Judge is Ask, and reports whether the server has run on a later disk than the one with that lineage and mark.
@@ -78,10 +82,11 @@ func (p *Panel) Judge(ctx context.Context, lineage Lineage, mark uint64) (isOld 
 		p.disk = View{Recorded{p.name: {lineage[len(lineage)-1].ID, mark}}, map[string]Lineage{p.name: lineage}}
 	}
 	p.rivals = map[string]bool{}
-	answered, err := p.ask(ctx)
+	isConclusive := func(answered map[string]bool) bool { return p.isConclusive(answered, mark) }
+	answered, err := p.ask(ctx, isConclusive)
 	p.disk = View{}
 	maps.DeleteFunc(answered, func(addr string, _ bool) bool { return p.rivals[addr] })
-	return p.Highest() > mark || len(p.rivals) > 0 && !p.isQuorum(answered), err
+	return p.Highest() > mark || len(p.rivals) > 0 && !isConclusive(answered), err
 }
 
 // Highest returns the highest mark that any witness has been heard to have for
@@ -147,7 +152,8 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	told, answers := p.known.tell(p.Own), make(chan answer)
-	everyone := union(p.Peers, slices.Concat(p.OtherPeers...), p.blocks, p.spread)
+	told.Asker = p.name
+	everyone := p.everyone()
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })
 	}
@@ -171,6 +177,10 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	return answered, nil
 }
 
+func (p *Panel) everyone() []string {
+	return union(p.Peers, slices.Concat(p.OtherPeers...), p.blocks, p.spread)
+}
+
 // hear takes in an answer, and reports whether it counts.
 func (p *Panel) hear(ctx context.Context, a answer) bool {
 	if a.said == nil {
@@ -182,7 +192,7 @@ func (p *Panel) hear(ctx context.Context, a answer) bool {
 		}
 		return false
 	}
-	p.abandoned = p.abandoned || a.said.Abandons
+	p.abandoned, p.outlived[a.addr] = p.abandoned || a.said.Abandons, a.said.Outlived
 	if p.Own != nil && p.Own.latest.Load().forks(&a.said.Testimony) {
 		return false
 	}

@@ -109,7 +109,7 @@ func (w *Witness) introduce(ctx context.Context, other *wire.Client) (done bool)
 	if told.Recorded.Count == 0 {
 		return false
 	}
-	told.Lineage = s.lineage[max(len(s.lineage)-toldBoots, 0):]
+	told.Lineage = s.lineage.told()
 	said, err := exchange.Call(ctx, other, told)
 	if err != nil {
 		return false

@@ -21,6 +21,9 @@ const callTimeout = 10 * time.Second
 //
 // A Recorder is for one goroutine.
 type Recorder struct {
+	// Neighbours are as in the Panel.
+	Neighbours []string
+
 	own    *Witness
 	pool   *wire.Pool
 	name   string
@@ -81,7 +84,8 @@ func (r *Recorder) Record(ctx context.Context, mark uint64, seatings ...[]string
 
 func (r *Recorder) isEnough(seatings [][]string, has func(addr string) bool) bool {
 	return slices.ContainsFunc(seatings, func(peers []string) bool {
-		return isHalf(peers, r.blocks, has) || len(r.spread) > 0 && isHalf(peers, r.spread, has)
+		hasHalf := isHalf(peers, r.blocks, has) || len(r.spread) > 0 && isHalf(peers, r.spread, has)
+		return hasHalf && r.hasLeftDomain(slices.Concat(peers, r.blocks, r.spread), has)
 	})
 }
 

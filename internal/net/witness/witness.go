@@ -77,6 +77,9 @@ type Witness struct {
 	// latest is the same, for those who must not wait for the disk.
 	latest atomic.Pointer[testimony]
 	self   atomic.Pointer[self]
+	// met has the names of the servers that this process has heard from while they ran.
+	met     sync.Map
+	format1 format1Ledger
 
 	mu sync.Mutex
 	// news is what the waiting calls have brought. One save takes it all, since a queue of
@@ -91,8 +94,10 @@ func Serve(server *wire.Server, ledger Ledger) (*Witness, error) {
 		return nil, err
 	}
 	w := &Witness{ledger: ledger, known: make(chan *testimony, 1)}
-	w.latest.Store(decode(saved))
-	w.known <- w.latest.Load()
+	known := decode(saved)
+	w.recallFormat1(saved, known)
+	w.latest.Store(known)
+	w.known <- known
 	exchange.Handle(server, w.exchange)
 	return w, nil
 }
@@ -118,8 +123,10 @@ func (w *Witness) exchange(ctx context.Context, told *statement) (*statement, er
 	if err != nil {
 		return nil, err
 	}
+	w.meet(told, known)
 	s := w.self.Load()
-	return &statement{Testimony: *known, Abandons: s != nil && s.lineage.Abandons(told.Testimony.Seen[s.name])}, nil
+	abandons := s != nil && s.lineage.Abandons(told.Testimony.Seen[s.name])
+	return &statement{Testimony: *known, Abandons: abandons, Outlived: w.hasMet(told.Asker)}, nil
 }
 
 // update lets change alter a copy of the testimony, and saves that if it reports true.
@@ -167,11 +174,17 @@ func encode(t *testimony) []byte {
 	return binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
 }
 
+// checked returns what encode was given, or nothing if the checksum fails.
+func checked(saved []byte) []byte {
+	if end := len(saved) - crc32.Size; end > 0 && crc32.ChecksumIEEE(saved[:end]) == binary.BigEndian.Uint32(saved[end:]) {
+		return saved[:end]
+	}
+	return nil
+}
+
 func decode(saved []byte) *testimony {
 	t := &testimony{Marks: map[string]uint64{}}
-	if end := len(saved) - crc32.Size; end > 0 && crc32.ChecksumIEEE(saved[:end]) == binary.BigEndian.Uint32(saved[end:]) {
-		t.UnmarshalMsg(saved[:end])
-	}
+	t.UnmarshalMsg(checked(saved))
 	t.migrate()
 	return t
 }

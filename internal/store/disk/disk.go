@@ -8,6 +8,7 @@
 //	staging/  a snapshot that is still arriving
 //	backups/  the partitions as of an open backup
 //	damaged/  the last databases that failed a checksum, kept for a post-mortem
+//	abandoned-MARK/  a history that the other servers left though no restore was declared
 //
 // The two are apart so that log entries, which die young, never cost the state a
 // compaction, and so that a stall in the state never delays a sync of the log.

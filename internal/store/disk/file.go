@@ -53,6 +53,7 @@ func (f File) replace(write func(io.Writer) error) error {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
+		f.FS.Remove(f.Path + draftSuffix) // it may have taken the disk's last room
 		return err
 	}
 	if err := f.FS.Rename(f.Path+draftSuffix, f.Path); err != nil {

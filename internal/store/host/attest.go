@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -192,9 +191,7 @@ func (n *node) attest() {
 func (n *node) recordOrBeVouchedFor(recorder *witness.Recorder, mark uint64) {
 	defer n.awaited.Store(nil)
 	for n.ctx.Err() == nil && !n.waived.Load() {
-		ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
-		missing := recorder.Record(ctx, mark, n.seatings()...)
-		cancel()
+		missing := n.record(recorder, mark)
 		if len(missing) == 0 || n.ctx.Err() != nil {
 			return
 		}

@@ -6,8 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:limit arrays:65536
-//msgp:vartuple BackupRequest BackupPart Manifest
+//msgp:limit arrays:2097152
+//msgp:vartuple BackupRequest BackupPart Manifest BlockPart
 //msgp:replace paddock.Partition with:uint16
 
 // The calls by which the control partition's leader looks after a server's part of a backup. All are safe to repeat.
@@ -16,6 +16,9 @@ var (
 	SealBackup     = wire.Method[Manifest, wire.Empty]{ID: 151, Name: "host.SealBackup", Roles: paddock.RoleServer}
 	RemoveBackup   = wire.Method[BackupRequest, wire.Empty]{ID: 152, Name: "host.RemoveBackup", Roles: paddock.RoleServer}
 )
+
+// checkBackup fails unless all of the server's part can be read.
+var checkBackup = wire.Method[BackupRequest, wire.Empty]{ID: 153, Name: "host.CheckBackup", Roles: paddock.RoleAdmin}
 
 // A BackupRequest names a backup.
 type BackupRequest struct{ Backup uint64 }
@@ -41,4 +44,16 @@ type Manifest struct {
 	Roster Roster
 	// Holders names, for each partition, the servers that have saved it.
 	Holders [][]string
+	// Format is that of the saved rows. Format 2 has neither this field nor those below.
+	Format int
+	Blocks []BlockPart
+	// Needs are sets of indexes into Blocks. The backup has all its data if it has one part of each set.
+	Needs [][]int
+}
+
+// A BlockPart is a block server whose disk was pinned.
+type BlockPart struct {
+	Name, Addr string
+	// Sums are those of a block.PinSample.
+	Sums []uint32
 }

@@ -9,7 +9,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z8dd3afe8limitArrays = 65536
+	z8dd3afe8limitArrays = 2097152
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -190,10 +190,92 @@ func (z BackupRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BlockPart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendString(o, z.Addr)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sums)))
+	for za0001 := range z.Sums {
+		o = msgp.AppendUint32(o, z.Sums[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BlockPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Addr, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Addr")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sums")
+			return
+		}
+		if zb0002 > z8dd3afe8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Sums) >= int(zb0002) {
+			z.Sums = (z.Sums)[:zb0002]
+		} else {
+			z.Sums = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Sums {
+			z.Sums[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sums", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BlockPart) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Addr) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Backup)
 	o = msgp.AppendInt64(o, z.Time)
 	o, err = z.Roster.MarshalMsg(o)
@@ -206,6 +288,22 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Holders[za0001])))
 		for za0002 := range z.Holders[za0001] {
 			o = msgp.AppendString(o, z.Holders[za0001][za0002])
+		}
+	}
+	o = msgp.AppendInt(o, z.Format)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
+	for za0003 := range z.Blocks {
+		o, err = z.Blocks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Needs)))
+	for za0004 := range z.Needs {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Needs[za0004])))
+		for za0005 := range z.Needs[za0004] {
+			o = msgp.AppendInt(o, z.Needs[za0004][za0005])
 		}
 	}
 	return
@@ -286,6 +384,81 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Format, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks")
+			return
+		}
+		if zb0004 > z8dd3afe8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Blocks) >= int(zb0004) {
+			z.Blocks = (z.Blocks)[:zb0004]
+		} else {
+			z.Blocks = make([]BlockPart, zb0004)
+		}
+		for za0003 := range z.Blocks {
+			bts, err = z.Blocks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blocks", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Needs")
+			return
+		}
+		if zb0005 > z8dd3afe8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Needs) >= int(zb0005) {
+			z.Needs = (z.Needs)[:zb0005]
+		} else {
+			z.Needs = make([][]int, zb0005)
+		}
+		for za0004 := range z.Needs {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Needs", za0004)
+				return
+			}
+			if zb0006 > z8dd3afe8limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Needs[za0004]) >= int(zb0006) {
+				z.Needs[za0004] = (z.Needs[za0004])[:zb0006]
+			} else {
+				z.Needs[za0004] = make([]int, zb0006)
+			}
+			for za0005 := range z.Needs[za0004] {
+				z.Needs[za0004][za0005], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Needs", za0004, za0005)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -306,6 +479,14 @@ func (z *Manifest) Msgsize() (s int) {
 		for za0002 := range z.Holders[za0001] {
 			s += msgp.StringPrefixSize + len(z.Holders[za0001][za0002])
 		}
+	}
+	s += msgp.IntSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Blocks {
+		s += z.Blocks[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Needs {
+		s += msgp.ArrayHeaderSize + (len(z.Needs[za0004]) * (msgp.IntSize))
 	}
 	return
 }

@@ -117,8 +117,13 @@ func (h *Host) handleBackups() {
 			n.noteHighWater() // from now on the copies are known for old
 		default:
 		}
-		return nil, disk.Backup{Config: h.Disk, ID: r.Backup}.Remove()
+		if err := (disk.Backup{Config: h.Disk, ID: r.Backup}).Remove(); err != nil {
+			return nil, err
+		}
+		h.noteRemoval(r.Backup)
+		return nil, nil
 	})
+	checkBackup.Handle(h.Server, func(_ context.Context, r *BackupRequest) (*wire.Empty, error) { return nil, h.checkPart(r.Backup) })
 }
 
 func (h *Host) describeBackup(_ context.Context, request *BackupRequest) (*BackupPart, error) {
@@ -151,23 +156,12 @@ func (h *Host) sealBackup(_ context.Context, m *Manifest) (*wire.Empty, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.sealed.Store(m.Backup)
+	h.noteSeal(m.Backup)
 	records := [][]byte{encode(m), own, nil}
 	return nil, dir.Write(manifestFile, func() (record []byte, _ error) {
 		record, records = records[0], records[1:]
 		return record, nil
 	})
-}
-
-// describeSealed reports whether the disk has a backup.
-func (n *node) describeSealed(all *endings) (bool, error) {
-	backup, err := findBackup(n.Disk)
-	if backup == nil || err != nil {
-		return false, err
-	}
-	all.Backup, all.SealedHere = backup, backup.Backup == n.sealed.Load()
-	all.SeemsWhole = n.foundStopped || all.Current && n.HighWater.Mark != 0
-	return true, nil
 }
 
 func (e *endings) holdNothing(partitions int) {
@@ -178,7 +172,7 @@ func (e *endings) holdNothing(partitions int) {
 // noteStop follows a clean stop. If it fails, the disk looks as it would after a crash.
 func (n *node) noteStop() {
 	if backup, _ := findBackup(n.Disk); backup != nil && (n.foundStopped || n.started && !n.standingBy && !n.restoring.Load()) {
-		disk.Backup{Config: n.Disk, ID: backup.Backup}.Write(stoppedFile, func() ([]byte, error) { return nil, nil })
+		backup.dir.Write(stoppedFile, func() ([]byte, error) { return nil, nil })
 	}
 }
 

@@ -40,6 +40,9 @@ func (n *node) judgeDisk(ctx context.Context, found past) diskKind {
 	n.panel.Recall(found.incarnation, found.mark)
 	isOld := false
 	n.consult(ctx, func(ctx context.Context) (err error) {
+		if n.panel.Neighbours = nil; !n.isEvidentlyOld(found) && n.order.restore == nil { // only a disk that may be believed needs sure witnesses
+			n.panel.Neighbours = n.neighbours()
+		}
 		isOld, err = n.panel.Judge(ctx, found.lineage, found.mark)
 		return err
 	})
@@ -49,12 +52,29 @@ func (n *node) judgeDisk(ctx context.Context, found past) diskKind {
 	}
 	switch {
 	case found.mark != 0 && (n.panel.Incarnation() > found.incarnation || n.panel.IsAbandoned()):
-		n.Log.Warn(wentBack + ", so what only this disk has is given up")
 		return abandonedDisk
-	case found.mark == 0 || isOld || n.behind || n.highWater.Load().outdates(found, n.Origin()):
+	case isOld || n.isEvidentlyOld(found):
 		return replacementDisk
 	}
 	return currentDisk
+}
+
+// isEvidentlyOld reports whether the disk is known not to be the latest, whatever the witnesses say.
+func (n *node) isEvidentlyOld(found past) bool {
+	return found.mark == 0 || n.behind || n.highWater.Load().outdates(found, n.Origin()) || n.isCopy()
+}
+
+// giveUpHistory keeps a copy of an abandoned disk, unless a restore was declared. The others may have gone back by mistake.
+func (n *node) giveUpHistory(found past) error {
+	if n.incarnation.Load() > found.incarnation {
+		n.Log.Warn(wentBack + ", so what only this disk has is given up")
+		return nil
+	}
+	path, err := n.disk.KeepAbandoned(found.mark)
+	if err == nil {
+		n.Log.Error(wentBack+", though no restore was declared; what only this disk has is set aside, so delete that if they were meant to go back", "kept", path)
+	}
+	return err
 }
 
 // orderedKind answers at once an order that cannot, or need not, be carried out.

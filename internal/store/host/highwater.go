@@ -19,9 +19,18 @@ func (w *HighWater) outdates(found past, founding witness.Founding) bool {
 }
 
 func (n *node) noteHighWater() {
-	now := HighWater{uint64(n.Origin()), n.incarnation.Load(), n.mark.Load()}
-	if last := n.highWater.Swap(&now); *last != now && n.NoteHighWater != nil {
-		n.NoteHighWater(now)
+	n.changeNote(func(w *HighWater) {
+		w.Founding, w.Incarnation, w.Mark = uint64(n.Origin()), n.incarnation.Load(), n.mark.Load()
+	})
+}
+
+func (h *Host) changeNote(change func(*HighWater)) {
+	h.noting.Lock()
+	defer h.noting.Unlock()
+	now := *h.highWater.Load()
+	change(&now)
+	if last := h.highWater.Swap(&now); *last != now && h.NoteHighWater != nil {
+		h.NoteHighWater(now)
 	}
 }
 

@@ -15,6 +15,7 @@
 //	a wrong row   compare.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
 //	an old disk   mark.go, empty.go, highwater.go, attest.go, wary.go, lastcopy.go
+//	a backup      cut.go, backups.go, copies.go, parked.go, revert.go
 //	a command     survey.go, orders.go, format.go, restore.go, salvage.go
 package host
 
@@ -54,11 +55,12 @@ type Config struct {
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice for that seat.
 	SpreadBlockServers []string
-	// DomainOf, Peers, HighWater and NoteHighWater are as in store.Config.
-	DomainOf      func(name, addr string) string
-	Peers         []string
-	HighWater     HighWater
-	NoteHighWater func(HighWater)
+	// NearBlockServers, DomainOf, Peers, HighWater and NoteHighWater are as in store.Config.
+	NearBlockServers []string
+	DomainOf         func(name, addr string) string
+	Peers            []string
+	HighWater        HighWater
+	NoteHighWater    func(HighWater)
 
 	Disk   disk.Config
 	Pool   *wire.Pool
@@ -72,6 +74,8 @@ type Config struct {
 	Salvaged func(_ paddock.Partition, _ *pebble.Batch, term uint64, uneven bool) error
 	// MigrateRow is given each row on a disk of an older format.
 	MigrateRow disk.Rewrite
+	// ShowsChange is as in store.Config.
+	ShowsChange func(key []byte) bool
 	// Busy is as in store.Config.
 	Busy func(paddock.Partition) bool
 	// ChunkBytes is how much of a snapshot goes in one call.
@@ -103,6 +107,7 @@ type Host struct {
 	// pending is an order that no node has answered yet.
 	pending   atomic.Pointer[order]
 	highWater atomic.Pointer[HighWater]
+	noting    sync.Mutex
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -175,6 +180,11 @@ func (h *Host) openNode(ctx context.Context, behind bool) error {
 			d.Patient.Store(false)
 			return cmp.Or(d.Close(), err)
 		}
+		if o.restore != nil && o.restore.Backup != 0 {
+			// The backup's roster has just been loaded, with the founders' present addresses. It must outrank
+			// the later ones in the copied databases, which servers that stand by have passed on to each other.
+			o.restore.Roster = n.roster.Leaped(o.restore.Incarnation)
+		}
 		h.node.Store(n)
 		return nil
 	})
@@ -187,7 +197,7 @@ func (h *Host) startAfresh(ctx context.Context, damage error) error {
 		others = n.roster.addrsExcept(h.Name)
 	}
 	if backup, _ := findBackup(h.Disk); backup != nil {
-		return h.park(damage, others)
+		return h.park(damage, others, backup)
 	}
 	if len(h.Founding.Placement[0]) == 1 {
 		return fmt.Errorf("%w; there is no other replica to rebuild it from", damage)

@@ -22,7 +22,7 @@ const (
 	startLeap = 1 << 26
 	// An idle server repeats the marks that it knows every reminderInterval, for witnesses that lost theirs.
 	reminderInterval = 10 * time.Second
-	// witnessSeats bounds how many other metadata servers are witnesses, and so how many syncs a mark costs.
+	// witnessSeats bounds how many other metadata servers are witnesses, and so how many syncs a mark costs, unless a partition has more replicas.
 	witnessSeats = 6
 	// complaintDelay is how long a start waits for witnesses before it says so.
 	complaintDelay = 5 * time.Second
@@ -96,9 +96,6 @@ func (n *node) loadPast() (found past, _ error) {
 	log := n.disk.Log
 	err := errors.Join(load(log, incarnationKey, stored[:1]), load(log, markKey, stored[1:2]), load(log, restoringKey, stored[2:]), load(log, lineageKey, &found.lineage))
 	found.incarnation, found.mark, found.restoring = stored[0], stored[1], stored[2] != 0
-	if found.mark != 0 && len(found.lineage) == 0 {
-		found.lineage = witness.Format1Lineage()
-	}
 	return found, err
 }
 
@@ -118,6 +115,11 @@ func (n *node) takeOath() error {
 	n.excusedBefore, n.panel.OtherPeers = nil, nil
 	if n.ctx.Err() != nil {
 		return n.ctx.Err()
+	}
+	if kind == abandonedDisk {
+		if err := n.giveUpHistory(found); err != nil {
+			return err
+		}
 	}
 	batch := n.disk.Log.NewBatch()
 	if err := n.prepareDisk(ctx, kind, batch); err != nil {
@@ -155,6 +157,9 @@ func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error 
 	// This fails only if the operator has vouched, or the node has stopped.
 	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })
 	if n.ctx.Err() == nil {
+		if err := n.adoptBackup(); err != nil {
+			return err
+		}
 		n.noteHighWater()
 		n.panel.Own.SpeakFor(n.Name, lineage, mark)
 	}

@@ -171,10 +171,19 @@ type endings struct {
 	SealedHere bool
 	// SeemsWhole says that a disk with a backup is that of a stopped server, or the very one that the server last ran on.
 	SeemsWhole bool
+	// Unchanged says that its logs show that no user has changed anything since that backup.
+	Unchanged bool
 }
 
 // A HighWater says how far a server has got. It is zero for one that has never run. See highwater.go.
-type HighWater struct{ Founding, Incarnation, Mark uint64 }
+type HighWater struct {
+	Founding, Incarnation, Mark uint64
+	// Backup is the last one that the server had a part of, and Removed says that it has that no longer.
+	Backup  uint64
+	Removed bool
+	// Unbroken says that the server ran from the backup's beginning to its end, or that an operator has gone back to it.
+	Unbroken bool
+}
 
 type foundRequest struct{ Founding uint64 }
 

@@ -15,13 +15,16 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z HighWater) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *HighWater) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Founding)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.Mark)
+	o = msgp.AppendUint64(o, z.Backup)
+	o = msgp.AppendBool(o, z.Removed)
+	o = msgp.AppendBool(o, z.Unbroken)
 	return
 }
 
@@ -58,6 +61,30 @@ func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Backup, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Backup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Removed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unbroken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unbroken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -71,8 +98,8 @@ func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z HighWater) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *HighWater) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -732,8 +759,8 @@ func (z digestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
 		// array header, size 2
@@ -794,11 +821,11 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Seen")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.HighWater.Founding)
-	o = msgp.AppendUint64(o, z.HighWater.Incarnation)
-	o = msgp.AppendUint64(o, z.HighWater.Mark)
+	o, err = z.HighWater.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HighWater")
+		return
+	}
 	if z.Backup == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -810,6 +837,7 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SealedHere)
 	o = msgp.AppendBool(o, z.SeemsWhole)
+	o = msgp.AppendBool(o, z.Unchanged)
 	return
 }
 
@@ -1143,44 +1171,10 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.HighWater.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HighWater")
 			return
-		}
-		for zb0011 > 0 {
-			z.HighWater.Founding, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HighWater", "Founding")
-				return
-			}
-			if zb0011--; zb0011 == 0 {
-				break
-			}
-			z.HighWater.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HighWater", "Incarnation")
-				return
-			}
-			if zb0011--; zb0011 == 0 {
-				break
-			}
-			z.HighWater.Mark, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HighWater", "Mark")
-				return
-			}
-			if zb0011--; zb0011 == 0 {
-				break
-			}
-			for ; zb0011 > 0; zb0011-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1215,6 +1209,14 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.SeemsWhole, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SeemsWhole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unchanged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unchanged")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1258,13 +1260,13 @@ func (z *endings) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0007) + msgp.Uint64Size
 		}
 	}
-	s += z.Seen.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += z.Seen.Msgsize() + z.HighWater.Msgsize()
 	if z.Backup == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Backup.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

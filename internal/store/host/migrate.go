@@ -3,13 +3,30 @@ package host
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // migrate brings the rows in the state, and those in the logs' entries, to paddock.Format.
 // Every server does the same to its own, so entries that were equal stay equal, and so do the states that they lead to.
 func (h *Host) migrate(ctx context.Context, d *disk.Disk) error {
-	return d.Migrate(ctx, disk.Migration{State: h.MigrateRow, Log: h.migrateEntry})
+	if err := d.Migrate(ctx, disk.Migration{State: h.MigrateRow, Log: h.migrateEntry}); err != nil {
+		return err
+	}
+	return h.migrateLineage(d)
+}
+
+// migrateLineage gives one to a disk of format 1, which kept its starts in the witness's ledger.
+func (h *Host) migrateLineage(d *disk.Disk) error {
+	mark, err := loadNumber(d.Log, markKey)
+	if err != nil || mark == 0 {
+		return err
+	}
+	if stored, err := disk.Get(d.Log, lineageKey); err != nil || len(stored) > 0 {
+		return err
+	}
+	return d.Log.Set(lineageKey, encode(h.panel.Own.Format1Lineage(h.Name, mark)), pebble.Sync)
 }
 
 func (h *Host) migrateEntry(from int, key, value []byte) []byte {
@@ -17,14 +34,7 @@ func (h *Host) migrateEntry(from int, key, value []byte) []byte {
 	if !isEntryKey(key) || decode(value, &e) != nil || !hasWrites(e.unpack()) {
 		return value
 	}
-	var migrated Writes
-	err := Writes(e.Data).each(func(key, value []byte) error {
-		if len(value) > 0 {
-			value = h.MigrateRow(from, key, value)
-		}
-		migrated = migrated.Append(string(key), value)
-		return nil
-	})
+	migrated, err := Writes(e.Data).migrated(from, h.MigrateRow)
 	if err != nil {
 		return value // the replica finds the damage when it reads the entry
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,11 +20,15 @@ type parking struct {
 // errCopiesFound ends a parked node whose store can be rebuilt from the others.
 var errCopiesFound = errors.New("other servers have every partition")
 
-func (h *Host) park(damage error, others []string) error {
+func (h *Host) park(damage error, others []string, backup *sealedBackup) error {
 	h.Log.Warn(`the store does not open, and stays as it is; if it is a copy that was made during a backup, that is usual, and "paddock restore" needs only the backup`, "damage", damage)
 	d, err := disk.Open(disk.Config{FS: vfs.NewMem(), MemoryBytes: 4 << 20, Log: h.Log})
 	if err != nil {
 		return err
+	}
+	// The backup's roster names the servers that were added, which a command may find in no other way.
+	if err := backup.loadOwn(d, func(key []byte) bool { return bytes.Equal(key, describedKey) }); err != nil {
+		return errors.Join(err, d.Close())
 	}
 	n, err := newNode(h, d, true, &order{})
 	if err != nil {

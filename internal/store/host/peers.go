@@ -216,7 +216,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 		e.Addr, e.RosterVersion = n.roster.Servers[n.self-1].Addr, n.roster.Version
 	}
 	// A server that is silent may be a new one, waiting to learn who it is. Until this disk has been judged, its roster may be an abandoned one.
-	if news != nil && n.started && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
+	if news != nil && (n.started || n.parked != nil) && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
 		e.Roster = n.roster
 	}
 	if !deliver.Notify(to.client, e) {

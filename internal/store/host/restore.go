@@ -36,6 +36,8 @@ type Restored struct {
 	Uneven bool `json:"uneven"`
 	// Backup is when "paddock backup begin" was run, if the disks were copied after that.
 	Backup time.Time `json:"backup,omitzero"`
+	// Awaited are block servers that did not answer, and have the only copies of some of the backup's data.
+	Awaited []string `json:"awaited,omitempty"`
 }
 
 // A Point is what a restore goes back to, on disks that have an open backup. If it is empty, that must be evident.
@@ -47,26 +49,48 @@ const (
 	ToLatest Point = "latest"
 )
 
-// Restore declares that the disks of the metadata servers were put back on purpose. It finds them through those at
-// the given addresses, and waits until ctx ends for enough of them.
-func Restore(ctx context.Context, pool *wire.Pool, addrs []string) (*Restored, error) {
-	return RestoreTo(ctx, pool, addrs, "")
+// RestoreOptions say what a restore may go back to.
+type RestoreOptions struct {
+	To Point
+	// CheckData, if set, asks the block servers about the chosen backup, or about none if that is nil. Its failure refuses the restore.
+	CheckData func(context.Context, *Manifest, Point) (DataReport, error)
 }
 
-// RestoreTo is Restore with the operator's choice.
-func RestoreTo(ctx context.Context, pool *wire.Pool, addrs []string, to Point) (*Restored, error) {
+// A DataReport is what the block servers have of a backup.
+type DataReport struct {
+	// Lacking says that the operator has agreed to do without some of it.
+	Lacking bool
+	Awaited []string
+}
+
+// Restore declares that the disks of the metadata servers were put back on purpose. It finds them through those at
+// the given addresses, and waits until ctx ends for enough of them. It changes nothing until it has checked every part.
+func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options RestoreOptions) (*Restored, error) {
 	var servers []survivor
+	var data DataReport
 	err := persist(ctx, func() (err error) {
-		servers, err = gather(ctx, pool, addrs, to)
+		if servers, err = gather(ctx, pool, addrs, options.To); err != nil {
+			return err
+		}
+		backup := backupAmong(servers)
+		if backup != nil && options.To != ToBackup {
+			err = backup.checkCopied(servers)
+		}
+		if err == nil && options.CheckData != nil {
+			data, err = options.CheckData(ctx, backup, options.To)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	result := &Restored{Incarnation: nextGeneration(servers)}
+	result := &Restored{Incarnation: nextGeneration(servers), Uneven: data.Lacking, Awaited: data.Awaited}
 	request := &restoreRequest{Incarnation: result.Incarnation, Roster: newestRoster(servers)}
 	if backup := backupAmong(servers); backup != nil {
 		request.Backup, result.Backup = backup.Backup, backup.Began()
+		if err := orderAll(ctx, pool, servers, checkBackup, func(survivor) *BackupRequest { return &BackupRequest{backup.Backup} }); err != nil {
+			return nil, err
+		}
 	}
 	addrs = nil
 	for _, s := range servers {
@@ -123,11 +147,7 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]s
 	slices.SortStableFunc(servers, func(a, b survivor) int { return cmp.Compare(a.Name, b.Name) })
 	servers = slices.CompactFunc(servers, func(a, b survivor) bool { return a.Name == b.Name })
 	if backup := backupAmong(servers); backup != nil {
-		parts, err := backup.parts(servers)
-		if err == nil && to != ToBackup {
-			err = backup.checkCopied(parts)
-		}
-		return parts, err
+		return backup.parts(servers)
 	}
 	if to == ToBackup {
 		return nil, fmt.Errorf("%w from any server whose disk was copied during a backup", paddock.ErrUnavailable)
@@ -201,11 +221,7 @@ func (n *node) reincarnate(batch *pebble.Batch) error {
 	n.incarnation.Store(n.order.restore.Incarnation)
 	n.restoring.Store(true)
 	batch.Set(restoringKey, encode(numbers{1}), nil)
-	var err error
-	if n.order.restore.Backup == 0 { // a backup's roster has been loaded already, with the founders' present addresses
-		err = n.replaceRoster(n.order.restore.Roster)
-	}
-	return cmp.Or(err, n.retireReplicas(batch), n.panel.Own.Learn(n.ctx, n.Origin(), n.incarnation.Load()))
+	return cmp.Or(n.replaceRoster(n.order.restore.Roster), n.retireReplicas(batch), n.panel.Own.Learn(n.ctx, n.Origin(), n.incarnation.Load()))
 }
 
 // takeOver is the third step.

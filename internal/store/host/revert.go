@@ -32,29 +32,21 @@ func (m *Manifest) replicaOn(name string) uint64 {
 	return m.Roster.idOf(name).foundingReplica() + 1 + m.Backup%(1<<serverShift-1)
 }
 
-func readManifest(dir disk.Backup) (m *Manifest, own Writes, err error) {
-	err = dir.Read(manifestFile, func(record []byte) error {
-		if m != nil {
-			own = bytes.Clone(record)
+func readManifest(dir disk.Backup) (sealedBackup, error) {
+	b := sealedBackup{dir: dir}
+	err := dir.Read(manifestFile, func(record []byte) error {
+		if b.Manifest != nil {
+			b.own = bytes.Clone(record)
 			return nil
 		}
-		m = new(Manifest)
-		return decode(record, m)
+		b.Manifest = &Manifest{Format: 2}
+		return decode(record, b.Manifest)
 	})
-	return m, own, err
+	return b, err
 }
 
-// findBackup returns the manifest in a data directory, or nil. No backup is sealed while another's files are there.
-func findBackup(config disk.Config) (*Manifest, error) {
-	all, err := disk.Backups(config)
-	for _, dir := range all {
-		if dir.Has(manifestFile) {
-			m, _, err := readManifest(dir)
-			return m, err
-		}
-	}
-	return nil, err
-}
+// Title names the backup to an operator.
+func (m *Manifest) Title() string { return "the backup of " + m.Began().Format(time.DateTime) }
 
 // Began returns when the cut was taken.
 func (m *Manifest) Began() time.Time { return time.Unix(0, m.Time) }
@@ -71,7 +63,7 @@ func backupAmong(servers []survivor) *Manifest {
 
 // parts returns the servers that have a part of the backup, if those are enough. What their databases say does not count.
 func (m *Manifest) parts(servers []survivor) (parts []survivor, _ error) {
-	which := "the backup of " + m.Began().Format(time.DateTime)
+	which := m.Title()
 	for _, s := range servers {
 		switch {
 		case s.SealedHere:
@@ -94,27 +86,14 @@ func (m *Manifest) parts(servers []survivor) (parts []survivor, _ error) {
 	return parts, nil
 }
 
-// checkCopied refuses to give up, unasked, what came after the backup on disks that may be whole. Some servers may have crashed before the rest were stopped.
-func (m *Manifest) checkCopied(parts []survivor) error {
-	if err := checkJudged(slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return s.Mark == 0 })); err != nil {
-		return err
-	}
-	whole := slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return !s.SeemsWhole })
-	if 2*len(whole) < len(parts) {
-		return nil
-	}
-	return fmt.Errorf(`a backup has been open on these disks since %s, but they do not seem to be copies of running servers; `+
-		`give "--to latest" to keep all that they have, or "--to backup" to give up what came after that`, m.Began().Format(time.DateTime))
-}
-
 // takeOrder returns the order for the next node. If that is to restore a backup, the databases have been replaced.
 func (h *Host) takeOrder() *order {
 	o := cmp.Or(h.pending.Load(), &order{})
 	if o.restore == nil || o.restore.Backup == 0 {
 		return o
 	}
-	if err := revertToBackup(h.Disk, h.Name, o.restore.Backup); err != nil {
-		h.refuse(o, fmt.Errorf("its part of the backup cannot be used, so copy that again, or stop this server: %v", err))
+	if err := h.revertToBackup(o.restore.Backup); err != nil {
+		h.refuse(o, unusable(err))
 		return &order{}
 	}
 	return o
@@ -134,38 +113,49 @@ func (n *node) removeRestored() error {
 	return disk.Backup{Config: n.Disk, ID: n.order.restore.Backup}.Remove()
 }
 
-// revertToBackup sets aside the databases of the named server, which must not be open, and makes new ones from its
+// revertToBackup sets aside the server's databases, which must not be open, and makes new ones from its
 // part of the backup. Each partition's voters are then those that had saved it. If it is cut short, it must be repeated.
-func revertToBackup(config disk.Config, name string, backup uint64) (err error) {
-	dir := disk.Backup{Config: config, ID: backup}
-	m, own, err := readManifest(dir)
+func (h *Host) revertToBackup(backup uint64) (err error) {
+	b, err := readManifest(disk.Backup{Config: h.Disk, ID: backup})
 	if err != nil {
 		return err
 	}
-	if err := disk.SetAside(config); err != nil {
+	if err := disk.SetAside(h.Disk); err != nil {
 		return err
 	}
-	d, err := disk.Open(config)
+	d, err := disk.Open(h.Disk)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
-	for _, p := range m.heldBy(name) {
-		if err := m.load(d, dir, p, m.replicaOn(name)); err != nil {
+	for _, p := range b.heldBy(h.Name) {
+		if err := b.load(d, p, b.replicaOn(h.Name), h.MigrateRow); err != nil {
 			return err
 		}
-		own = own.Append(string(slotKey(p)), encode(numbers{m.replicaOn(name)}))
+		b.own = b.own.Append(string(slotKey(p)), encode(numbers{b.replicaOn(h.Name)}))
 	}
+	return b.loadOwn(d, func([]byte) bool { return true })
+}
+
+// loadOwn gives a log database the backup's roster, and the wanted rows of the server's own.
+func (b *sealedBackup) loadOwn(d *disk.Disk, wanted func(key []byte) bool) error {
 	batch := d.Log.NewBatch()
-	err = own.Append(string(rosterKey), encode(&m.Roster)).each(func(key, value []byte) error { return batch.Set(key, value, nil) })
+	err := b.own.each(func(key, value []byte) error {
+		if !wanted(key) {
+			return nil
+		}
+		return batch.Set(key, value, nil)
+	})
 	if err != nil {
 		return err
 	}
+	batch.Set(rosterKey, encode(&b.Roster), nil)
 	return d.Log.Commit(batch, pebble.Sync)
 }
 
-// load installs a saved partition, as if it were a snapshot from a leader.
-func (m *Manifest) load(d *disk.Disk, dir disk.Backup, p paddock.Partition, replica uint64) error {
+// load installs a saved partition, as if it were a snapshot from a leader. Its file never changes, so its rows are migrated here.
+func (b *sealedBackup) load(d *disk.Disk, p paddock.Partition, replica uint64, migrate disk.Rewrite) error {
+	m, dir := b.Manifest, b.dir
 	start, end := stateSpan(p)
 	a := arrival{staging: d.Stage(stagingName(p, m.Backup), start, end)}
 	defer a.staging.Close()
@@ -177,7 +167,11 @@ func (m *Manifest) load(d *disk.Disk, dir disk.Backup, p paddock.Partition, repl
 		if c.Progress.Applied.Index == 0 {
 			return decode(record, &c.Progress.Applied)
 		}
-		c.Progress.Members.Index, c.Writes = c.Progress.Applied.Index, record
+		rows, err := Writes(record).migrated(m.Format, migrate)
+		if err != nil {
+			return err
+		}
+		c.Progress.Members.Index, c.Writes = c.Progress.Applied.Index, rows
 		return a.add(&c)
 	})
 	if err != nil {

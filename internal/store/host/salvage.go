@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,6 +40,13 @@ const (
 	rivalPatience = 2 * time.Second
 )
 
+// ErrOnlyABackup ends a salvage that has no store to go by. A restore can use what is left.
+const ErrOnlyABackup = syscall.ENODATA
+
+func (s survivor) holdsAnyCopy() bool {
+	return slices.ContainsFunc(s.Last, func(last position) bool { return last.Index > 1 })
+}
+
 // Generation returns zero for a term of a partition that was never salvaged, and rises with each salvage.
 func Generation(term uint64) uint64 { return term >> generationShift }
 
@@ -58,6 +66,9 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 	survivors, err := n.surveyAlone(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if n.parked != nil && !slices.ContainsFunc(survivors, survivor.holdsAnyCopy) {
+		return nil, fmt.Errorf("%s has only its part of a backup: %w", h.Name, ErrOnlyABackup)
 	}
 	var left []string
 	generation := nextGeneration(survivors)

@@ -38,10 +38,20 @@ type seats struct {
 	raises chan chan uint64
 }
 
+// seats is never so few that a minority of a partition's replicas could have most of them.
+func (r *Roster) seats() int {
+	seats := witnessSeats
+	for _, place := range r.Placement {
+		seats = max(seats, len(place)-1)
+	}
+	return seats
+}
+
 // witnessesWithout returns the addresses of the metadata servers that have seats if those are excused.
 func (n *node) witnessesWithout(excused numbers) (addrs []string) {
-	for i, s := range n.seated.Load().Servers {
-		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < witnessSeats {
+	roster := n.seated.Load()
+	for i, s := range roster.Servers {
+		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < roster.seats() {
 			addrs = append(addrs, s.Addr)
 		}
 	}
@@ -55,6 +65,30 @@ func (n *node) seatings() [][]string {
 		seatings = append(seatings, n.witnessesWithout(*excused))
 	}
 	return seatings
+}
+
+// neighbours returns the addresses of the witnesses in this server's failure domain.
+// There are none if that has most of the metadata servers, since nobody outside it could know better than they do.
+func (n *node) neighbours() (addrs []string) {
+	servers := slices.DeleteFunc(slices.Clone(n.seated.Load().Servers), func(s Server) bool { return s.Removed })
+	self := slices.IndexFunc(servers, func(s Server) bool { return s.Name == n.Name })
+	for _, s := range servers {
+		if n.DomainOf != nil && self >= 0 && s.Name != n.Name && n.DomainOf(s.Name, s.Addr) == n.DomainOf(n.Name, servers[self].Addr) {
+			addrs = append(addrs, s.Addr)
+		}
+	}
+	if 2*(len(addrs)+1) > len(servers) {
+		return nil
+	}
+	return append(addrs, n.NearBlockServers...)
+}
+
+// record gives the witnesses a while to record the mark, and returns those that lack it if that was not enough.
+func (n *node) record(recorder *witness.Recorder, mark uint64) (missing []string) {
+	ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
+	defer cancel()
+	recorder.Neighbours = n.neighbours()
+	return recorder.Record(ctx, mark, n.seatings()...)
 }
 
 func (n *node) newRecorder() *witness.Recorder {
@@ -94,7 +128,7 @@ func (r *Roster) excusable(name string, domainOf func(name, addr string) string)
 		}
 	}
 	inTurn := slices.Concat(rounds...)
-	return append(ids, inTurn[min(len(inTurn), witnessSeats):]...)
+	return append(ids, inTurn[min(len(inTurn), r.seats()):]...)
 }
 
 // keepSeats makes the excused servers follow the roster.
@@ -136,10 +170,7 @@ func (n *node) outdateCopies() error {
 	recorder := n.newRecorder()
 	defer recorder.Close()
 	for n.ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
-		missing := recorder.Record(ctx, mark, n.seatings()...)
-		cancel()
-		if len(missing) == 0 {
+		if len(n.record(recorder, mark)) == 0 {
 			return nil
 		}
 	}

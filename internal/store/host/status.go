@@ -77,7 +77,7 @@ func (n *node) status() *Status {
 		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining, Lost: server.Lost}
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full = !n.started, n.full.Load()
-			m.Awaits, m.StandingBy = n.awaitedWitnesses(), n.standingBy
+			m.Awaits, m.StandingBy = n.awaitedWitnesses(), n.standingBy || n.parked != nil
 		} else if m.Up {
 			m.Waiting, m.Full = len(peer.report.Held) == 0, peer.report.Full
 		}
@@ -92,7 +92,7 @@ func (n *node) awaitedWitnesses() []string {
 	if missing := n.awaited.Load(); missing != nil {
 		return *missing
 	}
-	if !n.started && n.now > second {
+	if !n.started && n.parked == nil && n.now > second {
 		return n.panel.Missing()
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // Writes is what an entry of the log holds: keys and their new values, each
@@ -98,4 +99,16 @@ func (s *writeSet) drain(batch *pebble.Batch) *pebble.Batch {
 	clear(s.writes)
 	s.writes, s.order = s.writes[:0], s.order[:0]
 	return batch
+}
+
+// migrated returns what writes of the given format are in paddock.Format.
+func (w Writes) migrated(from int, rewrite disk.Rewrite) (migrated Writes, _ error) {
+	err := w.each(func(key, value []byte) error {
+		if len(value) > 0 {
+			value = rewrite(from, key, value)
+		}
+		migrated = migrated.Append(string(key), value)
+		return nil
+	})
+	return migrated, err
 }

@@ -1,0 +1,114 @@
+package namespace
+
+import (
+	"math"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+func TestWhatWasDeletedOutOfAUsersReachStaysSo(t *testing.T) {
+	for name, publish := range map[string]func(*tree) string{
+		"its directory is moved": func(tr *tree) string {
+			do(tr, (*Call).Rename, tr.renaming("home/job/out", "out", 0))
+			return "out"
+		},
+		"one above is moved": func(tr *tree) string {
+			do(tr, (*Call).Rename, tr.renaming("home/job", "job", 0))
+			return "job/out"
+		},
+		"one above is exchanged": func(tr *tree) string {
+			do(tr, (*Call).Rename, tr.renaming("other", "home/job", unix.RENAME_EXCHANGE))
+			return "other/out"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTree(t, "other/", "home/", "home/job/", "home/job/out/", "home/job/out/bid", "home/job/out/later")
+			tr.keep("", time.Hour)
+			tr.setMode("home/job/out", 0o777)
+			tr.setMode("home", 0o700)
+			tr.must(tr.remove("home/job/out/bid"))
+			dir := publish(tr)
+			tr.must(tr.remove(dir + "/later"))
+			if got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve(dir)}); len(got.Entries) != 1 || got.WithheldThrough == 0 {
+				t.Errorf("a stranger sees %+v", got)
+			}
+			for name, want := range map[string]error{"/bid": syscall.ENOENT, "/later": nil} {
+				tr.expect(name, try(tr, asUser(7, (*Call).Restore), tr.restoring(dir+name)), want)
+			}
+		})
+	}
+}
+
+func TestRootHasOnlyTheCapabilitiesThatItShows(t *testing.T) {
+	tr := newTree(t, "d/", "d/f")
+	tr.keep("", time.Hour)
+	dir, everyone := tr.resolve("d"), []api.IDRange{{Count: math.MaxUint32}}
+	do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: dir, Set: api.SetUID, UID: 7})
+	tr.must(tr.remove("d/f"))
+	with := func(capabilities uint64) api.Caller {
+		return api.Caller{HasGroups: true, UserNamespace: &api.UserNamespace{Capabilities: capabilities, UIDs: everyone, GIDs: everyone}}
+	}
+	for i, caller := range []api.Caller{with(0), access.SquashRoot(with(math.MaxUint64)), with(math.MaxUint64)} {
+		err := try(tr, func(c *Call, r *api.RestoreRequest) (*api.Attr, error) {
+			c.Caller = caller
+			return c.Restore(r)
+		}, tr.restoring("d/f"))
+		if (err == nil) != (i == 2) {
+			t.Errorf("caller %d got %v", i, err)
+		}
+	}
+}
+
+func TestAnOldLinkNeitherOpensNorChangesAFileThatHasLivedOn(t *testing.T) {
+	tr := newTree(t, "public/", "private/", "private/f", "public/su")
+	tr.keep("", time.Hour)
+	tr.setMode("public", 0o777)
+	tr.setMode("private", 0o700)
+	tr.setMode("public/su", 0o4755)
+	id, restore := tr.resolve("private/f"), asUser(7, (*Call).Restore)
+	do(tr, (*Call).Link, api.LinkRequest{Dir: tr.resolve("public"), Name: "f", Inode: id})
+	tr.must(tr.remove("private/f"))
+	tr.must(tr.remove("public/f"))
+	do(tr, (*Call).Restore, tr.restoring("private/f"))
+	tr.fragment(id, 1)
+	tr.keep("private", 0)
+	tr.must(tr.remove("private/f"))
+	tr.expect("a file that was written in private", try(tr, restore, tr.restoring("public/f")), syscall.EACCES)
+	do(tr, (*Call).Link, api.LinkRequest{Dir: tr.resolve("public"), Name: "twin", Inode: tr.resolve("public/su")})
+	tr.must(tr.remove("public/twin"))
+	tr.expect("a live setuid program", try(tr, restore, tr.restoring("public/twin")), syscall.EACCES)
+}
+
+func TestADirectorySaysThatItHasLostWhatWasDeletedWithIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		dirGoes, entryGoes time.Duration
+		isMissed           bool
+	}{
+		"evicted":             {time.Minute, 2 * time.Minute, true},
+		"expired just before": {time.Minute, time.Hour, true},
+		"deleted long before": {50 * time.Minute, time.Hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTree(t, "d/", "d/f")
+			tr.keep("", time.Hour)
+			tr.must(tr.remove("d/f"))
+			link := schema.TrashLinkOf(tr.table(schema.TrashEntries)[0].Key)
+			tr.clock.Add(int64(test.dirGoes))
+			tr.must(tr.remove("d/"))
+			now := tr.clock.Add(int64(test.entryGoes - test.dirGoes))
+			tr.update(func(tx kv.Tx) { DropFromTrash(tx, link, now) })
+			do(tr, (*Call).Restore, tr.restoring("d"))
+			if got := do(tr, (*Call).ListTrash, api.ListTrashRequest{Dir: link.Dir}); (got.ThinnedThrough == link.Deleted) != test.isMissed {
+				t.Errorf("got %+v", got)
+			}
+		})
+	}
+}

@@ -1,0 +1,21 @@
+package proc
+
+import (
+	"runtime"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// IsInStat reports whether the caller of a request for a file's attributes is seen to want them for itself.
+func (t Thread) IsInStat() bool {
+	amd64 := []int{4, 6} // stat and lstat
+	call, ok := t.AwaitBlocked()
+	return ok && (slices.Contains([]int{unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, call.Number) || runtime.GOARCH == "amd64" && slices.Contains(amd64, call.Number))
+}
+
+// HoldsFileLock reports whether it is seen to have asked under that file's lock. A link(2) may also ask before it has that.
+func (t Thread) HoldsFileLock() bool {
+	call, ok := t.AwaitBlocked()
+	return ok && call.ChecksUnderLock() && call.Number != unix.SYS_LINKAT
+}

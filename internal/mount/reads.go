@@ -1,0 +1,66 @@
+package mount
+
+import (
+	"cmp"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+)
+
+func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uint64) (int, error) {
+	defer fs.loads.Add(-1)
+	if fs.loads.Add(1) > maxLoads && len(into) > syscall.Getpagesize() && !r.thread().AwaitsAnswer() {
+		return 0, syscall.EAGAIN
+	}
+	defer fs.follow(f.record)
+	for {
+		began := time.Now()
+		n, err := f.record.Load(r.ctx, uint32(r.thread()), offset, into, func() (int, error) { return f.ReadPages(r.ctx, into, offset) })
+		if err == nil {
+			return n, cmp.Or(f.MayRead(r.ctx, r.caller), f.MayLoad())
+		}
+		// An outage takes the pages of running programs. It must not kill them with SIGBUS, however long it lasts.
+		if !paddock.Transient(err) || time.Since(began) < fs.client.Patience() || r.ctx.Err() != nil || !r.thread().IsFaulting() {
+			return 0, err
+		}
+	}
+}
+
+// readsUnderDelegation reports whether a direct read must wait for the unpublished writes of other nodes.
+//
+// A database tells them through a map of one file, and with no call, that it has written a second. So while a
+// mount has a map that can be stored to, its writes through O_RDWR take the delegation, and its reads do not lag.
+func (fs *filesystem) readsUnderDelegation(r *request, f *openFile) (bool, error) {
+	if ordered := fs.inodes.HasStorableMaps(); !ordered || f.stores {
+		return ordered, nil
+	}
+	attr, err := fs.client.GetAttr(r.ctx, r.inode)
+	return attr.Writer != 0, err
+}
+
+// readDirect leaves no memory map of the file behind what it has read.
+func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset uint64) (n int, err error) {
+	if err := cmp.Or(f.Err(), f.record.TakeStores(r.ctx, offset, offset+uint64(len(into)))); err != nil {
+		return 0, err
+	}
+	delegated, err := fs.readsUnderDelegation(r, f)
+	if err != nil {
+		return 0, err
+	}
+	if delegated {
+		err = f.record.Hold(r.ctx, func() (err error) {
+			n, err = f.ReadDelegated(r.ctx, into, offset)
+			return err
+		})
+	} else {
+		n, err = f.ReadAt(r.ctx, into, offset)
+	}
+	if err == nil {
+		err = cmp.Or(f.record.Extend(r.ctx), f.MayRead(r.ctx, r.caller))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return n, fs.fillMaps(r, offset, into[:n])
+}
