@@ -14,12 +14,12 @@ demo: fuse build
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
 # Those on virtual time run twice, since the race detector keeps them to one thread: see internal/lab/bubble.
-# They take every core that they are given, so they give way to those that run real clusters.
-VIRTUAL = $(sort $(shell go list $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal)) ./internal/store/... ./internal/lab/sim/...))
+# Packages that run real clusters judge them by real leases, so each has the machine to itself.
+CLUSTERS = $(shell go list $(sort $(dir $(shell grep -rl --include='*_test.go' lab/clustertest ./cmd ./internal))))
 test: tools fuse lint
-	nice -n 19 go test -race -count=1 -timeout 15m $(VIRTUAL) && \
-		nice -n 19 go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal)) & \
-	go test -race -count=1 -timeout 15m $(filter-out $(VIRTUAL),$(shell go list ./...)); real=$$?; wait $$! && exit $$real
+	go test -race -count=1 -timeout 15m -p 1 $(CLUSTERS)
+	go test -race -count=1 -timeout 15m $(filter-out $(CLUSTERS),$(shell go list ./...))
+	go test -count=1 -timeout 15m $(dir $(shell grep -rl --include='*_test.go' bubble.Main ./internal))
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
