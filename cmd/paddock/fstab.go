@@ -31,6 +31,15 @@ var ignoredOptions = []string{
 	"iversion", "noiversion", "nomand", "silent", "loud", "symfollow",
 }
 
+// The kernel shows these options of a FUSE mount, and mount(8) hands them back in a remount.
+var shownOptions = []string{"sync", "user_id", "group_id", "default_permissions", "allow_other", "max_read", "blksize"}
+
+// isRemount reports whether args are SOURCE MOUNTPOINT -o remount,... Without a line in fstab, mount(8) knows
+// a mount as fuse.paddock, and has mount.fuse run this program so, under its own name.
+func isRemount(args []string) bool {
+	return len(args) == 4 && args[2] == "-o" && slices.Contains(optionPattern.FindAllString(args[3], -1), "remount")
+}
+
 // optionPattern is one option of a list. A comma in quotes, as in SELinux's context=, does not end it.
 var optionPattern = regexp.MustCompile(`(?:"[^"]*"|[^,])+`)
 
@@ -89,7 +98,9 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 		request.elsewhere = []string{"nsenter", "--mount=" + *namespace, "--", os.Args[0], fmt.Sprint("--sloppy=", *sloppy), "--options=" + list, "--", flags.Arg(0), flags.Arg(1)}
 	}
 	known := newMountCommand().Flags()
-	for _, option := range optionPattern.FindAllString(list, -1) {
+	each := optionPattern.FindAllString(list, -1)
+	request.remount = slices.Contains(each, "remount")
+	for _, option := range each {
 		// mount(8) drops a bare "suid" or "dev", which it takes for the default.
 		option = strings.TrimPrefix(option, "options=")
 		name, value, _ := strings.Cut(option, "=")
@@ -97,8 +108,7 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 		case slices.Contains(kernelOptions, name):
 			request.args = append(request.args, "--options", name)
 			request.kernelOptions = append(request.kernelOptions, name)
-		case name == "remount":
-			request.remount = true
+		case name == "remount", request.remount && slices.Contains(shownOptions, name):
 		case name == "log":
 			request.log = value
 		case known.Lookup(flag) != nil:

@@ -65,7 +65,7 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 
 func main() {
 	ctx := untilStopped()
-	if filepath.Base(os.Args[0]) == helperName {
+	if filepath.Base(os.Args[0]) == helperName || isRemount(os.Args[1:]) {
 		os.Exit(runHelper(ctx, os.Args[1:]))
 	}
 	os.Exit(run(ctx, os.Args[1:]))

@@ -77,10 +77,11 @@ func Link(a *api.Attr, c *api.Caller) error {
 }
 
 // NewNode returns the mode and group of a node that the caller makes in dir, having asked for mode.
-func NewNode(dir *api.Attr, c *api.Caller, mode uint32) (newMode, gid uint32, err error) {
+func NewNode(dir *api.Attr, c *api.Caller, mode, rdev uint32) (newMode, gid uint32, err error) {
 	kind := mode & syscall.S_IFMT
 	switch {
-	case (kind == syscall.S_IFCHR || kind == syscall.S_IFBLK) && c.UID != root:
+	// The character device 0:0 is a whiteout, which opens nothing.
+	case (kind == syscall.S_IFCHR && rdev != 0 || kind == syscall.S_IFBLK) && c.UID != root:
 		return 0, 0, syscall.EPERM
 	case dir.Mode&syscall.S_ISGID == 0:
 		return mode, c.GID, nil

@@ -64,7 +64,7 @@ func TestModesThatChangesLeave(t *testing.T) {
 		return fmt.Sprintf("%04o", mode&0o7777)
 	}
 	made := func(dirMode uint32, c *api.Caller, mode uint32) string {
-		mode, gid, err := NewNode(inode(directory|dirMode), c, mode)
+		mode, gid, err := NewNode(inode(directory|dirMode), c, mode, 1)
 		return fmt.Sprint(show(mode, err), " ", gid)
 	}
 	refused := syscall.EPERM.Error()
@@ -87,6 +87,17 @@ func TestModesThatChangesLeave(t *testing.T) {
 	} {
 		if test.got != test.want {
 			t.Errorf("%s: got %s, want %s", name, test.got, test.want)
+		}
+	}
+}
+
+func TestAUserMakesAWhiteoutAndNoOtherDevice(t *testing.T) {
+	for _, test := range []struct {
+		kind, rdev uint32
+		want       error
+	}{{syscall.S_IFCHR, 0, nil}, {syscall.S_IFCHR, 1, syscall.EPERM}, {syscall.S_IFBLK, 0, syscall.EPERM}} {
+		if _, _, err := NewNode(inode(directory|0o777), owner, test.kind, test.rdev); err != test.want {
+			t.Errorf("%+v: %v", test, err)
 		}
 	}
 }

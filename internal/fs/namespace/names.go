@@ -62,7 +62,7 @@ func (c *Call) newRecord(dir node, r *api.MakeRequest) (_ *schema.Inode, err err
 	default:
 		return nil, syscall.EINVAL
 	}
-	record.Mode, record.GID, err = access.NewNode(dir.attr(), &c.Caller, record.Mode)
+	record.Mode, record.GID, err = access.NewNode(dir.attr(), &c.Caller, record.Mode, record.Rdev)
 	inherit(record, dir.DefaultACL, r.Umask)
 	return record, err
 }
