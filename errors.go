@@ -58,7 +58,7 @@ func (c Code) Error() string {
 	return "unknown failure"
 }
 
-// Transient reports whether the same call may succeed later, or on another server.
+// Transient reports whether the same call is worth retrying unasked, soon or on another server.
 func Transient(err error) bool {
 	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotLeader) || errors.Is(err, ErrBusy)
 }

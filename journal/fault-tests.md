@@ -123,5 +123,5 @@ Someone who had not written them read all of these. Where that reader found one 
 
 ## Real clusters starved beside the simulations
 
-In two runs of CI, at load averages of 160 and more, three tests of the torture were killed at their time limit, and in one a `status` timed out. We take the cause to be the tests on virtual time, which use every core.
-Those now run at the lowest priority. No test's limit, load or seed changed. Nobody else has checked this change.
+Run beside every other package, at load averages of 160 and more, three tests of the torture were killed at their time limit, or saw calls wait for 25 to 34 s with no fault. That was so at `7e310c6` too. On a quiet machine the same code passes. That overloaded servers stall for so long is a known issue.
+`make test` now runs the packages that start real clusters one at a time. No test's limit, load or seed changed.
