@@ -23,6 +23,7 @@ func TestACLs(t *testing.T) {
 		"copies keep them":                        copiesKeepACLs,
 		"a change binds a kernel that has a loan": aChangedACLBindsAKernelThatHasALoan,
 		"an open file shows a change":             anOpenFileShowsAChangedACL,
+		"an NFS server is shown the crew":         anNFSServerIsShownTheCrewAsTheGroup,
 	})
 }
 

@@ -56,3 +56,33 @@ func idOf(a *api.Attr, e acl.Entry) uint32 {
 	}
 	return e.ID
 }
+
+// WithoutACL returns a mode and a group that give nobody more than the inode's ACL does.
+//
+// A mode has room for one group. If the owning group has just what the others have, its place goes to the first group that has the most.
+func WithoutACL(a *api.Attr) (mode, gid uint32) {
+	mask, others := a.Mode>>3&7, a.Mode&7
+	if a.ACL == "" || mask == 0 {
+		return a.Mode, a.GID
+	}
+	var shown acl.Entry
+	var yields bool
+	for e := range acl.Entries(a.ACL) {
+		switch e.Permissions &= mask; {
+		case e.Tag == acl.OwningGroup:
+			shown, yields = e, e.Permissions == others
+		case e.Tag == acl.Group && (yields || e.ID == a.GID) && e.Permissions > shown.Permissions && shown.Permissions&^e.Permissions == 0:
+			shown = e
+		}
+	}
+	group := shown.Permissions
+	for e := range acl.Entries(a.ACL) {
+		switch e.Permissions &= mask; {
+		case e.Tag == acl.User && e.ID != a.UID:
+			group, others = group&e.Permissions, others&e.Permissions
+		case e.Tag&(acl.OwningGroup|acl.Group) != 0 && idOf(a, e) != idOf(a, shown):
+			others &= e.Permissions
+		}
+	}
+	return a.Mode&^0o77 | group<<3 | others, idOf(a, shown)
+}

@@ -59,3 +59,28 @@ func TestAnACLNeedsTheGroupsExactlyIfTheyDecide(t *testing.T) {
 		}
 	}
 }
+
+func TestAModeInPlaceOfAnACLAdmitsNobodyMore(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20000 {
+		a := listed(random.Uint32N(0o1000))
+		var entries []acl.Entry
+		for range random.IntN(3) {
+			entries = append(entries, entry(acl.User, a.UID+random.Uint32N(4), random.Uint32N(8)))
+		}
+		entries = append(entries, entry(acl.OwningGroup, 0, random.Uint32N(8)))
+		for range random.IntN(4) {
+			entries = append(entries, entry(acl.Group, a.GID+random.Uint32N(4), random.Uint32N(8)))
+		}
+		a.ACL = acl.Encode(entries...)
+		folded := *a
+		folded.ACL = ""
+		folded.Mode, folded.GID = WithoutACL(a)
+		for range 20 {
+			c := &api.Caller{UID: a.UID + random.Uint32N(5), GID: a.GID + random.Uint32N(5), Groups: []uint32{a.GID + random.Uint32N(5)}, HasGroups: true}
+			if want := random.Uint32N(8); Check(&folded, c, want) == nil && Check(a, c, want) != nil {
+				t.Fatalf("%o with %v became %o of group %d, which gives %o to %+v", a.Mode, entries, folded.Mode, folded.GID, want, c)
+			}
+		}
+	}
+}
