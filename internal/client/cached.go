@@ -136,26 +136,6 @@ func (c *Client) StillDir(dir paddock.Inode) (answer Answer, ok bool) {
 	return answer, hit && err == nil
 }
 
-// NameLasts returns how long the kernel may go on finding a directory under a name, as AttrLasts does.
-//
-// A new directory may be about to be renamed into place. A name in one that not everybody may search must be asked for,
-// since the kernel would let a capability pass that the servers do not.
-func (c *Client) NameLasts(name schema.Link, dir paddock.Inode) (lasts time.Duration) {
-	var parent, child api.Attr
-	hit := c.cache.Read(func(tx *cache.Tx) {
-		call, key := &namespace.Call{Tx: tx}, schema.EntryKey(name.Dir, name.Name)
-		parent, _ = call.Record(name.Dir)
-		child, _ = call.Record(dir)
-		if entry := schema.Get[schema.Entry](tx, key); entry != nil && entry.Inode == dir && parent.Mode&0o111 == 0o111 && parent.ACL == "" {
-			lasts = min(tx.Lasts(key), tx.Lasts(schema.InodeKey(name.Dir)), tx.Lasts(schema.InodeKey(dir)))
-		}
-	})
-	if !hit || !child.IsDir() || !c.isSettled(&child) || c.SquashesRoot() {
-		return 0
-	}
-	return lasts
-}
-
 // CachedRecord returns enough of the attributes to check permissions, if the inode is cached and has a name.
 func (c *Client) CachedRecord(inode paddock.Inode) (attr api.Attr, ok bool) {
 	hit, err := c.fromCache(Caller{}, new(api.Caller), func(call *namespace.Call, _ *cache.Tx) (err error) {

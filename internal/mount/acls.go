@@ -23,8 +23,8 @@ const recentFiles = 4096
 
 // acls keeps the kernel's copies of ACLs right.
 //
-// The kernel asks for a node's ACL when it checks anyone but the owner. It drops its copy when it checks
-// a name again, asks for the attributes, or is told to forget those. So a copy lasts no longer than a loan of attributes.
+// The kernel asks for a node's ACL when it checks anyone but the owner, and would keep it for as long as it has the node. It is let keep only
+// that there is none. It drops that when it asks for the attributes, as it does before each check once there is one, since those are then not lent.
 type acls struct {
 	// root has what the kernel was last given for the root.
 	root atomic.Pointer[api.Attr]
@@ -32,8 +32,8 @@ type acls struct {
 	mu sync.Mutex
 	// recent has the newest attributes that the kernel was given for each file. They spare the check of an uncached file a call.
 	recent *lru.Cache[paddock.Inode, recentAttr]
-	// given has what the kernel may hold for each file's node.
-	given map[uint64]givenACL
+
+	modes modes
 }
 
 type recentAttr struct {
@@ -41,14 +41,9 @@ type recentAttr struct {
 	asked time.Time
 }
 
-type givenACL struct {
-	list    string
-	several bool
-}
-
 func newACLs() *acls {
 	recent, _ := lru.New[paddock.Inode, recentAttr](recentFiles) // fails only for a size below 1
-	return &acls{recent: recent, given: map[uint64]givenACL{}}
+	return &acls{recent: recent}
 }
 
 // note is for the attributes in a reply.
@@ -66,27 +61,6 @@ func (as *acls) note(attr *api.Attr, asked time.Time) {
 	}
 }
 
-func (as *acls) give(node uint64, list string) {
-	as.mu.Lock()
-	defer as.mu.Unlock()
-	last, known := as.given[node]
-	as.given[node] = givenACL{list, last.several || known && last.list != list}
-}
-
-// mayBeStale reports whether a look-up must not lend a file's attributes. One of a name that is new to the kernel leaves its ACL as it was.
-func (as *acls) mayBeStale(attr *api.Attr) bool {
-	as.mu.Lock()
-	defer as.mu.Unlock()
-	last, known := as.given[uint64(attr.Inode)]
-	return known && last != givenACL{list: attr.ACL}
-}
-
-func (as *acls) forget(node uint64) {
-	as.mu.Lock()
-	defer as.mu.Unlock()
-	delete(as.given, node)
-}
-
 var overridesPermissions = sync.OnceValue(func() bool { return proc.Self().Has(unix.CAP_DAC_OVERRIDE) })
 
 // getACL serves both getxattr(2) and the kernel's checks.
@@ -98,16 +72,26 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 		return nil, syscall.ENODATA
 	}
 	attr, err := fs.permissions(r, in)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case name == acl.DefaultName:
-	case attr.IsDir():
-		fs.checkedDir(r, in.NodeId)
-	default:
-		fs.acls.give(in.NodeId, attr.ACL)
 	}
-	return namespace.ACLXattr(&attr, name)
+	if name == acl.AccessName && attr.IsDir() {
+		fs.checkedDir(r, in.NodeId)
+	}
+	list, err := namespace.ACLXattr(&attr, name)
+	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && fs.threads.Stack(r.thread()).ChecksPermission() {
+		list, err = []byte(acl.OfMode(attr.Mode)), nil // the check may have begun with the mode that went with the ACL
+	}
+	if err == nil || r.thread().IsIn(unix.SYS_FGETXATTR) { // which never asks for the attributes
+		fs.forgetAttributes(r, in.NodeId)
+	}
+	return list, err
+}
+
+// forgetAttributes has the kernel give the request's reply to its caller, and keep nothing of it.
+func (fs *filesystem) forgetAttributes(r *request, node uint64) {
+	fs.acls.modes.await(r.ctx, node)
+	fs.device.ForgetAttributes(node)
 }
 
 // permissions returns attributes whose mode and ACLs are no older than the caller's system call. A visitor gets the last that are known.

@@ -20,6 +20,7 @@ func TestACLs(t *testing.T) {
 		}
 	}
 	runScenarios(t, map[string]scenario{
+		"a descriptor shows a change at once":     aDescriptorShowsAChangedACLWithNoStat,
 		"copies keep them":                        copiesKeepACLs,
 		"a change binds a kernel that has a loan": aChangedACLBindsAKernelThatHasALoan,
 		"an open file shows a change":             anOpenFileShowsAChangedACL,
@@ -74,5 +75,18 @@ func anOpenFileShowsAChangedACL(t *testing.T, here, there string) {
 		if _, err := unix.Fgetxattr(int(f.Fd()), "system.posix_acl_access", nil); err != want {
 			t.Errorf("got %v, want %v", err, want)
 		}
+	}
+}
+
+func aDescriptorShowsAChangedACLWithNoStat(t *testing.T, here, there string) {
+	f := open(t, here, "f", os.O_CREATE|os.O_RDONLY)
+	last := 0
+	for _, change := range []string{"-b", "-mu:1002:r", "-mu:1003:r", "-xu:1002", "-b"} {
+		shell(t, `setfacl "$1" "$2/f"`, change, there)
+		size, _ := unix.Fgetxattr(int(f.Fd()), "system.posix_acl_access", nil)
+		if size == last {
+			t.Errorf("after setfacl %s the list still has %d bytes", change, size)
+		}
+		last = size
 	}
 }

@@ -68,7 +68,6 @@ func (ls *dirLoans) noteChild(dir paddock.Inode, at place, granted bool) {
 
 // recallName is for client.OnRecall.
 func (fs *filesystem) recallName(dir paddock.Inode, name string) {
-	fs.dirLoans.recallName(dir, name)
 	node := fs.nodes.latestOf(dir).id
 	if dir == paddock.Root {
 		node = uint64(dir)

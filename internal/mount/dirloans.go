@@ -26,15 +26,12 @@ type dirLoans struct {
 
 	mu    sync.Mutex
 	byDir map[paddock.Inode]*dirLoan
-	names nameLoans
 }
 
 // A dirLoan is for only one of its directory's nodes.
 type dirLoan struct {
 	node          uint64
 	withheldUntil time.Time
-	// name is the latest loan of its own name, or nil.
-	name *nameLoan
 	// busyUntil is the soonest that it can have come to lie still.
 	busyUntil time.Time
 	// unsure has since when the entry of each subdirectory has not been granted.
@@ -62,9 +59,6 @@ func (ls *dirLoans) update(dir paddock.Inode, node uint64, change func(*dirLoan)
 		ls.byDir = map[paddock.Inode]*dirLoan{}
 	}
 	if l := ls.byDir[dir]; l == nil || l.node != node && l.isIdle() {
-		if l != nil {
-			ls.names.drop(l.name)
-		}
 		ls.byDir[dir] = &dirLoan{node: node}
 	}
 	l := ls.byDir[dir]
@@ -75,14 +69,14 @@ func (ls *dirLoans) update(dir paddock.Inode, node uint64, change func(*dirLoan)
 }
 
 func (l *dirLoan) isIdle() bool {
-	return time.Since(l.endsBy) > withheldFor && time.Now().After(l.withheldUntil) && l.name.isOver()
+	return time.Since(l.endsBy) > withheldFor && time.Now().After(l.withheldUntil)
 }
 
 // lend returns the timeout for a directory's attributes, which were read after so many recalls.
 func (ls *dirLoans) lend(node uint64, answer *client.Answer, recalls uint64) time.Duration {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	l, now, lasts := ls.byDir[answer.Inode], time.Now(), ls.names.gateLasts(node, answer.AttrLasts)
+	l, now, lasts := ls.byDir[answer.Inode], time.Now(), answer.AttrLasts
 	if l == nil || l.node != node || now.Before(l.withheldUntil) || lasts == 0 || ls.recalls.Load() != recalls {
 		return 0
 	}
@@ -130,7 +124,6 @@ func (ls *dirLoans) forget(dir paddock.Inode, node uint64) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if l := ls.byDir[dir]; l != nil && l.node == node {
-		ls.names.drop(l.name)
 		delete(ls.byDir, dir)
 	}
 }

@@ -39,6 +39,7 @@ func (fs *filesystem) lookUpByHandle(cancel <-chan struct{}, in *fuse.InHeader, 
 		err = syscall.ESTALE
 	case answer.IsDir():
 		out.NodeId = fs.nodes.foundByHandle(node, &answer.Attr)
+		fs.acls.modes.note(out.NodeId, &answer.Attr, 1)
 		fillAttr(&out.Attr, &answer.Attr)
 	default:
 		fs.fillFound(&r, place{}, &answer, false, out)

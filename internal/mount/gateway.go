@@ -19,5 +19,5 @@ func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, ou
 		return
 	}
 	out.Mode, out.Gid = access.WithoutACL(attr)
-	fs.device.ForgetAttributes(in.NodeId) // the kernel then gives the reply to its caller, and keeps nothing of it
+	fs.forgetAttributes(r, in.NodeId)
 }

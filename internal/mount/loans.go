@@ -7,7 +7,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client/cache"
 )
 
-// loans knows how long the kernel may go on answering from the names and attributes that it was given.
+// loans knows how long the kernel may go on answering from the attributes that it was given.
 // It does so even after a forced unmount, when nobody can recall them, so a mount that stops waits for them first.
 type loans struct {
 	mu      sync.Mutex

@@ -48,6 +48,7 @@ func (fs *filesystem) fillMoved(r *request, had alias, source, now sighting, fou
 	switch {
 	case source.inode == now.inode && !fs.nodes.latestOf(now.inode).roams:
 		out.NodeId = fs.nodes.foundAnew(found, now.at) // a rename whose target got the node of its source would succeed unasked
+		fs.acls.modes.note(out.NodeId, found, 1)
 		fillAttr(&out.Attr, found)
 		return true
 	case had.inode == now.inode && fs.nodes.wasRenamed(had):

@@ -36,10 +36,6 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return refuseLobby()
 	}
 	had := fs.nodes.at(at)
-	if e := fs.expiryOf(in); e != nil {
-		r := fs.begin(cancel, in)
-		return r.end(fs.lookUpToExpire(&r, e, had, out))
-	}
 	if fs.isEchoed(in) && strings.HasPrefix(name, lobbyName) {
 		return fuse.Status(paddock.Errno(fs.lookUpHidden(at, out)))
 	}
@@ -47,13 +43,7 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}
 	r := fs.begin(cancel, in)
-	fs.dirLoans.landed(r.thread(), nil)
 	answer, err := fs.find(&r, name)
-	if err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
-		if err := fs.withholdMoved(&r, had, answer.Inode); err != nil {
-			return r.end(err)
-		}
-	}
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
 		fs.trails.leave(r.thread())
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
@@ -64,9 +54,6 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target, when: r.ctx.began}
 	source, how := fs.renameSource(&r, now), undisguised
-	if source.inode == 0 && fs.mayMissSource(&r, now) {
-		return r.end(syscall.ESTALE)
-	}
 	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
 	}
@@ -108,13 +95,11 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 		fs.fillDir(r, at, answer, out)
 		return
 	}
-	if fs.acls.mayBeStale(&answer.Attr) {
-		answer.AttrLasts = 0
-	}
 	fs.fillEntry(r, out, &answer.Attr, at)
 	switch {
 	case twin:
 		fs.holds.forget(out.NodeId, 1)
+		fs.acls.modes.forget(out.NodeId, 1)
 		out.NodeId = fs.nodes.twin(answer.Inode)
 	case fs.linked.needsSpare(r.thread(), &answer.Attr):
 		out.Nlink++
@@ -136,6 +121,7 @@ func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
 	fs.holds.found(attr, r.ctx.began)
+	fs.acls.modes.note(out.NodeId, attr, 1)
 	fs.acls.note(attr, r.ctx.began)
 	fillAttr(&out.Attr, attr)
 }
@@ -147,7 +133,7 @@ func (fs *filesystem) Forget(node, replies uint64) {
 	if fs.nodes.inode(node) == 0 {
 		fs.dirLoans.forget(inode, node)
 	}
-	fs.acls.forget(node)
+	fs.acls.modes.forget(node, replies)
 	fs.admission.looped.Delete(node)
 }
 
@@ -201,9 +187,6 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	at := place{in.NodeId, name}
-	if err := fs.withholdNames(&r, fs.nodes.at(at)); err != nil {
-		return r.endChange(err)
-	}
 	err := fs.empty(&r, at, func(believed paddock.Inode) error { return fs.client.Rmdir(r.ctx, r.caller, r.inode, name, believed) })
 	if err == nil {
 		fs.nodes.removed(at)

@@ -123,9 +123,6 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 	if source.id == 0 && target.id == 0 {
 		return move()
 	}
-	if err := fs.withholdNames(r, source, target); err != nil { // the kernel would move a name with its timeout
-		return err
-	}
 	bearer := fs.isBearer(source, target)
 	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target}, bearer)
 	fs.nodes.setPinned(bearer, source.id, target.id)
@@ -235,6 +232,7 @@ func (fs *filesystem) echo(had alias, out *fuse.EntryOut) error {
 		return errTryAgain
 	}
 	out.NodeId = had.id
+	fs.acls.modes.note(had.id, &had.attr, 1)
 	fillAttr(&out.Attr, &had.attr)
 	return nil
 }

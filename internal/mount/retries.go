@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -142,13 +143,13 @@ func (fs *filesystem) createPastLink(r *request, in *fuse.CreateIn, name string,
 		return nil, syscall.ELOOP
 	}
 	for met, since := 1, time.Now(); met <= maxLinks; {
-		follows := fs.mayFollow(r, link)
+		follows := fs.mayFollow(r, in.NodeId, link)
 		if follows {
 			name = link.Target
 		} else if time.Since(since) > linkPatience || !wait.For(r.ctx, linkPause) {
 			break
 		}
-		handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, int(in.Flags))
+		handle, err := fs.create(r, name, in.Mode, int(in.Flags), false)
 		found := linkIn(err)
 		if found == nil {
 			return handle, err
@@ -163,9 +164,13 @@ func (fs *filesystem) createPastLink(r *request, in *fuse.CreateIn, name string,
 	return nil, syscall.ESTALE
 }
 
-// mayFollow leaves another user's link in a sticky directory to the kernel, which may refuse to follow it.
-func (fs *filesystem) mayFollow(r *request, link *api.Attr) bool {
+// mayFollow leaves to the kernel what it may refuse to follow, or would follow elsewhere: another user's link in a
+// sticky directory, any link under nosymfollow or in openat2(2), and one to a name that has something mounted on it.
+func (fs *filesystem) mayFollow(r *request, parent uint64, link *api.Attr) bool {
 	if strings.Contains(link.Target, "/") || link.Target == "." || link.Target == ".." {
+		return false
+	}
+	if !r.thread().FollowsLinksOn(fs.number) || r.thread().IsIn(unix.SYS_OPENAT2) || fs.bears(place{parent, link.Target}) {
 		return false
 	}
 	if link.UID == r.caller.UID {

@@ -21,8 +21,8 @@ func (fs *filesystem) checkedDir(r *request, node uint64) {
 }
 
 // lendsDirs is false of a mount that cannot see what its callers do, and so needs every step.
-// It is also false if a program that is refused must not get as far as a look-up. See admission.
-var lendsDirs = sync.OnceValue(func() bool { return proc.ShowsStacks() && (keepsFailedNames() || proc.InFirstNamespace()) })
+// It is also false if there may be programs to refuse, which the kernel would answer from a loan. See admission.
+var lendsDirs = sync.OnceValue(func() bool { return proc.ShowsStacks() && proc.InFirstNamespace() })
 
 // lendDir readies a directory's attributes for a reply, and sets how long they last.
 func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
@@ -53,13 +53,9 @@ func (fs *filesystem) fillDir(r *request, at place, found *client.Answer, out *f
 	}
 	fs.fillEntry(r, out, &found.Attr, at)
 	needsStep := had.branched && had.steppedCtime != found.Ctime // see parkMoved
-	if out.NodeId != had.id || !r.prompt() {
-		return
-	}
-	if !needsStep {
+	if out.NodeId == had.id && r.prompt() && !needsStep {
 		out.SetAttrTimeout(fs.loans.make(found.AttrLasts))
 	}
-	fs.lendName(r, had, out)
 }
 
 func (fs *filesystem) recallAttributes(inode paddock.Inode) (heeded bool) {

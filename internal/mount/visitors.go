@@ -29,6 +29,8 @@ type visit struct {
 	attr func() (api.Attr, error)
 	// root has what the kernel held for the root as the visit began, so that the way through it needs no server.
 	root *fuse.Attr
+	// ofRoot says that attr is the root's.
+	ofRoot bool
 	// locked runs while the visitor holds the file's lock.
 	locked func()
 }

@@ -44,3 +44,8 @@ func Join(mode uint32, rest string) string {
 	}
 	return Encode(entries...)
 }
+
+// OfMode returns the list that says just what the mode does.
+func OfMode(mode uint32) string {
+	return Encode(Entry{Tag: Owner, Permissions: mode >> 6 & 7}, Entry{Tag: OwningGroup, Permissions: mode >> 3 & 7}, Entry{Tag: Other, Permissions: mode & 7})
+}

@@ -243,12 +243,6 @@ func (d *Device) MayOwe(thread uint32) bool {
 	return queued || oldest != 0
 }
 
-// LooksUp reports whether a look-up of the thread's has been read, and not answered.
-func (d *Device) LooksUp(thread uint32) bool {
-	oldest, _ := d.inHand.oldest(func(h *fuse.InHeader) bool { return h.Pid == thread && h.Opcode == opLookup })
-	return oldest != 0
-}
-
 // queued reports whether the kernel has requests that we have not read.
 func (d *Device) queued() bool {
 	queued := false

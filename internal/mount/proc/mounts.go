@@ -107,10 +107,27 @@ func namesIn(path string) []string {
 	return names
 }
 
+// FollowsLinksOn reports whether the thread is seen to have mounts of the device, and none with nosymfollow.
+func (t Thread) FollowsLinksOn(device uint64) (follows bool) {
+	const number, options = 2, 5
+	for line := range strings.Lines(string(t.read("mountinfo"))) {
+		if fields := strings.Split(line, " "); len(fields) > options && fields[number] == deviceName(device) {
+			if follows = !strings.Contains(fields[options], "nosymfollow"); !follows {
+				break
+			}
+		}
+	}
+	return follows
+}
+
+func deviceName(device uint64) string {
+	return fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+}
+
 // coveredPaths reads a mountinfo table, and returns the device's paths that have something mounted on them.
 func coveredPaths(table string, device uint64) (covered []string) {
 	const id, parent, number, root, mountpoint = 0, 1, 2, 3, 4
-	ours := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	ours := deviceName(device)
 	if !strings.Contains(table, " "+ours+" ") {
 		return nil
 	}

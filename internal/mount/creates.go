@@ -1,0 +1,57 @@
+package mount
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+// The kernel takes the file in a create's reply for a new one. It skips some of its checks, and makes the others too late
+// to stop a truncation. So a create that finds its name taken has the kernel look again, and make an ordinary open. See retries.
+
+// create makes a file. It opens one that has the name already only if the kernel may have no try left.
+func (fs *filesystem) create(r *request, name string, mode uint32, flags int, first bool) (*client.Handle, error) {
+	for {
+		handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, mode, flags|syscall.O_EXCL)
+		if flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
+			return handle, err
+		}
+		switch found, err := fs.walkAndKeep(r, name); {
+		case errors.Is(err, syscall.ENOENT) && time.Since(r.ctx.began) > fs.client.Patience():
+			return nil, paddock.ErrUnavailable
+		case errors.Is(err, syscall.ENOENT):
+		case err != nil:
+			return nil, err
+		case found.IsDir():
+			return nil, syscall.EISDIR
+		case first || found.Mode&syscall.S_IFMT != syscall.S_IFREG:
+			return nil, client.OccupiedError{By: found.Attr}
+		default:
+			if err := fs.checkTaken(r, &found.Attr, flags); err != nil {
+				return nil, err
+			}
+			return fs.client.Open(r.ctx, r.caller, found.Inode, flags)
+		}
+	}
+}
+
+// checkTaken gives ESTALE for an open that the kernel might refuse, though the servers would not.
+func (fs *filesystem) checkTaken(r *request, found *api.Attr, flags int) error {
+	file := fs.inodes.Use(found.Inode)
+	defer file.Done()
+	if mayRun, _ := file.IsRead(); mayRun && found.Mode&0o111 != 0 && flags&syscall.O_TRUNC != 0 {
+		return syscall.ESTALE
+	}
+	if found.UID == r.caller.UID {
+		return nil
+	}
+	dir, err := fs.client.GetAttr(r.ctx, r.inode)
+	if protected := dir.Mode&syscall.S_ISVTX != 0 && dir.UID != found.UID; protected || flags&syscall.O_NOATIME != 0 {
+		return syscall.ESTALE
+	}
+	return err
+}
