@@ -27,17 +27,13 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.Attr = lobbyAttr()
 		return fuse.OK
 	}
-	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
+	if v := fs.visitors.of(&in.InHeader); v != nil && (in.NodeId != fuse.FUSE_ROOT_ID || v.ofRoot) {
 		return fs.statVisited(v, &out.Attr)
 	} else if v != nil && v.root != nil {
 		out.Attr = *v.root
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	fs.dirLoans.landed(r.thread(), nil)
-	if err := fs.passGate(&r, &in.InHeader); err != nil {
-		return r.end(err)
-	}
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
@@ -52,6 +48,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
 	}
 	if err == nil {
+		err = fs.settleMode(&r, in, &answer.Attr)
+	}
+	if err == nil {
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
 	}
 	if err == nil && isDir(in.NodeId) {
@@ -60,6 +59,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	fs.acls.note(&answer.Attr, r.ctx.began)
 	fillAttr(&out.Attr, &answer.Attr)
+	fs.foldACL(&r, in, &answer.Attr, &out.Attr)
 	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
 	}
@@ -147,6 +147,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil {
 		fs.holds.update(&attr)
+		fs.acls.modes.set(in.NodeId, &attr)
 	}
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)

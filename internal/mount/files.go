@@ -67,12 +67,12 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if keeps {
 		flags |= client.OpenToAcquire
 	}
-	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, flags)
+	handle, err := fs.create(&r, name, in.Mode, flags, first)
 	if found := linkIn(err); found != nil && !first {
 		handle, err = fs.createPastLink(&r, in, name, found)
 	}
 	if err == nil {
-		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, first, out)
+		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, out)
 	}
 	if err == nil && keeps {
 		_ = fs.files.get(out.Fh).record.Keep(r.ctx, false, func() error { return nil }) // the first write will try again
@@ -84,21 +84,11 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	return status
 }
 
-// created gives up a file that was there already if it is being read, since the kernel takes this reply's size however late.
-// ESTALE has it look the name up and make an open, if it has a try left.
-func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, first bool, out *fuse.CreateOut) error {
-	attr := handle.LastAttr()
-	fs.tell(&attr)
-	file := fs.inodes.Use(attr.Inode)
-	defer file.Done()
-	if read, _ := file.IsRead(); read && first && flags&syscall.O_EXCL == 0 {
-		handle.Release()
-		return syscall.ESTALE
-	}
+func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, out *fuse.CreateOut) error {
 	if err := fs.opened(r, handle, flags, &out.OpenOut); err != nil {
 		return err
 	}
-	attr = handle.LastAttr()
+	attr := handle.LastAttr()
 	fs.tell(&attr)
 	fs.fillEntry(r, &out.EntryOut, &attr, at)
 	return nil
@@ -182,6 +172,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		return uint32(len(data)), r.endChange(nil)
 	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0
+	if f.direct { // any other holds pages that the visitor may need
+		fs.acls.modes.await(r.ctx, in.NodeId)
+	}
 	err := fs.write(&r, f, in, data)
 	fs.truncators.Remove(r.thread())
 	return uint32(len(data)), r.endChange(err)
