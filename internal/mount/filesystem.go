@@ -45,7 +45,6 @@ type filesystem struct {
 	submounts submounts
 	pins      pins
 	moves     moves
-	expiries  sync.Map // of *expiry, by thread
 
 	// What it believes of pages and sizes.
 	inodes     *vfs.Table
