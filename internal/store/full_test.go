@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 func TestANearlyFullServerTakesASnapshotOnlyIfThatShrinksItsState(t *testing.T) {
@@ -114,4 +116,39 @@ func TestALostServerThatReturnsFullIsGivenNoShareUntilItHasRoom(t *testing.T) {
 		spare.usage.Store(nil)
 		c.eventually("it was given a share", func() bool { return !isLost() })
 	})
+}
+
+func TestNoLogIsKeptForAFollowerWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		leader := c.leader(0)
+		hung, recovered := c.except(leader)[0], make(chan struct{})
+		hung.onSync.Store(new(func() error { <-recovered; return nil }))
+		c.put(key(0, "k"), "v")
+		time.Sleep(3 * time.Second)
+		fill(c, 0, 6<<20)
+		time.Sleep(time.Second)
+		c.stop(leader)
+		if bytes := c.logBytes(leader); bytes > minMemoryBytes {
+			t.Errorf("the leader keeps %d bytes of log", bytes)
+		}
+		close(recovered)
+		c.start(leader)
+		c.awaitHealth()
+	})
+}
+
+// logBytes returns the size of the rows in a stopped server's log.
+func (c *cluster) logBytes(s *server) (bytes int) {
+	d, err := disk.Open(disk.Config{FS: s.copyDisk(), Dir: "data", MemoryBytes: minMemoryBytes, Log: slog.New(slog.DiscardHandler)})
+	c.must(err)
+	defer d.Close()
+	rows, err := d.Log.NewIter(nil)
+	c.must(err)
+	defer rows.Close()
+	for rows.First(); rows.Valid(); rows.Next() {
+		bytes += len(rows.Value())
+	}
+	return bytes
 }

@@ -64,7 +64,7 @@ func worthSqueezing(record *schema.Arena, held block.Listed) bool {
 }
 
 // candidates are the arenas that were worth compacting when they last changed, with
-// the bytes that they held. They are not stored, since the scrubber finds them again.
+// the bytes that they held. They are not stored, since the scrubber finds them again, and sooner searchCrampedServers.
 type candidates struct {
 	stirred wait.Bell
 
@@ -112,6 +112,9 @@ func (c *candidates) ripe(ctx context.Context) (ripe []paddock.ArenaID) {
 }
 
 func (r *reclaimer) compactOnRequest(term context.Context) {
+	var searching sync.WaitGroup
+	defer searching.Wait()
+	searching.Go(func() { r.searchCrampedServers(term) })
 	for term.Err() == nil {
 		if ripe := r.candidates.ripe(term); len(ripe) > 0 {
 			c := &compactor{reclaimer: r}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
@@ -39,7 +40,17 @@ func TestAnOldDiskGivesUpDeletedArenasToMakeRoomForLiveOnes(t *testing.T) {
 	})
 }
 
-func TestAFullDeviceIsCompacted(t *testing.T) {
+func TestAFullDeviceIsCompacted(t *testing.T) { compactAFullDevice(t, func(*sim.Cluster) {}) }
+
+func TestAFullDeviceIsCompactedThroughAnElection(t *testing.T) {
+	compactAFullDevice(t, func(c *sim.Cluster) {
+		time.Sleep(15 * time.Second) // the discards are over, and compaction has yet to begin
+		c.Leader(paddock.Control).Kill()()
+		time.Sleep(30 * time.Second)
+	})
+}
+
+func compactAFullDevice(t *testing.T, afterDeletes func(*sim.Cluster)) {
 	for _, keptOf5 := range []int{1, 4} {
 		shape := sim.Usual()
 		shape.LogLevel, shape.Block, shape.DeviceBytes = slog.LevelError, copies, 32<<20
@@ -66,6 +77,7 @@ func TestAFullDeviceIsCompacted(t *testing.T) {
 					c.Must(b.Unlink(name(i)))
 				}
 			}
+			afterDeletes(c)
 			time.Sleep(time.Minute)
 			if deleted, fitted := made*(5-keptOf5)/5, fill(b, 1000); fitted < deleted/2 {
 				t.Errorf("%d of %d files were deleted, and only %d fit again", deleted, made, fitted)
