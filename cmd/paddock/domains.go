@@ -120,6 +120,10 @@ func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems 
 		if s.Up && s.State == schema.Active.String() && s.CapacityBytes-s.UsedBytes >= block.MinFreeBytes {
 			writable[s.Domain], onlyStandIns = true, onlyStandIns && s.StandIn
 		}
+		if s.Unmounted != "" {
+			problems = append(problems, fmt.Sprintf("%s runs without its disk, which used to be mounted at %s, so it is trusted with no file's only copies. "+
+				"Stop it and mount a disk there, or move its data to a path outside that.", s.Name, s.Unmounted))
+		}
 	}
 	if len(writable) < fleet.Copies {
 		problems = append(problems, fmt.Sprintf("No file can be written: %d copies need as many failure domains with a block server that is up, "+

@@ -136,6 +136,8 @@ type Description struct {
 	CreditBytes uint64
 	// PinnedBytes belong to no file any more, and will be free once Backup ends.
 	PinnedBytes uint64
+	// Path is where the server's file is, and MountPoint where the filesystem that has it is mounted. They are empty for a device.
+	Path, MountPoint string
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.

@@ -72,6 +72,8 @@ type server struct {
 	metrics *metrics
 	// cutShort is as in PinSample.
 	cutShort bool
+	// path and mountPoint are as in Description.
+	path, mountPoint string
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -94,6 +96,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer s.volume.close()
 	s.cutShort = s.volume.endedEarly()
+	if disk, ok := config.Disk.(placedDisk); ok {
+		s.path, s.mountPoint = disk.Place()
+	}
 	s.exportGauges(config.Metrics)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -249,6 +254,7 @@ func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
 	d := s.volume.describe()
 	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
 	d.Origin = uint64(s.witness.Founding())
+	d.Path, d.MountPoint = s.path, s.mountPoint
 	d.Floor = s.gate.newArenasFloor()
 	d.Rollback, d.Marks = s.witness.Evidence()
 	return d, nil

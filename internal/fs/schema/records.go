@@ -269,6 +269,8 @@ type BlockServer struct {
 	ReplacedAt int64
 	// StandIn says that Disk has yet to be proved to hold all that FormerDisk did.
 	StandIn bool
+	// MountPoint is where the last disk that was no stand-in was mounted.
+	MountPoint string
 }
 
 // A ServerState is what the operator wants of a block server.

@@ -15,6 +15,8 @@ const blockDiskBytes = 10 << 30
 type BlockServer struct {
 	*Node
 	disk *memdisk.Disk
+	// unmounted says that the next start finds only its disk's mount point.
+	unmounted bool
 }
 
 func (c *Cluster) newBlockServer(name string) *BlockServer {
@@ -27,11 +29,24 @@ func (b *BlockServer) prepare(l *life) func() error {
 	c := b.cluster
 	b.disk.SetSyncTime(c.Shape.SyncTime)
 	config := block.Config{Name: b.Name, Addr: b.Name, Filesystem: filesystem, Meta: Names(c.Metas),
-		Network: l.network, Disk: b.disk, Log: l.log, Prepare: c.tap(b.Name)}
+		Network: l.network, Disk: file{b.disk, b.unmounted}, Log: l.log, Prepare: c.tap(b.Name)}
 	if c.Shape.DeviceBytes > 0 {
 		config.Disk = device{b.disk, c.Shape.DeviceBytes}
 	}
 	return func() error { return block.Run(l.ctx, config) }
+}
+
+// A file is a disk in a filesystem.
+type file struct {
+	*memdisk.Disk
+	unmounted bool
+}
+
+func (f file) Place() (path, mountPoint string) {
+	if f.unmounted {
+		return "/srv/arenas", "/"
+	}
+	return "/srv/arenas", "/srv"
 }
 
 // A device is a disk that lends room only in whole chunks.

@@ -38,6 +38,53 @@ func TestWritesWaitWhileEveryDiskIsLate(t *testing.T) {
 	})
 }
 
+// startBare is startLate for servers that can see that nothing is mounted.
+func startBare(servers ...*BlockServer) (mountDisks func()) {
+	for _, b := range servers {
+		b.unmounted = true
+	}
+	restart := startLate(servers...)
+	return func() {
+		for _, b := range servers {
+			b.unmounted = false
+		}
+		restart()
+	}
+}
+
+func TestBareMountPointsTakeNoFileOfAFilesystemThatHasNone(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.AwaitHealth()
+		mountDisks := startBare(c.Blocks...)
+		time.Sleep(5 * time.Second)
+		written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
+		time.Sleep(10 * time.Second)
+		mountDisks()
+		<-written
+		c.expect(b, "meanwhile")
+		c.AwaitHealth()
+	})
+}
+
+func TestARebuildGivesARefilledDiskAnOlderPartner(t *testing.T) {
+	shape := Usual()
+	shape.Block, shape.Mounts, shape.Grace = 4, 16, 10*time.Second
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		mountDisks := startLate(c.Blocks[2:]...)
+		time.Sleep(5 * time.Second)
+		c.AwaitHealth()
+		var names []string
+		for _, m := range c.Mounts {
+			names = append(names, m.Name)
+			c.publish(m, m.Name)
+		}
+		defer c.Blocks[0].Kill()()
+		time.Sleep(30 * time.Second)
+		mountDisks()
+		c.expect(b, names...)
+	})
+}
+
 func TestDisksThatWereRefilledTogetherShareNoNewArena(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		mountDisks := startLate(c.Blocks[1:]...)

@@ -59,6 +59,9 @@ func (m member) status() ServerStatus {
 	if !m.up {
 		s.DownFor = time.Since(m.upAt)
 	}
+	if s.StandIn && m.isBare() {
+		s.Unmounted = m.record.MountPoint
+	}
 	return s
 }
 

@@ -171,7 +171,7 @@ func (p *pass) tidy(m member) error {
 		}
 		err = p.changeServer(m.name, func(s *schema.BlockServer) {
 			s.Boot = m.said.Boot
-			noteDisk(s, m.said.Disk)
+			m.noteDisk(s)
 		})
 	}
 	if p.listed[m.name] > 0 {

@@ -73,16 +73,20 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 	}
 	var domains []string
 	old := p.member(leaving)
-	isLastSure := old.up && !old.standsIn()
+	isLastSure, hasEstablished := old.up && !old.standsIn(), false
 	for _, name := range without(record.Copies, leaving) {
 		m := p.member(name)
 		domains, isLastSure = append(domains, m.record.Domain), isLastSure && m.standsIn()
+		hasEstablished = hasEstablished || m.established()
 	}
 	p.mu.Lock()
-	chosen := p.choose(1, nil, func(m member) bool {
+	chosen := p.rank(nil, func(m member) bool {
 		return m.roomy() && !(isLastSure && m.standsIn()) &&
 			!slices.Contains(record.Copies, m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
 	})
+	if !hasEstablished {
+		chosen = chosen[max(0, slices.IndexFunc(chosen, (*member).established)):]
+	}
 	p.mu.Unlock()
 	if len(chosen) == 0 {
 		return nil, errNoRoom

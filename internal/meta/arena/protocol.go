@@ -70,6 +70,8 @@ type ServerStatus struct {
 	Tenures       int    `json:"tenures"`
 	// StandIn says that it is on another disk than before, and has not been proved to hold all that it should.
 	StandIn bool `json:"stand_in,omitempty"`
+	// Unmounted is where its disk used to be mounted, if it now runs on the bare directory.
+	Unmounted string `json:"unmounted,omitempty"`
 }
 
 // CatchingUp returns the names of the servers that may lack something that they should hold.

@@ -50,8 +50,10 @@ func (p *pass) donate(donor member, excess map[string]int64) error {
 		if size == 0 || record == nil || record.Leaving != "" || !slices.Contains(record.Copies, donor.name) {
 			return true
 		}
+		// Evenness is no reason to leave an arena on disks that may all be mount points: see standin.go.
+		isSafe := !donor.established() || slices.ContainsFunc(without(record.Copies, donor.name), func(name string) bool { return p.member(name).established() })
 		record, err := p.beginMove(listed.Arena, record, donor.name, func(m member) bool {
-			return m.record.Owed && excess[m.name] < 0 && size < excess[donor.name]-excess[m.name]
+			return (isSafe || m.established()) && m.record.Owed && excess[m.name] < 0 && size < excess[donor.name]-excess[m.name]
 		})
 		if err == nil && record != nil {
 			p.mu.Lock()
