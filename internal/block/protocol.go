@@ -227,6 +227,8 @@ type SurveyPageRequest struct {
 type SurveyPageReply struct {
 	Held, Dead []Range
 	Next       uint64
+	// PinnedTo is where the last of the arena's chunks that a backup pins ends, or zero.
+	PinnedTo uint64
 }
 
 // A FetchReply has the bytes of Ranges, end to end, and their checksums.

@@ -1778,8 +1778,8 @@ func (z *RegisterRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurveyPageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
 		// array header, size 2
@@ -1795,6 +1795,7 @@ func (z *SurveyPageReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Dead[za0002].To)
 	}
 	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint64(o, z.PinnedTo)
 	return
 }
 
@@ -1895,6 +1896,14 @@ func (z *SurveyPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PinnedTo, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PinnedTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1909,7 +1918,7 @@ func (z *SurveyPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SurveyPageReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Held) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Dead) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Held) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Dead) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

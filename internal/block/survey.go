@@ -67,6 +67,11 @@ func (s *server) surveyPage(_ context.Context, request *SurveyPageRequest) (repl
 	s.volume.inspect(request.Arena, func(h *holding) {
 		page = shorten(shorten(page, &h.held), &h.dead)
 		reply = &SurveyPageReply{Held: h.held.within(page), Dead: h.dead.within(page), Next: page.To}
+		for c, k := range h.chunks {
+			if k != 0 && s.volume.pin.has(k) {
+				reply.PinnedTo = cell(c).bytes().To
+			}
+		}
 	})
 	return reply, nil
 }

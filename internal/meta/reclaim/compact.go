@@ -67,6 +67,8 @@ func worthSqueezing(record *schema.Arena, held block.Listed) bool {
 // the bytes that they held. They are not stored, since the scrubber finds them again, and sooner searchCrampedServers.
 type candidates struct {
 	stirred wait.Bell
+	// pinned has the arenas that wait for the end of a backup.
+	pinned sync.Map
 
 	mu   sync.Mutex
 	live map[paddock.ArenaID]uint64
@@ -172,7 +174,7 @@ func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
 	if c.anyCopy(ctx, l, id, func(said *block.Description) bool { return said.FreeBytes < block.ArenaBytes }) {
 		step = stretchBytes
 	}
-	for from := uint64(0); err == nil && from < reach; from += step {
+	for from := c.skipPinned(ctx, l, id); err == nil && from < reach; from += step {
 		for p := 0; err == nil && p < c.store.Partitions(); p++ {
 			err = c.moveShare(ctx, l, id, block.Range{From: from, To: min(from+step, reach)}, paddock.Partition(p))
 		}
@@ -207,7 +209,6 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 	rest := kv.Range{From: schema.OwnerKey(p, id, stretch.From), To: schema.OwnerKey(p, id, stretch.To)}
 	for {
 		c.awaitReplicas(ctx, l, id)
-		c.awaitUnpinned(ctx, l, id)
 		var rows []kv.Pair
 		err := c.store.View(ctx, p, func(tx kv.Tx) error {
 			rows = tx.Scan(rest, piecesPerMove)
@@ -234,13 +235,6 @@ func (c *compactor) moveShare(ctx context.Context, l arena.Layout, id paddock.Ar
 func (c *compactor) awaitReplicas(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
 	isShort := func(said *block.Description) bool { return said.FreeBytes < max(said.UsedBytes, ampleBytes) }
 	for !c.eager && !c.store.IsWhole(ctx) && !c.anyCopy(ctx, l, id, isShort) && wait.For(ctx, time.Second) {
-	}
-}
-
-// awaitUnpinned holds up background compaction while a backup pins the arena. A move would then take room, and give none back.
-func (c *compactor) awaitUnpinned(ctx context.Context, l arena.Layout, id paddock.ArenaID) {
-	isPinned := func(said *block.Description) bool { return said.Backup != 0 }
-	for !c.eager && c.anyCopy(ctx, l, id, isPinned) && wait.For(ctx, time.Second) {
 	}
 }
 

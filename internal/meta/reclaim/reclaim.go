@@ -94,6 +94,7 @@ func Start(config Config) {
 			duties.Go(func() { r.evictTrash(term) })
 			duties.Go(func() { r.sweepOnRequest(term) })
 			duties.Go(func() { r.compactOnRequest(term) })
+			duties.Go(func() { r.returnToPinned(term) })
 			duties.Go(func() { r.forgetOldCompactions(term) })
 		}
 		duties.Wait()

@@ -1,0 +1,43 @@
+package reclaim
+
+import (
+	"context"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// To move what a backup pins would take room, and give none back. So compaction passes over that, and returns to it afterwards.
+
+// skipPinned returns where the compactor begins in an arena.
+func (c *compactor) skipPinned(ctx context.Context, l arena.Layout, id paddock.ArenaID) (from uint64) {
+	if c.eager {
+		return 0
+	}
+	for _, server := range l.Arenas[id].Copies {
+		if page, err := ask(ctx, c.reclaimer, l, server, block.SurveyPage, &block.SurveyPageRequest{Arena: id, From: block.ArenaBytes - 1}); err == nil {
+			from = max(from, page.PinnedTo)
+		}
+	}
+	if from > 0 {
+		c.candidates.pinned.Store(id, nil)
+	}
+	return from
+}
+
+func (r *reclaimer) returnToPinned(term context.Context) {
+	for c := r.candidates; wait.For(term, compactPause); {
+		for id := range c.pinned.Range {
+			if r.isBackupOpen(term) {
+				break
+			}
+			c.pinned.Delete(id)
+			c.mu.Lock()
+			c.live[id.(paddock.ArenaID)] = 0 // so that it is ripe, whatever it holds
+			c.mu.Unlock()
+			c.stirred.Ring()
+		}
+	}
+}
