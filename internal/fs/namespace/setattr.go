@@ -28,6 +28,9 @@ func (c *Call) SetAttr(r *api.SetAttrRequest) (*api.Attr, error) {
 	if err := c.truncate(n, r); err != nil {
 		return nil, err
 	}
+	if r.Set&(api.SetMode|api.SetUID|api.SetGID) != 0 {
+		c.retireGuard(n)
+	}
 	if err := firstOf(c.chown(n, r), c.chmod(n, r)); err != nil {
 		return nil, err
 	}

@@ -28,19 +28,24 @@ func TestWhatWasDeletedOutOfAUsersReachStaysSo(t *testing.T) {
 			do(tr, (*Call).Rename, tr.renaming("other", "home/job", unix.RENAME_EXCHANGE))
 			return "other/out"
 		},
+		"one above is opened": func(tr *tree) string {
+			tr.setMode("home", 0o755)
+			return "home/job/out"
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tr := newTree(t, "other/", "home/", "home/job/", "home/job/out/", "home/job/out/bid", "home/job/out/later")
+			tr := newTree(t, "other/", "home/", "home/job/", "home/job/out/", "home/job/out/before", "home/job/out/bid", "home/job/out/later")
 			tr.keep("", time.Hour)
 			tr.setMode("home/job/out", 0o777)
+			tr.must(tr.remove("home/job/out/before"))
 			tr.setMode("home", 0o700)
 			tr.must(tr.remove("home/job/out/bid"))
 			dir := publish(tr)
 			tr.must(tr.remove(dir + "/later"))
-			if got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve(dir)}); len(got.Entries) != 1 || got.WithheldThrough == 0 {
+			if got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve(dir)}); len(got.Entries) != 2 || got.WithheldThrough == 0 {
 				t.Errorf("a stranger sees %+v", got)
 			}
-			for name, want := range map[string]error{"/bid": syscall.ENOENT, "/later": nil} {
+			for name, want := range map[string]error{"/before": nil, "/bid": syscall.ENOENT, "/later": nil} {
 				tr.expect(name, try(tr, asUser(7, (*Call).Restore), tr.restoring(dir+name)), want)
 			}
 		})
