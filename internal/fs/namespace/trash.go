@@ -37,10 +37,10 @@ func (n node) trashState() *schema.TrashState {
 // discard is detach for a name that is deleted. It too must be followed by saveNames.
 func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 	c.detach(p, n)
-	usual := c.Now + int64(p.dir.TrashState().Keep)
+	usual := c.expiry(p.dir, p.dir.TrashState().Keep)
 	expires := usual
 	if own := n.TrashState(); n.IsDir() {
-		expires = max(usual, c.Now+int64(own.Keep), own.KeptUntil)
+		expires = max(usual, c.expiry(p.dir, own.Keep), own.KeptUntil)
 	}
 	if expires == c.Now || !n.unlinked() && len(n.TrashState().Links) >= maxTrashLinks {
 		return
@@ -50,6 +50,14 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 		p.dir.save(c.Tx)
 	}
 	c.trashed(p, n, cause, expires).put(c.Tx, n)
+}
+
+// expiry returns the end of a time that begins now. Home lies in the partition whose leader makes the call.
+func (c *Call) expiry(home node, keep time.Duration) int64 {
+	if keep == 0 {
+		return c.Now
+	}
+	return c.Now + schema.TrashClockLag.Read(c.Tx, home.id.Partition()) + int64(keep)
 }
 
 // A trashRow is an entry with its place in the trash.
@@ -170,7 +178,7 @@ func (c *Call) rowsForHeir(file, heir node, lastEmptiedAt uint64) (rows []trashR
 			continue
 		}
 		if dir, err := loadDir(c.Tx, link.Dir); err == nil && dir.TrashState().Keep > 0 {
-			rows = append(rows, c.trashed(place{dir: dir, name: link.Name}, heir, schema.Truncated, c.Now+int64(dir.Trash.Keep)))
+			rows = append(rows, c.trashed(place{dir: dir, name: link.Name}, heir, schema.Truncated, c.expiry(file, dir.Trash.Keep)))
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b trashRow) int { return cmp.Compare(a.Expires, b.Expires) })

@@ -371,3 +371,14 @@ func TestAnUnusedTrashCostsNoKeyAndAUsedOneNoConflict(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowClockShortensNoExpiry(t *testing.T) {
+	const lag = 48 * time.Hour
+	tr := newTree(t, "f")
+	tr.keep("", time.Hour)
+	tr.update(func(tx kv.Tx) { schema.TrashClockLag.Set(tx, paddock.Control, int64(lag)) })
+	tr.must(tr.remove("f"))
+	if e := tr.trash("")[0]; time.Duration(e.Expires-e.Deleted) != lag+time.Hour {
+		t.Errorf("got %+v", e)
+	}
+}

@@ -139,3 +139,6 @@ const (
 	ThoroughPolicy           = 1 << 32
 	ThoroughPolicies Counter = "thorough trash policies"
 )
+
+// TrashClockLag is how far the clock of a partition's leader is behind most of the servers'. It is added to new expiries.
+const TrashClockLag Counter = "trash clock lag"

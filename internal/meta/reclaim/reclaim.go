@@ -89,6 +89,7 @@ func Start(config Config) {
 		duties.Go(func() { r.freeUnlinked(term, p) })
 		duties.Go(func() { r.forwardDead(term, p) })
 		duties.Go(func() { r.expireTrash(term, p) })
+		duties.Go(func() { r.noteClockLag(term, p) })
 		duties.Go(func() { r.handDownPolicies(term, p) })
 		if p == paddock.Control {
 			duties.Go(func() { r.evictTrash(term) })

@@ -12,11 +12,12 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // What leaves the trash is gone for good, so no single reading of a clock or a disk drops anything:
 //
-//   - An entry expires by a time that most of the metadata servers have reached.
+//   - An entry expires by a time that most of the metadata servers have reached, and is dated by that too.
 //   - It goes early only for a shortage that has lasted, and that dropping it would ease.
 //     Room that is pinned, on an absent server, or on its way back from compaction is no shortage.
 
@@ -25,6 +26,8 @@ const (
 	shortReadings = 4
 	// What compaction has moved is taken to be stored twice for movedReadings.
 	movedReadings = 15
+	// A leader compares its clock with the others' every clockPause.
+	clockPause = time.Minute
 )
 
 // agreedTime returns a time that the clocks of a majority of the metadata servers have reached.
@@ -116,3 +119,25 @@ func (s *shortage) note(account *arena.Account, movedBytes uint64) (wanted uint6
 }
 
 func latest(figures []uint64, count int) []uint64 { return figures[max(len(figures)-count, 0):] }
+
+// noteClockLag keeps p's TrashClockLag true, for as long as this server leads it.
+func (r *reclaimer) noteClockLag(term context.Context, p paddock.Partition) {
+	for term.Err() == nil {
+		agreed, err := r.agreedTime(term)
+		if err == nil {
+			lag := int64(max(time.Until(time.Unix(0, agreed)), 0).Truncate(time.Second))
+			err = r.store.Update(term, p, func(tx kv.Tx) error {
+				if schema.TrashClockLag.Read(tx, p) != lag {
+					schema.TrashClockLag.Set(tx, p, lag)
+				}
+				return nil
+			})
+		}
+		pause := clockPause
+		if err != nil {
+			r.trouble(term, "compare the clocks", err)
+			pause = trashRest
+		}
+		wait.For(term, pause)
+	}
+}
