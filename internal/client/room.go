@@ -3,9 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,13 +77,12 @@ func (d *draft) checkPartition(ctx context.Context) error {
 }
 
 // refuse leaves the calls that came before the part in the draft, unless some of its own call has taken effect.
-// But a call that runs out of room ends there, since the kernel then returns a short count that is true.
 func (d *draft) refuse(part *Part, cause error) error {
 	cause = cmp.Or(d.life.ended(), cause)
 	d.file.mu.Lock()
 	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
-	continues := open != nil && !cutShort && (part.Ahead || !errors.Is(cause, syscall.ENOSPC) && !open.Returned())
+	continues := open != nil && !cutShort && (part.Ahead || !open.Returned())
 	if continues || part.Exposed {
 		return d.abandon(cause)
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** A part under 256 bytes names no call, so it passed for the rest of the call before it. To refuse the rest of a call failed the whole draft.
 
-**Fix.** A call that runs out of room ends there. If the part did continue one, the kernel returns a short count, and exactly those bytes are published. For other errors the mount first asks whether the open call has returned.
+**Fix.** The mount first asks whether the open call has returned. A first try ended any call that ran out of room, with a short count. That published part of a call, which seeds 399 and 469 of the simulation found.
 
 **Test.** `sim`: `TestAShortWriteThatFindsNoRoomSparesTheCallBeforeIt`. Case: `refused-short-write-spares-earlier-ones`.
 
