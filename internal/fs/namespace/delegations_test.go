@@ -56,3 +56,13 @@ func TestOnlyASharedDelegationIsRevokedFromALiveEpochAndThenCannotBeUpgraded(t *
 	f.update(revoke)
 	f.expectChanges(2, api.ErrDelegated)
 }
+
+func TestAFreedFileLeavesNoDelegation(t *testing.T) {
+	f := newFile(t)
+	f.must(f.delegate(1, api.Shared))
+	f.must(f.remove("d/f"))
+	if f.free(f.id); len(f.table(schema.Readers)) > 0 {
+		t.Errorf("%d rows are left", len(f.table(schema.Readers)))
+	}
+	f.must(f.delegate(1, api.NoDelegation))
+}

@@ -41,6 +41,9 @@ func (n node) erase(tx kv.Tx) {
 	if key := schema.LocksKey(n.id); tx.Get(key) != nil {
 		tx.Delete(key)
 	}
+	if tx.Get(schema.ReaderKey(n.id, 0)) != nil {
+		kv.ScanAll(tx, schema.Readers.Of(n.id), func(key kv.Key, _ []byte) { tx.Delete(key) })
+	}
 	tx.Delete(schema.InodeKey(n.id))
 	tx.Add(schema.InodeCount.Key(n.id.Partition()), -1)
 }
