@@ -37,9 +37,6 @@ If the copies of a backup lack some of it, the command names them and changes no
 				return usagef("--to must be %s or %s", host.ToBackup, host.ToLatest)
 			}
 			return order.give(command.Context(), func(ctx context.Context, c *console) error {
-				if err := c.refuseIfInUse(ctx); err != nil {
-					return err
-				}
 				restored, err := c.restore(ctx, to, accept)
 				if err != nil {
 					return err
@@ -67,6 +64,9 @@ If the copies of a backup lack some of it, the command names them and changes no
 }
 
 func (c *console) restore(ctx context.Context, to host.Point, acceptLoss bool) (*host.Restored, error) {
+	if err := c.refuseIfInUse(ctx); err != nil {
+		return nil, err
+	}
 	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, Copies: c.config.Copies, AcceptLoss: acceptLoss}
 	for _, server := range c.config.Block {
 		data.Blocks[server.Name] = server.Addr
