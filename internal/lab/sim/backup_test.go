@@ -168,3 +168,41 @@ func TestNoBackupBeginsWhileAFilesDisksAreNotMounted(t *testing.T) {
 		c.expectRestored(c.CopyBackup(c.beginBackup()), "frame")
 	})
 }
+
+func TestNoBackupBeginsOnOldDisksThatHaveYetToBeChecked(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "earlier")
+		var goBack []func()
+		for _, b := range c.Blocks {
+			goBack = append(goBack, b.BackUp())
+		}
+		c.publish(a, "frame")
+		checks := make(chan struct{})
+		defer close(checks)
+		defer c.Watch(func(a Answer) {
+			if a.Method == "block.Merge" {
+				<-checks
+			}
+		})()
+		restart := Together(nodesOf(c.Blocks), (*Node).Kill)
+		all(goBack...)()
+		restart()
+		if _, err := c.BeginBackup(); err == nil || !strings.Contains(err.Error(), "catching up") {
+			c.Fatalf("the beginning gave %v", err)
+		}
+	})
+}
+
+func TestABackupLeavesOutAMetadataServerThatItWouldFill(t *testing.T) {
+	shape := Usual()
+	shape.MetaDiskBytes = 2 << 20
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		c.Metas[2].tight.Store(true)
+		putBack := c.CopyBackup(c.beginBackup(), func() {
+			time.Sleep(5 * time.Second)
+			c.publishEverywhere(a, "later")
+		})
+		c.expectRestored(putBack, "frame")
+	})
+}

@@ -28,6 +28,7 @@ type MetaServer struct {
 	disk    *vfs.MemFS
 	drive   *drive
 	fillers atomic.Int32
+	tight   atomic.Bool
 	store   atomic.Pointer[store.Store]
 }
 
@@ -44,7 +45,7 @@ func (m *MetaServer) prepare(l *life) func() error {
 		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease, Grace: c.Shape.Grace,
 		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
 		BlockServers: Names(c.Blocks), ChunkBytes: c.Shape.ChunkBytes,
-		Network: l.network, FS: sizedFS{errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.drive.perform)), c.Shape.MetaDiskBytes, &m.fillers}, Dir: "store",
+		Network: l.network, FS: sizedFS{errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.drive.perform)), c.Shape.MetaDiskBytes, &m.fillers, &m.tight}, Dir: "store",
 		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name), Opened: m.store.Store,
 	}
 	for _, name := range Names(c.Metas[:c.Shape.Meta]) {
@@ -226,10 +227,19 @@ type sizedFS struct {
 	vfs.FS
 	bytes   uint64
 	fillers *atomic.Int32
+	// tight leaves a small disk a little more than its reserve, until it has a part of a backup.
+	tight *atomic.Bool
 }
 
 func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	free := fs.bytes / 2
+	if fs.tight.Load() {
+		free = fs.bytes/4 + 1
+		parts, _ := storedisk.Backups(storedisk.Config{FS: fs.FS, Dir: "store"})
+		for _, part := range parts {
+			free -= min(part.Bytes(), free)
+		}
+	}
 	if fs.fillers.Load() > 0 {
 		free = fs.bytes / 1000
 	}

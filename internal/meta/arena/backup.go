@@ -99,6 +99,8 @@ func (f *Fleet) Needs(ctx context.Context) ([][]string, error) {
 				lacking = fmt.Errorf("%s is down, and no other server is known to have all of arena %d", m.name, id)
 			} else if !m.sameDisk() {
 				lacking = fmt.Errorf("%s is not on the disk that it had, and no other server is known to have all of arena %d", m.name, id)
+			} else if m.behind() { // it may be on an older copy of its disk
+				lacking = fmt.Errorf("%s is still catching up, and no other server is known to have all of arena %d", m.name, id)
 			}
 			needs[fmt.Sprintf("%q", set)] = set
 		}

@@ -94,7 +94,8 @@ func (n *node) save(backup uint64, p paddock.Partition, state *markedState) {
 func (n *node) recordsOf(state *markedState) (next func() ([]byte, error)) {
 	var record Writes
 	return func() ([]byte, error) {
-		if n.full.Load() {
+		// A save that took the disk down to its reserve would have its partitions refuse to grow until the backup ended.
+		if total, free := n.disk.Usage(); free < n.reserve(total)*9/8 {
 			return nil, fmt.Errorf("its disk is nearly full: %w", syscall.ENOSPC)
 		}
 		if record == nil {
