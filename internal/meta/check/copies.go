@@ -22,6 +22,8 @@ type sighting struct {
 	salvaged bool
 	// hidden says that no reader can reach the piece, so its bytes are no loss.
 	hidden bool
+	// deleted says that only the trash has its file.
+	deleted bool
 }
 
 func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error) {
@@ -29,7 +31,9 @@ func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error)
 		s = nil
 		q := e.inquire(tx)
 		if h, ok := q.holdingUnder(k); ok {
-			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), arena.WentBack(tx, k.Partition()), q.isHidden(k, &h.owner)}
+			record := q.inode(h.owner.Inode)
+			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), arena.WentBack(tx, k.Partition()), q.isHidden(k, &h.owner),
+				record != nil && len(record.Links) == 0 && record.InTrash()}
 		}
 		return nil
 	})

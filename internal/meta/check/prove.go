@@ -155,6 +155,9 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	if s.salvaged && !proof.Away && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.held }) {
 		excused = true // likewise, once its whole arena was dropped; fsck will name the file
 	}
+	if s.deleted && !slices.ContainsFunc(flaws, func(f flaw) bool { return !f.held }) {
+		excused = true // the trash cannot be emptied by hand, and no disk is missing that could mend it
+	}
 	for _, f := range flaws {
 		// The piece may have been given up over a read error, on the server that is now away.
 		excused = excused && !(proof.Away && f.held)
@@ -174,6 +177,9 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	}
 	if s.owner.Origins != "" {
 		return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or run "paddock fsck --repair", which looks where it was before compaction`, s.path, arena.ErrUnmendable)
+	}
+	if s.deleted {
+		return fmt.Errorf(`%q, in the trash: %w, since no server that is up has a sound one; bring back the disk that does, or give it up with "paddock fsck --repair --verify-data"`, s.path, arena.ErrUnmendable)
 	}
 	return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or see "paddock scrub --once" and delete what is lost`, s.path, arena.ErrUnmendable)
 }
