@@ -13,6 +13,7 @@ import (
 // Other partitions, block servers and mounts still remember what the lost history gave out.
 func salvaged(tx kv.Tx, p paddock.Partition, leap kv.Leap, uneven bool) {
 	namespace.LeapSerials(tx, p)
+	schema.TrashRenewedAt.Set(tx, p, schema.Undated)
 	if uneven {
 		schema.Salvaged.Set(tx, p, 1)
 	}

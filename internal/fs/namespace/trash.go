@@ -40,13 +40,13 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 	usual := c.expiry(p.dir, p.dir.TrashState().Keep)
 	expires := usual
 	if own := n.TrashState(); n.IsDir() {
-		expires = max(usual, c.expiry(p.dir, own.Keep), own.KeptUntil)
+		expires = max(usual, c.expiry(p.dir, own.Keep), c.keptUntil(n))
 	}
 	if expires == c.Now || !n.unlinked() && len(n.TrashState().Links) >= maxTrashLinks {
 		return
 	}
 	if expires > max(usual, p.dir.TrashState().KeptUntil) {
-		p.dir.trashState().KeptUntil = expires
+		c.keepUntil(p.dir, expires)
 		p.dir.save(c.Tx)
 	}
 	c.trashed(p, n, cause, expires).put(c.Tx, n)
@@ -58,6 +58,21 @@ func (c *Call) expiry(home node, keep time.Duration) int64 {
 		return c.Now
 	}
 	return c.Now + schema.TrashClockLag.Read(c.Tx, home.id.Partition()) + int64(keep)
+}
+
+// keptUntil is a directory's KeptUntil, after any renewal of the entries that it speaks for.
+func (c *Call) keptUntil(dir node) int64 {
+	state := dir.TrashState()
+	if state.KeptUntil == 0 {
+		return 0
+	}
+	return max(state.KeptUntil, int64(schema.ReadRenewal(c.Tx, dir.id.Partition(), c.Now))+int64(state.KeptFor))
+}
+
+// keepUntil notes an entry of dir's that is kept for longer than its policy says.
+func (c *Call) keepUntil(dir node, expires int64) {
+	state := dir.trashState()
+	state.KeptUntil, state.KeptFor = max(state.KeptUntil, expires), max(state.KeptFor, time.Duration(expires-c.Now))
 }
 
 // A trashRow is an entry with its place in the trash.
@@ -121,7 +136,7 @@ func noteThinning(tx kv.Tx, link schema.TrashLink, entry *schema.TrashEntry, now
 	if dir.Inode == nil || entry.Cause != schema.Removed {
 		return
 	}
-	missedUntil := entry.Expires
+	missedUntil := schema.ReadRenewal(tx, dir.id.Partition(), now).End(link.Deleted, entry.Expires)
 	if dir.InTrash() {
 		if later := dir.LastTrashLink().Deleted - link.Deleted; later < (entry.Expires-link.Deleted)/2 {
 			missedUntil += max(later, 0)

@@ -34,7 +34,7 @@ func (c *Call) carryGuards(from, to, n node) {
 	if !n.IsDir() {
 		return
 	}
-	hasTrash := n.TrashState().Keep > 0 || n.TrashState().KeptUntil > c.Now
+	hasTrash := n.TrashState().Keep > 0 || c.keptUntil(n) > c.Now
 	for dir := range c.upwardsFrom(from) {
 		if dir.id == to.id || dir.id == paddock.Root {
 			return

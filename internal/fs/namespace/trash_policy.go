@@ -53,7 +53,7 @@ func (c *Call) handDownThoroughly(dir node) {
 func (c *Call) setKeep(dir node, keep time.Duration) {
 	state := dir.trashState()
 	if keep < state.Keep {
-		state.KeptUntil = max(state.KeptUntil, c.Now+int64(state.Keep))
+		c.keepUntil(dir, c.Now+int64(state.Keep))
 	}
 	state.Keep = keep
 	c.Tx.Add(schema.TrashPolicyKey(dir.id), 1)

@@ -39,16 +39,18 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	}
 	state, look := dir.TrashState(), &lookIn{Call: c, dir: dir}
 	reply.Mtime, reply.RestoredFrom = dir.peekMtime(c.Tx), api.TrashName{Name: state.RestoredFrom.Name, Deleted: state.RestoredFrom.Deleted}
-	if c.Now < state.ThinnedUntil {
+	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
+	renewal := schema.ReadRenewal(c.Tx, dir.id.Partition(), c.Now)
+	if c.Now < state.ThinnedUntil || (len(rows) > 0 || dir.InTrash()) && c.Now < renewal.End(state.ThinnedThrough, state.ThinnedUntil) {
 		reply.ThinnedThrough = state.ThinnedThrough
 	}
-	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
 	for _, row := range rows {
 		link, e := schema.TrashLinkOf(row.Key), row.Record
 		reply.Last = api.TrashName{Name: link.Name, Deleted: link.Deleted}
 		switch err := look.maySee(e, link.Deleted); err {
 		case nil:
-			reply.Entries = append(reply.Entries, api.TrashEntry{TrashName: reply.Last, Cause: e.Cause, Expires: e.Expires, Mode: e.Mode, UID: e.UID, Size: e.Size, DirMtime: e.DirMtime})
+			reply.Entries = append(reply.Entries, api.TrashEntry{TrashName: reply.Last, Cause: e.Cause, Expires: renewal.End(link.Deleted, e.Expires),
+				Mode: e.Mode, UID: e.UID, Size: e.Size, DirMtime: e.DirMtime})
 		case paddock.ErrNeedGroups:
 			return nil, err
 		default:

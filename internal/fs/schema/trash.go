@@ -2,6 +2,7 @@ package schema
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type TrashState struct {
 	RestoredFrom TrashLink
 	// Entries that were deleted by ThinnedThrough have been dropped from a directory's trash, and are missed until ThinnedUntil.
 	ThinnedThrough, ThinnedUntil int64
+	// KeptFor is the longest that any entry behind KeptUntil was to be kept.
+	KeptFor time.Duration
 }
 
 // A Guard is the permissions that a directory, or one above it, had from one time until another.
@@ -142,3 +145,23 @@ const (
 
 // TrashClockLag is how far the clock of a partition's leader is behind most of the servers'. It is added to new expiries.
 const TrashClockLag Counter = "trash clock lag"
+
+// TrashRenewedAt is when a partition was last restored or salvaged. It is Undated until most of the servers have told the time.
+const (
+	TrashRenewedAt Counter = "trash renewed at"
+	Undated                = math.MaxInt64
+)
+
+// A Renewal begins the time of all that is in a partition's trash anew. Nobody could take it out while it lay in a backup.
+type Renewal int64
+
+// ReadRenewal returns a partition's latest.
+func ReadRenewal(tx kv.Tx, p paddock.Partition, now int64) Renewal {
+	if at := TrashRenewedAt.Read(tx, p); at != Undated {
+		return Renewal(at)
+	}
+	return Renewal(now)
+}
+
+// End returns when a time ends that was to run from one moment until another.
+func (r Renewal) End(from, until int64) int64 { return until + max(int64(r)-from, 0) }

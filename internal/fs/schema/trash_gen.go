@@ -101,6 +101,34 @@ func (z *Guard) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Renewal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendInt64(o, int64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Renewal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 int64
+		zb0001, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Renewal(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Renewal) Msgsize() (s int) {
+	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z TrashCause) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -388,8 +416,8 @@ func (z *TrashLink) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendDuration(o, z.Keep)
 	o = msgp.AppendBool(o, z.IsOwn)
 	o = msgp.AppendInt64(o, z.KeptUntil)
@@ -425,6 +453,7 @@ func (z *TrashState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.RestoredFrom.Deleted)
 	o = msgp.AppendInt64(o, z.ThinnedThrough)
 	o = msgp.AppendInt64(o, z.ThinnedUntil)
+	o = msgp.AppendDuration(o, z.KeptFor)
 	return
 }
 
@@ -611,6 +640,14 @@ func (z *TrashState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeptFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -633,6 +670,6 @@ func (z *TrashState) Msgsize() (s int) {
 	for za0002 := range z.Guards {
 		s += z.Guards[za0002].Msgsize()
 	}
-	s += msgp.Int64Size + 1 + z.RestoredFrom.Dir.Msgsize() + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + 1 + z.RestoredFrom.Dir.Msgsize() + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
 	return
 }

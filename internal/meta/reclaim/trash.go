@@ -124,12 +124,14 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evic
 		}
 		return agreed
 	})
+	renewal := schema.ReadRenewal(view, p, now)
+	hasPassed := func(moment int64) bool { return moment <= now && moment <= agreed() }
 	kept, rows := &scale{reclaimer: r, view: view}, snapshot.Iterate(schema.TrashEntries.In(p))
 	for ctx.Err() == nil && rows.Next() {
 		link, entry := schema.TrashLinkOf(rows.Key()), schema.Decoded[schema.TrashEntry](rows.Value())
 		switch {
 		case entry == nil || link.Key() != rows.Key(): // it is left for the checker
-		case entry.Expires <= now && entry.Expires <= agreed():
+		case hasPassed(renewal.End(link.Deleted, entry.Expires)):
 			batch = append(batch, link)
 		case link.Deleted <= evictThrough:
 			batch, evicted = append(batch, link), evicted.with(kept.weigh(ctx, link, entry))

@@ -11,7 +11,10 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -79,12 +82,27 @@ func (r *reclaimer) isBackupOpen(ctx context.Context) bool {
 	return err != nil || backup != nil && backup.ID != 0
 }
 
+// isFullBesideABackup reports whether a metadata server that is short of room has a part of any backup, or may have.
+// The parts are there before a backup is open, and after it has failed or ended.
+func (r *reclaimer) isFullBesideABackup(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
+	defer cancel()
+	status, err := route.Call(ctx, r.store.Router(), paddock.Control, store.GetStatus, &wire.Empty{})
+	return err != nil || slices.ContainsFunc(status.Members, func(m store.MemberStatus) bool {
+		if !m.Full {
+			return false
+		}
+		part, err := host.DescribeBackup.Call(ctx, r.pool.To(m.Addr), &host.BackupRequest{})
+		return err != nil || len(part.Others) > 0
+	})
+}
+
 // A cramp follows the room on the metadata servers of one partition.
 type cramp struct{ since time.Time }
 
 // hasLasted takes a reading, and reports whether all of them for evictionPause have found too little room.
 func (c *cramp) hasLasted(ctx context.Context, r *reclaimer, p paddock.Partition) bool {
-	if r.store.Room(p) == nil || r.isBackupOpen(ctx) {
+	if r.store.Room(p) == nil || r.isBackupOpen(ctx) || r.isFullBesideABackup(ctx) {
 		c.since = time.Time{}
 		return false
 	}
@@ -120,7 +138,7 @@ func (s *shortage) note(account *arena.Account, movedBytes uint64) (wanted uint6
 
 func latest(figures []uint64, count int) []uint64 { return figures[max(len(figures)-count, 0):] }
 
-// noteClockLag keeps p's TrashClockLag true, for as long as this server leads it.
+// noteClockLag keeps p's TrashClockLag true, for as long as this server leads it. It also dates a restore.
 func (r *reclaimer) noteClockLag(term context.Context, p paddock.Partition) {
 	for term.Err() == nil {
 		agreed, err := r.agreedTime(term)
@@ -129,6 +147,9 @@ func (r *reclaimer) noteClockLag(term context.Context, p paddock.Partition) {
 			err = r.store.Update(term, p, func(tx kv.Tx) error {
 				if schema.TrashClockLag.Read(tx, p) != lag {
 					schema.TrashClockLag.Set(tx, p, lag)
+				}
+				if schema.TrashRenewedAt.Read(tx, p) == schema.Undated {
+					schema.TrashRenewedAt.Set(tx, p, agreed)
 				}
 				return nil
 			})

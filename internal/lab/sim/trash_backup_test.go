@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/client/trash"
+)
+
+func (c *Cluster) expectOutOfTrash(m *Mount, names ...string) {
+	c.Helper()
+	for _, name := range names {
+		_, err := trash.Restore(c.ctx, trashOn{m}, "/"+name, trash.Options{})
+		c.Must(err)
+	}
+	c.expect(m, names...)
+}
+
+func TestTheTrashOutlastsTheRoomThatASlowBackupTakes(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		files := c.publishEverywhere(a, "shot")
+		c.Must(a.RemoveAll("."))
+		sampled := make(chan struct{})
+		defer c.Watch(func(a Answer) {
+			if a.Method == "block.SamplePin" {
+				<-sampled
+			}
+		})()
+		var beginning sync.WaitGroup
+		beginning.Go(func() { c.BeginBackup() })
+		time.Sleep(2 * time.Second)
+		makeRoom := c.Metas[0].Fill()
+		time.Sleep(40 * time.Second)
+		makeRoom()
+		close(sampled)
+		beginning.Wait()
+		time.Sleep(2 * time.Second)
+		c.expectOutOfTrash(a, files...)
+	})
+}
+
+func TestTheTrashOfAnOldBackupIsKeptAnewAndThenExpires(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		const keep = time.Minute
+		c.Must(a.Mkdir("shows"))
+		c.Must(a.Mkdir("shows/lantern"))
+		c.setTrash(a, "shows/lantern", keep)
+		files := c.publishEverywhere(a, "shows/lantern/shot")
+		c.Must(a.RemoveAll("shows"))
+		c.unmountAll()
+		putBack := c.CopyBackup(c.beginBackup())
+		time.Sleep(2 * keep)
+		c.RestoreBackup(putBack)
+		c.remountAll()
+		c.Must(a.Rmdir("shows")) // which has no policy, and must be kept for what is in its trash
+		time.Sleep(keep / 3)
+		c.expectOutOfTrash(a, files[1:]...)
+		c.Await("the rest has expired", keep, func() bool { return len(c.trashed(a)) == 0 })
+	})
+}
+
+func TestABackupBeginsOnceARottenFileIsInTheTrash(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		c.publish(a, "sound")
+		c.publish(a, "rotten")
+		copies := c.copiesOf(a, "rotten")
+		c.Must(a.Unmount())
+		restart := Together(copies, (*Node).Kill)
+		for _, server := range copies {
+			server.Disk().Rot(contentOf("rotten")[:32])
+		}
+		restart()
+		time.Sleep(10 * time.Second)
+		if _, err := c.BeginBackup(); err == nil {
+			c.Fatal("a backup began without a file")
+		}
+		c.Must(b.Unlink("rotten"))
+		c.AwaitHealth()
+		c.beginBackup()
+	})
+}
