@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -77,6 +79,44 @@ func TestALongSyncedWriteReportsOnlyWhatIsPublished(t *testing.T) {
 	expectContent(t, c.Mount(2), "f", want)
 }
 
+func TestALongSyncedWriteByIOSubmitIsNeverSeenInPart(t *testing.T) {
+	t.Parallel()
+	c, data := smallCluster(t), randomBytes(4*fullPart+100)
+	f := open(t, c.Mount(1), "f", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	var watcher sync.WaitGroup
+	var done atomic.Bool
+	defer watcher.Wait()
+	defer done.Store(true)
+	watcher.Go(func() {
+		for !done.Load() {
+			if info, err := os.Stat(c.Mount(2, "f")); err != nil || info.Size()%int64(len(data)) != 0 {
+				t.Errorf("another node sees %+v, %v", info, err)
+				return
+			}
+		}
+	})
+	for range 3 {
+		submitSynced(t, f, data)
+	}
+	expectContent(t, c.Mount(2), "f", slices.Repeat(data, 3))
+}
+
+func TestAKillTearsNoLongWrite(t *testing.T) {
+	t.Parallel()
+	const length = 32 << 20
+	c := smallCluster(t)
+	put(t, c.Mount(1), "f", nil)
+	writer := command(t, `exec dd if=/dev/zero of="$1" bs=32M count=4`, c.Mount(1, "f"))
+	must(t, writer.Start())
+	clustertest.Eventually(t, "the first write has begun", func() bool { return stat(t, c.Mount(1), "f").Size() > 0 })
+	must(t, writer.Process.Kill())
+	_ = writer.Wait() // it may have finished
+	must(t, open(t, c.Mount(1), "f", os.O_RDONLY).Sync())
+	if size := stat(t, c.Mount(2), "f").Size(); size%length != 0 {
+		t.Errorf("the file has %d bytes of a write", size%length)
+	}
+}
+
 func writeSynced(t *testing.T, dir string, data []byte, want int) {
 	t.Helper()
 	f := open(t, dir, "f", os.O_CREATE|os.O_TRUNC|os.O_WRONLY)
@@ -91,7 +131,7 @@ func submitSynced(t *testing.T, f *os.File, data []byte) {
 	}
 }
 
-// submit writes through io_submit(2), whose buffers the mount cannot see.
+// submit writes through io_submit(2).
 func submit(t *testing.T, f *os.File, data []byte, flags uint32) (result int64) {
 	var context uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {

@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
@@ -21,6 +24,7 @@ type syncedCall struct {
 	write   proc.VectoredWrite
 	arrived uint64 // of its bytes; 0 between calls
 	taken   uint64 // into the draft
+	full    bool   // there was no room for more
 }
 
 // A partID tells a part from those of other calls.
@@ -29,12 +33,17 @@ type partID struct {
 	serial, offset uint64
 }
 
-// mayBeginRecord reports whether more may follow a part of an append, or of a write from many buffers. The kernel sends no more once
-// its caller is killed, so those are fetched whole too. Other long writes are not worth a second copy: a kill tears them on a local disk as well.
+// mayBeginRecord reports whether more may follow a part. The kernel sends no more once its caller is killed, so such a call is fetched whole too.
 func mayBeginRecord(call proc.Call, part *client.Part) bool {
 	ends := 2 * call.Buffers() // each may lie in a page of its own
-	return ends >= maxPartPages || part.Append && ends > 0 && len(part.Data)/4096+ends >= maxPartPages
+	return ends > 0 && len(part.Data)/4096+ends >= maxPartPages || call.Number == unix.SYS_IO_SUBMIT && len(part.Data) == maxPartBytes
 }
+
+// A shortWrite is how many bytes of a part were taken before the disks were full.
+type shortWrite uint32
+
+func (shortWrite) Error() string { return "the rest of the write found no room" }
+func (shortWrite) Unwrap() error { return syscall.ENOSPC }
 
 func (s *syncedCall) isUnderWay() bool {
 	s.mu.Lock()
@@ -53,11 +62,17 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, part client.Part, synce
 	}
 	serial, _ := fs.threads.WritesBefore(r.thread())
 	if id := (partID{r.thread(), serial, part.Offset}); s.arrived == 0 || s.next != id {
-		s.next, s.write, s.arrived, s.taken = id, r.thread().VectoredWrite(), 0, 0
+		s.next, s.write, s.arrived, s.taken, s.full = id, r.thread().VectoredWrite(uint64(r.inode), part.Offset, part.Append), 0, 0, false
 	}
 	from, length := s.arrived, uint64(len(part.Data))
 	s.arrived, s.next.offset = from+length, s.next.offset+length
-	if s.taken < s.arrived {
+	switch {
+	case s.taken >= s.arrived:
+	case s.full && s.taken == from:
+		err = syscall.ENOSPC
+	case s.full:
+		err = shortWrite(s.taken - from)
+	default:
 		part.Data, part.Offset = part.Data[s.taken-from:], part.Offset+s.taken-from
 		if synced {
 			r.mayGoOn, part.Call = part.Call != nil && s.write.Length() == 0, nil
@@ -92,11 +107,14 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 			whole.Store(true)
 			return nil
 		}
-		if err := f.take(r, part, false); err != nil {
+		err := f.take(r, part, false)
+		if s.full = errors.Is(err, syscall.ENOSPC) && s.taken >= s.arrived && f.Err() == nil; s.full {
+			part.Data, follows = nil, false // the call ends here, and its count will say so
+		} else if err != nil {
 			return err
 		}
 		s.taken, part.Offset = s.taken+uint64(len(part.Data)), part.Offset+uint64(len(part.Data))
-		if part.Data, part.Ahead = nil, true; follows {
+		if part.Data = nil; follows {
 			part.Data = s.write.Read(buffer, s.taken, part.Offset)
 		}
 	}

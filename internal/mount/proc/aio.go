@@ -14,6 +14,8 @@ type iocb struct {
 	Key, Flags       uint32
 	Opcode, Priority uint16
 	Descriptor       uint32
+	// Count is of bytes, or of buffers.
+	Address, Count, Offset uint64
 }
 
 const (
@@ -31,12 +33,45 @@ func (t Thread) WriteFlags(call Call, inode uint64, mask uint32) (flags uint32, 
 	writes, all := t.submittedWrites(call)
 	differs := func(w iocb) bool { return (w.Flags^writes[0].Flags)&mask != 0 }
 	if slices.ContainsFunc(writes, differs) {
-		writes = slices.DeleteFunc(writes, func(w iocb) bool { return field(t.fdinfo(w.Descriptor), "ino") != fmt.Sprint(inode) })
+		writes = t.onlyTo(inode, writes)
 	}
 	if len(writes) == 0 {
 		return 0, true, true
 	}
 	return writes[0].Flags & mask, !all, !slices.ContainsFunc(writes, differs)
+}
+
+func (t Thread) onlyTo(inode uint64, writes []iocb) []iocb {
+	inodes := map[uint32]string{}
+	return slices.DeleteFunc(writes, func(w iocb) bool {
+		if _, known := inodes[w.Descriptor]; !known {
+			inodes[w.Descriptor] = field(t.fdinfo(w.Descriptor), "ino")
+		}
+		return inodes[w.Descriptor] != fmt.Sprint(inode)
+	})
+}
+
+// submittedWrite is VectoredWrite for io_submit(2). Several writes to one file can be told apart only by their offsets.
+func (t Thread) submittedWrite(call Call, inode, offset uint64, appends bool) VectoredWrite {
+	writes, all := t.submittedWrites(call)
+	if len(writes) > 1 {
+		writes = t.onlyTo(inode, writes)
+	}
+	byOffset := map[uint64]iocb{}
+	for _, w := range writes {
+		byOffset[w.Offset] = w
+	}
+	if appends && len(writes) > 0 {
+		offset = writes[0].Offset
+	}
+	switch w, found := byOffset[offset]; {
+	case !found || !all || len(byOffset) < len(writes) || appends && len(writes) > 1:
+		return VectoredWrite{}
+	case w.Opcode == aioPwrite:
+		return t.writeOfBuffer(w.Address, w.Count)
+	default:
+		return t.writeOfVector(w.Address, w.Count)
+	}
 }
 
 func (t Thread) submittedWrites(call Call) (writes []iocb, all bool) {

@@ -201,20 +201,28 @@ type VectoredWrite struct {
 	buffers []struct{ Address, Length uint64 }
 }
 
-// VectoredWrite returns one with no buffers if there is none to be seen.
-func (t Thread) VectoredWrite() VectoredWrite {
-	const maxBuffers = 1024 // the kernel's own limit
-	call, _ := t.AwaitBlocked()
-	switch call.Number {
+// VectoredWrite returns the one that begins at that offset in the inode. It has no buffers if there is none to be seen.
+func (t Thread) VectoredWrite(inode, offset uint64, appends bool) VectoredWrite {
+	switch call, _ := t.AwaitBlocked(); call.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return VectoredWrite{t, []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}}
+		return t.writeOfBuffer(call.Args[1], call.Args[2])
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-	default:
-		return VectoredWrite{}
+		return t.writeOfVector(call.Args[1], call.Args[2])
+	case unix.SYS_IO_SUBMIT:
+		return t.submittedWrite(call, inode, offset, appends)
 	}
-	buffers := make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))
+	return VectoredWrite{}
+}
+
+func (t Thread) writeOfBuffer(address, length uint64) VectoredWrite {
+	return VectoredWrite{t, []struct{ Address, Length uint64 }{{address, length}}}
+}
+
+func (t Thread) writeOfVector(address, count uint64) VectoredWrite {
+	const maxBuffers = 1024 // the kernel's own limit
+	buffers := make([]struct{ Address, Length uint64 }, min(count, maxBuffers))
 	encoded := make([]byte, binary.Size(buffers))
-	if !t.readMemory(call.Args[1], encoded) {
+	if !t.readMemory(address, encoded) {
 		return VectoredWrite{}
 	}
 	binary.Decode(encoded, binary.NativeEndian, buffers) // fails only if it is given too few bytes
