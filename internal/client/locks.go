@@ -176,6 +176,3 @@ func (h *Handle) releaseLocks() {
 		c.spawn(l.retire)
 	}
 }
-
-// MayBeLocked reports whether anyone on this mount has asked for a lock on the file, and not closed it since.
-func (h *Handle) MayBeLocked() bool { return h.file.client.lockers.any(h.Inode()) }

@@ -49,3 +49,16 @@ func (d *draft) sendMark(request api.SetIncompleteRequest, incomplete bool) {
 	// A file that is gone needs no mark, and nothing can be done about a fence.
 	_, _ = changeWithin(d.life.lease.Context(), d.file.client, d.life.lease, Caller{}, request.Inode.Partition(), api.SetIncomplete, &request)
 }
+
+// awaitMark must come before a close fails, since its caller's next step may be on another node.
+func (d *draft) awaitMark(ctx context.Context) {
+	d.file.mu.Lock()
+	lost := d.loss
+	d.file.mu.Unlock()
+	if lost != nil && lost.mark != nil {
+		select {
+		case <-lost.mark.setting.Done():
+		case <-ctx.Done():
+		}
+	}
+}

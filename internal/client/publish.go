@@ -28,6 +28,7 @@ func (d *draft) flush(ctx context.Context) error {
 	}
 	if err != nil {
 		d.awaitWithdrawal()
+		d.awaitMark(ctx)
 	}
 	return err
 }

@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,7 +84,7 @@ func (d *draft) refuse(part *Part, cause error) error {
 	d.file.mu.Lock()
 	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
-	continues := open != nil && !cutShort && (part.Ahead || !open.Returned())
+	continues := open != nil && !cutShort && !(part.Counted && errors.Is(cause, syscall.ENOSPC)) && !open.Returned()
 	if continues || part.Exposed {
 		return d.abandon(cause)
 	}

@@ -35,8 +35,8 @@ type Part struct {
 	Mapped bool
 	// Exposed marks a part that the kernel has put in pages which a map may share. It cannot simply be refused.
 	Exposed bool
-	// Ahead marks a part that was fetched from its caller before the kernel has had an answer for those before it.
-	Ahead bool
+	// Counted marks a part before which its call may end if there is no room, since the caller is then given a short count that is true.
+	Counted bool
 }
 
 // A Call is a write(2) of which more may be coming.

@@ -30,11 +30,11 @@ func appends(r *request, call proc.Call, descriptorFlags uint32) (bool, error) {
 
 var errAmbiguous = fmt.Errorf("the write may be an append, and another node has moved the file's end: %w", syscall.ESTALE)
 
-// takeUnlessAmbiguous is take for a part whose call may have a RWF_APPEND that cannot be seen. If it starts at the end that the kernel knows,
+// takeUnlessAmbiguous is take for a part whose call may have a RWF_APPEND that cannot be seen. If it starts at an end that the kernel may have known,
 // and another node's bytes are there, then to append it and to leave it in place could each be wrong. It is refused, and the kernel given the true end for the next try.
 func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() error) error {
 	least, most := f.record.KernelSize()
-	if w.Offset < least || w.Offset > most {
+	if (w.Offset < least || w.Offset > most) && !r.mayHaveSeen(f, w.Offset) {
 		return f.record.Write(r.ctx, w, take)
 	}
 	w.Ordered = true // the delegation keeps the size true until the part is published
@@ -48,7 +48,7 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 		return err
 	}
 	if least != most || w.Begun {
-		if held, unknown := r.fs.peek(r.inode, r.fs.unchanged(r.inode), func(int) {}); unknown == nil && held != w.Offset {
+		if held, unknown := r.fs.peek(r.inode, r.fs.unchanged(r.inode), func(int) {}); unknown == nil && held != w.Offset && !r.mayHaveSeen(f, w.Offset) {
 			return f.record.Write(r.ctx, w, take)
 		}
 	}

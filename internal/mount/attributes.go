@@ -75,6 +75,7 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	if isDir(node) {
 		return fs.statDir(r, node)
 	}
+	defer r.outsideWrites()
 	fs.publishForWriter(r)
 	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
@@ -114,6 +115,7 @@ func (fs *filesystem) publishForWriter(r *request) {
 
 // statOpen is stat for a read of pages or a seek to the end. Those go by the kernel's size, whatever the reply says.
 func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
+	defer r.outsideWrites()
 	if !f.direct {
 		if attr, err = f.Attr(r.ctx); err == nil {
 			attr.Size, err = f.record.Settle(r.ctx, uint32(r.thread()))
@@ -164,7 +166,7 @@ func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRe
 		})
 	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode
 		return fs.change(r, r.inode, vfs.Change{DropTo: math.MaxInt64}, apply)
-	case f != nil && fs.mayBeRollback(r, request.Size) && !f.record.IsKeptBelow(request.Size): // an allocation cannot lower the kernel's size
+	case f != nil && fs.mayBeRollback(r, f, request.Size) && !f.record.IsKeptBelow(request.Size): // an allocation cannot lower the kernel's size
 		apply = func() (api.Attr, error) { return fs.refuseRollback(r, request.Size) }
 	case f != nil:
 		apply = func() (api.Attr, error) { return f.SetAttr(r.ctx, r.caller, request) }

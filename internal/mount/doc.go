@@ -6,7 +6,7 @@
 // ordering.go publishes a file before a rename or a link gives it a name.
 // mount.go serves them, and mountpoint.go clears what an earlier mount has left. predecessor.go waits for its process.
 // export.go finds files by their handles, and listings.go keeps new names out of listings that are under way.
-// rejoin.go carries "paddock rejoin" to the mount's process, and takers.go remembers who holds locks for the next mount.
+// rejoin.go carries "paddock rejoin" to the mount's process, and takers.go remembers who holds locks for the next mount. heirs.go finds who shares them.
 //
 // The other files work around the kernel, which takes itself for the only one that changes
 // the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.
@@ -20,6 +20,7 @@
 //	copies.go    where a sendfile(2) or a copy_file_range(2) ends
 //	appends.go   whether it is an append
 //	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
+//	starts.go    which of the kernel's sizes its call may have gone by
 //	signals.go   whether an interrupt is meant to stop the caller
 //	setuid.go    whether its caller may leave a file setuid
 //	squash.go    whether it is for an access(2) that a squashed root must be refused

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -27,6 +28,7 @@ type openFile struct {
 	stores bool // so a map of it can be stored to
 	syncs  bool // it has O_DSYNC
 
+	openedAt  time.Time
 	lockCalls lockCalls
 
 	// These find the ends of its calls; see calls.go.
@@ -124,13 +126,10 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if !f.direct && f.reads {
 		f.record.ExpectCachedReads()
 	}
-	// A reader's close has nothing to do, unless it is to drop its process's locks.
-	if mode == syscall.O_RDONLY && !handle.MayBeLocked() {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
-	}
 	if f.reads {
 		fs.follow(f.record)
 	}
+	f.openedAt = time.Now()
 	out.Fh = fs.files.add(f)
 	return nil
 }
@@ -177,6 +176,10 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	}
 	err := fs.write(&r, f, in, data)
 	fs.truncators.Remove(r.thread())
+	f.record.Answering()
+	if taken, short := errors.AsType[shortWrite](err); short {
+		return uint32(taken), r.endChange(nil)
+	}
 	return uint32(len(data)), r.endChange(err)
 }
 
@@ -250,11 +253,14 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	f := fs.files.get(in.Fh)
 	f.record.Heard(in.Pid)
 	f.lockCalls.closed(in.LockOwner)
+	if f.reads && !f.stores {
+		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
+	}
 	// An exit, an exec and dup2(2) also close descriptors, and return no error for that.
-	listens := func() bool { return r.thread().IsIn(unix.SYS_CLOSE) }
+	listens := func() bool { return !r.thread().IsExecuting() && r.thread().IsIn(unix.SYS_CLOSE) }
 	var err error
 	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
-	if f.stores && f.record.MayHaveStores() && r.thread().MayBeIn(unix.SYS_CLOSE) {
+	if f.stores && f.record.MayHaveStores() && !r.thread().IsExecuting() && r.thread().MayBeIn(unix.SYS_CLOSE) {
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()

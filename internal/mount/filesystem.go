@@ -49,6 +49,7 @@ type filesystem struct {
 	// What it believes of pages and sizes.
 	inodes     *vfs.Table
 	followed   *lru.Cache[paddock.Inode, *followedFile]
+	callStarts callStarts
 	truncators truncators
 	visitors   visitors
 	loads      atomic.Int64 // that are under way

@@ -105,3 +105,13 @@ func TestALostLockBarsTheShellThatInheritedIt(t *testing.T) {
 	}
 	must(t, script.Wait())
 }
+
+func TestTheCloseOfAReadersDuplicateFreesItsLock(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	rival, reader := open(t, c.Mount(2), "f", os.O_CREATE|os.O_WRONLY), open(t, c.Mount(1), "f", os.O_RDONLY)
+	must(t, unix.FcntlFlock(reader.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
+	duplicate, err := unix.FcntlInt(reader.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	must(t, errors.Join(err, unix.Close(duplicate)))
+	must(t, unix.FcntlFlock(rival.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+}

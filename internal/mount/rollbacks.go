@@ -88,7 +88,7 @@ func (fs *filesystem) followsFeigned(r *request) bool {
 }
 
 // mayBeRollback is for a truncation through an open file. Ask before the kernel is given another size.
-func (fs *filesystem) mayBeRollback(r *request, size uint64) bool {
+func (fs *filesystem) mayBeRollback(r *request, f *openFile, size uint64) bool {
 	announced := fs.announcementOf(r)
 	switch call, _ := fs.callIn(r); {
 	case call.IsCounted(), call.Number == unix.SYS_IO_SUBMIT, call.Number == unix.SYS_IO_URING_ENTER: // a ring's own truncations are made by its workers
@@ -97,7 +97,7 @@ func (fs *filesystem) mayBeRollback(r *request, size uint64) bool {
 		return false
 	}
 	held, err := fs.peek(r.inode, fs.unchanged(r.inode), func(int) {})
-	return err == nil && held == size
+	return err != nil || held == size || r.mayHaveSeen(f, size)
 }
 
 // refuseRollback changes nothing, and fails unless the file has that size.

@@ -114,7 +114,7 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 			return err
 		}
 		s.taken, part.Offset = s.taken+uint64(len(part.Data)), part.Offset+uint64(len(part.Data))
-		if part.Data = nil; follows {
+		if part.Data, part.Counted = nil, true; follows {
 			part.Data = s.write.Read(buffer, s.taken, part.Offset)
 		}
 	}

@@ -244,7 +244,7 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 		}
 		r.size, r.answered, r.answeredAt = size, true, time.Now()
 		if c.Resizes {
-			f.keptUntil = time.Time{}
+			f.keptUntil, f.former = time.Time{}, nil
 		}
 		f.mayHave(size)
 		return nil

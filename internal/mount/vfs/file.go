@@ -55,7 +55,8 @@ type File struct {
 	yield    context.CancelCauseFunc // nil unless dropOrYield has busy
 
 	// See sizes.go.
-	least, most uint64    // of the size that the kernel has
+	least, most uint64 // of the size that the kernel has
+	former      []formerSize
 	offers      int       // that are under way
 	mayRise     time.Time // see Table.slack
 	grows       bool      // it did after its pages were last dropped

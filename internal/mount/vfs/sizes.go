@@ -40,6 +40,9 @@ func (f *File) isPlain() bool { return f.readers == 0 && f.serial == 0 }
 
 // mayHave notes that the kernel may come to have the size, even after a reply that is on its way.
 func (f *File) mayHave(size uint64) {
+	if r := f.unlanded; !f.has(size) && (r == nil || r.isWrite || !r.answered || r.size != size) {
+		f.noteFormer()
+	}
 	f.least, f.most, f.copierFinds = min(f.least, size), max(f.most, size), min(f.copierFinds, size)
 	if r := f.unlanded; r != nil && r.answered && size != r.size {
 		r.overtaken = true
@@ -152,6 +155,7 @@ func (f *File) raise(size uint64) {
 	r := f.unlanded
 	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size, maySleep) })
 	if raised {
+		f.noteFormer()
 		f.least = size
 	}
 	if r != nil && r != f.unlanded && !r.isWrite {

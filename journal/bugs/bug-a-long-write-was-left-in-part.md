@@ -1,0 +1,14 @@
+# A long write was left in part
+
+**Found by** an independent test of what the manual admitted.
+
+**How it showed.** A killed `pwrite` of 8 MiB left two versions mixed. A synced append by `io_submit` showed in parts, and a crash left one.
+
+**Cause.** Only appends, long vectors and synced blocking calls were fetched whole from their caller.
+
+**Fix.** Every direct write that may have a second part is fetched with its first, and those of `io_submit` are found by their control blocks. If the disks fill meanwhile, the call ends there, with a true count.
+Still in parts: callers that cannot be traced, io_uring, several appends to one file in one `io_submit`, and a killed write through the kernel's pages.
+
+**Test.** `mount`: `TestAKillTearsNoLongWrite`, `TestALongSyncedWriteByIOSubmitIsNeverSeenInPart`. Cases: `killed-long-write-is-whole`, `long-synced-asynchronous-append-is-whole`.
+
+**Cost.** Writes of about 1 MiB and more are copied twice more.
