@@ -160,13 +160,10 @@ func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRe
 	apply := func() (api.Attr, error) { return fs.client.SetAttr(r.ctx, r.caller, request) }
 	switch {
 	case request.Set == 0 && fs.followsFeigned(r):
-		return fs.change(r, r.inode, vfs.Change{}, func() (api.Attr, error) {
-			attr, _ := fs.client.OpenAttr(r.inode)
-			return attr, nil
-		})
+		return fs.endFeigned(r)
 	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode
 		return fs.change(r, r.inode, vfs.Change{DropTo: math.MaxInt64}, apply)
-	case f != nil && fs.mayBeRollback(r, f, request.Size) && !f.record.IsKeptBelow(request.Size): // an allocation cannot lower the kernel's size
+	case f != nil && fs.mayBeRollback(r, f, request.Size):
 		apply = func() (api.Attr, error) { return fs.refuseRollback(r, request.Size) }
 	case f != nil:
 		apply = func() (api.Attr, error) { return f.SetAttr(r.ctx, r.caller, request) }

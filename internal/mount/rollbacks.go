@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
 // When an asynchronous or O_DIRECT write past the end of a file fails, the kernel rolls it back: it truncates the file to the
@@ -72,6 +73,11 @@ func (fs *filesystem) feignsCapabilities(r *request) (feigns bool) {
 	return next.told > 0
 }
 
+// retractsFeigned reports whether a request for the value follows a feigned length. The kernel asks for both to answer a program.
+func (fs *filesystem) retractsFeigned(r *request) bool {
+	return fs.announcementOf(r).told > 0 && fs.truncators.Remove(r.thread())
+}
+
 // removesFeigned notes the removal of capabilityAttribute, and reports whether that was only feigned.
 func (fs *filesystem) removesFeigned(r *request) bool {
 	a := fs.announcementOf(r)
@@ -85,6 +91,22 @@ func (fs *filesystem) followsFeigned(r *request) bool {
 	a := fs.announcementOf(r)
 	attr, open := fs.client.OpenAttr(r.inode)
 	return a.removed && a.told > 1 && open && attr.Mode&(syscall.S_ISUID|syscall.S_ISGID) == 0
+}
+
+// endFeigned answers that change of nothing. The kernel announces no truncation after the allocation or write that follows, so it must have the true size.
+func (fs *filesystem) endFeigned(r *request) (attr api.Attr, err error) {
+	answer := func() (err error) {
+		attr, err = fs.change(r, r.inode, vfs.Change{}, func() (api.Attr, error) { return fs.latestAttr(r.inode) })
+		return err
+	}
+	if fs.threads.MayTrace(r.thread()) { // a ring's worker
+		err = answer()
+		return attr, err
+	}
+	file := fs.inodes.Use(r.inode)
+	defer file.Done()
+	err = file.KeepUntilWrite(r.ctx, answer)
+	return attr, err
 }
 
 // mayBeRollback is for a truncation through an open file. Ask before the kernel is given another size.

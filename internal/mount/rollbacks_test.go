@@ -108,3 +108,26 @@ func TestLaterCallsDoNotRenewALookAtCapabilities(t *testing.T) {
 		expectContent(t, c.Mount(2), name, []byte("another node's"))
 	}
 }
+
+func TestAnUntracedCallerIsToldOfNoCapabilities(t *testing.T) {
+	t.Parallel()
+	f := open(t, mountThrough(t, smallCluster(t), withoutTracing), "f", os.O_CREATE|os.O_WRONLY)
+	if length, err := unix.Fgetxattr(int(f.Fd()), "security.capability", nil); err == nil {
+		t.Errorf("the attribute has %d bytes", length)
+	}
+}
+
+func TestAFailedWriteAfterAnUntracedAllocationLengthensNothing(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	unreadable, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	defer unix.Munmap(unreadable)
+	f := open(t, mountThrough(t, c, withoutTracing), "log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	_, err = f.WriteString("long line")
+	must(t, errors.Join(err, f.Sync(), os.Truncate(c.Mount(2, "log"), 4), unix.Fallocate(int(f.Fd()), 0, 0, 1)))
+	if result := submit(t, f, unreadable, 0); result != -int64(unix.EFAULT) {
+		t.Fatalf("the write gave %d", result)
+	}
+	expectContent(t, c.Mount(2), "log", []byte("long"))
+}

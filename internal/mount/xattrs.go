@@ -17,6 +17,9 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	if name == capabilityAttribute && len(into) == 0 && fs.feignsCapabilities(&r) {
 		return 1, r.end(syscall.ERANGE)
 	}
+	if name == capabilityAttribute && len(into) > 0 && fs.retractsFeigned(&r) {
+		return 0, r.end(syscall.ENODATA) // after EOPNOTSUPP the kernel would ask for the length again, and pass that on
+	}
 	var value []byte
 	var err error
 	if acl.IsName(name) {

@@ -186,7 +186,9 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 			return err
 		}
 		f.writer, f.unfinished, f.copierFinds = w.Thread, w.Unfinished, max(f.least, end)
-		if kept {
+		if kept && f.keptUntilWrite {
+			f.keptUntil, f.keptForWrite = time.Time{}, false
+		} else if kept {
 			f.keptUntil, f.keptForWrite = time.Now().Add(keptFor), false
 		}
 		f.unlanded, f.most = &reply{thread: w.Thread, size: end, answered: true, isWrite: true}, max(f.most, end)

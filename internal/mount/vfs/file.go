@@ -42,9 +42,10 @@ type File struct {
 	mayAsk      time.Time // so that the writer of a file that grows does not wait out the slack too
 
 	// See keeping.go.
-	keepers      int
-	keptUntil    time.Time
-	keptForWrite bool // none has come yet; a shell closes a duplicate before its first
+	keepers        int
+	keptUntil      time.Time
+	keptForWrite   bool // none has come yet; a shell closes a duplicate before its first
+	keptUntilWrite bool
 
 	// busy keeps loads out while the bytes, the size or the pages are being changed.
 	busy bool

@@ -25,7 +25,7 @@ func (f *File) Keep(ctx context.Context, locked bool, change func() error) (err 
 	if locked {
 		defer f.beginLocked()()
 	}
-	if locked && f.held == delegation.Exclusive {
+	if locked && f.held == delegation.Exclusive && !(f.keptUntilWrite && f.isKept()) { // or else it did, earlier in this call
 		if err := f.standIn(ctx); err != nil {
 			return err
 		}
@@ -36,14 +36,23 @@ func (f *File) Keep(ctx context.Context, locked bool, change func() error) (err 
 	f.users, f.keepers = f.users-1, f.keepers+1
 	f.unlocked(func() { err = change() })
 	f.keepers, f.usedAt, f.keptUntil, f.keptForWrite = f.keepers-1, time.Now(), time.Now().Add(keptFor), true
+	f.keptUntilWrite = false
 	return err
 }
 
-// IsKeptBelow reports whether the file is being kept, and is shorter than the size.
-func (f *File) IsKeptBelow(size uint64) bool {
+// KeepUntilWrite is Keep for a change under the inode's lock that is followed by an allocation or by a write. A write does not prolong it.
+func (f *File) KeepUntilWrite(ctx context.Context, change func() error) error {
+	f.mu.Lock()
+	kept := f.isKept()
+	f.mu.Unlock()
+	if kept {
+		return change()
+	}
+	err := f.Keep(ctx, true, change)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.isKept() && f.size(size) < size
+	f.keptUntilWrite = true
+	return err
 }
 
 func (f *File) isKept() bool {
