@@ -240,3 +240,9 @@ func (c *Client) Between(inode paddock.Inode, thread uint32) {
 		d.endCall()
 	}
 }
+
+// Abandon fails the file's writers, and drops what they have not published.
+func (h *Handle) Abandon(cause error) error {
+	defer h.draft.awaitWithdrawal()
+	return h.draft.abandon(cause)
+}

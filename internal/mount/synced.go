@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -107,7 +108,11 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 			whole.Store(true)
 			return nil
 		}
-		err := f.take(r, part, false)
+		take := f.takeFetched
+		if s.taken < s.arrived {
+			take = func(r *request, part client.Part) error { return f.take(r, part, false) }
+		}
+		err := take(r, part)
 		if s.full = errors.Is(err, syscall.ENOSPC) && s.taken >= s.arrived && f.Err() == nil; s.full {
 			part.Data, follows = nil, false // the call ends here, and its count will say so
 		} else if err != nil {
@@ -119,4 +124,16 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 		}
 	}
 	return syscall.ENOTCONN
+}
+
+// takeFetched is take for a part that follows others of its call. A kill ends only a wait for that very part, and then none of the call is published.
+func (f *openFile) takeFetched(r *request, part client.Part) error {
+	own := *r
+	own.ctx = &signalWatch{caller: r.thread(), interrupted: r.ctx.interrupted, began: time.Now(), savesWrites: true}
+	defer own.ctx.stop()
+	err := f.take(&own, part, false)
+	if err != nil && own.ctx.Err() != nil {
+		return f.Abandon(err)
+	}
+	return err
 }
