@@ -25,8 +25,8 @@ type reply struct {
 	size       uint64
 	answered   bool
 	answeredAt time.Time
-	// overtaken says that the kernel may be left with another size.
-	overtaken bool
+	// overtaken says that the kernel may be left with another size, and undercut that this may be a smaller one.
+	overtaken, undercut bool
 	// isWrite marks one that can only raise the size, and that more parts of its call may follow.
 	isWrite bool
 	// undelegated marks one that no delegation waits for, so the next reader must.

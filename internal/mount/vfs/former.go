@@ -25,7 +25,11 @@ func (f *File) noteFormer() {
 		f.former[1].least, f.former[1].most = min(f.former[0].least, f.former[1].least), max(f.former[0].most, f.former[1].most)
 		f.former = slices.Delete(f.former, 0, 1)
 	}
-	f.former = append(f.former, formerSize{f.least, f.most, time.Now()})
+	least := f.least
+	if r := f.unlanded; r != nil && r.answered && !r.undercut && f.offers == 0 {
+		least = max(least, r.size) // no other call gets the inode's lock before that has landed
+	}
+	f.former = append(f.former, formerSize{least, f.most, time.Now()})
 }
 
 // MayHaveHad reports whether the kernel may have gone from that size to another since then, and since Answering.

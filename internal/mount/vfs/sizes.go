@@ -45,7 +45,7 @@ func (f *File) mayHave(size uint64) {
 	}
 	f.least, f.most, f.copierFinds = min(f.least, size), max(f.most, size), min(f.copierFinds, size)
 	if r := f.unlanded; r != nil && r.answered && size != r.size {
-		r.overtaken = true
+		r.overtaken, r.undercut = true, r.undercut || size < r.size
 	}
 }
 
