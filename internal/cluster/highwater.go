@@ -33,12 +33,29 @@ func (c *Config) HighWater(name string) HighWater {
 	return note
 }
 
-// NoteHighWater replaces the named server's note, durably.
-func (c *Config) NoteHighWater(name string, note HighWater) error {
+// NoteHighWater replaces the named server's note. Unless it is durable, a power cut may bring back the last one.
+func (c *Config) NoteHighWater(name string, note HighWater, durable bool) error {
 	path := c.HighWaterPath(name)
+	text := fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken)
+	if !durable && overwrite(path, text) {
+		return nil
+	}
 	if err := os.Mkdir(filepath.Dir(path), 0o755); err == nil {
 		syncDir(c.Dir())
 	}
-	return WriteFile(path, fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t\n", c.Filesystem,
-		note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken), 0o644)
+	return WriteFile(path, text, 0o644)
+}
+
+// overwrite reports whether it has replaced a file of the same length. A note fits in a sector, so no power cut tears that.
+func overwrite(path string, text []byte) bool {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || info.Size() != int64(len(text)) {
+		return false
+	}
+	_, err = file.Write(text)
+	return err == nil
 }

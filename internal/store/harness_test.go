@@ -223,7 +223,7 @@ func (c *cluster) tryStart(s *server) (err error) {
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
 	config.NearBlockServers = s.near
 	if c.keepsNotes {
-		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater) {
+		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater, _ bool) {
 			if !l.crashed.Load() {
 				s.highWater.Store(&note)
 			}

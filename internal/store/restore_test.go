@@ -86,6 +86,28 @@ func TestDisksThatAllWentBackWaitForTheRightOnes(t *testing.T) {
 	})
 }
 
+func TestDisksThatAllWentBackByOneChangeServeNothing(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.keepsNotes, c.config.BlockServers = true, nil
+		c.boot()
+		c.put(key(0, "k"), "old")
+		time.Sleep(6 * time.Second)
+		var copies []*vfs.MemFS
+		for _, s := range c.servers {
+			copies = append(copies, s.copyDisk())
+		}
+		c.put(key(0, "k"), "new")
+		time.Sleep(20 * time.Millisecond)
+		c.crash(c.servers...)
+		for i, s := range c.servers {
+			s.fs = copies[i]
+		}
+		c.start(c.servers...)
+		c.expectSilence()
+	})
+}
+
 func TestARestoreByABareMajorityTakesTheLatestCopyAndRefillsTheLateServer(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 3, func(t *testing.T, c *cluster) {

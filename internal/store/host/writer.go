@@ -53,6 +53,7 @@ func (n *node) writeLogs(ctx context.Context) {
 		}
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		n.written.Ring()
+		n.unnoted.Ring()
 		n.post(func() {
 			for _, w := range writes {
 				w.group.synced(w)
