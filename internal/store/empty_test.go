@@ -216,3 +216,21 @@ func TestADiskThatIsReallyNewJoinsOnceTheOthersHaveTheirsBack(t *testing.T) {
 		c.expect(key(0, "k"), "v")
 	})
 }
+
+func TestAServerWhoseDirectoryIsDeletedStops(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.put(key(0, "k"), "v")
+		s := c.leader(0)
+		stopped := s.life.Load().done
+		c.must(s.fs.RemoveAll("data"))
+		select {
+		case <-stopped:
+		case <-time.After(5 * time.Second):
+			t.Fatal("it runs on")
+		}
+		c.crash(s)
+		c.expect(key(0, "k"), "v")
+	})
+}

@@ -71,6 +71,8 @@ type Database struct {
 	// writers admits those who may be inside Pebble's commit path. The rest wait
 	// here, because waiting on Pebble's own mutex would stop virtual time.
 	writers chan struct{}
+	dir     string
+	id      fileID
 }
 
 // readable is as much of a pebble.DB as changes nothing. A batch is for Database.Commit.
@@ -112,7 +114,12 @@ func (d *Disk) open(name string, options *pebble.Options, writers int) (*Databas
 	db, err := pebble.Open(d.path(name), options)
 	switch {
 	case err == nil:
-		return &Database{db, db, d, options, make(chan struct{}, writers)}, nil
+		id, err := d.identify(name)
+		if err != nil {
+			db.Close()
+			return nil, err
+		}
+		return &Database{db, db, d, options, make(chan struct{}, writers), name, id}, nil
 	case d.Err() != nil:
 		return nil, d.Err()
 	case isEnvironment(err):

@@ -14,9 +14,12 @@ import (
 const flushInterval = 2 * time.Second
 
 // watchSpace notices a disk that is filling up, while there is still room for the
-// flushes and compactions that deletes need before they give any back.
+// flushes and compactions that deletes need before they give any back. It also notices one that is gone.
 func (n *node) watchSpace() error {
 	for flushedAt := time.Now(); ; {
+		if err := n.disk.CheckPresent(); err != nil {
+			return err
+		}
 		total, free := n.disk.Usage()
 		reserve := n.reserve(total)
 		full := free < reserve
