@@ -230,7 +230,7 @@ func TestAServerWhoseDirectoryIsDeletedStops(t *testing.T) {
 		case <-time.After(5 * time.Second):
 			t.Fatal("it runs on")
 		}
-		c.crash(s)
+		s.life.Store(nil)
 		c.expect(key(0, "k"), "v")
 	})
 }

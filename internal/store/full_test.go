@@ -44,10 +44,12 @@ func TestANearlyFullServerTakesASnapshotOnlyIfThatShrinksItsState(t *testing.T) 
 }
 
 // tableBytes returns the size of the files that hold the server's state.
-func (s *server) tableBytes() (bytes uint64) {
-	names, _ := s.fs.List("data/state")
+func (s *server) tableBytes() uint64 { return s.tableBytesIn("data/state/") }
+
+func (s *server) tableBytesIn(dir string) (bytes uint64) {
+	names, _ := s.fs.List(dir)
 	for _, name := range names {
-		if info, err := s.fs.Stat("data/state/" + name); err == nil && strings.HasSuffix(name, ".sst") {
+		if info, err := s.fs.Stat(dir + name); err == nil && strings.HasSuffix(name, ".sst") {
 			bytes += uint64(info.Size())
 		}
 	}
@@ -151,4 +153,23 @@ func (c *cluster) logBytes(s *server) (bytes int) {
 		bytes += len(rows.Value())
 	}
 	return bytes
+}
+
+func TestALogGivesBackItsRoomOnADiskThatIsFilling(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		leader := c.leader(0)
+		hung, recovered := c.except(leader)[0], make(chan struct{})
+		hung.onSync.Store(new(func() error { <-recovered; return nil }))
+		fill(c, 0, 6<<20) // much of it before the follower knows that it is unwell
+		leader.usage.Store(&vfs.DiskUsage{TotalBytes: 256 << 20, AvailBytes: 6 << 20})
+		time.Sleep(5 * time.Second)
+		if bytes := leader.tableBytesIn("data/log/"); bytes > minMemoryBytes {
+			t.Errorf("the leader's log takes %d bytes", bytes)
+		}
+		leader.usage.Store(nil)
+		close(recovered)
+		c.awaitHealth()
+	})
 }

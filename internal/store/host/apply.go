@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/paddockfs/paddock/internal/store/disk"
@@ -161,14 +162,36 @@ func (g *group) applyAll(jobs []applyJob, gathered *writeSet) error {
 func (g *group) trimLog() {
 	for len(g.checkpoints) > keptCheckpoints {
 		oldest := g.checkpoints[0]
-		if oldest.Index > g.log.progress.Applied.Index || len(g.streams) > 0 ||
-			len(g.checkpoints) < maxCheckpoints && g.isAwaited(oldest.Index) {
+		if oldest.Index > g.log.progress.Applied.Index || g.isAwaited(oldest.Index) {
 			return
 		}
 		g.checkpoints, g.log.start = g.checkpoints[1:], oldest
 		g.applyJobs.add(applyJob{truncate: oldest})
 		g.applyJobs.Ring()
 	}
+}
+
+// isAwaited reports whether the entry is to be kept for a follower. One whose disk hangs goes on reporting, but takes nothing,
+// and the log would grow until this disk was full too. A snapshot is given up last, since the next might fare no better.
+func (g *group) isAwaited(index uint64) (awaited bool) {
+	n := g.node
+	// Every partition may keep as much, and a compaction holds it twice.
+	extraBytes := 2 * int64(len(g.checkpoints)-keptCheckpoints) * int64(n.logBytes/keptCheckpoints*len(n.slots))
+	spareBytes := n.spareBytes.Load()
+	hasRoom := len(g.checkpoints) < maxCheckpoints && extraBytes < spareBytes
+	isWell := func(replica uint64) bool {
+		peer := n.peer(serverOf(replica))
+		return n.isAlive(g.partition, replica) && (peer == nil || !peer.report.Unwell)
+	}
+	for replica := range g.streams {
+		awaited = awaited || extraBytes < spareBytes || isWell(replica)
+	}
+	if g.leading && hasRoom {
+		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
+			awaited = awaited || member.Match < index && isWell(id)
+		})
+	}
+	return awaited
 }
 
 // truncate deletes entries, once the state no longer needs them to recover from a crash.

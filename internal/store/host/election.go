@@ -160,18 +160,6 @@ func (g *group) isRestless() bool {
 	return restless || 2*heard <= len(g.members().Voters)
 }
 
-// isAwaited reports whether a follower that is up still needs the entry from this leader.
-// One whose disk hangs goes on reporting, but takes nothing, and the log would grow until this disk was full too.
-func (g *group) isAwaited(index uint64) (awaited bool) {
-	if g.leading {
-		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
-			peer := g.node.peer(serverOf(id))
-			awaited = awaited || member.Match < index && g.node.isAlive(g.partition, id) && (peer == nil || !peer.report.Unwell)
-		})
-	}
-	return awaited
-}
-
 // lagging returns the members that lack entries which were committed a while ago.
 func (g *group) lagging() (ids []uint64) {
 	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {

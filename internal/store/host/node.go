@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -77,6 +78,9 @@ type node struct {
 	peers  atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
 	routes atomic.Pointer[route.Map]
 	full   atomic.Bool
+	// spareBytes is the disk's room beyond twice its reserve. WantsRoom is rung while there is none.
+	spareBytes atomic.Int64
+	wantsRoom  wait.Bell
 
 	// The rest belongs to the loop.
 
@@ -114,7 +118,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 		Host: h, disk: d, behind: behind, order: o, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
-		slots: make([]slot, partitions), replace: wait.NewBell(), marked: make(chan struct{}),
+		slots: make([]slot, partitions), replace: wait.NewBell(), wantsRoom: wait.NewBell(), marked: make(chan struct{}),
 	}
 	n.unnoted, n.reseat, n.raises = wait.NewBell(), wait.NewBell(), make(chan chan uint64)
 	n.attestRounds, n.attested = make(chan attestRound, 1), make([]holding, partitions)
@@ -124,6 +128,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	if total, _ := d.Usage(); total > 0 {
 		budget = min(budget, total/16)
 	}
+	n.spareBytes.Store(math.MaxInt64)
 	n.logBytes = int(budget) / partitions
 	for p := range n.slots {
 		n.slots[p].claimedAt, n.slots[p].receiving = longAgo, make(chan struct{}, 1)
@@ -150,6 +155,7 @@ func (n *node) run(ctx context.Context) error {
 	n.workers.Go(n.attest)
 	n.work(n.keepSeats)
 	n.work(n.watchSpace)
+	n.work(n.shrinkLog)
 	n.work(func() error { return n.disk.Patrol(ctx) })
 	n.loop()
 	n.disk.Patient.Store(false)

@@ -13,6 +13,9 @@ import (
 // A full disk's state is flushed every flushInterval. Deletes give no room back while they sit in memory.
 const flushInterval = 2 * time.Second
 
+// After a look at the log's size, the disk rests this many times as long as that took.
+const shrinkRest = 3
+
 // watchSpace notices a disk that is filling up, while there is still room for the
 // flushes and compactions that deletes need before they give any back. It also notices one that is gone.
 func (n *node) watchSpace() error {
@@ -32,13 +35,31 @@ func (n *node) watchSpace() error {
 			}
 			flushedAt = time.Now()
 		}
+		if total > 0 {
+			n.spareBytes.Store(free - 2*reserve)
+		}
 		pause := time.Second
 		if free < 2*reserve {
 			pause /= 10
+			n.wantsRoom.Ring()
 		}
 		if !wait.For(n.ctx, pause) {
 			return nil
 		}
+	}
+}
+
+// shrinkLog frees truncated entries while there is no room to spare. Pebble does so only as more are written, and on a full disk none are.
+func (n *node) shrinkLog() error {
+	for {
+		if _, err := await(n.ctx, n, n.wantsRoom); err != nil {
+			return nil
+		}
+		began := time.Now()
+		if err := n.disk.Log.Shrink(n.ctx, uint64(2*n.logBytes*len(n.slots))); err != nil {
+			return err
+		}
+		wait.For(n.ctx, shrinkRest*time.Since(began))
 	}
 }
 
