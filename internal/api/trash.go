@@ -64,6 +64,8 @@ type ListTrashReply struct {
 	RestoredFrom TrashName
 	// Unless they are zero, it has lost entries that were deleted by ThinnedThrough, and keeps from the caller some that were by WithheldThrough.
 	ThinnedThrough, WithheldThrough int64
+	// These are as in schema.TrashState.
+	ExpiredThrough, ExpiredBeside int64
 }
 
 // A TrashEntry describes what was deleted.

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -36,6 +36,8 @@ func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.RestoredFrom.Deleted)
 	o = msgp.AppendInt64(o, z.ThinnedThrough)
 	o = msgp.AppendInt64(o, z.WithheldThrough)
+	o = msgp.AppendInt64(o, z.ExpiredThrough)
+	o = msgp.AppendInt64(o, z.ExpiredBeside)
 	return
 }
 
@@ -173,6 +175,22 @@ func (z *ListTrashReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiredThrough, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpiredBeside, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredBeside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -191,7 +209,7 @@ func (z *ListTrashReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -52,6 +53,9 @@ type restoration struct {
 	filling *errgroup.Group
 	mu      sync.Mutex
 	result  Result
+	// oldest is when the first of the restored entries was deleted. Expired has the ExpiredBeside of directories.
+	oldest  int64
+	expired map[string]int64
 }
 
 // Restore puts back the newest version of a path, and of every name that is missing below it. It replaces nothing.
@@ -59,9 +63,15 @@ type restoration struct {
 func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Result, error) {
 	filling, ctx := errgroup.WithContext(ctx)
 	filling.SetLimit(directoriesAtOnce)
-	r := &restoration{walk: walk{ctx, fs}, since: options.Since, filling: filling, result: Result{Left: map[string]error{}}}
+	r := &restoration{walk: walk{ctx, fs}, since: options.Since, filling: filling, result: Result{Left: map[string]error{}},
+		oldest: math.MaxInt64, expired: map[string]int64{}}
 	filling.Go(func() error { return r.begin(at, options) })
 	err := filling.Wait()
+	for dir, beside := range r.expired {
+		if r.oldest <= beside {
+			r.leave(dir, ErrThinned)
+		}
+	}
 	if err == nil && r.result.Restored == 0 && len(r.result.Left) == 0 {
 		err = fmt.Errorf("%q: %w", at, ErrNotInTrash)
 	}
@@ -149,7 +159,7 @@ func (r *restoration) restore(e Entry, rewind bool) error {
 	case err == nil:
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.result.Restored++
+		r.result.Restored, r.oldest = r.result.Restored+1, min(r.oldest, e.Deleted)
 	}
 	return err
 }
@@ -221,6 +231,11 @@ func (r *restoration) fill(at string, from []directory) error {
 	} else if found.withheldThrough >= max(r.since, 1) {
 		r.leave(at, ErrWithheld)
 	}
+	if found.expiredThrough >= max(r.since, 1) {
+		r.mu.Lock()
+		r.expired[at] = found.expiredBeside
+		r.mu.Unlock()
+	}
 	subdirectories, err := r.fs.Subdirectories(at)
 	if err := unlessOutOfSight(at, err); err != nil {
 		return err
@@ -251,7 +266,7 @@ func (r *restoration) fill(at string, from []directory) error {
 func (r *restoration) unsucceeded(at string, versions []Entry) []Entry {
 	if len(versions) > 0 && versions[0].Cause != schema.Removed {
 		if _, err := r.fs.IsDir(at); err == nil {
-			return slices.DeleteFunc(versions, func(e Entry) bool { return !e.IsDir() })
+			return slices.DeleteFunc(versions, func(e Entry) bool { return !e.IsDir() && e.Cause != schema.Removed })
 		}
 	}
 	return versions

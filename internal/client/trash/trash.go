@@ -130,7 +130,7 @@ type listing struct {
 	entries []Entry // from the newest
 	mtime   int64   // of the first directory
 	// These are the latest of those in the replies. A directory that cannot be read withholds everything.
-	thinnedThrough, withheldThrough int64
+	thinnedThrough, withheldThrough, expiredThrough, expiredBeside int64
 }
 
 // list takes only as a request does.
@@ -153,6 +153,7 @@ func (w walk) list(at, only string, dirs ...directory) (found listing, _ error) 
 				found.mtime = page.Mtime
 			}
 			found.thinnedThrough, found.withheldThrough = max(found.thinnedThrough, page.ThinnedThrough), max(found.withheldThrough, page.WithheldThrough)
+			found.expiredThrough, found.expiredBeside = max(found.expiredThrough, page.ExpiredThrough), max(found.expiredBeside, page.ExpiredBeside)
 			if len(page.Entries) == 0 {
 				break
 			}

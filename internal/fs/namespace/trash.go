@@ -18,7 +18,7 @@ import (
 //   - A deleted directory expires no sooner than the entries in its own trash.
 //   - An entry leaves once, by Restore or by DropFromTrash. Restore fills only a free name.
 //   - A caller sees and restores an entry only if it could have removed it both then and now.
-//   - Where no policy is set, no rule reads another partition or writes a key for the trash.
+//   - Where no policy is set, no rule writes a key for the trash, and only the move of a tree reads another partition for it.
 
 // maxTrashLinks bounds the Inode record. Beyond it, only a file's last name is kept.
 const maxTrashLinks = 1024
@@ -131,6 +131,7 @@ func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) {
 
 // noteThinning marks the directory of an entry that is dropped, if a restore would miss the entry. It would if that goes before its time,
 // or if the directory was deleted soon after it: the removal of a tree takes a while, and so then does its expiry.
+// Of any other entry, only a restore can tell, by when the rest of its tree was deleted.
 func noteThinning(tx kv.Tx, link schema.TrashLink, entry *schema.TrashEntry, now int64) {
 	dir := node{link.Dir, schema.Decoded[schema.Inode](tx.Get(schema.InodeKey(link.Dir)))}
 	if dir.Inode == nil || entry.Cause != schema.Removed {
@@ -142,8 +143,13 @@ func noteThinning(tx kv.Tx, link schema.TrashLink, entry *schema.TrashEntry, now
 			missedUntil += max(later, 0)
 		}
 	}
-	if missedUntil > now {
-		state := dir.trashState()
+	state, kept := dir.trashState(), entry.Expires-link.Deleted
+	if link.Deleted > state.ExpiredThrough && missedUntil <= now {
+		// It is rounded up, since each change of a directory's record recalls that from every cache.
+		state.ExpiredThrough = link.Deleted + kept/16
+		state.ExpiredBeside = max(state.ExpiredBeside, state.ExpiredThrough+kept/2)
+		dir.save(tx)
+	} else if missedUntil > now {
 		state.ThinnedThrough, state.ThinnedUntil = max(state.ThinnedThrough, link.Deleted), max(state.ThinnedUntil, missedUntil+int64(expiryLag))
 		dir.save(tx)
 	}

@@ -9,12 +9,13 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Who could have deleted an entry depends on every directory above it, and a delete reads none of those. So a directory
 // that is moved, or given other permissions, remembers what has guarded it so far. That goes on guarding what was deleted meanwhile.
 
-// maxGuards bounds the Inode record. Beyond it, the oldest become one that admits only the directory's owner.
+// maxGuards bounds the Inode record. Beyond it, the oldest become one that admits only an owner whom both did.
 const maxGuards = 16
 
 func (n node) guard(until int64) schema.Guard {
@@ -34,7 +35,8 @@ func (c *Call) carryGuards(from, to, n node) {
 	if !n.IsDir() {
 		return
 	}
-	hasTrash := n.TrashState().Keep > 0 || c.keptUntil(n) > c.Now
+	// Any directory below may have a policy of its own.
+	mayHaveTrash := n.TrashState().Keep > 0 || c.keptUntil(n) > c.Now || kv.Counter(c.Tx.Get(schema.SubdirectoriesKey(n.id))) > 0
 	for dir := range c.upwardsFrom(from) {
 		if dir.id == to.id || dir.id == paddock.Root {
 			return
@@ -42,7 +44,7 @@ func (c *Call) carryGuards(from, to, n node) {
 		for _, g := range append(slices.Clip(dir.TrashState().Guards), dir.guard(c.Now)) {
 			n.addGuard(g)
 		}
-		if !hasTrash { // it is not worth reading other partitions
+		if !mayHaveTrash { // it is not worth reading other partitions
 			return
 		}
 	}
@@ -62,7 +64,10 @@ func (n node) addGuard(g schema.Guard) {
 	})
 	if state.Guards = append(state.Guards, g); len(state.Guards) > maxGuards {
 		a, b := state.Guards[0], state.Guards[1]
-		both := schema.Guard{From: min(a.From, b.From), Until: max(a.Until, b.Until), Mode: syscall.S_IFDIR | 0o700, UID: n.UID}
+		both := schema.Guard{From: min(a.From, b.From), Until: max(a.Until, b.Until), Mode: syscall.S_IFDIR, UID: a.UID}
+		if a.UID == b.UID {
+			both.Mode |= a.Mode & b.Mode & 0o700
+		}
 		state.Guards = slices.Replace(state.Guards, 0, 2, both)
 	}
 }

@@ -40,6 +40,7 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	state, look := dir.TrashState(), &lookIn{Call: c, dir: dir}
 	reply.Mtime, reply.RestoredFrom = dir.peekMtime(c.Tx), api.TrashName{Name: state.RestoredFrom.Name, Deleted: state.RestoredFrom.Deleted}
 	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
+	reply.ExpiredThrough, reply.ExpiredBeside = state.ExpiredThrough, state.ExpiredBeside
 	renewal := schema.ReadRenewal(c.Tx, dir.id.Partition(), c.Now)
 	if c.Now < state.ThinnedUntil || (len(rows) > 0 || dir.InTrash()) && c.Now < renewal.End(state.ThinnedThrough, state.ThinnedUntil) {
 		reply.ThinnedThrough = state.ThinnedThrough

@@ -28,6 +28,13 @@ func TestWhatWasDeletedOutOfAUsersReachStaysSo(t *testing.T) {
 			do(tr, (*Call).Rename, tr.renaming("other", "home/job", unix.RENAME_EXCHANGE))
 			return "other/out"
 		},
+		"it is given away, and changes often": func(tr *tree) string {
+			tr.setMode("home", 0o755)
+			for group := range uint32(2 * maxGuards) {
+				do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: tr.resolve("home"), Set: api.SetUID | api.SetGID | api.SetMode, UID: 7, GID: 100 + group, Mode: 0o750})
+			}
+			return "home/job/out"
+		},
 		"one above is opened": func(tr *tree) string {
 			tr.setMode("home", 0o755)
 			return "home/job/out"
@@ -116,4 +123,14 @@ func TestADirectorySaysThatItHasLostWhatWasDeletedWithIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATreeWithoutAPolicyGuardsTheTrashBelowIt(t *testing.T) {
+	tr := newTree(t, "home/", "home/work/", "home/work/job/", "home/work/job/out/", "home/work/job/out/bid")
+	tr.keep("home/work/job/out", time.Hour)
+	tr.setMode("home/work/job/out", 0o777)
+	tr.setMode("home", 0o700)
+	tr.must(tr.remove("home/work/job/out/bid"))
+	do(tr, (*Call).Rename, tr.renaming("home/work/job", "job", 0))
+	tr.expect("a stranger's restore", try(tr, asUser(7, (*Call).Restore), tr.restoring("job/out/bid")), syscall.ENOENT)
 }

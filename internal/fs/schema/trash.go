@@ -34,6 +34,8 @@ type TrashState struct {
 	ThinnedThrough, ThinnedUntil int64
 	// KeptFor is the longest that any entry behind KeptUntil was to be kept.
 	KeptFor time.Duration
+	// Entries that were deleted by ExpiredThrough have expired. Whatever was deleted by ExpiredBeside may have gone with them.
+	ExpiredThrough, ExpiredBeside int64
 }
 
 // A Guard is the permissions that a directory, or one above it, had from one time until another.

@@ -107,7 +107,8 @@ func (m *trashModel) restored() (tree map[string]string, isBlocked bool) {
 		slices.SortFunc(all, func(a, b *modelNode) int { return a.deletedAt - b.deletedAt })
 		newest := all[len(all)-1]
 		if tree[at] = newest.content; all[0].deletedAt == 0 {
-			tree[at], isBlocked = all[0].content, isBlocked || len(all) > 1 && !newest.wasSavedOver && newest.content != aDirectory
+			removed := slices.DeleteFunc(slices.Clone(all[1:]), func(n *modelNode) bool { return n.wasSavedOver })
+			tree[at], isBlocked = all[0].content, isBlocked || len(removed) > 0 && removed[len(removed)-1].content != aDirectory
 		}
 		isBlocked = isBlocked || tree[at] != aDirectory && slices.ContainsFunc(all, func(n *modelNode) bool { return n.content == aDirectory })
 	}
@@ -206,6 +207,43 @@ func TestAnInterruptedRestoreUnderAnotherNameGoesOn(t *testing.T) {
 		}
 		for _, name := range []string{"/first", "/second"} {
 			c.expectBytes(a, "old"+name, contentOf("shot"+name))
+		}
+	})
+}
+
+func TestARestoreNamesARemovedFileHoweverOftenItsSuccessorWasSaved(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		c.publish(a, "scene")
+		c.Must(a.Unlink("scene"))
+		for range 2 {
+			c.Must(a.WriteFile("scene", []byte("blank")))
+		}
+		if result, err := trash.Restore(c.ctx, trashOn{a}, "/", trash.Options{}); result.Left["/scene"] != trash.ErrNameTaken {
+			c.Errorf("got %+v, %v", result, err)
+		}
+	})
+}
+
+func TestARestoreNamesWhatHasExpiredOfItsOwnRemovalOnly(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		const brief = 10 * time.Second
+		c.setTrash(a, ".", time.Hour)
+		c.publish(a, "scene")
+		for _, dir := range []string{"earlier", "renders"} {
+			time.Sleep(brief)
+			c.Must(a.Mkdir(dir))
+			c.setTrash(a, dir, brief)
+			c.publish(a, dir+"/frame")
+			c.Must(a.RemoveAll(dir))
+		}
+		c.Must(a.Unlink("scene"))
+		time.Sleep(2 * brief)
+		result, err := trash.Restore(c.ctx, trashOn{a}, "/", trash.Options{})
+		if c.Must(err); !maps.Equal(result.Left, map[string]error{"/renders": trash.ErrThinned}) {
+			c.Errorf("it left %v", result.Left)
 		}
 	})
 }
