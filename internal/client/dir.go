@@ -100,6 +100,9 @@ func (d *Dir) Read(ctx context.Context, number uint64) ([]api.Listed, error) {
 	return d.entries[number-d.first:], nil
 }
 
+// Kept returns the entries that it remembers, and the number of the first. They are valid until the next call.
+func (d *Dir) Kept() (first uint64, entries []api.Listed) { return d.first, d.entries }
+
 // ResumeAfter starts afresh behind a name, which need not exist. It returns the number of the next entry.
 func (d *Dir) ResumeAfter(name string) uint64 {
 	const afterDotsAndName = 3

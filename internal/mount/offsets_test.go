@@ -46,6 +46,16 @@ func TestAListingGoesOnFromItsNameThroughAnotherOpen(t *testing.T) {
 				return here
 			})
 		},
+		"by the 32 bits that telldir may keep": func(t *testing.T, here, _ string) {
+			want := strings.Fields(shell(t, `cd "$1"; touch {10..49}; ls`, here))
+			var listed []string
+			for names, offset := listPart(t, here, 0); len(names) > 0; names, offset = listPart(t, here, int64(int32(offset))) {
+				listed = append(listed, names...)
+			}
+			if !slices.Equal(listed, want) {
+				t.Errorf("it listed %v", listed)
+			}
+		},
 		"on another mount": func(t *testing.T, here, there string) {
 			shell(t, `cd "$1"; touch {a..z}`, here)
 			first, offset := listPart(t, here, 0)
