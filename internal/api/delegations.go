@@ -48,6 +48,10 @@ type DelegateRequest struct {
 	Mode  Delegation
 	// Upgrade says that the caller relies on a shared delegation that it has had until now.
 	Upgrade bool
+	// Maps changes no delegation. The holder of the exclusive one says that it is about to load pages which can be stored to.
+	Maps bool
+	// LostStores says that stores to such pages have been dropped, under the delegation that it has had until now.
+	LostStores bool
 }
 
 // A ClaimRequest has what is in the way recalled, once earlier claims are served.

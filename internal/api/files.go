@@ -134,8 +134,10 @@ type Attr struct {
 	EmptiedAt uint64
 	// Writer has the exclusive delegation, unless it is 0 or has been fenced.
 	Writer paddock.Epoch
-	// ACL and DefaultACL are as in schema.Inode.
+	// These are as in schema.Inode.
 	ACL, DefaultACL string
+	Mapped, Torn    bool
+	LostStores      uint32
 }
 
 // IsDir reports whether the inode is a directory.

@@ -23,6 +23,8 @@ type SetLockRequest struct {
 	Inode  paddock.Inode
 	Lock   schema.Lock
 	Unlock bool
+	// Joins marks a shared lock whose taker has just found the file locked, and so may take it to be in use.
+	Joins bool
 }
 
 // A TestLockRequest asks what is in the way of a lock.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *SetLockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -28,6 +28,7 @@ func (z *SetLockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Unlock)
+	o = msgp.AppendBool(o, z.Joins)
 	return
 }
 
@@ -72,6 +73,14 @@ func (z *SetLockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Joins, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joins")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -86,7 +95,7 @@ func (z *SetLockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetLockRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + z.Lock.Msgsize() + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + z.Lock.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -194,6 +194,7 @@ type delegate struct {
 
 func (d delegate) Delegate(ctx context.Context, inode paddock.Inode, mode delegation.Mode, upgrade bool) (api.Attr, error) {
 	request := &api.DelegateRequest{Inode: inode, Mode: mode, Upgrade: upgrade}
+	request.LostStores = d.latest().delegations.HasLostStores(inode)
 	return d.seen(changeWithin(ctx, d.Client, d.lease, Caller{}, inode.Partition(), api.Delegate, request))
 }
 

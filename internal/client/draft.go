@@ -39,6 +39,7 @@ type draft struct {
 	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
 	hasStores bool   // some of them may be of a map
+	mapped    bool   // pages that a map could store to have been loaded while it was the file's
 	persisted bool   // a step has been tried again for the sake of stores, since the last publication
 	author    Caller
 	writtenAt int64
@@ -101,6 +102,9 @@ func (d *draft) fail(cause error) {
 	d.withdrawCommit()
 	if d.file.draft == d {
 		d.file.draft = nil
+	}
+	if d.hasStores {
+		d.life.delegations.LoseStores(d.file.inode)
 	}
 	if len(d.pieces) > 0 {
 		d.file.recallPages()

@@ -53,13 +53,14 @@ func (f *file) see(attr *api.Attr) api.Attr {
 
 // learn needs f.mu. An answer that was overtaken by a later one is ignored.
 func (f *file) learn(attr *api.Attr) (newest bool) {
-	if attr.Version < f.attr.Version {
+	if attr.Version < f.attr.Version || attr.Version == f.attr.Version && attr.LostStores < f.attr.LostStores {
 		return false
 	}
 	if attr.Version > f.attr.Version {
 		f.client.noteVersion(attr)
 		f.windows = nil
 	}
+	f.heedLostStores(attr)
 	f.attr = *attr
 	// During a publication the size may count some of the pieces already. Its end lays them out.
 	if f.draft != nil && f.draft.sent == nil {

@@ -35,6 +35,8 @@ type Handle struct {
 	wrote  atomic.Bool // or truncated
 	// closedDeaf says that a close has failed whose caller gets no error. That is how a shell closes, and it heeds no later one either.
 	closedDeaf atomic.Bool
+	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
+	metLock atomic.Bool
 	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
 	owner atomic.Pointer[uint64]
 }

@@ -220,6 +220,7 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 		return nil
 	}
 	request := &api.SetLockRequest{Inode: l.file.inode, Lock: l.own(lock), Unlock: unlock}
+	request.Joins = !unlock && l.handle.Load().metLock.Swap(false) && !lock.Exclusive
 	_, err := changeUnder(ctx, l.file.client, l.life, Caller{}, l.file.inode.Partition(), api.SetLock, request)
 	// Under an ended epoch the call may fail in any way, and that tells the owner that the lock is gone.
 	if unlock && (err == nil || l.life.ended() != nil) {

@@ -99,6 +99,7 @@ func (h *Handle) awaitLock(ctx context.Context, under *life, lock schema.Lock, i
 
 // TestLock is F_GETLK. A lock that another mount holds has no PID.
 func (h *Handle) TestLock(ctx context.Context, lock schema.Lock) (obstacle *schema.Lock, err error) {
+	defer func() { h.metLock.Store(obstacle != nil && lock.Exclusive) }()
 	obstacle, err = h.testLock(ctx, lock, false)
 	if obstacle == nil || !obstacle.Flock && obstacle.Owner&ofOpenFile == 0 {
 		return obstacle, err

@@ -48,6 +48,7 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.client.latest().delegations.LoseStores(f.inode)
 	if h.draft.fail(err); h.draft.loss == nil {
 		h.draft.heard = false
 		h.draft.noteLoss()

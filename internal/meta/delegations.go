@@ -15,6 +15,9 @@ func (f *files) delegate(ctx context.Context, r *api.DelegateRequest) (*api.Attr
 	}
 	ran := false // a receipt is no news: by repeating an old release, a holder could put off a revocation
 	attr, err := change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
+		if r.Maps {
+			return c.NoteMap(r)
+		}
 		if !f.arbiter.IsTurnOf(r.Inode, r.ID.Epoch, r.Mode) {
 			return nil, api.ErrDelegated
 		}

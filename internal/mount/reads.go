@@ -14,9 +14,16 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 		return 0, syscall.EAGAIN
 	}
 	defer fs.follow(f.record)
+	mayBeForMap := func() bool { return !f.record.IsReadBy(uint32(r.thread())) || r.thread().IsFaulting() }
+	read := func() (int, error) {
+		if err := f.AdmitPages(r.ctx, mayBeForMap); err != nil {
+			return 0, err
+		}
+		return f.ReadPages(r.ctx, into, offset)
+	}
 	for {
 		began := time.Now()
-		n, err := f.record.Load(r.ctx, uint32(r.thread()), offset, into, func() (int, error) { return f.ReadPages(r.ctx, into, offset) })
+		n, err := f.record.Load(r.ctx, uint32(r.thread()), offset, into, read)
 		if err == nil {
 			return n, cmp.Or(f.MayRead(r.ctx, r.caller), f.MayLoad())
 		}

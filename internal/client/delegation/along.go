@@ -66,7 +66,7 @@ func (h *Holder) BeginAcquiring(file paddock.Inode) (end func(Outcome)) {
 // The mount has returned the delegation, so all that was written under it is already waiting to be published.
 func (h *Holder) BeginReleasing(file paddock.Inode) (end func(Outcome)) {
 	return h.beginCall(file, func(r *record) bool {
-		return !r.calling && r.held != nil && r.held.returning && r.held.mode == Exclusive
+		return !r.calling && r.held != nil && r.held.returning && r.held.mode == Exclusive && !h.lostStores[file]
 	})
 }
 

@@ -58,6 +58,8 @@ type Holder struct {
 	goodFor time.Duration
 	watches map[paddock.Partition]*watch
 	creates map[*create]struct{}
+	// lostStores outlasts a record, since a release can fail.
+	lostStores map[paddock.Inode]bool
 	// ended says that the watches have gone. Only unleased is used from then on, and that is nil after Close.
 	ended    bool
 	unleased map[paddock.Inode]*unleased
@@ -66,7 +68,8 @@ type Holder struct {
 // NewHolder returns the holder for an epoch, which lasts as long as the context.
 func NewHolder(epoch context.Context, client Client, lease, patience time.Duration) *Holder {
 	return &Holder{client: client, epoch: epoch, patience: patience, longestWait: patience + 3*lease, goodFor: api.DelegationsGoodFor(lease),
-		watches: map[paddock.Partition]*watch{}, creates: map[*create]struct{}{}, unleased: map[paddock.Inode]*unleased{}}
+		watches: map[paddock.Partition]*watch{}, creates: map[*create]struct{}{}, unleased: map[paddock.Inode]*unleased{},
+		lostStores: map[paddock.Inode]bool{}}
 }
 
 // Acquire returns once the mount has at least that delegation, which may have been recalled already.

@@ -179,11 +179,16 @@ func (h *Holder) drain(file paddock.Inode, held *holding) {
 
 // delegate goes on though its waiters give up, so that its outcome is always known.
 func (h *Holder) delegate(r *record, mode Mode) {
-	file, upgrade := r.file, r.held != nil && mode == Exclusive
+	file, upgrade, tellsOfLoss := r.file, r.held != nil && mode == Exclusive, h.lostStores[r.file]
 	r.calling = true
 	h.client.Spawn(func() {
 		attr, err := h.client.Delegate(h.epoch, file, mode, upgrade)
-		h.update(file, func(r *record) { h.delegated(r, mode, attr.Version, err) })
+		h.update(file, func(r *record) {
+			if tellsOfLoss && err == nil {
+				delete(h.lostStores, file)
+			}
+			h.delegated(r, mode, attr.Version, err)
+		})
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
 	epoch := r.ID.Epoch
 	if r.Mode == api.NoDelegation {
-		return release(c.Tx, r.Inode, epoch), nil
+		return release(c.Tx, r.Inode, epoch, r.LostStores), nil
 	}
 	file, err := c.loadToDelegate(r.Inode, r.Mode)
 	if err != nil {
@@ -31,6 +31,9 @@ func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
 	live, void := file.conflicts(c.Tx, epoch, r.Mode)
 	if len(live) > 0 {
 		return nil, api.ErrDelegated
+	}
+	if file.forfeitIfVoid(c.Tx); r.LostStores && file.Writer == epoch {
+		file.forfeit(c.Tx)
 	}
 	if r.Mode == api.Shared {
 		c.Tx.Put(row, kv.CounterValue(1))
@@ -59,17 +62,19 @@ func (c *Call) InTheWay(r *api.ClaimRequest) ([]paddock.Epoch, error) {
 // unpublished bytes, so it stays, unless its epoch is over and a salvage or damage has hidden that from this partition.
 func Revoke(tx kv.Tx, id paddock.Inode, holder paddock.Epoch) {
 	if tx.Get(schema.ReaderKey(id, holder)) != nil || fenceRecorded(tx, holder) {
-		release(tx, id, holder)
+		release(tx, id, holder, true)
 	}
 }
 
-func release(tx kv.Tx, id paddock.Inode, holder paddock.Epoch) *api.Attr {
+func release(tx kv.Tx, id paddock.Inode, holder paddock.Epoch, lostStores bool) *api.Attr {
 	tx.Delete(schema.ReaderKey(id, holder))
 	file, err := loadFile(tx, id)
 	if err != nil {
 		return &api.Attr{}
 	}
-	if file.Writer == holder {
+	if file.Writer == holder && lostStores {
+		file.forfeit(tx)
+	} else if file.Writer == holder {
 		file.setWriter(tx, 0)
 	}
 	return file.attr()
@@ -119,5 +124,6 @@ func (n node) mayChangeBytes(tx kv.Tx, epoch paddock.Epoch) error {
 	if live, _ := n.conflicts(tx, epoch, api.Exclusive); len(live) > 0 {
 		return api.ErrDelegated
 	}
+	n.forfeitIfVoid(tx)
 	return nil
 }

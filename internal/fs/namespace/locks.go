@@ -25,18 +25,18 @@ func (c *Call) SetLock(r *api.SetLockRequest) (*wire.Empty, error) {
 	if r.Lock.Epoch != r.ID.Epoch || r.Lock.First > r.Lock.Last || r.Lock.Last > maxFileBytes {
 		return nil, syscall.EINVAL
 	}
-	held := locksOn(c.Tx, r.Inode)
-	if len(held) == 0 && !r.Unlock {
-		// Locks are freed with their inode, so any that exist show that it does.
-		if _, err := load(c.Tx, r.Inode); err != nil {
+	held := without(locksOn(c.Tx, r.Inode), r.Lock)
+	if !r.Unlock {
+		file, err := load(c.Tx, r.Inode)
+		if err != nil {
 			return nil, err
 		}
-	}
-	held = without(held, r.Lock)
-	if !r.Unlock {
 		var obstacle *schema.Lock
 		if held, obstacle = clearWay(c.Tx, held, r.Lock); obstacle != nil {
 			return nil, syscall.EAGAIN
+		}
+		if err := file.admitLock(c.Tx, r.Joins); err != nil {
+			return nil, err
 		}
 		held = with(held, r.Lock)
 	}

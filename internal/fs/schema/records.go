@@ -49,6 +49,10 @@ type Inode struct {
 	Trash *TrashState
 	// Incomplete is nil unless the file, or one beneath the directory, has lost writes that its mount had accepted.
 	Incomplete *Incomplete
+	// Mapped says that a Writer may have stores to a map that it has yet to publish. LostStores counts those that may have lost some.
+	// Torn says that nobody has started afresh since the last.
+	Mapped, Torn bool
+	LostStores   uint32
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

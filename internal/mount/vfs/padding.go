@@ -19,7 +19,7 @@ const fewThreads = 256
 // padding says who may have a file's padded page in hand.
 type padding struct {
 	page    span // empty if nobody can
-	threads map[uint32]bool
+	threads map[uint32]bool // with the answer to IsReadBy
 	lasting int // how many threads were left by the latest look
 
 	cachedReads bool
@@ -43,6 +43,13 @@ func (f *File) HasCachedReads() bool {
 	return f.padding.cachedReads
 }
 
+// IsReadBy reports whether the thread has begun a read(2) of the pages.
+func (f *File) IsReadBy(thread uint32) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.padding.threads[thread]
+}
+
 // noteReader is for a thread that is about to take pages.
 func (f *File) noteReader(thread uint32) {
 	p := &f.padding
@@ -64,7 +71,9 @@ func (f *File) forgetEndedReaders() {
 func (f *File) notePadding(thread uint32, end uint64) {
 	if end%pageBytes != 0 {
 		f.padding.page = pagesOf(end, end)
+		reads := f.padding.threads[thread]
 		f.noteReader(thread)
+		f.padding.threads[thread] = reads
 	}
 }
 

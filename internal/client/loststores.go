@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// A map that has lost stores has gone back in time, and its users must not go on as if it had not. See namespace/maps.go.
+// Those who hold a lock of the file get no more pages. The others hear of it at their next sync or unlock.
+
+var errLostStores = fmt.Errorf("a node may have lost its stores to a map of the file: %w", syscall.EIO)
+
+// AdmitPages must come before ReadPages, under the same delegation. It tells the servers of the first pages that a map could store to.
+func (h *Handle) AdmitPages(ctx context.Context, mayBeForMap func() bool) (err error) {
+	f, c := h.file, h.file.client
+	f.mu.Lock()
+	attr, d := f.attr, f.draft
+	news := d != nil && f.isStorable() && !(d.mapped && attr.Mapped)
+	f.mu.Unlock()
+	if err := f.refuseIfTorn(ctx, attr.Torn); err != nil || !news || c.Delegation(f.inode) != api.Exclusive || !mayBeForMap() {
+		return err
+	}
+	if !attr.Mapped {
+		request := &api.DelegateRequest{Inode: f.inode, Mode: api.Exclusive, Maps: true}
+		_, err = c.seen(changeUnder(ctx, c, d.life, Caller{}, f.inode.Partition(), api.Delegate, request))
+	}
+	if d.life.ended() != nil {
+		return nil // no store will be taken, and a fence must not kill a reader
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d.mapped = d.mapped || err == nil
+	return err
+}
+
+func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
+	lostHere := f.client.latest().delegations.HasLostStores(f.inode)
+	if !lostHere && !wasTorn || !f.isLocked() {
+		return nil
+	}
+	if !lostHere {
+		if attr, err := f.client.GetAttr(ctx, f.inode); err != nil || !attr.Torn { // a lock may just have ended that
+			return err
+		}
+	}
+	return errLostStores
+}
+
+// heedLostStores fails the next sync of each handle that is open, if the file has been mapped here. It needs f.mu.
+func (f *file) heedLostStores(attr *api.Attr) {
+	if attr.LostStores <= f.attr.LostStores || f.draft == nil || !f.draft.mapped || !f.isStorable() {
+		return
+	}
+	if last := f.client.losses.last(f.inode); last.err == nil || last.told && !last.incomplete { // or else that one must stay
+		f.client.losses.add(f.inode, attr.Version, errLostStores, true, nil)
+	}
+}

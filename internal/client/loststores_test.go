@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/delegation"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+var sharedLock, soleLock = schema.Lock{Owner: 1}, schema.Lock{Owner: 1, Exclusive: true}
+
+// fault does what a mount does before it loads a page, and keeps the delegation.
+func (b bench) fault(h *client.Handle, forMap bool) error {
+	b.Must(b.client.Acquire(b.Context(), h.Inode(), delegation.Exclusive))
+	return h.AdmitPages(b.Context(), func() bool { return forMap })
+}
+
+func (b bench) expectLostStores(what string, err error) {
+	b.Helper()
+	if !errors.Is(err, syscall.EIO) {
+		b.Errorf("%s gave %v", what, err)
+	}
+}
+
+func runWithTwoMaps(t *testing.T, test func(here, there bench, ours, theirs *client.Handle)) {
+	run(t, func(here bench) {
+		there := bench{here.Cluster, here.Mounts[1].Client()}
+		here.Must(here.Mounts[1].WriteFile("f", []byte("old")))
+		test(here, there, here.create("f", os.O_RDWR), there.create("f", os.O_RDWR))
+	})
+}
+
+func TestNoLockHolderGoesOnFromAMapThatLostStores(t *testing.T) {
+	for name, lose := range map[string]func(bench, *client.Handle){
+		"with their node": func(b bench, _ *client.Handle) { b.Must(b.Fence(b.client.Epoch())) },
+		"with their draft": func(b bench, h *client.Handle) {
+			h.WriteBack(b.Context(), []byte("new"), 0)
+			_ = h.AbandonPages()
+			b.client.Return(h.Inode())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+				ctx := here.Context()
+				here.Must(errors.Join(ours.TryLock(ctx, sharedLock), here.fault(ours, true)))
+				here.client.Return(ours.Inode())
+				here.Must(there.fault(theirs, true))
+				lose(there, theirs)
+				here.expectLostStores("a fault", here.fault(ours, true))
+				here.expectLostStores("a sync", ours.Sync(ctx))
+				later := here.create("f", os.O_RDWR)
+				here.expectLostStores("a lock beside the older one", later.TryLock(ctx, schema.Lock{Owner: 2}))
+				here.Must(ours.DropLocks(ctx, sharedLock.Owner))
+				here.Must(errors.Join(later.TryLock(ctx, schema.Lock{Owner: 2}), here.fault(later, true), later.Sync(ctx)))
+			})
+		})
+	}
+}
+
+func TestNobodyJoinsTheDeadUsersOfAMap(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		ctx := here.Context()
+		here.Must(errors.Join(theirs.TryLock(ctx, sharedLock), there.fault(theirs, true)))
+		if err := ours.TryLock(ctx, soleLock); !errors.Is(err, syscall.EAGAIN) {
+			here.Fatalf("the exclusive lock gave %v", err)
+		}
+		here.Must(here.Fence(there.client.Epoch()))
+		time.Sleep(time.Second)
+		here.expectLostStores("the shared lock", ours.TryLock(ctx, sharedLock))
+		here.Must(errors.Join(ours.TryLock(ctx, soleLock), here.fault(ours, true)))
+	})
+}
+
+func TestTheFenceOfAReaderOfPagesFailsNoMap(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		here.Must(errors.Join(ours.TryLock(here.Context(), sharedLock), there.fault(theirs, false), here.Fence(there.client.Epoch())))
+		here.Must(errors.Join(here.fault(ours, true), ours.Sync(here.Context())))
+	})
+}

@@ -1,0 +1,58 @@
+package namespace
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+// Programs that share a map take it that a store outlasts its process, as on one machine. SQLite keeps the index of its log so, and
+// rebuilds that only if nobody has a lock on it. But a node takes its unpublished stores with it. So the file's record notes
+// that they may be lost, and no lock is granted until all who had one then have let go, and the next user starts afresh.
+
+var errTorn = fmt.Errorf("stores to a map of the file were lost, and it still has locks from before that: %w", syscall.EIO)
+
+// NoteMap records that the file's exclusive delegations may guard stores from now on.
+func (c *Call) NoteMap(r *api.DelegateRequest) (*api.Attr, error) {
+	file, err := loadFile(c.Tx, r.Inode)
+	if err != nil {
+		return nil, err
+	}
+	if !file.Mapped && file.Writer == r.ID.Epoch {
+		file.Mapped = true
+		file.save(c.Tx)
+	}
+	return file.attr(), nil
+}
+
+// forfeit ends an exclusive delegation whose holder may not have published everything.
+func (n node) forfeit(tx kv.Tx) {
+	if n.Mapped {
+		n.LostStores, n.Torn, n.Mapped = n.LostStores+1, true, false
+	}
+	n.setWriter(tx, 0)
+}
+
+func (n node) forfeitIfVoid(tx kv.Tx) {
+	if n.Mapped && n.Writer != 0 && StandingOf(tx, n.id.Partition(), n.Writer).Fenced {
+		n.forfeit(tx)
+	}
+}
+
+// admitLock is for a lock that no other is in the way of.
+func (n node) admitLock(tx kv.Tx, joins bool) error {
+	if n.forfeitIfVoid(tx); !n.Torn {
+		return nil
+	}
+	isLive := func(lock schema.Lock) bool { return !StandingOf(tx, n.id.Partition(), lock.Epoch).Fenced }
+	if joins || slices.ContainsFunc(locksOn(tx, n.id), isLive) {
+		return errTorn
+	}
+	n.Torn = false
+	n.save(tx)
+	return nil
+}
