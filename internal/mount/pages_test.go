@@ -206,7 +206,8 @@ func storeFollowsSyncedWrite(t *testing.T, here, there string) {
 func TestAStoreThatUndoesASyncedWriteUnderWayIsKept(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1", "--lease", "30s")
-	put(t, c.Mount(1), "f", []byte("."))
+	put(t, c.Mount(1), "f", nil)
+	must(t, os.Truncate(filepath.Join(c.Mount(1), "f"), 1)) // a hole, since a load that comes just before the write must not wait for the block server
 	f, writer := open(t, c.Mount(1), "f", os.O_RDWR), open(t, c.Mount(1), "f", os.O_WRONLY|unix.O_DSYNC)
 	sent(t, f)
 	must(t, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)) // so the page is loaded twice
@@ -222,10 +223,10 @@ func TestAStoreThatUndoesASyncedWriteUnderWayIsKept(t *testing.T) {
 		written <- err
 	}()
 	clustertest.Eventually(t, "the page has the write", func() bool { return sent(t, f) == "R" })
-	pages[0] = '.'
+	pages[0] = 0
 	c.Resume("block1")
 	must(t, errors.Join(<-written, unix.Msync(pages, unix.MS_SYNC)))
-	expectContent(t, c.Mount(2), "f", []byte("."))
+	expectContent(t, c.Mount(2), "f", []byte{0})
 }
 
 func lockRefreshesMap(t *testing.T, here, there string) {
