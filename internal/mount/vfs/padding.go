@@ -18,9 +18,9 @@ const fewThreads = 256
 
 // padding says who may have a file's padded page in hand.
 type padding struct {
-	page    span // empty if nobody can
+	page    span            // empty if nobody can
 	threads map[uint32]bool // with the answer to IsReadBy
-	lasting int // how many threads were left by the latest look
+	lasting int             // how many threads were left by the latest look
 
 	cachedReads bool
 }
