@@ -83,12 +83,13 @@ func (v *volume) commitLoop() {
 func (v *volume) commit() error {
 	defer v.owe()()
 	v.mu.Lock()
-	b, tail := v.open, v.tail
+	b, tail, tally := v.open, v.tail, v.tally
 	v.open, v.syncing = newBatch(), b
 	v.mu.Unlock()
 
 	began := time.Now()
-	tail, err := v.appendFrames(tail, b.records)
+	records, tally := b.tallied(tally)
+	tail, err := v.appendFrames(tail, records)
 	if err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (v *volume) commit() error {
 	v.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 
 	v.mu.Lock()
-	v.tail, v.syncing, v.progressAt = tail, nil, time.Now()
+	v.tail, v.tally, v.syncing, v.progressAt = tail, tally, nil, time.Now()
 	v.owedSince = v.progressAt
 	v.pool.giveWarm(b.freed)
 	if len(b.freed) > 0 || v.rewriteDue() {
@@ -263,6 +264,9 @@ func (v *volume) moveHead(start position) error {
 }
 
 func (v *volume) restateAll() error {
+	v.mu.Lock()
+	v.log(tallyRecord(v.tally))
+	v.mu.Unlock()
 	for _, arena := range v.arenas() {
 		v.mu.Lock()
 		for _, r := range v.restate(arena) {

@@ -126,6 +126,7 @@ func (h *holding) allocated(grain uint64) (total uint64) {
 
 // An index is what the disk holds and where. It is kept in memory, and is the sum of the journal's records.
 type index struct {
+	tally     uint64 // as of the last sync
 	holdings  map[paddock.ArenaID]*holding
 	heldBytes uint64
 	// drops counts the copies that were dropped with bytes in them since the journal's head, and withheld has their chunks.
@@ -147,6 +148,9 @@ func (x *index) holding(arena paddock.ArenaID) *holding {
 func (x *index) apply(r record) {
 	switch r.kind {
 	case recordMark:
+		return
+	case recordTally:
+		x.tally = max(x.tally, uint64(r.arena))
 		return
 	case recordPin:
 		x.setPin(uint64(r.arena))

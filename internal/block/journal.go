@@ -28,6 +28,7 @@ const (
 	recordBury             // bytes a to b are dead
 	recordDrop             // the copy is forgotten
 	recordPin              // the disk is pinned for the backup whose number it has for its arena, or for none if that is 0
+	recordTally            // the disk's tally is at least what it has for its arena
 )
 
 const recordBytes = 1 + 8 + 4 + 4
@@ -57,7 +58,7 @@ func (r record) valid(disk Disk) bool {
 	case recordHold, recordBury:
 		return Range{uint64(r.a), uint64(r.b)}.check() == nil
 	}
-	return r.kind == recordMark || r.kind == recordDrop || r.kind == recordPin
+	return r.kind == recordMark || r.kind == recordDrop || r.kind == recordPin || r.kind == recordTally
 }
 
 // The journal is a chain of frames, which runs through chunks like any others:

@@ -138,6 +138,8 @@ type Description struct {
 	PinnedBytes uint64
 	// Path is where the server's file is, and MountPoint where the filesystem that has it is mounted. They are empty for a device.
 	Path, MountPoint string
+	// Tally counts the syncs that have added bytes to the disk, and FirstTally those before this start.
+	Tally, FirstTally uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.

@@ -72,8 +72,9 @@ type server struct {
 	metrics *metrics
 	// cutShort is as in PinSample.
 	cutShort bool
-	// path and mountPoint are as in Description.
+	// These are as in Description.
 	path, mountPoint string
+	firstTally       uint64
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -96,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer s.volume.close()
 	s.cutShort = s.volume.endedEarly()
+	s.firstTally = s.volume.describe().Tally
 	if disk, ok := config.Disk.(placedDisk); ok {
 		s.path, s.mountPoint = disk.Place()
 	}
@@ -251,10 +253,11 @@ func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
 	if err := s.volume.measureFree(); err != nil {
 		return nil, s.volume.fail(err) // this is how an idle server learns that its file is gone
 	}
+	s.volume.age()
 	d := s.volume.describe()
 	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
 	d.Origin = uint64(s.witness.Founding())
-	d.Path, d.MountPoint = s.path, s.mountPoint
+	d.Path, d.MountPoint, d.FirstTally = s.path, s.mountPoint, s.firstTally
 	d.Floor = s.gate.newArenasFloor()
 	d.Rollback, d.Marks = s.witness.Evidence()
 	return d, nil

@@ -70,6 +70,7 @@ type volume struct {
 	writingBytes uint64    // admitted, and not yet synced
 	progressAt   time.Time // when writing last began or a sync last ended
 	writtenAt    time.Time // when a mount last wrote
+	agedAt       time.Time // when the tally was last raised for its own sake
 	owed         int       // the writes and syncs under way, whoever asked for them
 	owedSince    time.Time // when the first of those began or a sync last ended
 }
@@ -274,7 +275,7 @@ func (v *volume) describe() *Description {
 	defer v.mu.Unlock()
 	free := v.freeBytes(v.reserveBytes())
 	return &Description{
-		Disk: v.diskID, Backup: v.pin.backup, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
+		Disk: v.diskID, Tally: v.tally, Backup: v.pin.backup, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
 		CreditBytes: min(v.credits.setAsideBytes, v.unfilledBytes(v.reserveBytes())),
 		PinnedBytes: v.pin.deadBytes,
 		Stalled:     v.isStalled(),

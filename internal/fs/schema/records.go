@@ -275,6 +275,8 @@ type BlockServer struct {
 	StandIn bool
 	// MountPoint is where the last disk that was no stand-in was mounted.
 	MountPoint string
+	// Tally is how far Disk had got in the run TallyBoot, and FormerTally how far FormerDisk had.
+	Tally, TallyBoot, FormerTally uint64
 }
 
 // A ServerState is what the operator wants of a block server.

@@ -200,8 +200,8 @@ func (z *Arena) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -214,6 +214,9 @@ func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ReplacedAt)
 	o = msgp.AppendBool(o, z.StandIn)
 	o = msgp.AppendString(o, z.MountPoint)
+	o = msgp.AppendUint64(o, z.Tally)
+	o = msgp.AppendUint64(o, z.TallyBoot)
+	o = msgp.AppendUint64(o, z.FormerTally)
 	return
 }
 
@@ -326,6 +329,30 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Tally, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TallyBoot, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TallyBoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FormerTally, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerTally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,7 +367,7 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockServer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint)
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -85,6 +85,53 @@ func TestARebuildGivesARefilledDiskAnOlderPartner(t *testing.T) {
 	})
 }
 
+func TestWritesWaitWhileEveryDiskIsAnOldCopy(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		copyDisks := func() (putBack func()) {
+			var restores []func()
+			for _, server := range c.Blocks {
+				restores = append(restores, server.BackUp())
+			}
+			return func() {
+				for i, server := range c.Blocks {
+					defer server.Kill()()
+					restores[i]()
+				}
+			}
+		}
+		c.publish(a, "early")
+		attachOld := copyDisks()
+		c.publish(a, "before")
+		time.Sleep(65 * time.Second) // one server has had nothing to write
+		attachRight := copyDisks()
+		attachOld()
+		c.Leader(paddock.Control).Kill()()
+		written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
+		time.Sleep(10 * time.Second)
+		attachRight()
+		<-written
+		c.expect(b, "early", "before", "meanwhile")
+		c.AwaitHealth()
+	})
+}
+
+func TestAServerThatReturnsKeepsTheOnlyCopyOnAnOlderDisk(t *testing.T) {
+	shape := Usual()
+	shape.Grace = 5 * time.Second
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		mountDisks := startLate(c.Blocks[1:]...)
+		time.Sleep(5 * time.Second)
+		c.publish(a, "frame")
+		restart := c.Blocks[0].Kill()
+		time.Sleep(15 * time.Second)
+		restart()
+		time.Sleep(10 * time.Second)
+		c.AwaitHealth()
+		mountDisks()
+		c.expect(b, "frame")
+	})
+}
+
 func TestDisksThatWereRefilledTogetherShareNoNewArena(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		mountDisks := startLate(c.Blocks[1:]...)

@@ -170,8 +170,10 @@ func (p *pass) tidy(m member) error {
 			p.rescan.Store(true)
 		}
 		err = p.changeServer(m.name, func(s *schema.BlockServer) {
-			s.Boot = m.said.Boot
-			m.noteDisk(s)
+			if now := p.member(m.name); now.said.Boot == m.said.Boot {
+				s.Boot = now.said.Boot
+				now.noteDisk(s)
+			}
 		})
 	}
 	if p.listed[m.name] > 0 {

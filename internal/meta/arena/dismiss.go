@@ -24,6 +24,9 @@ func (p *pass) dismiss(stray member, id paddock.ArenaID, record *schema.Arena) e
 
 // drop may follow only an offer.
 func (p *pass) drop(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	if err := p.keepSureCopy(stray, id, record); err != nil {
+		return err
+	}
 	// The Drop names the server's boot, which must have been learnt before the record was last read.
 	if now, err := p.readArena(p.ctx, id); err != nil || now != nil && now.Version != record.Version {
 		return errors.Join(errStale, err)

@@ -154,6 +154,7 @@ func (m *Manager) lead(ctx context.Context) {
 	t.spawn(t.reviewLoop)
 	t.spawn(t.healLoop)
 	t.spawn(t.reachLoop)
+	t.spawn(t.tallyLoop)
 	t.mu.Unlock()
 
 	<-ctx.Done()

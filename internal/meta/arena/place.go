@@ -121,7 +121,7 @@ func (t *term) whyNoSite() error {
 		return fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
 	}
 	if len(t.choose(t.Copies, nil, member.writable)) == t.Copies {
-		return fmt.Errorf("every block server that has room is on a new disk, which lacks what its last one held: %w", paddock.ErrBusy)
+		return fmt.Errorf("every block server that has room is on a new or old disk, which lacks what its last one held: %w", paddock.ErrBusy)
 	}
 	if len(t.choose(t.Copies, nil, member.soonWritable)) == t.Copies {
 		return fmt.Errorf("a block server that has room is down: %w", paddock.ErrBusy)

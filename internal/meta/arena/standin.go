@@ -1,14 +1,22 @@
 package arena
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A server that returns on another disk may have a new one, or only the mount point of one that is late. What is written
 // there is hidden once the real disk is mounted. That is one lost copy, unless the arena's other servers did the same.
+// An older copy of its own disk may likewise have been attached by mistake.
 //
 // So no arena is placed on *stand-ins* alone: disks that have not been proved to hold all that their servers should.
 // One that is seen to be a bare mount point stands in for good. That cannot always be seen, as from inside a container,
@@ -17,11 +25,22 @@ import (
 // probation is long enough for an operator to notice a disk that was not mounted.
 const probation = 24 * time.Hour
 
+// tallyPause is how far the stored tallies may be behind. A copy of a disk that is no older passes for the disk.
+const tallyPause = time.Second
+
 func (m member) standsIn() bool {
-	if m.sameDisk() {
-		return m.record.StandIn
-	}
-	return m.record.Disk != 0 && (m.said.Disk != m.record.FormerDisk || m.isBare())
+	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack())
+}
+
+// wentBack reports whether the server has started on an older copy of its disk.
+func (m member) wentBack() bool {
+	return m.sameDisk() && m.said.Boot != m.record.TallyBoot && m.said.FirstTally < m.record.Tally
+}
+
+// hasDiskBack reports whether the server has started on the disk that another stood in for.
+func (m member) hasDiskBack() bool {
+	mayBeTheStandIn := m.sameDisk() && m.record.Tally >= m.record.FormerTally && !m.wentBack()
+	return m.record.StandIn && m.said.Disk == m.record.FormerDisk && m.said.FirstTally >= m.record.FormerTally && !mayBeTheStandIn
 }
 
 // established reports whether the server's disk has not lately turned up empty.
@@ -34,20 +53,66 @@ func (m member) isBare() bool {
 	return strings.HasPrefix(m.said.Path, m.record.MountPoint+"/") && len(m.said.MountPoint) < len(m.record.MountPoint)
 }
 
-// noteDisk records the disk that the server has caught up on.
+// noteDisk brings a server's record up to date with the disk that it is on.
 func (m member) noteDisk(s *schema.BlockServer) {
-	switch disk := m.said.Disk; {
-	case s.Disk == 0 || s.Disk == disk:
-	case s.FormerDisk == disk && !m.isBare():
-		s.FormerDisk, s.ReplacedAt, s.StandIn = 0, 0, false
-	case s.StandIn:
+	switch m.record = *s; {
+	case m.hasDiskBack():
+		s.FormerDisk, s.FormerTally, s.ReplacedAt, s.StandIn = 0, 0, 0, false
+	case m.standsIn() && !s.StandIn:
+		s.FormerDisk, s.FormerTally, s.ReplacedAt, s.StandIn = s.Disk, s.Tally, time.Now().Unix(), true
+	case m.standsIn() && !m.sameDisk():
 		s.ReplacedAt = time.Now().Unix()
-	default:
-		s.FormerDisk, s.ReplacedAt, s.StandIn = s.Disk, time.Now().Unix(), true
 	}
-	if s.Disk = m.said.Disk; !s.StandIn {
+	if s.Disk, s.Tally, s.TallyBoot = m.said.Disk, m.said.Tally, m.said.Boot; !s.StandIn {
 		s.MountPoint = m.said.MountPoint
 	}
+}
+
+// tallyLoop stores how far each disk has got. Another disk is noted only once it has caught up.
+func (t *term) tallyLoop() {
+	isNoted := func(m member) bool {
+		return m.said.Boot == 0 || !m.sameDisk() || m.said.Tally == m.record.Tally && !m.wentBack()
+	}
+	for wait.For(t.ctx, tallyPause) {
+		unnoted := slices.DeleteFunc(t.fleet(), isNoted)
+		if len(unnoted) == 0 {
+			continue
+		}
+		// If either step fails, the next round tries again.
+		t.update(t.ctx, func(tx kv.Tx) error {
+			for _, m := range unnoted {
+				record := getServer(tx, m.name)
+				if m = t.member(m.name); record != nil && record.Disk == m.said.Disk {
+					m.noteDisk(record)
+					schema.Put(tx, schema.BlockServerKey(m.name), record)
+				}
+			}
+			return nil
+		})
+		t.reload(t.ctx)
+	}
+}
+
+// keepSureCopy fails if a copy that is no longer listed must stay, because the listed ones are on disks that may not.
+// It lists that copy again in the place of another, if it can.
+func (p *pass) keepSureCopy(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	findCopy := func(test func(member) bool) int {
+		return slices.IndexFunc(record.Copies, func(name string) bool { return test(p.member(name)) })
+	}
+	if stray.standsIn() || len(record.Copies) == 0 || findCopy(member.established) >= 0 {
+		return nil
+	}
+	if stray.established() && record.Leaving == "" {
+		leaving := record.Copies[max(0, findCopy(func(m member) bool { return m.record.Domain == stray.record.Domain }))]
+		if _, err := p.beginMove(id, record, leaving, func(m member) bool { return m.name == stray.name }); !errors.Is(err, errNoRoom) {
+			p.rescan.Store(true)
+			return cmp.Or(err, errPutOff)
+		}
+	}
+	if findCopy(func(m member) bool { return !m.standsIn() }) < 0 {
+		return fmt.Errorf("%s keeps its copy, since the others are on new disks that have yet to be accepted", stray.name)
+	}
+	return nil
 }
 
 // acceptDisk ends the standing in of a server that had caught up before the scan, if that found it to lack nothing.
@@ -57,7 +122,7 @@ func (p *pass) acceptDisk(m member) error {
 		return nil
 	}
 	return p.changeServer(m.name, func(s *schema.BlockServer) {
-		if s.Disk == m.said.Disk {
+		if s.Disk == m.said.Disk && s.TallyBoot == m.said.Boot {
 			s.StandIn, s.MountPoint = false, m.said.MountPoint
 		}
 	})
