@@ -134,6 +134,8 @@ func (s serverStatus) state() string {
 	switch {
 	case !s.Up:
 		return "down"
+	case s.Hung:
+		return "hung"
 	case s.Draining:
 		return "draining"
 	case s.CatchingUp:

@@ -98,6 +98,8 @@ type serverStatus struct {
 	Full       bool   `json:"full"`
 	// Lost is true of a metadata server that was down for so long that its replicas were given to others.
 	Lost bool `json:"lost,omitempty"`
+	// Hung is true of a metadata server that answers, though its disk does not.
+	Hung bool `json:"hung,omitempty"`
 	// Awaits names the witnesses that keep a metadata server's start, or its changes, waiting.
 	Awaits     []string `json:"awaits,omitempty"`
 	standingBy bool
@@ -258,7 +260,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
-			server.Awaits, server.standingBy = c.namesAt(own.Awaits), own.StandingBy
+			server.Awaits, server.standingBy, server.Hung = c.namesAt(own.Awaits), own.StandingBy, own.Hung
 		}
 		s.Servers = append(s.Servers, server)
 	}
@@ -366,6 +368,8 @@ func (c *console) diagnose(s *status, leaderErr error) {
 			report("%s is lost, and other servers have been given its replicas. Start it, or run \"paddock meta remove %[1]s\".", server.Name)
 		case !server.Up:
 			report("%s does not answer at %s. Start it, or look at its log and its network.", server.Name, server.Addr)
+		case server.Hung:
+			report("The disk of %s hangs. Look at its kernel's log, and replace the disk if it has failed.", server.Name)
 		case server.Full:
 			report("%s is nearly out of disk. Give it more room, or delete files.", server.Name)
 		case len(server.Awaits) > 0:

@@ -13,7 +13,7 @@ import (
 const rollCallPause = time.Second
 
 // replaceLostServers runs on the control partition's leader. It gives the replicas of a server that has
-// been down for the grace to others, if enough are fit, and gives it a share again once it has been up, and had room, as long.
+// been down or hung for the grace to others, if enough are fit, and gives it a share again once it has been up, and had room, as long.
 //
 // It changes only where replicas belong. Each partition's leader makes the moves, and only
 // while that is safe, so a leader that is mistaken about who is down wastes work and no more.
@@ -28,10 +28,10 @@ func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
 		}
 		s.separateReplicas(ctx, status)
 		for _, m := range status.Members {
-			if m.Up != m.Lost || m.Draining || m.Lost && m.Full {
+			if m.Works() != m.Lost || m.Draining || m.Lost && m.Full {
 				delete(misjudgedFor, m.Name)
 			} else if misjudgedFor[m.Name] += rollCallPause; misjudgedFor[m.Name] > s.config.Grace {
-				s.setLost(ctx, m.Name, !m.Up, status)
+				s.setLost(ctx, m.Name, !m.Works(), status)
 			}
 		}
 	}

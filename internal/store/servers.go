@@ -165,7 +165,7 @@ func mayAdd(c *ServerChange, r *host.Roster, status *Status) error {
 func mayDrain(name string, replicas int, status *Status) error {
 	fit := 0
 	for _, m := range status.Members {
-		if m.Name != name && m.Up && !m.Draining && !m.Lost && !m.Full {
+		if m.Name != name && m.Works() && !m.Draining && !m.Lost && !m.Full {
 			fit++
 		}
 	}

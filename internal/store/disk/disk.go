@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -53,6 +54,7 @@ type Disk struct {
 
 	config  Config
 	fs      vfs.FS
+	reads   wait.UnderWay
 	healthy context.Context
 	fail    context.CancelCauseFunc
 
@@ -88,7 +90,7 @@ type readable interface {
 func Open(config Config) (*Disk, error) {
 	d := &Disk{config: config, unused: make(chan struct{})}
 	d.healthy, d.fail = context.WithCancelCause(context.Background())
-	d.fs = breaker{paver{config.FS}, d}
+	d.fs = breaker{paver{readWatcher{config.FS, &d.reads}}, d}
 	d.users.Store(1)
 	if err := config.FS.RemoveAll(d.path(stagingDir)); err != nil {
 		return nil, err

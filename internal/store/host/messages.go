@@ -114,6 +114,8 @@ type report struct {
 	Ends []position
 	// WantsAttestations means that one of the server's leaders is short of followers.
 	WantsAttestations bool
+	// Hung is as in MemberStatus.
+	Hung bool
 }
 
 // A claim says that a replica leads its partition.

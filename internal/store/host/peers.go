@@ -18,6 +18,8 @@ const (
 	envelopeBytes = 1 << 20
 	// stallTimeout is how long a sync may take before the server gives up its leads.
 	stallTimeout = second
+	// A disk is hung once a read or a sync has taken hangTime.
+	hangTime = 5 * time.Second
 	// A server must be well for its probation before it is handed leads. Each
 	// relapse lengthens it, so one that flaps is soon left alone.
 	minProbation = 2 * second
@@ -114,7 +116,11 @@ func (n *node) judgePeers() {
 // disk has stalled, or it cannot hear a server that others can. Raft would let it
 // lead on, while transactions that need both servers waited for the cut to heal.
 func (n *node) isUnwell() bool {
-	return n.syncing.Load() && n.now-n.syncBeganAt > stallTimeout || n.now-n.heardAllAt > electionTimeout || n.now < n.unwellUntil
+	return n.syncing.Load() && n.now-n.syncBeganAt > stallTimeout || n.now-n.heardAllAt > electionTimeout || n.now < n.unwellUntil || n.isHung()
+}
+
+func (n *node) isHung() bool {
+	return n.syncing.Load() && n.now-n.syncBeganAt > tick(hangTime/tickInterval) || n.disk.LongestRead() > hangTime
 }
 
 func (n *node) beUnwellFor(ticks tick) { n.unwellUntil = max(n.unwellUntil, n.now+ticks) }
@@ -231,7 +237,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 }
 
 func (n *node) report() *report {
-	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell()}
+	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell(), Hung: n.isHung()}
 	r.WantsAttestations = n.now < n.askUntil
 	if !n.started {
 		return r

@@ -35,7 +35,12 @@ type MemberStatus struct {
 	Lost bool
 	// Full means that its disk is so full that its partitions refuse to grow.
 	Full bool
+	// Hung means that it is up, and that its disk has left a read or a sync unanswered.
+	Hung bool
 }
+
+// Works reports whether the server can keep a replica.
+func (m *MemberStatus) Works() bool { return m.Up && !m.Hung }
 
 // A PartitionStatus describes a partition. Servers are given by name.
 type PartitionStatus struct {
@@ -76,10 +81,10 @@ func (n *node) status() *Status {
 		id := ServerID(i + 1)
 		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining, Lost: server.Lost}
 		if peer := n.peer(id); id == n.self {
-			m.Waiting, m.Full = !n.started, n.full.Load()
+			m.Waiting, m.Full, m.Hung = !n.started, n.full.Load(), n.isHung()
 			m.Awaits, m.StandingBy = n.awaitedWitnesses(), n.standingBy || n.parked != nil
 		} else if m.Up {
-			m.Waiting, m.Full = len(peer.report.Held) == 0, peer.report.Full
+			m.Waiting, m.Full, m.Hung = len(peer.report.Held) == 0, peer.report.Full, peer.report.Hung
 		}
 		if !server.Removed {
 			status.Members = append(status.Members, m)
