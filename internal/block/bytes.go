@@ -219,6 +219,7 @@ func (v *volume) read(arena paddock.ArenaID, offset uint64, into []byte) error {
 			source, spans = h, h.locate(nil, r)
 		}
 	})
+	defer v.reads.Begin()()
 	for _, s := range spans {
 		if _, err := v.disk.ReadAt(into[:s.length], s.offset); err != nil {
 			return fmt.Errorf("arena %d: %w: %v", arena, paddock.ErrCorrupt, err)

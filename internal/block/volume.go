@@ -35,6 +35,7 @@ var errJournalMisleads = errors.New("its journal is damaged, and what is left te
 // If there is no room for that, a milestone is written first, and a disk with such damage is refused.
 type volume struct {
 	disk    Disk
+	reads   wait.UnderWay
 	diskID  uint64
 	limit   uint64 // on heldBytes
 	metrics *metrics
