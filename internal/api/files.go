@@ -138,6 +138,9 @@ type Attr struct {
 	ACL, DefaultACL string
 	Mapped, Torn    bool
 	LostStores      uint32
+	// Parent and Name say where a directory is. They are zero for the root, for one that has been removed, and for any other file.
+	Parent paddock.Inode
+	Name   string
 }
 
 // IsDir reports whether the inode is a directory.

@@ -54,6 +54,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
 	}
 	if err == nil && isDir(in.NodeId) {
+		err = fs.keepInPlace(&r, in.NodeId, answer.Attr)
+	}
+	if err == nil && isDir(in.NodeId) {
 		fs.step(&r, &in.InHeader, &answer)
 		fs.lendDir(in.NodeId, &answer)
 	}

@@ -29,12 +29,13 @@ const (
 //
 // So a thread of the mount first sets the node aside: it finds it in the new parent, under a name that no file can have.
 // That thread can try again and again, and the caller's own look-up then cannot fail.
-// If the thread cannot get there, the directory is given a new node. An old one that is open is brought back by a later look-up.
+// If the thread cannot get there, the directory is given a new node. A later look-up brings the old one back if that is open, or the new one cannot be in use.
 type moves struct {
 	// underWay has a *move for each node that is being set aside.
 	underWay sync.Map
 	// count gives each a name that the kernel has never had, and so looks up under a share in the parent's lock.
-	count atomic.Uint64
+	count  atomic.Uint64
+	guides guides
 }
 
 type move struct {
@@ -70,16 +71,19 @@ func (fs *filesystem) followMove(r *request, now sighting) {
 		return
 	}
 	// If this fails, the directory gets a new node.
-	switch renames := r.thread().IsIn(unix.SYS_RENAMEAT2); {
+	renames := r.thread().IsIn(unix.SYS_RENAMEAT2)
+	var err error
+	switch {
 	case renames && dir.place.parent == now.at.parent && !dir.isAside: // its lock keeps us out, but the node is in that parent already
 		if fs.nodes.setAside(dir, dir.place) {
 			fs.nodes.land(dir.id, dir.place)
 		}
 	case renames && dir.opens == 0:
-		fs.setAside(dir, now.at.parent, lockedLooks)
+		err = fs.setAside(dir, now.at.parent, lockedLooks)
 	default:
-		fs.setAside(dir, now.at.parent, asideLooks)
+		err = fs.setAside(dir, now.at.parent, asideLooks)
 	}
+	fs.nodes.leaveBehind(dir, err != nil && (renames || fs.isOwn(r.thread())))
 }
 
 // refusesSecondNode is for the open of a directory that is open by another node, whose flock it would not meet.

@@ -17,7 +17,12 @@ func TestADirectoryKeepsItsNodeWhenAnotherMountMovesIt(t *testing.T) {
 		"to another parent":   `exec 9<job/queue; flock 9; mv "$there/job/queue" "$there/other"; test ! -e job/queue; excludes other/queue`,
 		"and this one too":    `exec 9<job; flock 9; mv "$there/job" "$there/other"; perl -e 'rename "other/job", "done" or die $!'; excludes done`,
 		"and its name reused": `exec 9<job; flock 9; mv "$there/job" "$there/old"; mv -T other job; excludes old`,
-		"while it is entered": `cd job; mv "$there/job" "$there/running"; exec 9<"$here/running"; flock 9; excludes .; test "$(env pwd -P)" = "$here/running"`,
+		"and this one on to a third parent": `mkdir third; cd job; mv "$there/job" "$there/other"; perl -e 'rename "$ARGV[0]/other/job", "$ARGV[0]/third/job" or die $!' "$here"
+			exec 9<"$here/third/job"; flock 9; excludes .`,
+		"and its parent is written to": `cd job/queue; mv "$there/job/queue" "$there/other"; echo done >../status
+			test -e "$there/other/status"; test "$(env pwd -P)" = "$here/other/queue"`,
+		"and it takes its old parent": `cd job/queue; mv "$there/job/queue" "$there"; perl -e 'rename $ARGV[0], "old" or die $!' "$here/job"`,
+		"while it is entered":         `cd job; mv "$there/job" "$there/running"; exec 9<"$here/running"; flock 9; excludes .; test "$(env pwd -P)" = "$here/running"`,
 	}
 	run := func(t *testing.T, place string) {
 		for name, script := range scripts {

@@ -69,8 +69,12 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	return r.end(nil)
 }
 
-// find is Walk, but for a call's second try.
+// find is Walk, but for a guide or a call's second try.
 func (fs *filesystem) find(r *request, name string) (answer client.Answer, err error) {
+	link := schema.Link{Dir: r.inode, Name: name}
+	if w := fs.moves.guides.wayOf(r.thread()); w != nil {
+		return fs.findGuided(r, w, link)
+	}
 	if fs.retries.underWay(r.thread()) {
 		answer, err = fs.walkAndKeep(r, name)
 	} else {
@@ -79,7 +83,6 @@ func (fs *filesystem) find(r *request, name string) (answer client.Answer, err e
 	if errors.Is(err, syscall.ENOENT) {
 		fs.listings.missed(r.inode, name, r.ctx.began)
 	}
-	link := schema.Link{Dir: r.inode, Name: name}
 	if occupant := fs.retries.follow(r.thread(), link, answer.IsDir()); occupant != nil && errors.Is(err, syscall.ENOENT) {
 		return client.Answer{Attr: *occupant}, nil
 	}

@@ -51,6 +51,8 @@ type nodes struct {
 	latest map[paddock.Inode]*alias
 	// open has an alias of each directory that is open.
 	open map[paddock.Inode]*alias
+	// behind has the alias that a look-up could not move, whose caller keeps no hold on the one that it got instead.
+	behind map[paddock.Inode]*alias
 	// left has when a bearer was last parked from each place.
 	left *lru.Cache[place, time.Time]
 	// offered has the roaming alias that was last given at each place. The kernel may take replies in another order, or fail to move it.
@@ -115,7 +117,7 @@ func newNodes() *nodes {
 	offered, _ := lru.New[place, offer](watchedPlaces)
 	// Serial numbers start anywhere, so that a handle from an earlier mount finds no other file.
 	return &nodes{last: rand.Uint64N(1 << variantShift), aliases: map[uint64]*alias{}, placed: map[place]*alias{}, lastAt: map[place][]*alias{},
-		latest: map[paddock.Inode]*alias{}, open: map[paddock.Inode]*alias{}, left: left, offered: offered}
+		latest: map[paddock.Inode]*alias{}, open: map[paddock.Inode]*alias{}, behind: map[paddock.Inode]*alias{}, left: left, offered: offered}
 }
 
 func isAlias(node uint64) bool { return node&aliasBit != 0 }
@@ -237,14 +239,23 @@ func (n *nodes) toBring(dir paddock.Inode, to place) alias {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	latest, there := n.latest[dir], n.placed[to]
-	a := cmp.Or(n.open[dir], latest)
+	a := cmp.Or(n.open[dir], n.behind[dir], latest)
 	if a == nil || a == there || a.isLoose() || a.roams || a.pinned || latest != nil && (latest.roams || latest.pinned) {
 		return alias{}
 	}
-	if there != nil && there.inode == dir && (there.opens > 0 || a.opens == 0) {
+	if there != nil && there.inode == dir && (there.opens > 0 || a.opens == 0 && (a != n.behind[dir] || there.branched)) {
 		return alias{}
 	}
 	return *a
+}
+
+// leaveBehind says whether the next look-up is to try again to bring an alias.
+func (n *nodes) leaveBehind(dir alias, again bool) {
+	n.update(dir.id, func(a *alias) {
+		if delete(n.behind, a.inode); again && !a.dead {
+			n.behind[a.inode] = a
+		}
+	})
 }
 
 // wasRenamed reports whether this mount has since renamed a directory that is no bearer.
@@ -544,6 +555,9 @@ func (n *nodes) unlist(a *alias) {
 	}
 	if n.open[a.inode] == a {
 		delete(n.open, a.inode)
+	}
+	if n.behind[a.inode] == a {
+		delete(n.behind, a.inode)
 	}
 }
 

@@ -99,6 +99,15 @@ func (ps *pins) crossed(at place, picked time.Time) *pin {
 	return nil
 }
 
+func (p *pin) moves(node uint64) bool {
+	for _, dir := range p.dirs {
+		if dir.id == node {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *pin) isSettled() bool {
 	select {
 	case <-p.settled:

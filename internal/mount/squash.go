@@ -16,23 +16,26 @@ import (
 //
 // The same request comes for each directory on the way, and from an overlay for its lower file.
 // The mount tells these apart by following the caller's path itself.
+//
+// An older kernel drops a name whose look-up is refused, with whatever is mounted on it. So there the step before that look-up is refused.
 
 // checkSquashedAccess leaves alone a request that an overlay makes as its mounter, for another user's call.
 func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {
-	if !fs.client.SquashesRoot() || r.caller.UID != 0 && r.caller.GID != 0 ||
+	if !fs.client.SquashesRoot() || r.caller.UID != 0 && r.caller.GID != 0 || fs.isOwn(r.thread()) ||
 		fs.client.May(r.caller, attr, access.Read|access.Write|access.Execute) == nil {
 		return nil
 	}
 	call, _ := r.thread().AwaitBlocked()
 	want := call.AsksAccess()
-	if call.ChangesDirectory() && attr.IsDir() {
+	steps := attr.IsDir() && (call.ChangesDirectory() || !keepsFailedNames() && fs.threads.Stack(r.thread()).Steps())
+	if steps {
 		want = access.Search
 	}
 	refusal := fs.client.May(r.caller, attr, want)
 	if refusal == nil || !r.thread().HasUser(r.caller.UID) {
 		return nil
 	}
-	if call.ChangesDirectory() {
+	if steps {
 		return refusal // each step needs the same permission as the last
 	}
 	switch err := fs.attempt(lockedLooks, func() error { return fs.leadsTo(r.thread(), call, attr.Inode) }); {

@@ -33,7 +33,7 @@ func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
 	recalls := fs.dirLoans.recalls.Load()
 	_, pinned := fs.pins.parents.Load(node)
 	switch whole, still := fs.client.StillDir(answer.Inode); {
-	case still && !pinned:
+	case still && !pinned && !fs.isAstray(node, &whole.Attr):
 		*answer = whole
 		answer.AttrLasts = fs.dirLoans.lend(node, answer, recalls)
 	case still:

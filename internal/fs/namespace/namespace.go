@@ -140,6 +140,9 @@ func (n node) attrValue() api.Attr {
 	if n.IsDir() && !n.unlinked() {
 		a.Links = 2
 	}
+	if n.IsDir() && len(n.Links) > 0 {
+		a.Parent, a.Name = n.Links[0].Dir, n.Links[0].Name
+	}
 	if n.Cut != nil {
 		a.Size = n.visibleSize()
 		a.Allocated = min(a.Allocated, a.Size)

@@ -49,3 +49,6 @@ func (s Stack) Renames() bool {
 
 // ChecksPermission reports whether a request for attributes needs only the mode and the owners.
 func (s Stack) ChecksPermission() bool { return s.has(" fuse_permission") }
+
+// Steps reports whether a request for attributes is for the right to search a directory on a path.
+func (s Stack) Steps() bool { return s.ChecksPermission() && s.has(" link_path_walk") }

@@ -1,0 +1,163 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// maxTours bounds the moves that one step follows.
+const maxTours = 4
+
+// guides are threads of the mount that look up the new path of a directory which another mount has moved.
+//
+// The kernel moves a node only when its new name is looked up (see moves), and a process that works in it looks up no name of it.
+// But the kernel asks for its attributes before it goes to "..", or judges a rename by its tree, and those say where it belongs.
+type guides struct {
+	// tours has a *tour for each node that is being brought to its place.
+	tours sync.Map
+	// ways has the way of each guide, by thread.
+	ways sync.Map
+}
+
+type tour struct {
+	began time.Time
+	done  chan struct{}
+}
+
+// A way has the directory at each name of a path.
+type way map[schema.Link]paddock.Inode
+
+// wayOf returns nil unless the thread is a guide.
+func (gs *guides) wayOf(t proc.Thread) way {
+	found, _ := gs.ways.Load(t)
+	w, _ := found.(way)
+	return w
+}
+
+func linkOf(dir *api.Attr) schema.Link { return schema.Link{Dir: dir.Parent, Name: dir.Name} }
+
+// heldLink returns the name that the kernel has for a directory.
+func (fs *filesystem) heldLink(node uint64) schema.Link {
+	dir := fs.nodes.get(node)
+	if dir.isAside && dir.landed {
+		dir.place = dir.aside
+	}
+	return schema.Link{Dir: fs.nodes.inode(dir.place.parent), Name: dir.place.name}
+}
+
+// isAstray reports whether the kernel has a directory anywhere but in its place, other than for a rename through this mount.
+func (fs *filesystem) isAstray(node uint64, attr *api.Attr) bool {
+	dir := fs.nodes.get(node)
+	if attr.Parent == 0 || dir.isLoose() || !dir.vacated && fs.heldLink(node) == linkOf(attr) {
+		return false
+	}
+	renaming, _ := fs.pins.parents.Load(dir.place.parent)
+	p, _ := renaming.(*pin)
+	return p == nil || !p.moves(node)
+}
+
+// keepInPlace is for a request for a directory's attributes. It gives ESTALE if the caller may be about to go to the wrong parent.
+func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) error {
+	if !fs.isAstray(node, &attr) || fs.isOwn(r.thread()) {
+		return nil
+	}
+	if fs.threads.Stack(r.thread()).HoldsParent() { // its paths have been followed, and its locks would stop a guide
+		return nil
+	}
+	call, err := fs.callIn(r)
+	if err != nil {
+		return err
+	}
+	climbs := r.thread().MayClimb(call)
+	for range maxTours {
+		t := fs.guide(node, attr.Inode)
+		var enough <-chan time.Time
+		if !climbs { // it may not need the servers of the new path
+			enough = time.After(time.Until(t.began.Add(asidePatience)))
+		}
+		select {
+		case <-t.done:
+		case <-enough:
+			return nil
+		case <-r.ctx.Done():
+			return paddock.ErrUnavailable
+		}
+		if !climbs || fs.heldLink(node).Dir == attr.Parent {
+			return nil
+		}
+		if attr, err = fs.client.GetAttr(r.ctx, attr.Inode); err != nil || attr.Parent == 0 || fs.heldLink(node).Dir == attr.Parent {
+			return err
+		}
+	}
+	return syscall.ESTALE
+}
+
+// isOwn reports whether the thread is one of the mount's that walks a path to set the kernel's tree right.
+func (fs *filesystem) isOwn(t proc.Thread) bool {
+	_, echoed := fs.pins.echoed.Load(uint32(t))
+	return echoed || fs.moves.guides.wayOf(t) != nil
+}
+
+// guide returns the node's tour, which it starts if none is under way.
+func (fs *filesystem) guide(node uint64, dir paddock.Inode) *tour {
+	t := &tour{time.Now(), make(chan struct{})}
+	if other, begun := fs.moves.guides.tours.LoadOrStore(node, t); begun {
+		return other.(*tour)
+	}
+	go func() {
+		defer close(t.done)
+		defer fs.moves.guides.tours.Delete(node)
+		for errors.Is(fs.walkTo(dir), errTryAgain) && time.Since(t.began) < asidePatience {
+			time.Sleep(stragglerPause)
+		}
+	}()
+	return t
+}
+
+// walkTo has a guide look up the path that a directory has now.
+func (fs *filesystem) walkTo(dir paddock.Inode) error {
+	w, path := way{}, ""
+	for dir != paddock.Root {
+		attr, err := fs.client.GetAttr(context.Background(), dir)
+		switch {
+		case err != nil:
+			return err
+		case attr.Parent == 0:
+			return syscall.ENOENT
+		case w[linkOf(&attr)] != 0: // moves have come between the answers
+			return errTryAgain
+		}
+		w[linkOf(&attr)], path, dir = dir, filepath.Join(attr.Name, path), attr.Parent
+	}
+	return fs.attempt(asideLooks, func() error {
+		self := proc.Self()
+		fs.moves.guides.ways.Store(self, w)
+		defer fs.moves.guides.ways.Delete(self)
+		leave, err := fs.enterRoot()
+		if err != nil {
+			return err
+		}
+		defer leave()
+		return touch(path)
+	})
+}
+
+// findGuided is find for a guide, whose own user the servers might refuse a look-up.
+func (fs *filesystem) findGuided(r *request, w way, name schema.Link) (client.Answer, error) {
+	if dir := w[name]; dir != 0 {
+		if attr, err := fs.client.GetAttr(r.ctx, dir); err == nil && linkOf(&attr) == name {
+			return client.Answer{Attr: attr}, nil
+		}
+	}
+	return client.Answer{}, errTryAgain
+}
