@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -76,4 +77,10 @@ func (l *leader) serveCut(ctx context.Context, r *cutRequest) (*wire.Empty, erro
 
 func (l *leader) serveResume(ctx context.Context, r *cutRequest) (*wire.Empty, error) {
 	return nil, l.term.Resume(ctx, r.Backup)
+}
+
+// IsLed reports whether every partition has a leader, as far as this server has heard. Until then a restore may have to be run again.
+func (s *Store) IsLed(ctx context.Context) bool {
+	status, err := s.host.Status(ctx)
+	return err == nil && !slices.ContainsFunc(status.Partitions, func(p PartitionStatus) bool { return p.Leader == "" })
 }

@@ -109,11 +109,17 @@ func (c *Cluster) startOn(putBack func()) {
 
 // restore says that the copies are of running servers, since these keep no notes that would.
 func (c *Cluster) restore(acceptLoss bool) (*host.Restored, error) {
+	return c.restoreTo(host.ToBackup, acceptLoss)
+}
+
+func (c *Cluster) restoreTo(to host.Point, acceptLoss bool, unlisted ...string) (*host.Restored, error) {
 	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, Copies: c.Shape.Copies, AcceptLoss: acceptLoss}
 	for _, name := range Names(c.Blocks[:c.Shape.Block]) {
-		data.Blocks[name] = name
+		if !slices.Contains(unlisted, name) {
+			data.Blocks[name] = name
+		}
 	}
-	return host.Restore(c.ctx, c.pool, Names(c.Metas[:c.Shape.Meta]), host.RestoreOptions{To: host.ToBackup, CheckData: data.Check})
+	return host.Restore(c.ctx, c.pool, Names(c.Metas[:c.Shape.Meta]), host.RestoreOptions{To: to, CheckData: data.Check})
 }
 
 // stormWithBackup takes a backup at some point of the storm. While that is open, old files are deleted, and every

@@ -206,3 +206,45 @@ func TestABackupLeavesOutAMetadataServerThatItWouldFill(t *testing.T) {
 		c.expectRestored(putBack, "frame")
 	})
 }
+
+func TestARestoreOfStoppedServersChecksEvenThoseThatWereAdded(t *testing.T) {
+	pixels := bytes.Repeat([]byte("pixels"), 1<<20)
+	for _, flaw := range []string{"empty", "older", "cut short", "down"} {
+		t.Run(flaw, func(t *testing.T) {
+			shape := Usual()
+			shape.DeviceBytes = 256 << 20
+			scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+				older := map[*BlockServer]func(){}
+				for _, b := range c.Blocks {
+					older[b] = b.BackUp()
+				}
+				c.Must(a.WriteFile("plate", pixels))
+				copies := c.copiesOf(a, "plate")
+				var mend func()
+				c.startOn(func() {
+					mend = all(copies[0].BackUp(), copies[1].BackUp())
+					for _, b := range copies {
+						map[string]func(){"empty": b.Wipe, "older": older[b], "cut short": func() { b.Disk().Trim(6<<20, 250<<20) }, "down": func() {}}[flaw]()
+					}
+				})
+				if flaw == "down" {
+					defer Together(copies, (*Node).Kill)()
+					if restored, err := c.restoreTo("", false, Names(copies)...); err != nil || len(restored.Awaited) != len(copies) {
+						c.Errorf("the restore gave %+v, %v", restored, err)
+					}
+					return
+				}
+				if _, err := c.restoreTo("", false, Names(copies)...); err == nil || !strings.Contains(err.Error(), copies[1].Name) {
+					c.Fatalf("the restore gave %v", err)
+				}
+				c.startOn(mend)
+				if restored, err := c.restoreTo("", false, Names(copies)...); err != nil || len(restored.Awaited) > 0 {
+					c.Fatalf("with whole copies, the restore gave %+v, %v", restored, err)
+				}
+				c.AwaitHealth()
+				c.remountAll()
+				c.expectBytes(a, "plate", pixels)
+			})
+		})
+	}
+}

@@ -23,6 +23,9 @@ func (t *term) revertIfRestored(ctx context.Context, name string, pinned uint64)
 	if pinned != t.restored {
 		return nil
 	}
+	if !t.Store.IsLed(ctx) { // the pin is needed if the restore was cut short
+		return errReverting
+	}
 	err := t.update(ctx, func(tx kv.Tx) error {
 		schema.MetSinceRestore(name).Set(tx, paddock.Control, int64(pinned))
 		return nil

@@ -150,7 +150,20 @@ func (t *term) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if t.isRestoreUnfinished(ctx, s) {
+		return nil
+	}
 	return t.freeOthers(ctx, s)
+}
+
+// isRestoreUnfinished reports whether the parts of the backup that was last restored may be needed to run that again.
+func (t *term) isRestoreUnfinished(ctx context.Context, s *survey) bool {
+	var restored uint64
+	err := t.Store.View(ctx, paddock.Control, func(tx kv.Tx) error {
+		restored = store.RestoredBackup(tx)
+		return nil
+	})
+	return err != nil || slices.ContainsFunc(s.metas, func(m metaServer) bool { return slices.Contains(m.Others, restored) }) && !t.Store.IsLed(ctx)
 }
 
 // freeOthers frees the parts that a survey found of any backup that it did not ask about, unless that is open.

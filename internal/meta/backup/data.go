@@ -76,11 +76,23 @@ type part struct {
 	sample *block.PinSample // nil if it did not answer
 }
 
+func (p part) String() string { return p.Name }
+
 // Check is a host.RestoreOptions.CheckData.
-func (c DataCheck) Check(ctx context.Context, m *host.Manifest, to host.Point) (report host.DataReport, _ error) {
+func (c DataCheck) Check(ctx context.Context, source host.Source, to host.Point) (report host.DataReport, err error) {
+	m := source.Backup
 	if m == nil {
-		return c.checkStopped(ctx, to)
+		report, err = c.checkStopped(ctx, to)
+	} else {
+		report, err = c.checkPinned(ctx, m)
 	}
+	if err != nil || report.Lacking || m != nil && m.Format > 2 {
+		return report, err
+	}
+	return c.checkPieces(ctx, source)
+}
+
+func (c DataCheck) checkPinned(ctx context.Context, m *host.Manifest) (report host.DataReport, _ error) {
 	parts := c.ask(ctx, m)
 	flaws, awaited, final := map[string]bool{}, map[string]bool{}, false
 	for _, set := range c.needs(m, parts) {

@@ -5,9 +5,9 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:2097152
-//msgp:vartuple BackupRequest BackupPart Manifest BlockPart
+//msgp:vartuple BackupRequest BackupPart Manifest BlockPart sampleRequest sampleReply Row
 //msgp:replace paddock.Partition with:uint16
 
 // The calls by which the control partition's leader looks after a server's part of a backup. All are safe to repeat.
@@ -19,6 +19,25 @@ var (
 
 // checkBackup fails unless all of the server's part can be read.
 var checkBackup = wire.Method[BackupRequest, wire.Empty]{ID: 153, Name: "host.CheckBackup", Roles: paddock.RoleAdmin}
+
+// sampleCopy reads a copy of a partition that need have no leader.
+var sampleCopy = wire.Method[sampleRequest, sampleReply]{ID: 154, Name: "host.SampleCopy", Roles: paddock.RoleAdmin}
+
+// A sampleRequest asks for rows from all over a range: all of them, or Count at least. With no Backup they are the store's own.
+type sampleRequest struct {
+	Backup    uint64
+	Partition paddock.Partition
+	From, To  string
+	Count     int
+}
+
+type sampleReply struct{ Rows []Row }
+
+// A Row is one of a partition's.
+type Row struct {
+	Key   string
+	Value []byte
+}
 
 // A BackupRequest names a backup.
 type BackupRequest struct{ Backup uint64 }

@@ -52,8 +52,8 @@ const (
 // RestoreOptions say what a restore may go back to.
 type RestoreOptions struct {
 	To Point
-	// CheckData, if set, asks the block servers about the chosen backup, or about none if that is nil. Its failure refuses the restore.
-	CheckData func(context.Context, *Manifest, Point) (DataReport, error)
+	// CheckData, if set, asks the block servers for the data that the metadata needs. Its failure refuses the restore.
+	CheckData func(context.Context, Source, Point) (DataReport, error)
 }
 
 // A DataReport is what the block servers have of a backup.
@@ -77,7 +77,7 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 			err = backup.checkCopied(servers)
 		}
 		if err == nil && options.CheckData != nil {
-			data, err = options.CheckData(ctx, backup, options.To)
+			data, err = options.CheckData(ctx, Source{backup, pool, servers}, options.To)
 		}
 		return err
 	})

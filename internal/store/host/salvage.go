@@ -262,9 +262,13 @@ func (n *node) replay(p paddock.Partition, state progress) (*pebble.Batch, error
 	if err != nil {
 		return nil, err
 	}
+	return n.replayBetween(log, state.Applied.Index, log.last())
+}
+
+func (n *node) replayBetween(log *raftLog, applied, last uint64) (*pebble.Batch, error) {
 	var gathered writeSet
-	for next := state.Applied.Index + 1; next <= log.last(); {
-		entries, err := log.read(next, log.last()+1, lazyBytes)
+	for next := applied + 1; next <= last; {
+		entries, err := log.read(next, last+1, lazyBytes)
 		if err == nil {
 			err = gathered.add(entries)
 		}
