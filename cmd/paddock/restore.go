@@ -49,7 +49,9 @@ If the copies of a backup lack some of it, the command names them and changes no
 					if len(restored.Awaited) > 0 {
 						fmt.Fprintf(w, "Some files cannot be read until %s have started, on copies that have not been checked.\n", someOf(restored.Awaited))
 					}
-					if restored.Uneven {
+					if restored.Lacking {
+						fmt.Fprintln(w, `The block servers' copies lack some data, so run "paddock fsck --repair --verify-data" before any mount starts.`)
+					} else if restored.Uneven {
 						fmt.Fprintln(w, `The disks are not all of one moment, so run "paddock fsck --repair" before any mount starts.`)
 					}
 				})

@@ -34,6 +34,8 @@ type Restored struct {
 	Servers []string `json:"servers"`
 	// Uneven says that their disks were copied at different moments, so the partitions may disagree.
 	Uneven bool `json:"uneven"`
+	// Lacking says that the block servers' copies lack some data. Only reading all of it shows which.
+	Lacking bool `json:"lacking,omitempty"`
 	// Backup is when "paddock backup begin" was run, if the disks were copied after that.
 	Backup time.Time `json:"backup,omitzero"`
 	// Awaited are block servers that did not answer, and have the only copies of some of the backup's data.
@@ -58,7 +60,7 @@ type RestoreOptions struct {
 
 // A DataReport is what the block servers have of a backup.
 type DataReport struct {
-	// Lacking says that the operator has agreed to do without some of it.
+	// Lacking says that the operator has agreed to do without some of it, or that a repair must look for it.
 	Lacking bool
 	Awaited []string
 }
@@ -84,7 +86,7 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 	if err != nil {
 		return nil, err
 	}
-	result := &Restored{Incarnation: nextGeneration(servers), Uneven: data.Lacking, Awaited: data.Awaited}
+	result := &Restored{Incarnation: nextGeneration(servers), Uneven: data.Lacking, Lacking: data.Lacking, Awaited: data.Awaited}
 	request := &restoreRequest{Incarnation: result.Incarnation, Roster: newestRoster(servers)}
 	if backup := backupAmong(servers); backup != nil {
 		request.Backup, result.Backup = backup.Backup, backup.Began()
