@@ -114,8 +114,8 @@ func issue(config *cluster.Config, holder credential.Holder, lifetime time.Durat
 	if err != nil {
 		return err
 	}
-	if noted, err := readRevocation(config.RevocationPath(holder.Name)); err == nil && time.Unix(0, noted.Before).After(holder.Issued) {
-		holder.Issued = time.Unix(0, noted.Before) // the clock may have been ahead then
+	if last, _ := lastDate(config, holder.Name); last.After(holder.Issued) {
+		holder.Issued = last
 	}
 	text, err := authority.Renew(holder, lifetime)
 	if err != nil {
@@ -123,6 +123,9 @@ func issue(config *cluster.Config, holder credential.Holder, lifetime time.Durat
 	}
 	path := config.CredentialPath(holder.Name)
 	if err := cluster.WriteFile(path, text, 0o600); err != nil {
+		return err
+	}
+	if err := noteIssue(config, holder.Name); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Wrote %s, which lasts until %s.\n", path, time.Now().Add(lifetime).Format(time.DateOnly))
@@ -185,10 +188,14 @@ func (c *console) signRevocation(name string, keepNewest bool) (r credential.Rev
 	if err != nil {
 		return r, false, err
 	}
-	before := time.Now()
+	last, isIssueNoted := lastDate(c.config, name)
+	before := credential.Holder{Issued: last}.Cutoff(time.Now())
 	newest, err := credential.Load(c.config.CredentialPath(name))
 	switch known = err == nil; {
 	case errors.Is(err, os.ErrNotExist) && !keepNewest && cluster.CheckName(name) == nil:
+		if !isIssueNoted {
+			before = before.Add(credential.ClockAllowance) // a clock that was further ahead has made nothing that works yet
+		}
 	case err != nil:
 		return r, false, fmt.Errorf("%w; \"paddock credential list\" has the names", err)
 	case newest.Name != name:

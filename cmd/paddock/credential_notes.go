@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +27,26 @@ func noteRevocation(config *cluster.Config, revocation credential.Revocation) er
 		return err
 	}
 	return cluster.WriteFile(path, text, 0o644)
+}
+
+// lastDate returns the latest that is noted of a name's credentials and revocations. The clock may have been ahead then.
+func lastDate(config *cluster.Config, name string) (last time.Time, isIssueNoted bool) {
+	revocation, _ := readRevocation(config.RevocationPath(name))
+	text, _ := os.ReadFile(config.IssuePath(name))
+	issued, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		issued = 0
+	}
+	return time.Unix(0, max(issued, revocation.Before)), err == nil
+}
+
+// noteIssue outlasts the credential's file, which may be moved to its holder.
+func noteIssue(config *cluster.Config, name string) error {
+	issued, err := credential.Load(config.CredentialPath(name))
+	if err != nil {
+		return err
+	}
+	return cluster.WriteFile(config.IssuePath(name), strconv.AppendInt(nil, issued.Issued.UnixNano(), 10), 0o600)
 }
 
 func isNotedAsRevoked(config *cluster.Config, kept credentialStatus) bool {

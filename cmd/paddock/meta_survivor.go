@@ -70,14 +70,15 @@ func (c *console) passOnNotedRevocations(ctx context.Context, addr string) error
 	if err != nil {
 		return err
 	}
+	var damage error
 	for _, path := range paths {
 		noted, err := readRevocation(path)
 		if err == nil {
 			err = c.network.Learn([]credential.Revocation{noted})
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			damage = fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return c.network.Compare(ctx, c.pool.To(addr))
+	return errors.Join(c.network.Compare(ctx, c.pool.To(addr)), damage)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -73,7 +74,17 @@ func (c *console) restore(ctx context.Context, to host.Point, acceptLoss bool) (
 	for _, server := range c.config.Block {
 		data.Blocks[server.Name] = server.Addr
 	}
-	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: to, CheckData: data.Check})
+	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: to, CheckData: data.Check, Prepare: c.remindOfRevocations})
+}
+
+// remindOfRevocations is for servers on new machines, which know only of those from before the backup.
+func (c *console) remindOfRevocations(ctx context.Context, addr string) {
+	if notes, _ := pathsOf(c.config.RevocationPath); len(notes) == 0 {
+		return
+	}
+	if err := c.passOnNotedRevocations(ctx, addr); err != nil {
+		fmt.Fprintf(os.Stderr, "The server at %s may not know of every revocation, so repeat those since the backup: %v\n", addr, err)
+	}
 }
 
 // refuseIfInUse keeps a restore that was aimed at the wrong filesystem from ending its mounts.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
@@ -56,11 +57,65 @@ func TestARevocationOutlastsEveryServersCopyOfIt(t *testing.T) {
 	for _, n := range c.Nodes {
 		must(t, os.RemoveAll(filepath.Join(n.Data, "revocations")))
 	}
+	must(t, os.Remove(c.HeardRevocationsPath("meta1")))
 	c.Restart("meta1")
 	addr := c.Node("meta1").Addr
 	clustertest.Eventually(t, "others are admitted", func() bool { return answers(t, c, cluster.AdminName, addr, route.GetMap) })
 	if answers(t, c, "stolen", addr, route.GetMap) {
 		t.Error("the revoked credential was admitted")
+	}
+}
+
+func TestARestoreBringsBackNoRevokedCredential(t *testing.T) {
+	t.Parallel()
+	for name, onNewMachines := range map[string]bool{"in place": false, "on new machines": true} {
+		t.Run(name, func(t *testing.T) {
+			c := clustertest.Start(t, "--meta", "1", "--partitions", "1", "--block", "1", "--mounts", "0")
+			c.Must("credential", "issue", "stolen")
+			c.Must("credential", "revoke", "stolen")
+			c.Kill("meta1", "block1")
+			// The authority is on another host, and the data goes back.
+			note := c.RevocationPath("stolen")
+			must(t, os.Rename(note, note+".afar"))
+			for _, n := range c.Nodes {
+				must(t, os.RemoveAll(filepath.Join(n.Data, "revocations")))
+			}
+			if onNewMachines {
+				must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
+			}
+			c.Restart("meta1", "block1")
+			addr := c.Node("meta1").Addr
+			clustertest.Eventually(t, "others are admitted", func() bool { return answers(t, c, cluster.AdminName, addr, route.GetMap) })
+			if onNewMachines {
+				must(t, os.Rename(note+".afar", note))
+				c.Must("restore", "--wait", "1m")
+			}
+			if answers(t, c, "stolen", addr, route.GetMap) {
+				t.Error("the revoked credential was admitted")
+			}
+		})
+	}
+}
+
+func TestARevocationWithoutAFileEndsACredentialFromAFastClock(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
+	authority, err := loadAuthority(c.Config)
+	must(t, err)
+	for name, ahead := range map[string]time.Duration{"unnoted": time.Hour, "renewed": 100 * time.Hour} {
+		text, err := authority.Renew(credential.Holder{Peer: wire.Peer{Name: name, Role: paddock.RoleMount}, Issued: time.Now().Add(ahead)}, time.Hour)
+		must(t, err)
+		must(t, cluster.WriteFile(c.CredentialPath(name), text, 0o600))
+		if name == "renewed" {
+			c.Must("credential", "renew", name)
+		}
+		must(t, os.Rename(c.CredentialPath(name), c.CredentialPath("moved")))
+		for _, isAdmitted := range []bool{true, false} {
+			if answers(t, c, "moved", c.Node("meta1").Addr, route.GetMap) != isAdmitted {
+				t.Errorf("%s: admitted is not %t", name, isAdmitted)
+			}
+			c.Run("credential", "revoke", name)
+		}
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +31,8 @@ const serverComparePeriod = 2 * time.Second
 type server struct {
 	node
 	addr, listenAddr, data string
+	// revocationsApart is where a metadata server keeps its second copy of the revocations.
+	revocationsApart string
 }
 
 func (s *server) addFlags(command *cobra.Command, dataHelp string) {
@@ -73,7 +73,7 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 		return err
 	}
 	defer listener.Close()
-	s.loadRevocations()
+	s.loadRevocations(role)
 	s.network.Save, s.network.Discover = s.saveRevocations, metaServersOf
 	// A metadata server must answer its peers and its operator whoever is down, and it can change no file without them.
 	s.network.Wary, s.network.OneWillDo = role == cluster.RoleBlock, s.config.Replicas == 1
@@ -177,28 +177,4 @@ func (s *server) prepare(calls *wire.Server) {
 			failures.WithLabelValues(method, code.Error()).Inc()
 		}
 	}
-}
-
-// Revocations are kept so that they outlast a restart of every server. One server's
-// copy may be missing or damaged, since it soon learns them again from the others.
-func (s *server) revocationsPath() string { return filepath.Join(s.data, "revocations") }
-
-func (s *server) loadRevocations() {
-	var known credential.Revocations
-	if text, err := os.ReadFile(s.revocationsPath()); err == nil {
-		if _, err := known.UnmarshalMsg(text); err == nil {
-			s.network.Learn(known.List)
-		}
-	}
-}
-
-func (s *server) saveRevocations(known *credential.Revocations) error {
-	if info, err := os.Stat(s.data); err != nil || !info.IsDir() {
-		return err // a raw device has no place for them
-	}
-	text, err := known.MarshalMsg(nil)
-	if err != nil {
-		return err
-	}
-	return cluster.WriteFile(s.revocationsPath(), text, 0o600)
 }

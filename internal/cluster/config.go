@@ -180,6 +180,14 @@ func (c *Config) CredentialPath(name string) string { return c.path("credentials
 // RevocationPath returns where the latest revocation of a name is noted.
 func (c *Config) RevocationPath(name string) string { return c.path("credentials", name+".revoked") }
 
+// IssuePath returns where the date of a name's latest credential is noted.
+func (c *Config) IssuePath(name string) string { return c.path("credentials", "."+name+".issued") }
+
+// HeardRevocationsPath is beside HighWaterPath, and for the same reason.
+func (c *Config) HeardRevocationsPath(name string) string {
+	return c.HighWaterPath(name) + ".revocations"
+}
+
 // DataPath returns where the named server keeps its data, unless it is told otherwise.
 func (c *Config) DataPath(name string) string { return c.path("data", name) }
 

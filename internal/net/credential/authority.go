@@ -21,8 +21,8 @@ const (
 	// DefaultLifetime is how long a credential lasts unless its issuer says otherwise.
 	DefaultLifetime   = 2 * 365 * 24 * time.Hour
 	authorityLifetime = 50 * 365 * 24 * time.Hour
-	// Certificates are dated back, so that a host with a slow clock accepts a new one.
-	clockAllowance = 24 * time.Hour
+	// ClockAllowance is how far certificates are dated back, so that a host with a slow clock accepts a new one.
+	ClockAllowance = 24 * time.Hour
 )
 
 // An Authority issues and revokes one filesystem's credentials. No server needs it.
@@ -39,7 +39,7 @@ func NewAuthority(filesystem string) (*Authority, error) {
 	}
 	template := &x509.Certificate{
 		Subject:               pkix.Name{Organization: []string{filesystem}, CommonName: "Paddock authority"},
-		NotBefore:             time.Now().Add(-clockAllowance),
+		NotBefore:             time.Now().Add(-ClockAllowance),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		BasicConstraintsValid: true,
@@ -94,7 +94,7 @@ func (a *Authority) Renew(holder Holder, lifetime time.Duration) ([]byte, error)
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		SerialNumber: new(big.Int).SetBytes(serial),
 		Subject:      pkix.Name{Organization: a.certificate.Subject.Organization, OrganizationalUnit: units, CommonName: holder.Name},
-		NotBefore:    time.Now().Add(-clockAllowance),
+		NotBefore:    time.Now().Add(-ClockAllowance),
 		NotAfter:     time.Now().Add(lifetime),
 		KeyUsage:     x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},

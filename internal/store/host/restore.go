@@ -56,6 +56,8 @@ type RestoreOptions struct {
 	To Point
 	// CheckData, if set, asks the block servers for the data that the metadata needs. Its failure refuses the restore.
 	CheckData func(context.Context, Source, Point) (DataReport, error)
+	// Prepare, if set, is given each server that takes part, before any of them serves.
+	Prepare func(ctx context.Context, addr string)
 }
 
 // A DataReport is what the block servers have of a backup.
@@ -97,6 +99,9 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 	addrs = nil
 	for _, s := range servers {
 		result.Servers, addrs = append(result.Servers, s.Name), append(addrs, s.addr)
+		if options.Prepare != nil {
+			options.Prepare(ctx, s.addr)
+		}
 		result.Uneven = result.Uneven || request.Backup == 0 && slices.ContainsFunc(servers, s.isLaterThan)
 	}
 	if err := orderAll(ctx, pool, servers, orderRestore, func(survivor) *restoreRequest { return request }); err != nil {
