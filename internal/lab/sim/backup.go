@@ -161,6 +161,7 @@ func (x *strike) insistOnBackup() (open *backup.Status) {
 	x.Await("a backup begins", 2*time.Minute, func() bool {
 		x.load.Hurry()
 		var err error
+		x.backedUpAt = time.Now()
 		open, err = x.BeginBackup()
 		x.log.Info("BACKUP", "status", open, "err", err)
 		return err == nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -35,7 +36,9 @@ type schedule struct {
 	load *history.Load
 	// Disks are lost only as far as the promises allow.
 	metaDiskLost, blockDiskLost atomic.Bool
-	rotted                      atomic.Bool
+	rotted, filled              atomic.Bool
+	// backedUpAt is when the backup was asked for, if there is one.
+	backedUpAt time.Time
 }
 
 // A Mix says which faults a seed draws from.
@@ -57,6 +60,8 @@ const (
 	Rollbacks Mix = "rollbacks"
 	// Backups hurts servers while a backup is taken and copied, and then restores it.
 	Backups Mix = "backups"
+	// Features adds a show, with some of the trash, ACLs, a backup and small disks.
+	Features Mix = "features"
 )
 
 // Play runs the seed's schedule, and hands its record to judge, outside the bubble.
@@ -68,7 +73,13 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	shape := drawShape(random)
 	shape.Seed, shape.NoCache, shape.LogLevel = seed, seed%7 == 0, level
 	shape.Mapped = float64(seed%3) / 4
+	var show *show
 	switch mix {
+	case Features:
+		if show, mix = drawShow(random, &shape), Anything; show.hasBackup {
+			mix = Backups
+		}
+		t.Logf("{keep:%v ACL:%t backup:%t}", show.keep, show.hasACL, show.hasBackup)
 	case Anything, Fences, Rollbacks, Backups:
 	case Holds:
 		shape.Hold = true
@@ -86,7 +97,13 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 			defer c.releaseHeldMounts()()
 		}
 		s, restore := &schedule{Cluster: c}, func() {}
+		if show != nil {
+			show.open(s)
+		}
 		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() {
+			if show != nil {
+				defer show.run()()
+			}
 			if mix == Backups {
 				restore = s.stormWithBackup(random)
 			} else {
@@ -95,6 +112,9 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 		})
 		c.AwaitHealth()
 		restore()
+		if show != nil {
+			show.judge(cmp.Or(s.backedUpAt, time.Now()))
+		}
 		// Every schedule ends with empty disks. Most have their files checked first, and the rest delete with the mounts that came through.
 		if random.IntN(4) != 0 {
 			c.CheckOffline(s.plantedKinds()...)

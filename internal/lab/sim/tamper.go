@@ -37,6 +37,9 @@ func (c *Cluster) Tamper(home paddock.Partition, change func(kv.Tx)) {
 func (c *Cluster) AwaitEmptyDisks() {
 	c.Helper()
 	c.Await("the block servers hold nothing", time.Minute, func() bool { return c.LiveBytes() == 0 })
+	if c.Shape.DeviceBytes > 0 {
+		return // a device is never trimmed
+	}
 	for _, b := range c.Blocks {
 		c.Await(b.Name+"'s disk is empty", time.Minute, func() bool { return b.Disk().Allocated() <= emptyDiskBytes })
 	}
