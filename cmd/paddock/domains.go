@@ -120,12 +120,16 @@ func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems 
 		if s.Up && s.State == schema.Active.String() && s.CapacityBytes-s.UsedBytes >= block.MinFreeBytes {
 			writable[s.Domain], onlyStandIns = true, onlyStandIns && s.StandIn
 		}
+		if s.Unmounted != "" {
+			problems = append(problems, fmt.Sprintf("%s runs without its disk, which used to be mounted at %s, so it is trusted with no file's only copies. "+
+				"Stop it and mount a disk there, or move its data to a path outside that.", s.Name, s.Unmounted))
+		}
 	}
 	if len(writable) < fleet.Copies {
 		problems = append(problems, fmt.Sprintf("No file can be written: %d copies need as many failure domains with a block server that is up, "+
 			"in service and has room, and there are %d. Start or add a block server, undo a drain, or make room.", fleet.Copies, len(writable)))
 	} else if onlyStandIns && len(writable) > 0 {
-		problems = append(problems, "No file can be written: every block server that has room is on a new disk, which lacks what its last one held. "+
+		problems = append(problems, "No file can be written: every block server that has room is on a new or old disk, which lacks what its last one held. "+
 			`If their disks were not mounted, stop them and mount those. If the disks are gone for good, run "paddock fsck --repair".`)
 	}
 	if fleet.HostsShared && !isOnOneLoopbackAddress(servers) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -37,9 +38,6 @@ If the copies of a backup lack some of it, the command names them and changes no
 				return usagef("--to must be %s or %s", host.ToBackup, host.ToLatest)
 			}
 			return order.give(command.Context(), func(ctx context.Context, c *console) error {
-				if err := c.refuseIfInUse(ctx); err != nil {
-					return err
-				}
 				restored, err := c.restore(ctx, to, accept)
 				if err != nil {
 					return err
@@ -52,7 +50,9 @@ If the copies of a backup lack some of it, the command names them and changes no
 					if len(restored.Awaited) > 0 {
 						fmt.Fprintf(w, "Some files cannot be read until %s have started, on copies that have not been checked.\n", someOf(restored.Awaited))
 					}
-					if restored.Uneven {
+					if restored.Lacking {
+						fmt.Fprintln(w, `The block servers' copies lack some data, so run "paddock fsck --repair --verify-data" before any mount starts.`)
+					} else if restored.Uneven {
 						fmt.Fprintln(w, `The disks are not all of one moment, so run "paddock fsck --repair" before any mount starts.`)
 					}
 				})
@@ -67,11 +67,24 @@ If the copies of a backup lack some of it, the command names them and changes no
 }
 
 func (c *console) restore(ctx context.Context, to host.Point, acceptLoss bool) (*host.Restored, error) {
+	if err := c.refuseIfInUse(ctx); err != nil {
+		return nil, err
+	}
 	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, Copies: c.config.Copies, AcceptLoss: acceptLoss}
 	for _, server := range c.config.Block {
 		data.Blocks[server.Name] = server.Addr
 	}
-	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: to, CheckData: data.Check})
+	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: to, CheckData: data.Check, Prepare: c.remindOfRevocations})
+}
+
+// remindOfRevocations is for servers on new machines, which know only of those from before the backup.
+func (c *console) remindOfRevocations(ctx context.Context, addr string) {
+	if notes, _ := pathsOf(c.config.RevocationPath); len(notes) == 0 {
+		return
+	}
+	if err := c.passOnNotedRevocations(ctx, addr); err != nil {
+		fmt.Fprintf(os.Stderr, "The server at %s may not know of every revocation, so repeat those since the backup: %v\n", addr, err)
+	}
 }
 
 // refuseIfInUse keeps a restore that was aimed at the wrong filesystem from ending its mounts.

@@ -136,6 +136,10 @@ type Description struct {
 	CreditBytes uint64
 	// PinnedBytes belong to no file any more, and will be free once Backup ends.
 	PinnedBytes uint64
+	// Path is where the server's file is, and MountPoint where the filesystem that has it is mounted. They are empty for a device.
+	Path, MountPoint string
+	// Tally counts the syncs that have added bytes to the disk, and FirstTally those before this start.
+	Tally, FirstTally uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.
@@ -225,6 +229,8 @@ type SurveyPageRequest struct {
 type SurveyPageReply struct {
 	Held, Dead []Range
 	Next       uint64
+	// PinnedTo is where the last of the arena's chunks that a backup pins ends, or zero.
+	PinnedTo uint64
 }
 
 // A FetchReply has the bytes of Ranges, end to end, and their checksums.

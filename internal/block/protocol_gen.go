@@ -269,8 +269,8 @@ func (z Credit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -294,6 +294,10 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Backup)
 	o = msgp.AppendUint64(o, z.CreditBytes)
 	o = msgp.AppendUint64(o, z.PinnedBytes)
+	o = msgp.AppendString(o, z.Path)
+	o = msgp.AppendString(o, z.MountPoint)
+	o = msgp.AppendUint64(o, z.Tally)
+	o = msgp.AppendUint64(o, z.FirstTally)
 	return
 }
 
@@ -426,6 +430,38 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Path, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Path")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MountPoint, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MountPoint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tally, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstTally, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstTally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -440,7 +476,7 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Description) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1760,8 +1796,8 @@ func (z *RegisterRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurveyPageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
 		// array header, size 2
@@ -1777,6 +1813,7 @@ func (z *SurveyPageReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Dead[za0002].To)
 	}
 	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint64(o, z.PinnedTo)
 	return
 }
 
@@ -1877,6 +1914,14 @@ func (z *SurveyPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PinnedTo, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PinnedTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1891,7 +1936,7 @@ func (z *SurveyPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SurveyPageReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Held) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Dead) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Held) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Dead) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -35,8 +35,8 @@ type Part struct {
 	Mapped bool
 	// Exposed marks a part that the kernel has put in pages which a map may share. It cannot simply be refused.
 	Exposed bool
-	// Ahead marks a part that was fetched from its caller before the kernel has had an answer for those before it.
-	Ahead bool
+	// Counted marks a part before which its call may end if there is no room, since the caller is then given a short count that is true.
+	Counted bool
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -239,4 +239,10 @@ func (c *Client) Between(inode paddock.Inode, thread uint32) {
 	if d := f.draft; d != nil && d.call != nil && (thread == 0 || d.call.Thread == thread) {
 		d.endCall()
 	}
+}
+
+// Abandon fails the file's writers, and drops what they have not published.
+func (h *Handle) Abandon(cause error) error {
+	defer h.draft.awaitWithdrawal()
+	return h.draft.abandon(cause)
 }

@@ -27,17 +27,13 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.Attr = lobbyAttr()
 		return fuse.OK
 	}
-	if v := fs.visitors.of(&in.InHeader); v != nil && in.NodeId != fuse.FUSE_ROOT_ID {
+	if v := fs.visitors.of(&in.InHeader); v != nil && (in.NodeId != fuse.FUSE_ROOT_ID || v.ofRoot) {
 		return fs.statVisited(v, &out.Attr)
 	} else if v != nil && v.root != nil {
 		out.Attr = *v.root
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	fs.dirLoans.landed(r.thread(), nil)
-	if err := fs.passGate(&r, &in.InHeader); err != nil {
-		return r.end(err)
-	}
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
@@ -52,7 +48,13 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
 	}
 	if err == nil {
+		err = fs.settleMode(&r, in, &answer.Attr)
+	}
+	if err == nil {
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
+	}
+	if err == nil && isDir(in.NodeId) {
+		err = fs.keepInPlace(&r, in.NodeId, answer.Attr)
 	}
 	if err == nil && isDir(in.NodeId) {
 		fs.step(&r, &in.InHeader, &answer)
@@ -60,6 +62,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	fs.acls.note(&answer.Attr, r.ctx.began)
 	fillAttr(&out.Attr, &answer.Attr)
+	fs.foldACL(&r, in, &answer.Attr, &out.Attr)
 	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
 	}
@@ -75,6 +78,7 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	if isDir(node) {
 		return fs.statDir(r, node)
 	}
+	defer r.outsideWrites()
 	fs.publishForWriter(r)
 	answer, err := fs.client.Stat(r.ctx, r.inode)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
@@ -114,6 +118,7 @@ func (fs *filesystem) publishForWriter(r *request) {
 
 // statOpen is stat for a read of pages or a seek to the end. Those go by the kernel's size, whatever the reply says.
 func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
+	defer r.outsideWrites()
 	if !f.direct {
 		if attr, err = f.Attr(r.ctx); err == nil {
 			attr.Size, err = f.record.Settle(r.ctx, uint32(r.thread()))
@@ -147,6 +152,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil {
 		fs.holds.update(&attr)
+		fs.acls.modes.set(in.NodeId, &attr)
 	}
 	fillAttr(&out.Attr, &attr)
 	return r.endChange(err)
@@ -157,13 +163,10 @@ func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRe
 	apply := func() (api.Attr, error) { return fs.client.SetAttr(r.ctx, r.caller, request) }
 	switch {
 	case request.Set == 0 && fs.followsFeigned(r):
-		return fs.change(r, r.inode, vfs.Change{}, func() (api.Attr, error) {
-			attr, _ := fs.client.OpenAttr(r.inode)
-			return attr, nil
-		})
+		return fs.endFeigned(r)
 	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode
 		return fs.change(r, r.inode, vfs.Change{DropTo: math.MaxInt64}, apply)
-	case f != nil && fs.mayBeRollback(r, request.Size) && !f.record.IsKeptBelow(request.Size): // an allocation cannot lower the kernel's size
+	case f != nil && fs.mayBeRollback(r, f, request.Size):
 		apply = func() (api.Attr, error) { return fs.refuseRollback(r, request.Size) }
 	case f != nil:
 		apply = func() (api.Attr, error) { return f.SetAttr(r.ctx, r.caller, request) }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -27,6 +28,7 @@ type openFile struct {
 	stores bool // so a map of it can be stored to
 	syncs  bool // it has O_DSYNC
 
+	openedAt  time.Time
 	lockCalls lockCalls
 
 	// These find the ends of its calls; see calls.go.
@@ -67,12 +69,12 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if keeps {
 		flags |= client.OpenToAcquire
 	}
-	handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, in.Mode, flags)
+	handle, err := fs.create(&r, name, in.Mode, flags, first)
 	if found := linkIn(err); found != nil && !first {
 		handle, err = fs.createPastLink(&r, in, name, found)
 	}
 	if err == nil {
-		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, first, out)
+		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, out)
 	}
 	if err == nil && keeps {
 		_ = fs.files.get(out.Fh).record.Keep(r.ctx, false, func() error { return nil }) // the first write will try again
@@ -84,21 +86,11 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	return status
 }
 
-// created gives up a file that was there already if it is being read, since the kernel takes this reply's size however late.
-// ESTALE has it look the name up and make an open, if it has a try left.
-func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, first bool, out *fuse.CreateOut) error {
-	attr := handle.LastAttr()
-	fs.tell(&attr)
-	file := fs.inodes.Use(attr.Inode)
-	defer file.Done()
-	if read, _ := file.IsRead(); read && first && flags&syscall.O_EXCL == 0 {
-		handle.Release()
-		return syscall.ESTALE
-	}
+func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, out *fuse.CreateOut) error {
 	if err := fs.opened(r, handle, flags, &out.OpenOut); err != nil {
 		return err
 	}
-	attr = handle.LastAttr()
+	attr := handle.LastAttr()
 	fs.tell(&attr)
 	fs.fillEntry(r, &out.EntryOut, &attr, at)
 	return nil
@@ -134,13 +126,10 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if !f.direct && f.reads {
 		f.record.ExpectCachedReads()
 	}
-	// A reader's close has nothing to do, unless it is to drop its process's locks.
-	if mode == syscall.O_RDONLY && !handle.MayBeLocked() {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
-	}
 	if f.reads {
 		fs.follow(f.record)
 	}
+	f.openedAt = time.Now()
 	out.Fh = fs.files.add(f)
 	return nil
 }
@@ -182,8 +171,15 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		return uint32(len(data)), r.endChange(nil)
 	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0
+	if f.direct { // any other holds pages that the visitor may need
+		fs.acls.modes.await(r.ctx, in.NodeId)
+	}
 	err := fs.write(&r, f, in, data)
 	fs.truncators.Remove(r.thread())
+	f.record.Answering()
+	if taken, short := errors.AsType[shortWrite](err); short {
+		return uint32(taken), r.endChange(nil)
+	}
 	return uint32(len(data)), r.endChange(err)
 }
 
@@ -257,11 +253,14 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	f := fs.files.get(in.Fh)
 	f.record.Heard(in.Pid)
 	f.lockCalls.closed(in.LockOwner)
+	if f.reads && !f.stores {
+		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
+	}
 	// An exit, an exec and dup2(2) also close descriptors, and return no error for that.
-	listens := func() bool { return r.thread().IsIn(unix.SYS_CLOSE) }
+	listens := func() bool { return !r.thread().IsExecuting() && r.thread().IsIn(unix.SYS_CLOSE) }
 	var err error
 	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
-	if f.stores && f.record.MayHaveStores() && r.thread().MayBeIn(unix.SYS_CLOSE) {
+	if f.stores && f.record.MayHaveStores() && !r.thread().IsExecuting() && r.thread().MayBeIn(unix.SYS_CLOSE) {
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()

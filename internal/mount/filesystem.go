@@ -45,11 +45,11 @@ type filesystem struct {
 	submounts submounts
 	pins      pins
 	moves     moves
-	expiries  sync.Map // of *expiry, by thread
 
 	// What it believes of pages and sizes.
 	inodes     *vfs.Table
 	followed   *lru.Cache[paddock.Inode, *followedFile]
+	callStarts callStarts
 	truncators truncators
 	visitors   visitors
 	loads      atomic.Int64 // that are under way

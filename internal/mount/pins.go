@@ -99,6 +99,15 @@ func (ps *pins) crossed(at place, picked time.Time) *pin {
 	return nil
 }
 
+func (p *pin) moves(node uint64) bool {
+	for _, dir := range p.dirs {
+		if dir.id == node {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *pin) isSettled() bool {
 	select {
 	case <-p.settled:
@@ -122,9 +131,6 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 	source, target := fs.nodes.at(from), fs.nodes.at(to)
 	if source.id == 0 && target.id == 0 {
 		return move()
-	}
-	if err := fs.withholdNames(r, source, target); err != nil { // the kernel would move a name with its timeout
-		return err
 	}
 	bearer := fs.isBearer(source, target)
 	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target}, bearer)
@@ -235,6 +241,7 @@ func (fs *filesystem) echo(had alias, out *fuse.EntryOut) error {
 		return errTryAgain
 	}
 	out.NodeId = had.id
+	fs.acls.modes.note(had.id, &had.attr, 1)
 	fillAttr(&out.Attr, &had.attr)
 	return nil
 }

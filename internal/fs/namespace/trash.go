@@ -18,7 +18,7 @@ import (
 //   - A deleted directory expires no sooner than the entries in its own trash.
 //   - An entry leaves once, by Restore or by DropFromTrash. Restore fills only a free name.
 //   - A caller sees and restores an entry only if it could have removed it both then and now.
-//   - Where no policy is set, no rule reads another partition or writes a key for the trash.
+//   - Where no policy is set, no rule writes a key for the trash, and only the move of a tree reads another partition for it.
 
 // maxTrashLinks bounds the Inode record. Beyond it, only a file's last name is kept.
 const maxTrashLinks = 1024
@@ -37,19 +37,42 @@ func (n node) trashState() *schema.TrashState {
 // discard is detach for a name that is deleted. It too must be followed by saveNames.
 func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 	c.detach(p, n)
-	usual := c.Now + int64(p.dir.TrashState().Keep)
+	usual := c.expiry(p.dir, p.dir.TrashState().Keep)
 	expires := usual
 	if own := n.TrashState(); n.IsDir() {
-		expires = max(usual, c.Now+int64(own.Keep), own.KeptUntil)
+		expires = max(usual, c.expiry(p.dir, own.Keep), c.keptUntil(n))
 	}
 	if expires == c.Now || !n.unlinked() && len(n.TrashState().Links) >= maxTrashLinks {
 		return
 	}
 	if expires > max(usual, p.dir.TrashState().KeptUntil) {
-		p.dir.trashState().KeptUntil = expires
+		c.keepUntil(p.dir, expires)
 		p.dir.save(c.Tx)
 	}
 	c.trashed(p, n, cause, expires).put(c.Tx, n)
+}
+
+// expiry returns the end of a time that begins now. Home lies in the partition whose leader makes the call.
+func (c *Call) expiry(home node, keep time.Duration) int64 {
+	if keep == 0 {
+		return c.Now
+	}
+	return c.Now + schema.TrashClockLag.Read(c.Tx, home.id.Partition()) + int64(keep)
+}
+
+// keptUntil is a directory's KeptUntil, after any renewal of the entries that it speaks for.
+func (c *Call) keptUntil(dir node) int64 {
+	state := dir.TrashState()
+	if state.KeptUntil == 0 {
+		return 0
+	}
+	return max(state.KeptUntil, int64(schema.ReadRenewal(c.Tx, dir.id.Partition(), c.Now))+int64(state.KeptFor))
+}
+
+// keepUntil notes an entry of dir's that is kept for longer than its policy says.
+func (c *Call) keepUntil(dir node, expires int64) {
+	state := dir.trashState()
+	state.KeptUntil, state.KeptFor = max(state.KeptUntil, expires), max(state.KeptFor, time.Duration(expires-c.Now))
 }
 
 // A trashRow is an entry with its place in the trash.
@@ -108,19 +131,25 @@ func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) {
 
 // noteThinning marks the directory of an entry that is dropped, if a restore would miss the entry. It would if that goes before its time,
 // or if the directory was deleted soon after it: the removal of a tree takes a while, and so then does its expiry.
+// Of any other entry, only a restore can tell, by when the rest of its tree was deleted.
 func noteThinning(tx kv.Tx, link schema.TrashLink, entry *schema.TrashEntry, now int64) {
 	dir := node{link.Dir, schema.Decoded[schema.Inode](tx.Get(schema.InodeKey(link.Dir)))}
 	if dir.Inode == nil || entry.Cause != schema.Removed {
 		return
 	}
-	missedUntil := entry.Expires
+	missedUntil := schema.ReadRenewal(tx, dir.id.Partition(), now).End(link.Deleted, entry.Expires)
 	if dir.InTrash() {
 		if later := dir.LastTrashLink().Deleted - link.Deleted; later < (entry.Expires-link.Deleted)/2 {
 			missedUntil += max(later, 0)
 		}
 	}
-	if missedUntil > now {
-		state := dir.trashState()
+	state, kept := dir.trashState(), entry.Expires-link.Deleted
+	if link.Deleted > state.ExpiredThrough && missedUntil <= now {
+		// It is rounded up, since each change of a directory's record recalls that from every cache.
+		state.ExpiredThrough = link.Deleted + kept/16
+		state.ExpiredBeside = max(state.ExpiredBeside, state.ExpiredThrough+kept/2)
+		dir.save(tx)
+	} else if missedUntil > now {
 		state.ThinnedThrough, state.ThinnedUntil = max(state.ThinnedThrough, link.Deleted), max(state.ThinnedUntil, missedUntil+int64(expiryLag))
 		dir.save(tx)
 	}
@@ -170,7 +199,7 @@ func (c *Call) rowsForHeir(file, heir node, lastEmptiedAt uint64) (rows []trashR
 			continue
 		}
 		if dir, err := loadDir(c.Tx, link.Dir); err == nil && dir.TrashState().Keep > 0 {
-			rows = append(rows, c.trashed(place{dir: dir, name: link.Name}, heir, schema.Truncated, c.Now+int64(dir.Trash.Keep)))
+			rows = append(rows, c.trashed(place{dir: dir, name: link.Name}, heir, schema.Truncated, c.expiry(file, dir.Trash.Keep)))
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b trashRow) int { return cmp.Compare(a.Expires, b.Expires) })

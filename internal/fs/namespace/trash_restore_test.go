@@ -28,19 +28,31 @@ func TestWhatWasDeletedOutOfAUsersReachStaysSo(t *testing.T) {
 			do(tr, (*Call).Rename, tr.renaming("other", "home/job", unix.RENAME_EXCHANGE))
 			return "other/out"
 		},
+		"it is given away, and changes often": func(tr *tree) string {
+			tr.setMode("home", 0o755)
+			for group := range uint32(2 * maxGuards) {
+				do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: tr.resolve("home"), Set: api.SetUID | api.SetGID | api.SetMode, UID: 7, GID: 100 + group, Mode: 0o750})
+			}
+			return "home/job/out"
+		},
+		"one above is opened": func(tr *tree) string {
+			tr.setMode("home", 0o755)
+			return "home/job/out"
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tr := newTree(t, "other/", "home/", "home/job/", "home/job/out/", "home/job/out/bid", "home/job/out/later")
+			tr := newTree(t, "other/", "home/", "home/job/", "home/job/out/", "home/job/out/before", "home/job/out/bid", "home/job/out/later")
 			tr.keep("", time.Hour)
 			tr.setMode("home/job/out", 0o777)
+			tr.must(tr.remove("home/job/out/before"))
 			tr.setMode("home", 0o700)
 			tr.must(tr.remove("home/job/out/bid"))
 			dir := publish(tr)
 			tr.must(tr.remove(dir + "/later"))
-			if got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve(dir)}); len(got.Entries) != 1 || got.WithheldThrough == 0 {
+			if got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve(dir)}); len(got.Entries) != 2 || got.WithheldThrough == 0 {
 				t.Errorf("a stranger sees %+v", got)
 			}
-			for name, want := range map[string]error{"/bid": syscall.ENOENT, "/later": nil} {
+			for name, want := range map[string]error{"/before": nil, "/bid": syscall.ENOENT, "/later": nil} {
 				tr.expect(name, try(tr, asUser(7, (*Call).Restore), tr.restoring(dir+name)), want)
 			}
 		})
@@ -111,4 +123,14 @@ func TestADirectorySaysThatItHasLostWhatWasDeletedWithIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATreeWithoutAPolicyGuardsTheTrashBelowIt(t *testing.T) {
+	tr := newTree(t, "home/", "home/work/", "home/work/job/", "home/work/job/out/", "home/work/job/out/bid")
+	tr.keep("home/work/job/out", time.Hour)
+	tr.setMode("home/work/job/out", 0o777)
+	tr.setMode("home", 0o700)
+	tr.must(tr.remove("home/work/job/out/bid"))
+	do(tr, (*Call).Rename, tr.renaming("home/work/job", "job", 0))
+	tr.expect("a stranger's restore", try(tr, asUser(7, (*Call).Restore), tr.restoring("job/out/bid")), syscall.ENOENT)
 }

@@ -49,6 +49,10 @@ type Inode struct {
 	Trash *TrashState
 	// Incomplete is nil unless the file, or one beneath the directory, has lost writes that its mount had accepted.
 	Incomplete *Incomplete
+	// Mapped says that a Writer may have stores to a map that it has yet to publish. LostStores counts those that may have lost some.
+	// Torn says that nobody has started afresh since the last.
+	Mapped, Torn bool
+	LostStores   uint32
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
@@ -269,6 +273,10 @@ type BlockServer struct {
 	ReplacedAt int64
 	// StandIn says that Disk has yet to be proved to hold all that FormerDisk did.
 	StandIn bool
+	// MountPoint is where the last disk that was no stand-in was mounted.
+	MountPoint string
+	// Tally is how far Disk had got in the run TallyBoot, and FormerTally how far FormerDisk had.
+	Tally, TallyBoot, FormerTally uint64
 }
 
 // A ServerState is what the operator wants of a block server.

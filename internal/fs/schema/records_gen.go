@@ -200,8 +200,8 @@ func (z *Arena) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -213,6 +213,10 @@ func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.FormerDisk)
 	o = msgp.AppendInt64(o, z.ReplacedAt)
 	o = msgp.AppendBool(o, z.StandIn)
+	o = msgp.AppendString(o, z.MountPoint)
+	o = msgp.AppendUint64(o, z.Tally)
+	o = msgp.AppendUint64(o, z.TallyBoot)
+	o = msgp.AppendUint64(o, z.FormerTally)
 	return
 }
 
@@ -317,6 +321,38 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MountPoint, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MountPoint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tally, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TallyBoot, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TallyBoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FormerTally, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerTally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -331,7 +367,7 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockServer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -772,8 +808,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -836,6 +872,9 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Mapped)
+	o = msgp.AppendBool(o, z.Torn)
+	o = msgp.AppendUint32(o, z.LostStores)
 	return
 }
 
@@ -1116,6 +1155,30 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Mapped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mapped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Torn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Torn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LostStores, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostStores")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1151,6 +1214,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Incomplete.Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

@@ -38,6 +38,100 @@ func TestWritesWaitWhileEveryDiskIsLate(t *testing.T) {
 	})
 }
 
+// startBare is startLate for servers that can see that nothing is mounted.
+func startBare(servers ...*BlockServer) (mountDisks func()) {
+	for _, b := range servers {
+		b.unmounted = true
+	}
+	restart := startLate(servers...)
+	return func() {
+		for _, b := range servers {
+			b.unmounted = false
+		}
+		restart()
+	}
+}
+
+func TestBareMountPointsTakeNoFileOfAFilesystemThatHasNone(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.AwaitHealth()
+		mountDisks := startBare(c.Blocks...)
+		time.Sleep(5 * time.Second)
+		written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
+		time.Sleep(10 * time.Second)
+		mountDisks()
+		<-written
+		c.expect(b, "meanwhile")
+		c.AwaitHealth()
+	})
+}
+
+func TestARebuildGivesARefilledDiskAnOlderPartner(t *testing.T) {
+	shape := Usual()
+	shape.Block, shape.Mounts, shape.Grace = 4, 16, 10*time.Second
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		mountDisks := startLate(c.Blocks[2:]...)
+		time.Sleep(5 * time.Second)
+		c.AwaitHealth()
+		var names []string
+		for _, m := range c.Mounts {
+			names = append(names, m.Name)
+			c.publish(m, m.Name)
+		}
+		defer c.Blocks[0].Kill()()
+		time.Sleep(30 * time.Second)
+		mountDisks()
+		c.expect(b, names...)
+	})
+}
+
+func TestWritesWaitWhileEveryDiskIsAnOldCopy(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		copyDisks := func() (putBack func()) {
+			var restores []func()
+			for _, server := range c.Blocks {
+				restores = append(restores, server.BackUp())
+			}
+			return func() {
+				for i, server := range c.Blocks {
+					defer server.Kill()()
+					restores[i]()
+				}
+			}
+		}
+		c.publish(a, "early")
+		attachOld := copyDisks()
+		c.publish(a, "before")
+		time.Sleep(65 * time.Second) // one server has had nothing to write
+		attachRight := copyDisks()
+		attachOld()
+		c.Leader(paddock.Control).Kill()()
+		written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
+		time.Sleep(10 * time.Second)
+		attachRight()
+		<-written
+		c.expect(b, "early", "before", "meanwhile")
+		c.AwaitHealth()
+	})
+}
+
+func TestAServerThatReturnsKeepsTheOnlyCopyOnAnOlderDisk(t *testing.T) {
+	shape := Usual()
+	shape.Grace = 5 * time.Second
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		mountDisks := startLate(c.Blocks[1:]...)
+		time.Sleep(5 * time.Second)
+		c.publish(a, "frame")
+		restart := c.Blocks[0].Kill()
+		time.Sleep(15 * time.Second)
+		restart()
+		time.Sleep(10 * time.Second)
+		c.AwaitHealth()
+		mountDisks()
+		c.expect(b, "frame")
+	})
+}
+
 func TestDisksThatWereRefilledTogetherShareNoNewArena(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		mountDisks := startLate(c.Blocks[1:]...)

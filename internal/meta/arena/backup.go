@@ -23,6 +23,9 @@ func (t *term) revertIfRestored(ctx context.Context, name string, pinned uint64)
 	if pinned != t.restored {
 		return nil
 	}
+	if !t.Store.IsLed(ctx) { // the pin is needed if the restore was cut short
+		return errReverting
+	}
 	err := t.update(ctx, func(tx kv.Tx) error {
 		schema.MetSinceRestore(name).Set(tx, paddock.Control, int64(pinned))
 		return nil
@@ -99,6 +102,8 @@ func (f *Fleet) Needs(ctx context.Context) ([][]string, error) {
 				lacking = fmt.Errorf("%s is down, and no other server is known to have all of arena %d", m.name, id)
 			} else if !m.sameDisk() {
 				lacking = fmt.Errorf("%s is not on the disk that it had, and no other server is known to have all of arena %d", m.name, id)
+			} else if m.behind() { // it may be on an older copy of its disk
+				lacking = fmt.Errorf("%s is still catching up, and no other server is known to have all of arena %d", m.name, id)
 			}
 			needs[fmt.Sprintf("%q", set)] = set
 		}

@@ -89,11 +89,13 @@ func Start(config Config) {
 		duties.Go(func() { r.freeUnlinked(term, p) })
 		duties.Go(func() { r.forwardDead(term, p) })
 		duties.Go(func() { r.expireTrash(term, p) })
+		duties.Go(func() { r.noteClockLag(term, p) })
 		duties.Go(func() { r.handDownPolicies(term, p) })
 		if p == paddock.Control {
 			duties.Go(func() { r.evictTrash(term) })
 			duties.Go(func() { r.sweepOnRequest(term) })
 			duties.Go(func() { r.compactOnRequest(term) })
+			duties.Go(func() { r.returnToPinned(term) })
 			duties.Go(func() { r.forgetOldCompactions(term) })
 		}
 		duties.Wait()

@@ -11,12 +11,16 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // What leaves the trash is gone for good, so no single reading of a clock or a disk drops anything:
 //
-//   - An entry expires by a time that most of the metadata servers have reached.
+//   - An entry expires by a time that most of the metadata servers have reached, and is dated by that too.
 //   - It goes early only for a shortage that has lasted, and that dropping it would ease.
 //     Room that is pinned, on an absent server, or on its way back from compaction is no shortage.
 
@@ -25,6 +29,8 @@ const (
 	shortReadings = 4
 	// What compaction has moved is taken to be stored twice for movedReadings.
 	movedReadings = 15
+	// A leader compares its clock with the others' every clockPause.
+	clockPause = time.Minute
 )
 
 // agreedTime returns a time that the clocks of a majority of the metadata servers have reached.
@@ -76,12 +82,27 @@ func (r *reclaimer) isBackupOpen(ctx context.Context) bool {
 	return err != nil || backup != nil && backup.ID != 0
 }
 
+// isFullBesideABackup reports whether a metadata server that is short of room has a part of any backup, or may have.
+// The parts are there before a backup is open, and after it has failed or ended.
+func (r *reclaimer) isFullBesideABackup(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
+	defer cancel()
+	status, err := route.Call(ctx, r.store.Router(), paddock.Control, store.GetStatus, &wire.Empty{})
+	return err != nil || slices.ContainsFunc(status.Members, func(m store.MemberStatus) bool {
+		if !m.Full {
+			return false
+		}
+		part, err := host.DescribeBackup.Call(ctx, r.pool.To(m.Addr), &host.BackupRequest{})
+		return err != nil || len(part.Others) > 0
+	})
+}
+
 // A cramp follows the room on the metadata servers of one partition.
 type cramp struct{ since time.Time }
 
 // hasLasted takes a reading, and reports whether all of them for evictionPause have found too little room.
 func (c *cramp) hasLasted(ctx context.Context, r *reclaimer, p paddock.Partition) bool {
-	if r.store.Room(p) == nil || r.isBackupOpen(ctx) {
+	if r.store.Room(p) == nil || r.isBackupOpen(ctx) || r.isFullBesideABackup(ctx) {
 		c.since = time.Time{}
 		return false
 	}
@@ -116,3 +137,28 @@ func (s *shortage) note(account *arena.Account, movedBytes uint64) (wanted uint6
 }
 
 func latest(figures []uint64, count int) []uint64 { return figures[max(len(figures)-count, 0):] }
+
+// noteClockLag keeps p's TrashClockLag true, for as long as this server leads it. It also dates a restore.
+func (r *reclaimer) noteClockLag(term context.Context, p paddock.Partition) {
+	for term.Err() == nil {
+		agreed, err := r.agreedTime(term)
+		if err == nil {
+			lag := int64(max(time.Until(time.Unix(0, agreed)), 0).Truncate(time.Second))
+			err = r.store.Update(term, p, func(tx kv.Tx) error {
+				if schema.TrashClockLag.Read(tx, p) != lag {
+					schema.TrashClockLag.Set(tx, p, lag)
+				}
+				if schema.TrashRenewedAt.Read(tx, p) == schema.Undated {
+					schema.TrashRenewedAt.Set(tx, p, agreed)
+				}
+				return nil
+			})
+		}
+		pause := clockPause
+		if err != nil {
+			r.trouble(term, "compare the clocks", err)
+			pause = trashRest
+		}
+		wait.For(term, pause)
+	}
+}

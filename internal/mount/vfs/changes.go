@@ -25,8 +25,8 @@ type reply struct {
 	size       uint64
 	answered   bool
 	answeredAt time.Time
-	// overtaken says that the kernel may be left with another size.
-	overtaken bool
+	// overtaken says that the kernel may be left with another size, and undercut that this may be a smaller one.
+	overtaken, undercut bool
 	// isWrite marks one that can only raise the size, and that more parts of its call may follow.
 	isWrite bool
 	// undelegated marks one that no delegation waits for, so the next reader must.
@@ -186,7 +186,9 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 			return err
 		}
 		f.writer, f.unfinished, f.copierFinds = w.Thread, w.Unfinished, max(f.least, end)
-		if kept {
+		if kept && f.keptUntilWrite {
+			f.keptUntil, f.keptForWrite = time.Time{}, false
+		} else if kept {
 			f.keptUntil, f.keptForWrite = time.Now().Add(keptFor), false
 		}
 		f.unlanded, f.most = &reply{thread: w.Thread, size: end, answered: true, isWrite: true}, max(f.most, end)
@@ -244,7 +246,7 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 		}
 		r.size, r.answered, r.answeredAt = size, true, time.Now()
 		if c.Resizes {
-			f.keptUntil = time.Time{}
+			f.keptUntil, f.former = time.Time{}, nil
 		}
 		f.mayHave(size)
 		return nil

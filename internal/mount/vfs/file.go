@@ -42,9 +42,10 @@ type File struct {
 	mayAsk      time.Time // so that the writer of a file that grows does not wait out the slack too
 
 	// See keeping.go.
-	keepers      int
-	keptUntil    time.Time
-	keptForWrite bool // none has come yet; a shell closes a duplicate before its first
+	keepers        int
+	keptUntil      time.Time
+	keptForWrite   bool // none has come yet; a shell closes a duplicate before its first
+	keptUntilWrite bool
 
 	// busy keeps loads out while the bytes, the size or the pages are being changed.
 	busy bool
@@ -55,7 +56,8 @@ type File struct {
 	yield    context.CancelCauseFunc // nil unless dropOrYield has busy
 
 	// See sizes.go.
-	least, most uint64    // of the size that the kernel has
+	least, most uint64 // of the size that the kernel has
+	former      []formerSize
 	offers      int       // that are under way
 	mayRise     time.Time // see Table.slack
 	grows       bool      // it did after its pages were last dropped

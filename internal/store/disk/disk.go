@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -53,6 +54,7 @@ type Disk struct {
 
 	config  Config
 	fs      vfs.FS
+	reads   wait.UnderWay
 	healthy context.Context
 	fail    context.CancelCauseFunc
 
@@ -71,6 +73,8 @@ type Database struct {
 	// writers admits those who may be inside Pebble's commit path. The rest wait
 	// here, because waiting on Pebble's own mutex would stop virtual time.
 	writers chan struct{}
+	dir     string
+	id      fileID
 }
 
 // readable is as much of a pebble.DB as changes nothing. A batch is for Database.Commit.
@@ -86,7 +90,7 @@ type readable interface {
 func Open(config Config) (*Disk, error) {
 	d := &Disk{config: config, unused: make(chan struct{})}
 	d.healthy, d.fail = context.WithCancelCause(context.Background())
-	d.fs = breaker{paver{config.FS}, d}
+	d.fs = breaker{paver{readWatcher{config.FS, &d.reads}}, d}
 	d.users.Store(1)
 	if err := config.FS.RemoveAll(d.path(stagingDir)); err != nil {
 		return nil, err
@@ -112,7 +116,12 @@ func (d *Disk) open(name string, options *pebble.Options, writers int) (*Databas
 	db, err := pebble.Open(d.path(name), options)
 	switch {
 	case err == nil:
-		return &Database{db, db, d, options, make(chan struct{}, writers)}, nil
+		id, err := d.identify(name)
+		if err != nil {
+			db.Close()
+			return nil, err
+		}
+		return &Database{db, db, d, options, make(chan struct{}, writers), name, id}, nil
 	case d.Err() != nil:
 		return nil, d.Err()
 	case isEnvironment(err):

@@ -160,16 +160,6 @@ func (g *group) isRestless() bool {
 	return restless || 2*heard <= len(g.members().Voters)
 }
 
-// isAwaited reports whether a follower that is up still needs the entry from this leader.
-func (g *group) isAwaited(index uint64) (awaited bool) {
-	if g.leading {
-		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
-			awaited = awaited || member.Match < index && g.node.isAlive(g.partition, id)
-		})
-	}
-	return awaited
-}
-
 // lagging returns the members that lack entries which were committed a while ago.
 func (g *group) lagging() (ids []uint64) {
 	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {

@@ -34,6 +34,8 @@ type Restored struct {
 	Servers []string `json:"servers"`
 	// Uneven says that their disks were copied at different moments, so the partitions may disagree.
 	Uneven bool `json:"uneven"`
+	// Lacking says that the block servers' copies lack some data. Only reading all of it shows which.
+	Lacking bool `json:"lacking,omitempty"`
 	// Backup is when "paddock backup begin" was run, if the disks were copied after that.
 	Backup time.Time `json:"backup,omitzero"`
 	// Awaited are block servers that did not answer, and have the only copies of some of the backup's data.
@@ -52,13 +54,15 @@ const (
 // RestoreOptions say what a restore may go back to.
 type RestoreOptions struct {
 	To Point
-	// CheckData, if set, asks the block servers about the chosen backup, or about none if that is nil. Its failure refuses the restore.
-	CheckData func(context.Context, *Manifest, Point) (DataReport, error)
+	// CheckData, if set, asks the block servers for the data that the metadata needs. Its failure refuses the restore.
+	CheckData func(context.Context, Source, Point) (DataReport, error)
+	// Prepare, if set, is given each server that takes part, before any of them serves.
+	Prepare func(ctx context.Context, addr string)
 }
 
 // A DataReport is what the block servers have of a backup.
 type DataReport struct {
-	// Lacking says that the operator has agreed to do without some of it.
+	// Lacking says that the operator has agreed to do without some of it, or that a repair must look for it.
 	Lacking bool
 	Awaited []string
 }
@@ -77,14 +81,14 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 			err = backup.checkCopied(servers)
 		}
 		if err == nil && options.CheckData != nil {
-			data, err = options.CheckData(ctx, backup, options.To)
+			data, err = options.CheckData(ctx, Source{backup, pool, servers}, options.To)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	result := &Restored{Incarnation: nextGeneration(servers), Uneven: data.Lacking, Awaited: data.Awaited}
+	result := &Restored{Incarnation: nextGeneration(servers), Uneven: data.Lacking, Lacking: data.Lacking, Awaited: data.Awaited}
 	request := &restoreRequest{Incarnation: result.Incarnation, Roster: newestRoster(servers)}
 	if backup := backupAmong(servers); backup != nil {
 		request.Backup, result.Backup = backup.Backup, backup.Began()
@@ -95,6 +99,9 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 	addrs = nil
 	for _, s := range servers {
 		result.Servers, addrs = append(result.Servers, s.Name), append(addrs, s.addr)
+		if options.Prepare != nil {
+			options.Prepare(ctx, s.addr)
+		}
 		result.Uneven = result.Uneven || request.Backup == 0 && slices.ContainsFunc(servers, s.isLaterThan)
 	}
 	if err := orderAll(ctx, pool, servers, orderRestore, func(survivor) *restoreRequest { return request }); err != nil {
