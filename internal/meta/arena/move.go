@@ -39,18 +39,35 @@ func (p *pass) relocate(id paddock.ArenaID) error {
 			record, err = p.finishMove(id, record)
 			continue
 		}
-		leaving := schema.NoServer
-		crowded := p.crowdedCopy(record.Copies, func(name string) string { return p.member(name).record.Domain })
-		if i := slices.IndexFunc(record.Copies, func(name string) bool { return p.member(name).departing() }); i >= 0 {
-			leaving = record.Copies[i]
-		} else if crowded != "" {
-			leaving = crowded
-		} else if !p.isShort(record) {
+		leavers := p.leavers(record)
+		if len(leavers) == 0 {
 			break
 		}
-		record, err = p.beginMove(id, record, leaving, func(member) bool { return true })
+		record, err = p.beginAnyMove(id, record, leavers)
 	}
 	return err
+}
+
+// leavers returns the servers that the arena's copies should move from, the most urgent first.
+func (p *pass) leavers(record *schema.Arena) []string {
+	leavers := slices.DeleteFunc(slices.Clone(record.Copies), func(name string) bool { return !p.member(name).departing() })
+	if crowded := p.crowdedCopy(record.Copies, func(name string) string { return p.member(name).record.Domain }); crowded != "" {
+		leavers = append(leavers, crowded)
+	}
+	if p.isShort(record) {
+		leavers = append(leavers, schema.NoServer)
+	}
+	return leavers
+}
+
+// beginAnyMove passes over the copies that have nowhere to go, since each may go to other failure domains than the rest.
+func (p *pass) beginAnyMove(id paddock.ArenaID, record *schema.Arena, leavers []string) (*schema.Arena, error) {
+	for _, leaving := range leavers {
+		if moving, err := p.beginMove(id, record, leaving, func(member) bool { return true }); !errors.Is(err, errNoRoom) {
+			return moving, err
+		}
+	}
+	return nil, errNoRoom
 }
 
 // isShort reports whether the arena lists fewer servers than it should have copies.
