@@ -46,12 +46,14 @@ type outcome struct {
 	freed uint64
 }
 
-// discard sends each block server its share of the ranges, all at once.
+// discard sends each block server its share of the ranges, all at once. A copy that is no longer listed
+// gets them too, since it may have to stay until deletes have made room for a rebuild. Only listed ones count in the outcome.
 func (r *reclaimer) discard(ctx context.Context, l arena.Layout, arenas []block.ArenaRanges, freed prometheus.Counter) map[paddock.ArenaID]outcome {
 	shares := map[string][]block.ArenaRanges{}
 	for _, ranges := range arenas {
 		if record := l.Arenas[ranges.Arena]; record != nil {
-			for _, server := range record.Copies {
+			unlisted := slices.DeleteFunc(slices.Clone(record.Missed), func(server string) bool { return slices.Contains(record.Copies, server) })
+			for _, server := range slices.Concat(record.Copies, unlisted) {
 				shares[server] = append(shares[server], ranges)
 			}
 		}
@@ -73,7 +75,8 @@ func (r *reclaimer) discard(ctx context.Context, l arena.Layout, arenas []block.
 	outcomes := map[paddock.ArenaID]outcome{}
 	for server, reply := range replies {
 		if freed.Add(float64(reply.FreedBytes)); since[server] != nil && since[server].Boot == reply.Boot {
-			recordDiscards(outcomes, shares[server], reply)
+			isUnlisted := func(ranges block.ArenaRanges) bool { return !slices.Contains(l.Arenas[ranges.Arena].Copies, server) }
+			recordDiscards(outcomes, slices.DeleteFunc(shares[server], isUnlisted), reply)
 		}
 	}
 	for id, outcome := range outcomes {
@@ -102,13 +105,14 @@ func askEach[Reply any](servers iter.Seq[string], call func(server string) (*Rep
 }
 
 func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRanges, reply *block.DiscardReply) {
+	counted := map[paddock.ArenaID]bool{}
 	for _, ranges := range share {
 		o := outcomes[ranges.Arena]
 		o.confirmed, o.freed = o.confirmed+1, max(o.freed, reply.FreedBytes)
-		outcomes[ranges.Arena] = o
+		outcomes[ranges.Arena], counted[ranges.Arena] = o, true
 	}
 	for _, left := range reply.Copies {
-		if o, ok := outcomes[left.Arena]; ok && cmp.Or(cmp.Compare(left.LiveBytes, o.left.LiveBytes), cmp.Compare(left.AllocatedBytes, o.left.AllocatedBytes)) >= 0 {
+		if o := outcomes[left.Arena]; counted[left.Arena] && cmp.Or(cmp.Compare(left.LiveBytes, o.left.LiveBytes), cmp.Compare(left.AllocatedBytes, o.left.AllocatedBytes)) >= 0 {
 			o.left = left
 			outcomes[left.Arena] = o
 		}
