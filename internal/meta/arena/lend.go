@@ -56,6 +56,9 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if errors.Is(err, syscall.ENOSPC) && !isUpkeep {
 		t.refusedAt.Store(new(time.Now()))
 	}
+	if errors.Is(err, errSetAside) {
+		err = errors.Join(err, t.recallCredit(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}

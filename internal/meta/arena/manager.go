@@ -126,6 +126,8 @@ type term struct {
 	lowSpace  atomic.Pointer[spaceVerdict]
 	// refusedAt is when a mount was last told that there is no room.
 	refusedAt atomic.Pointer[time.Time]
+	// recalledAt is when writers were last asked for their credit.
+	recalledAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	running sync.WaitGroup

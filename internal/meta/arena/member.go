@@ -83,6 +83,10 @@ func (m member) available() bool { return m.up && m.record.State == schema.Activ
 
 func (m member) writable() bool { return m.available() && m.said.FreeBytes >= block.MinFreeBytes }
 
+func (m member) writableButForCredit() bool {
+	return m.available() && m.unfilled() >= block.MinFreeBytes
+}
+
 // compactable reports whether compaction can write to the server.
 func (m member) compactable() bool {
 	return m.available() && m.said.FreeBytes+m.said.ReserveBytes >= block.MinFreeBytes

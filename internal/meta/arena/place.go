@@ -115,7 +115,7 @@ func (t *term) siteAmong(avoid []string, fit func(member) bool) (paddock.ArenaID
 	return 0, servers
 }
 
-// whyNoSite says ENOSPC, which a writer takes as final, only if the return of the servers that are down would not help.
+// whyNoSite says ENOSPC, which a writer takes as final, only if the return of the servers that are down, or of credit, would not help.
 func (t *term) whyNoSite() error {
 	if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
 		return fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
@@ -125,6 +125,9 @@ func (t *term) whyNoSite() error {
 	}
 	if len(t.choose(t.Copies, nil, member.soonWritable)) == t.Copies {
 		return fmt.Errorf("a block server that has room is down: %w", paddock.ErrBusy)
+	}
+	if len(t.choose(t.Copies, nil, member.writableButForCredit)) == t.Copies {
+		return errSetAside
 	}
 	return fmt.Errorf("the block servers are full: %w", syscall.ENOSPC)
 }
