@@ -62,14 +62,14 @@ type move struct {
 }
 
 type usedRequest struct {
-	Arena paddock.ArenaID
+	Arenas []paddock.ArenaID
 	// From is the key at which the page begins.
 	From string
 }
 
 type usedReply struct {
-	// Ranges are in order, and do not overlap.
-	Ranges []block.Range
+	// Each arena's ranges are in order, and do not overlap.
+	Arenas []block.ArenaRanges
 	// Next is where the next page begins, or empty.
 	Next string
 }

@@ -3,6 +3,7 @@
 package reclaim
 
 import (
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -711,11 +712,11 @@ func (z *usedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-	for za0001 := range z.Ranges {
-		o, err = z.Ranges[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Arenas)))
+	for za0001 := range z.Arenas {
+		o, err = z.Arenas[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Ranges", za0001)
+			err = msgp.WrapError(err, "Arenas", za0001)
 			return
 		}
 	}
@@ -735,22 +736,22 @@ func (z *usedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Ranges")
+			err = msgp.WrapError(err, "Arenas")
 			return
 		}
 		if zb0002 > za60609bdlimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Ranges) >= int(zb0002) {
-			z.Ranges = (z.Ranges)[:zb0002]
+		if cap(z.Arenas) >= int(zb0002) {
+			z.Arenas = (z.Arenas)[:zb0002]
 		} else {
-			z.Ranges = make([]block.Range, zb0002)
+			z.Arenas = make([]block.ArenaRanges, zb0002)
 		}
-		for za0001 := range z.Ranges {
-			bts, err = z.Ranges[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Arenas {
+			bts, err = z.Arenas[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ranges", za0001)
+				err = msgp.WrapError(err, "Arenas", za0001)
 				return
 			}
 		}
@@ -780,8 +781,8 @@ func (z *usedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usedReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Ranges {
-		s += z.Ranges[za0001].Msgsize()
+	for za0001 := range z.Arenas {
+		s += z.Arenas[za0001].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Next)
 	return
@@ -792,10 +793,13 @@ func (z *usedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Arena.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Arena")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Arenas)))
+	for za0001 := range z.Arenas {
+		o, err = z.Arenas[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Arenas", za0001)
+			return
+		}
 	}
 	o = msgp.AppendString(o, z.From)
 	return
@@ -810,10 +814,27 @@ func (z *usedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Arena.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Arena")
+			err = msgp.WrapError(err, "Arenas")
 			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Arenas) >= int(zb0002) {
+			z.Arenas = (z.Arenas)[:zb0002]
+		} else {
+			z.Arenas = make([]paddock.ArenaID, zb0002)
+		}
+		for za0001 := range z.Arenas {
+			bts, err = z.Arenas[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Arenas", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -840,6 +861,10 @@ func (z *usedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usedRequest) Msgsize() (s int) {
-	s = 1 + z.Arena.Msgsize() + msgp.StringPrefixSize + len(z.From)
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Arenas {
+		s += z.Arenas[za0001].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.From)
 	return
 }

@@ -48,6 +48,9 @@ type reclaimer struct {
 	metrics    metrics
 	absent     absentees
 	candidates *candidates
+	// sweeping admits the sweeps that may be at work.
+	sweeping chan struct{}
+	scans    extentScans
 	// whole has, for an arena that was seen to hold all that was moved into it, the runs of its servers at the time.
 	whole *lru.Cache[paddock.ArenaID, map[string]uint64]
 	// trashTerms has a *trashTerm for each partition that this server leads.
@@ -66,6 +69,7 @@ func Start(config Config) {
 		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "paddock_reclaim_" + name + "_total", Help: help})
 	}
 	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, log: config.Log, candidates: newCandidates()}
+	r.sweeping, r.scans.turn, r.scans.reading = make(chan struct{}, sweepsAtOnce), make(chan struct{}, 1), make(chan struct{}, 1)
 	r.absent.until = map[string]time.Time{}
 	r.whole, _ = lru.New[paddock.ArenaID, map[string]uint64](1 << 12) // fails only for a size below 1
 	r.metrics = metrics{

@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	sweepPause   = 500 * time.Millisecond
-	sweepsAtOnce = 8
+	sweepPause = 500 * time.Millisecond
+	// So many sweeps are at work, and so many more may wait for a scan of the extents.
+	sweepsAtOnce  = 8
+	sweepsPerScan = 1024
 	// sweepPatience bounds each step of a sweep, which needs every partition. One that fails waits for sweepRetry.
 	sweepPatience = 30 * time.Second
 	sweepRetry    = 10 * time.Second
@@ -44,9 +46,13 @@ func (r *reclaimer) sweepOnRequest(term context.Context) {
 			return failed
 		})
 		var sweeps errgroup.Group
-		sweeps.SetLimit(sweepsAtOnce)
+		sweeps.SetLimit(sweepsPerScan)
 		for _, k := range due {
+			if r.admitSweep(term) != nil {
+				break
+			}
 			sweeps.Go(func() error {
+				defer func() { <-r.sweeping }()
 				if err := r.answerRequest(term, k); err != nil {
 					r.trouble(term, "sweep an arena", err)
 					b.add(k)
@@ -59,6 +65,16 @@ func (r *reclaimer) sweepOnRequest(term context.Context) {
 		}
 		sweeps.Wait()
 	})
+}
+
+// admitSweep comes before each sweep. Whoever it admits must take from r.sweeping afterwards.
+func (r *reclaimer) admitSweep(ctx context.Context) error {
+	select {
+	case r.sweeping <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return paddock.Interrupted(ctx)
+	}
 }
 
 // answerRequest sweeps, and then removes the request under k unless it has been made again meanwhile. Nothing else
@@ -84,8 +100,11 @@ func (r *reclaimer) answerRequest(ctx context.Context, k kv.Key) error {
 }
 
 // sweepNow is a sweep for a caller that may not wait for all of it. A stored request then stands in.
-func (r *reclaimer) sweepNow(ctx context.Context, request *SweepRequest) (*SweepReply, error) {
-	reply, err := r.sweep(ctx, request)
+func (r *reclaimer) sweepNow(ctx context.Context, request *SweepRequest) (reply *SweepReply, err error) {
+	if err = r.admitSweep(ctx); err == nil {
+		reply, err = r.sweep(ctx, request)
+		<-r.sweeping
+	}
 	if err != nil && ctx.Err() != nil {
 		ctx, cancel := context.WithTimeout(wire.Lasting(ctx), blockPatience)
 		defer cancel()
