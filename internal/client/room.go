@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
