@@ -34,6 +34,9 @@ func (c *Client) OnRecall(forget func(paddock.Inode) (heeded bool), forgetName f
 		if table == schema.Inodes || table == schema.Entries && schema.Name(k) != "" {
 			forgetName(inode, schema.Name(k))
 		}
+		if table == schema.Inodes {
+			c.latest().delegations.RecordRecalled(inode)
+		}
 		return table == schema.Entries || forget(inode)
 	})
 }

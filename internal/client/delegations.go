@@ -8,13 +8,19 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/client/delegation"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // longPollHold is about the longest that a healthy leader sits on a Claim or a Recalls.
 const longPollHold = time.Second
+
+// lastGrantPause ends a held mount's wait for the grant of a file's record, at which it looks at growing intervals.
+const lastGrantPause = time.Second
 
 // OpenToAcquire is a flag for a writer that will acquire the file, so that its create or truncation brings the delegation.
 const OpenToAcquire = 1 << 29
@@ -213,6 +219,15 @@ func longPoll[Request, Reply any](ctx context.Context, d delegate, p paddock.Par
 		return err
 	})
 	return reply, d.lease.Notice(err)
+}
+
+func (d delegate) GetAttr(ctx context.Context, inode paddock.Inode) (api.Attr, error) {
+	key := schema.InodeKey(inode)
+	for pause := time.Millisecond; d.cache != nil && pause < lastGrantPause && !d.cache.Read(func(tx *cache.Tx) { tx.Get(key) }); pause *= 2 {
+		d.cache.Want(key, true)
+		wait.For(ctx, pause)
+	}
+	return d.Client.GetAttr(ctx, inode)
 }
 
 func (d delegate) Recall(inode paddock.Inode, lost bool) {

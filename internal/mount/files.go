@@ -30,6 +30,7 @@ type openFile struct {
 
 	openedAt  time.Time
 	lockCalls lockCalls
+	caughtUp  atomic.Uint64 // the file's version as of its open, or of catchUpWith
 
 	// These find the ends of its calls; see calls.go.
 	synced      syncedCall
@@ -104,6 +105,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	mode := flags & syscall.O_ACCMODE
 	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR,
 		syncs: flags&syscall.O_DSYNC != 0}
+	f.caughtUp.Store(handle.LastAttr().Version)
 	if f.reads && f.record.AwaitsLanding() && r.thread().IsIn(unix.SYS_IOCTL) { // as by chattr(1), which opens the file under its lock
 		f.record.Locked()
 	}
@@ -149,7 +151,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	r := fs.begin(cancel, &in.InHeader)
 	read := fs.readPages
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
-		read = fs.readDirect
+		read = fs.readInOneState
 	}
 	n, err := read(&r, fs.files.get(in.Fh), buffer[:in.Size], in.Offset)
 	if err != nil {

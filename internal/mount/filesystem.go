@@ -52,6 +52,7 @@ type filesystem struct {
 	callStarts callStarts
 	truncators truncators
 	visitors   visitors
+	longReads  longReads
 	loads      atomic.Int64 // that are under way
 
 	mountpoint string // absolute, and through no symbolic link
@@ -78,6 +79,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		linked:        newLinked(),
 		truncators:    newTruncators(),
 		followed:      newFollowed(),
+		longReads:     newLongReads(),
 	}
 }
 
@@ -94,7 +96,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(fs.drain, fs.inOldCall)
 	fs.dirLoans.notify = device.ForgetAttributes
-	fs.client.OnRecall(fs.recallAttributes, fs.recallName)
+	fs.client.OnRecall(fs.takeBackLoan, fs.recallName)
 }
 
 // A table gives numbers to the handles that the kernel holds.

@@ -96,6 +96,28 @@ func (fs *filesystem) watch(ctx context.Context) {
 	}
 }
 
+// catchUpWith comes before pages of the file are loaded. If it has changed, they may tell a program that another file has grown.
+// A fault beyond the kernel's size of that one would give SIGBUS, and make no request.
+func (fs *filesystem) catchUpWith(ctx context.Context, f *openFile) {
+	version := f.LastAttr().Version
+	if f.caughtUp.Load() == version {
+		return
+	}
+	var round errgroup.Group
+	for _, other := range fs.followed.Keys() {
+		round.Go(func() error {
+			file := fs.inodes.Use(other)
+			defer file.Done()
+			if _, paged := file.IsRead(); paged && other != f.Inode() {
+				fs.refresh(ctx, file)
+			}
+			return nil
+		})
+	}
+	_ = round.Wait()
+	f.caughtUp.Store(version)
+}
+
 // refresh leaves a failure to the next round.
 func (fs *filesystem) refresh(ctx context.Context, file *vfs.File) {
 	ctx, cancel := context.WithTimeout(ctx, watchPatience)

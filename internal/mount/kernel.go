@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -90,8 +91,12 @@ func (k kernel) Invalidate(inode paddock.Inode) {
 	err := k.reopen(inode, 0, func(int) {})
 	if _, open := k.client.OpenAttr(inode); err != nil && open {
 		k.log.Warn("a file could not be opened through the mount point", "inode", inode, "error", err)
-		k.device.DropPages(uint64(inode))
+		k.Sweep(inode, 0, math.MaxInt64)
 	}
+}
+
+func (k kernel) Sweep(inode paddock.Inode, offset, end uint64) {
+	k.device.DropPages(uint64(inode), offset, end)
 }
 
 func (k kernel) WriteBack(inode paddock.Inode) {
@@ -142,6 +147,8 @@ func (k kernel) Lock(inode paddock.Inode, locked func()) (taken bool) {
 }
 
 func (kernel) HasLeft(thread uint32) bool { return proc.Thread(thread).HasLeftChange() }
+
+func (kernel) MaySeek(thread uint32) bool { return proc.Thread(thread).MayBeIn(unix.SYS_LSEEK) }
 
 func (kernel) HasEnded(thread uint32) bool {
 	return thread == 0 || unix.Kill(int(thread), 0) == unix.ESRCH

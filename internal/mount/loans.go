@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client/cache"
 )
 
@@ -37,4 +38,20 @@ func (l *loans) stop() time.Time {
 	defer l.mu.Unlock()
 	l.stopped = true
 	return l.lapse
+}
+
+// forget is for a kernel that has no loans left.
+func (l *loans) forget() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lapse = time.Time{}
+}
+
+// takeBackLoan returns once the kernel will ask for the inode's attributes, unless it reports that the kernel does not know the inode.
+func (fs *filesystem) takeBackLoan(inode paddock.Inode) (heeded bool) {
+	if heeded = fs.recallAttributes(inode); !fs.device.Severed() {
+		return heeded
+	}
+	time.Sleep(time.Until(fs.loans.stop()))
+	return true
 }

@@ -86,8 +86,9 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	select {
 	case err := <-served:
 		if err = cmp.Or(err, fs.checkUnmounted()); err != nil {
-			time.Sleep(time.Until(fs.loans.stop()))
+			time.Sleep(time.Until(fs.loans.stop())) // to close the client ends its grants, and with them every wait in takeBackLoan
 		}
+		fs.loans.forget()
 		return err
 	case <-ctx.Done():
 	}

@@ -19,12 +19,16 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 		if err := f.AdmitPages(r.ctx, mayBeForMap); err != nil {
 			return 0, err
 		}
+		if attr := f.LastAttr(); attr.Mapped && mayBeForMap() {
+			f.record.NoteOthersStores()
+		}
 		return f.ReadPages(r.ctx, into, offset)
 	}
 	for {
 		began := time.Now()
 		n, err := f.record.Load(r.ctx, uint32(r.thread()), offset, into, read)
 		if err == nil {
+			fs.catchUpWith(r.ctx, f)
 			return n, cmp.Or(f.MayRead(r.ctx, r.caller), f.MayLoad())
 		}
 		// An outage takes the pages of running programs. It must not kill them with SIGBUS, however long it lasts.
@@ -38,8 +42,9 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 //
 // A database tells them through a map of one file, and with no call, that it has written a second. So while a
 // mount has a map that can be stored to, its writes through O_RDWR take the delegation, and its reads do not lag.
+// Nor do they while it has a map that another node stores to.
 func (fs *filesystem) readsUnderDelegation(r *request, f *openFile) (bool, error) {
-	if ordered := fs.inodes.HasStorableMaps(); !ordered || f.stores {
+	if ordered := fs.inodes.SharesMemory(); !ordered || f.stores {
 		return ordered, nil
 	}
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
@@ -67,8 +72,5 @@ func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset ui
 	if err == nil {
 		err = cmp.Or(f.record.Extend(r.ctx), f.MayRead(r.ctx, r.caller))
 	}
-	if err != nil {
-		return 0, err
-	}
-	return n, fs.fillMaps(r, offset, into[:n])
+	return n, err
 }

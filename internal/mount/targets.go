@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A direct read takes its caller's pages in hand before it asks us, and fills them with our answer. They may belong to a
@@ -19,15 +20,28 @@ func (fs *filesystem) fillMaps(r *request, offset uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	targets := r.thread().Targets(call, uint64(r.inode), offset, data)
+	read, seen := r.thread().Read(call, uint64(r.inode))
+	if !seen {
+		return nil
+	}
+	return fs.reach(r.thread().InSharedMaps(read.Targets(offset, data), fs.number), r.thread().Fill)
+}
+
+// reach uses a caller's memory. A fault there may be a request of our own.
+func (fs *filesystem) reach(targets []proc.Target, use func(proc.Target) error) error {
 	if len(targets) == 0 {
 		return nil
 	}
-	for _, target := range r.thread().InSharedMaps(targets, fs.number) {
-		// A fault is a request of our own.
-		if err := fs.device.AsOutsider(func() error { return r.thread().Fill(target) }); err != nil {
-			return fmt.Errorf("%v: %w", err, paddock.ErrUnavailable)
+	err := fs.device.AsOutsider(func() error {
+		for _, target := range targets {
+			if err := use(target); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("%v: %w", err, paddock.ErrUnavailable)
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ type Client interface {
 	Delegate(ctx context.Context, file paddock.Inode, mode Mode, upgrade bool) (api.Attr, error)
 	Claim(ctx context.Context, file paddock.Inode, mode Mode) (ready bool, err error)
 	Recalls(ctx context.Context, p paddock.Partition) (*api.RecallsReply, error)
+	// GetAttr also tries to have the cache granted the file's record. See RecordRecalled.
 	GetAttr(ctx context.Context, file paddock.Inode) (api.Attr, error)
 	// Drain returns once what has been written to the file is published or dropped.
 	Drain(ctx context.Context, file paddock.Inode)
@@ -61,8 +62,9 @@ type Holder struct {
 	// lostStores outlasts a record, since a release can fail.
 	lostStores map[paddock.Inode]bool
 	// ended says that the watches have gone. Only unleased is used from then on, and that is nil after Close.
-	ended    bool
-	unleased map[paddock.Inode]*unleased
+	ended           bool
+	unleased        map[paddock.Inode]*unleased
+	recordsRecalled uint64
 }
 
 // NewHolder returns the holder for an epoch, which lasts as long as the context.

@@ -22,12 +22,11 @@ func (d *Device) ForgetAttributes(node uint64) (heeded bool) {
 	return d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
 }
 
-// DropPages is ForgetAttributes, and also writes back and drops the node's pages. It waits for those that are being read.
-func (d *Device) DropPages(node uint64) {
-	const fromOffset, allPages = 0, 0
+// DropPages is ForgetAttributes, and also writes back and drops the node's pages in a range. It waits for those that are being read.
+func (d *Device) DropPages(node, offset, end uint64) {
 	body := binary.NativeEndian.AppendUint64(nil, node)
-	body = binary.NativeEndian.AppendUint64(body, fromOffset)
-	body = binary.NativeEndian.AppendUint64(body, allPages)
+	body = binary.NativeEndian.AppendUint64(body, offset)
+	body = binary.NativeEndian.AppendUint64(body, min(end, math.MaxInt64)-offset)
 	if d.guarded(func(fd uintptr) { sendNotice(fd, -fuse.NOTIFY_INVAL_INODE, body) }) != nil {
 		d.notify(-fuse.NOTIFY_INVAL_INODE, body) // stale pages would be worse
 	}

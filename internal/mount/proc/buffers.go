@@ -19,9 +19,14 @@ type Target struct {
 	Data    []byte
 }
 
-// Targets returns where the bytes go that a read(2), or one of its positional and vectored forms,
-// has asked for at that offset of the inode. It returns none if the call is not seen to be that read.
-func (t Thread) Targets(call Call, inode, offset uint64, data []byte) (targets []Target) {
+// A Read is a read(2), or one of its positional and vectored forms, that a thread waits in.
+type Read struct {
+	Start   uint64 // in the file
+	buffers []struct{ Address, Length uint64 }
+}
+
+// Read reports false if the call is not seen to be one, of that inode.
+func (t Thread) Read(call Call, inode uint64) (_ Read, seen bool) {
 	const maxBuffers = 1024 // the kernel's own limit
 	buffers := []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}
 	switch call.Number {
@@ -30,18 +35,26 @@ func (t Thread) Targets(call Call, inode, offset uint64, data []byte) (targets [
 		buffers = make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))
 		encoded := make([]byte, binary.Size(buffers))
 		if !t.readMemory(call.Args[1], encoded) {
-			return nil
+			return Read{}, false
 		}
 		binary.Decode(encoded, binary.NativeEndian, buffers) // fails only if it is given too few bytes
 	default:
+		return Read{}, false
+	}
+	start, seen := t.readsFrom(call, inode)
+	return Read{start, buffers}, seen
+}
+
+// Length returns how many bytes it has asked for.
+func (r Read) Length() uint64 { return VectoredWrite{buffers: r.buffers}.Length() }
+
+// Targets returns where the bytes go that the file has at that offset.
+func (r Read) Targets(offset uint64, data []byte) (targets []Target) {
+	if r.Start > offset {
 		return nil
 	}
-	start, ok := t.readsFrom(call, inode)
-	if !ok || start > offset {
-		return nil
-	}
-	skip := offset - start // the kernel asks for a long read in parts
-	for _, buffer := range buffers {
+	skip := offset - r.Start // the kernel asks for a long read in parts
+	for _, buffer := range r.buffers {
 		skipped := min(skip, buffer.Length)
 		length := min(buffer.Length-skipped, uint64(len(data)))
 		if length > 0 {
@@ -112,6 +125,14 @@ func (t Thread) HasRings() bool {
 }
 
 var errNotKept = errors.New("a memory map did not keep the bytes that were read into it")
+
+// Fetch replaces the target's bytes with those that the thread's memory has there. That may fault pages in.
+func (t Thread) Fetch(target Target) error {
+	if !t.readMemory(target.Address, target.Data) {
+		return unix.EFAULT
+	}
+	return nil
+}
 
 // Fill stores the bytes in the thread's memory, until they are seen to be there. That may fault pages in.
 func (t Thread) Fill(target Target) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client/delegation"
 )
 
@@ -53,10 +54,15 @@ func (f *File) mayClear() bool { return f.quirks.ClearsGaps && f.copierFinds < f
 func (f *File) outlastClearing(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, copierPatience)
 	defer cancel()
-	over := func() bool { return !f.probing || !f.mayClear() }
-	if f.awaitFor(ctx, copierPatience, over) && f.mayClear() {
+	f.outlastCopier(ctx, f.mayClear)
+}
+
+// outlastCopier waits for the inode's lock while a write is suspected of holding it, until ctx ends.
+func (f *File) outlastCopier(ctx context.Context, suspected func() bool) {
+	over := func() bool { return !f.probing || !suspected() }
+	if f.await(ctx, over) == nil && suspected() {
 		f.probeLock()
-		f.awaitFor(ctx, copierPatience, over)
+		_ = f.await(ctx, over)
 	}
 }
 
@@ -173,5 +179,32 @@ func (f *File) wroteThrough(w Write, right bool) {
 	f.markStorable()
 	if !right || f.held == delegation.None {
 		f.recall()
+		f.miscopied = f.recalled
 	}
+}
+
+// outlastMiscopies comes between the settling of the size and a read(2). It reports whether the size must be settled again.
+//
+// An append is copied to the end that it has found, over whatever another node has put there. So no read goes on
+// while one may be under way that found a lesser size, nor until the pages of one that did are gone.
+func (f *File) outlastMiscopies(ctx context.Context, thread uint32) (waited bool, err error) {
+	size := f.least
+	mayBeUnderWay := func() bool { return f.copiedTo && f.copierFinds < min(size, f.least) && f.table.client.Writes(f.inode) }
+	if !f.miscopied && !mayBeUnderWay() {
+		return false, nil
+	}
+	patience := f.table.client.Patience()
+	f.unlocked(func() {
+		if f.table.kernel.MaySeek(thread) {
+			patience = copierPatience
+		}
+	})
+	soon, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	f.outlastCopier(soon, mayBeUnderWay)
+	waited = f.miscopied && f.await(soon, func() bool { return !f.miscopied }) == nil
+	if soon.Err() != nil && patience != copierPatience {
+		return false, paddock.ErrUnavailable
+	}
+	return waited, nil
 }

@@ -92,6 +92,9 @@ func (f *File) acquire(ctx context.Context, mode delegation.Mode) (err error) {
 	overtaken := f.recalled
 	f.acquiring, f.recalled = false, false
 	if err != nil {
+		if f.miscopied = false; overtaken {
+			f.recall() // of pages that a write has left
+		}
 		return err
 	}
 	f.held, f.turn, f.turnEnds = mode, min(max(time.Since(began), shortestTurn), longestTurn), time.Time{}
@@ -182,6 +185,6 @@ func (f *File) needsLock() bool {
 
 func (f *File) release() {
 	f.table.client.Return(f.inode)
-	f.unfinished, f.handedOver = false, false
+	f.unfinished, f.handedOver, f.miscopied = false, false, false
 	f.held, f.recalled, f.closed, f.sharesPages, f.standsIn = delegation.None, false, false, false, false
 }

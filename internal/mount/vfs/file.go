@@ -25,6 +25,7 @@ type File struct {
 	writer  uint32 // the thread of the latest write
 	// paged says that a page has been asked for since there were no readers, and storable that a map could store to it.
 	paged, storable bool
+	showsStores     bool // see NoteOthersStores
 
 	// See delegation.go.
 	held        delegation.Mode
@@ -65,7 +66,8 @@ type File struct {
 
 	// See pages.go.
 	serial       uint64 // of the latest load or write-back
-	parked       []*load
+	unanswered   []*load
+	parked       []*load         // those of them that have yet to be let in
 	pages        map[uint64]page // by index
 	untracked    uint64          // the latest load that is not in pages and may be in the kernel, or 0
 	invalidating bool
@@ -75,6 +77,7 @@ type File struct {
 	// See copies.go.
 	copying           sync.RWMutex // keeps write-backs out while the client takes a copy; taken before mu
 	copiedTo, probing bool
+	miscopied         bool // pages have bytes that the file has not, until their recall ends
 	quirks            Quirks
 	wroteBack         uint64 // the serial of the latest
 	copiedAfter       uint64 // the latest load that surely came before the kernel's next write through its pages
@@ -125,10 +128,13 @@ func (f *File) Close(reads bool) {
 	if f.storable {
 		f.table.storable.Add(-1)
 	}
+	if f.showsStores {
+		f.table.showStores.Add(-1)
+	}
 	if r := f.unlanded; r != nil && !r.isWrite {
 		r.undelegated = true
 	}
-	f.paged, f.storable, f.padding = false, false, padding{}
+	f.paged, f.storable, f.showsStores, f.padding = false, false, false, padding{}
 	f.forgetPages(f.serial)
 	f.recall()
 }

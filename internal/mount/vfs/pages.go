@@ -57,7 +57,9 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 	defer hurry()
 	f.serial++
 	l := &load{span: pagesOf(offset, offset+uint64(len(into))), serial: f.serial, hurry: hurry}
-	f.paged, f.parked = true, append(f.parked, l)
+	f.paged, f.parked, f.unanswered = true, append(f.parked, l), append(f.unanswered, l)
+	isThis := func(other *load) bool { return other == l }
+	defer func() { f.unanswered = slices.DeleteFunc(f.unanswered, isThis) }()
 	for _, index := range f.pagesIn(l.span) {
 		f.forgetPage(index)
 	}
@@ -65,7 +67,7 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 	f.table.parked.Add(1)
 	unpark := sync.OnceFunc(func() {
 		f.table.parked.Add(-1)
-		f.parked = slices.DeleteFunc(f.parked, func(other *load) bool { return other == l })
+		f.parked = slices.DeleteFunc(f.parked, isThis)
 	})
 	defer unpark()
 	serve := func() (err error) {

@@ -24,6 +24,7 @@ func (f *File) giveBack() {
 	ctx, letGo := context.WithCancel(context.Background())
 	defer letGo()
 	lock := &inodeLock{ctx: ctx}
+	go f.sweepWhileLost(ctx)
 	f.outlastKeeping()
 	slots := f.table.recalls[f.storable]
 	f.unlocked(func() { slots <- struct{}{} })

@@ -59,7 +59,7 @@ func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool)
 	case f.isPlain():
 		f.mayHave(size)
 		return size, f.unlanded == nil || f.has(size)
-	case f.least != f.most:
+	case f.least != f.most, f.mayBlockReplies():
 		t.kernel.Expire(inode)
 	}
 	return f.least, f.has(size) && !f.padding.cachedReads
@@ -99,7 +99,14 @@ func (f *File) Settle(ctx context.Context, thread uint32) (uint64, error) {
 	if err := f.outlastLoss(ctx); err != nil {
 		return 0, err
 	}
-	return f.settleUnder(ctx)
+	for {
+		if _, err := f.settleUnder(ctx); err != nil {
+			return 0, err
+		}
+		if again, err := f.outlastMiscopies(ctx, thread); !again {
+			return f.least, err
+		}
+	}
 }
 
 func (f *File) settleUnder(ctx context.Context) (size uint64, err error) {

@@ -60,3 +60,13 @@ func (f *File) HasShrunkUnseen(known uint64) (size uint64, shrunk bool) {
 	size = f.size(known)
 	return size, f.least > size && f.readers > f.opening && !f.paged && f.unlanded == nil && !f.table.client.Writes(f.inode)
 }
+
+// MayBlockReplies reports whether a reply with a new mtime would have its caller wait for a load, where no signal ends that.
+// A kernel whose read(2) uses the pages drops them then.
+func (f *File) MayBlockReplies() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.mayBlockReplies()
+}
+
+func (f *File) mayBlockReplies() bool { return f.padding.cachedReads && len(f.unanswered) > 0 }

@@ -107,3 +107,13 @@ func (f *File) markStorable() {
 		f.table.storable.Add(1)
 	}
 }
+
+// NoteOthersStores says that the pages being loaded are of a file that has been mapped for storing, on whatever node.
+func (f *File) NoteOthersStores() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.showsStores && f.readers > 0 {
+		f.showsStores = true
+		f.table.showStores.Add(1)
+	}
+}

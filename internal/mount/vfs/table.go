@@ -3,7 +3,7 @@
 // It has one record for each inode, a File, and does no I/O of its own. The rules:
 //
 //  1. The kernel holds a file's pages only under a delegation, which is exclusive while the file is open for writing.
-//     A recall writes them back and drops them before the delegation goes (delegation.go, recall.go).
+//     A recall writes them back and drops them before the delegation goes (delegation.go, recall.go). If that goes first, they are swept away (sweep.go).
 //  2. No page is loaded until the kernel has the true size (sizes.go).
 //  3. While a file is open for reading, a reply only repeats the size that the kernel has. One that changed it would cut
 //     or clear pages whenever its caller next ran. A reply that the kernel cannot ignore is made under a delegation,
@@ -60,6 +60,8 @@ type Kernel interface {
 	Offer(inode paddock.Inode, size uint64) uint64
 	// Invalidate writes back and drops every page, from the first to the last. It waits for each that is locked.
 	Invalidate(paddock.Inode)
+	// Sweep is Invalidate for the pages of a range.
+	Sweep(inode paddock.Inode, offset, end uint64)
 	// WriteBack writes back the dirty pages, and leaves them.
 	WriteBack(paddock.Inode)
 	// AwaitWriteBacks returns once those that had begun have been answered.
@@ -72,6 +74,8 @@ type Kernel interface {
 	Lock(inode paddock.Inode, locked func()) bool
 	// HasLeft reports whether the thread is seen to be done with the change that was last answered.
 	HasLeft(thread uint32) bool
+	// MaySeek reports whether the caller of a request may be in lseek(2), and so hold the inode's lock.
+	MaySeek(thread uint32) bool
 	// HasEnded reports whether the thread is gone. It never waits.
 	HasEnded(thread uint32) bool
 	// AwaitReaders reports true once none of the threads can have taken a page before this call, and have yet to look at the size.
@@ -106,8 +110,10 @@ type Table struct {
 
 	// These count the pages whose sums are kept, the files that may have been stored to, and the loads that have yet to be let in.
 	tracked, storable, parked atomic.Int64
+	showStores                atomic.Int64 // see File.NoteOthersStores
 	// recalls holds a value for each that is under way, by File.storable. Those with nothing to write back do not queue behind those that need servers.
 	recalls map[bool]chan struct{}
+	sweeps  chan struct{} // the same for sweep.go
 
 	mu   sync.Mutex
 	used map[paddock.Inode]*File
@@ -118,7 +124,8 @@ type Table struct {
 func NewTable(kernel Kernel, client Client, slack time.Duration) *Table {
 	idle, _ := simplelru.NewLRU[paddock.Inode, *File](idleFilesKept, nil) // fails only for a size below 1
 	recalls := map[bool]chan struct{}{false: make(chan struct{}, maxRecalls), true: make(chan struct{}, maxRecalls)}
-	return &Table{kernel: kernel, client: client, slack: slack, recalls: recalls, used: map[paddock.Inode]*File{}, idle: idle}
+	return &Table{kernel: kernel, client: client, slack: slack, recalls: recalls, sweeps: make(chan struct{}, maxSweeps),
+		used: map[paddock.Inode]*File{}, idle: idle}
 }
 
 // Use returns the inode's record, which is kept at least until Done.
@@ -163,3 +170,6 @@ func (t *Table) UseAll() (files []*File) {
 
 // HasStorableMaps reports whether any memory map on the mount could be stored to.
 func (t *Table) HasStorableMaps() bool { return t.storable.Load() > 0 }
+
+// SharesMemory reports whether a program here may be told something through a map, or tell it.
+func (t *Table) SharesMemory() bool { return t.HasStorableMaps() || t.showStores.Load() > 0 }

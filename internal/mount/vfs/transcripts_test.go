@@ -92,6 +92,7 @@ type world struct {
 	held      delegation.Mode
 	elsewhere bool // another node has the delegation
 	copying   bool
+	silent    bool
 	writers   int
 }
 
@@ -148,6 +149,8 @@ func (w *world) do(ctx context.Context, words []string) {
 		w.say("attributes lent:", lent)
 	case "stall", "resume": // the dropping of pages
 		w.with(func() { w.stalled = words[0] == "stall" })
+	case "silence", "answers": // of the block servers
+		w.with(func() { w.silent = words[0] == "silence" })
 	case "starve", "run":
 		w.with(func() { w.starved = words[0] == "starve" })
 	case "store":
@@ -176,7 +179,7 @@ func (w *world) do(ctx context.Context, words []string) {
 			abandon = nil
 		}
 		data := []byte("w")
-		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: data, Cached: true, Abandon: abandon}, func() error {
+		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: data, Appends: words[2] == "append", Cached: true, Abandon: abandon}, func() error {
 			w.say("written", strings.TrimPrefix(string(data), "w"))
 			return nil
 		})
@@ -213,6 +216,7 @@ func (w *world) fault(ctx context.Context, index uint64) error {
 	defer w.with(func() { w.pages[index] = page; delete(w.locked, index) })
 	_, err := w.file.Load(ctx, reader, index*pageBytes, page, func() (int, error) {
 		w.say("load", index, "at size", locked(w, func() uint64 { return w.kernelSize }))
+		w.with(func() { w.until(func() bool { return !w.silent }) })
 		return copy(page, "bytes"), nil
 	})
 	return err
@@ -247,6 +251,17 @@ func (w *world) Invalidate(paddock.Inode) {
 	}
 	w.say("dropped")
 }
+
+func (w *world) Sweep(_ paddock.Inode, offset, end uint64) {
+	time.Sleep(time.Duration(offset)) // so that they go in order
+	if end > math.MaxInt64 {
+		w.say("swept from page", offset/pageBytes)
+	} else {
+		w.say("swept from page", offset/pageBytes, "up to", end/pageBytes)
+	}
+}
+
+func (w *world) MaySeek(uint32) bool { return false }
 
 func (w *world) WriteBack(paddock.Inode) {
 	if locked(w, func() bool { return w.stored }) {

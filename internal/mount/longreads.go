@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"fmt"
+	"math"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// The kernel asks for a long direct read in parts, and the file may change between two of them. The mount then reads the whole
+// call again, from one state, and stores that in the caller's memory. It answers the remaining parts from there.
+
+// readersKept is more threads than are in a read at once.
+const readersKept = 1 << 14
+
+type longReads struct {
+	latest *lru.Cache[proc.Thread, readPart]
+	memory *semaphore.Weighted // for calls that are being read again; the longest fits
+}
+
+// A readPart is one that more of its call may follow.
+type readPart struct {
+	file    *openFile
+	end     uint64
+	version uint64 // that the file had before it
+	// storedTo, if not 0, is where the call's bytes end, all of which are in its memory.
+	storedTo uint64
+}
+
+func newLongReads() longReads {
+	latest, _ := lru.New[proc.Thread, readPart](readersKept) // fails only for a size below 1
+	return longReads{latest, semaphore.NewWeighted(math.MaxInt32)}
+}
+
+// readInOneState is readDirect for a request that may be a part of its call.
+func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offset uint64) (n int, err error) {
+	last, _ := fs.longReads.latest.Peek(r.thread())
+	part := readPart{file: f, end: offset + uint64(len(into)), version: f.LastAttr().Version}
+	n, err = fs.readDirect(r, f, into, offset)
+	if err == nil && last.file == f && last.end == offset && (last.storedTo != 0 || last.version != f.LastAttr().Version) {
+		n, part.storedTo, err = fs.mendRead(r, last, into, n)
+	}
+	if err == nil && n == len(into) && n >= maxPartPages {
+		fs.longReads.latest.Add(r.thread(), part)
+	} else if last.file != nil {
+		fs.longReads.latest.Remove(r.thread())
+	}
+	if err != nil {
+		return 0, err
+	}
+	return n, fs.fillMaps(r, offset, into[:n])
+}
+
+// mendRead replaces the n bytes that have been read after the last part, if they are seen to be of the same call.
+func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_ int, storedTo uint64, err error) {
+	call, err := fs.callIn(r)
+	if err != nil {
+		return 0, 0, err
+	}
+	read, seen := r.thread().Read(call, uint64(r.inode))
+	if !seen || read.Start >= last.end {
+		return n, 0, nil
+	}
+	if storedTo = last.storedTo; storedTo == 0 {
+		storedTo, err = fs.readAgain(r, last, read)
+	}
+	if err != nil || storedTo <= last.end {
+		return 0, 0, err
+	}
+	into = into[:min(uint64(len(into)), storedTo-last.end)]
+	return len(into), storedTo, fs.reach(read.Targets(last.end, into), r.thread().Fetch)
+}
+
+// readAgain leaves the earlier parts alone if the file has shrunk below their end, since the kernel has counted them.
+func (fs *filesystem) readAgain(r *request, last readPart, read proc.Read) (end uint64, err error) {
+	const growth = 1 << 20
+	for {
+		size := last.file.LastAttr().Size + growth
+		length := min(read.Length(), max(size, last.end)-read.Start)
+		if end, err = fs.storeRead(r, last, read, length); err != nil || end < read.Start+length || length == read.Length() {
+			return end, err
+		}
+	}
+}
+
+func (fs *filesystem) storeRead(r *request, last readPart, read proc.Read, length uint64) (end uint64, err error) {
+	if err := fs.longReads.memory.Acquire(r.ctx, int64(length)); err != nil {
+		return 0, fmt.Errorf("%v: %w", err, paddock.ErrUnavailable)
+	}
+	defer fs.longReads.memory.Release(int64(length))
+	whole := make([]byte, length)
+	n, err := fs.readDirect(r, last.file, whole, read.Start)
+	if end = read.Start + uint64(n); err != nil || end < last.end {
+		return end, err
+	}
+	return end, fs.reach(read.Targets(read.Start, whole[:n]), r.thread().Fill)
+}
