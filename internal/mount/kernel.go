@@ -148,6 +148,8 @@ func (k kernel) Lock(inode paddock.Inode, locked func()) (taken bool) {
 
 func (kernel) HasLeft(thread uint32) bool { return proc.Thread(thread).HasLeftChange() }
 
+func (k kernel) AnnounceMaps(has bool) { k.device.AnnounceMaps(k.number, has) }
+
 func (kernel) MaySeek(thread uint32) bool { return proc.Thread(thread).MayBeIn(unix.SYS_LSEEK) }
 
 func (kernel) HasEnded(thread uint32) bool {

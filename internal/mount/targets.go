@@ -8,12 +8,12 @@ import (
 )
 
 // A direct read takes its caller's pages in hand before it asks us, and fills them with our answer. They may belong to a
-// shared map of another file here. If that file's pages are dropped in between, as by a recall, the kernel fills
+// shared map of another file, here or on another mount. If that file's pages are dropped in between, as by a recall, the kernel fills
 // pages that are no longer the file's, and the bytes are lost. So the mount first stores them through the map itself.
 
 // fillMaps must come before a direct read is answered with the data.
 func (fs *filesystem) fillMaps(r *request, offset uint64, data []byte) error {
-	if len(data) == 0 || !fs.inodes.HasStorableMaps() {
+	if len(data) == 0 || !fs.inodes.HasStorableMaps() && !fs.device.NeighbourHasMaps(0) {
 		return nil
 	}
 	call, err := fs.callIn(r)
@@ -24,7 +24,8 @@ func (fs *filesystem) fillMaps(r *request, offset uint64, data []byte) error {
 	if !seen {
 		return nil
 	}
-	return fs.reach(r.thread().InSharedMaps(read.Targets(offset, data), fs.number), r.thread().Fill)
+	dropsPages := func(device uint64) bool { return device == fs.number || fs.device.NeighbourHasMaps(device) }
+	return fs.reach(r.thread().InSharedMaps(read.Targets(offset, data), dropsPages), r.thread().Fill)
 }
 
 // reach uses a caller's memory. A fault there may be a request of our own.

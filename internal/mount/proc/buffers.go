@@ -95,17 +95,17 @@ func (t Thread) fdinfo(descriptor uint32) []byte {
 	return append([]byte{'\n'}, t.read(fmt.Sprint("fdinfo/", descriptor))...)
 }
 
-// InSharedMaps returns the parts of the targets that lie in shared maps of files on the device.
-func (t Thread) InSharedMaps(targets []Target, device uint64) (mapped []Target) {
-	onDevice := fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device))
+// InSharedMaps returns the parts of the targets that lie in shared maps of files on the chosen devices.
+func (t Thread) InSharedMaps(targets []Target, chosen func(device uint64) bool) (mapped []Target) {
 	for line := range strings.Lines(string(t.unlessDeadlocked(func() []byte { return t.read("maps") }))) {
-		if !strings.Contains(line, onDevice) {
+		if !strings.Contains(line, "s ") {
 			continue
 		}
 		var from, to uint64
-		var permissions, offset, its string
-		fmt.Sscanf(line, "%x-%x %s %s %s", &from, &to, &permissions, &offset, &its)
-		if its != onDevice || !strings.HasSuffix(permissions, "s") {
+		var major, minor uint32
+		var permissions, offset string
+		fmt.Sscanf(line, "%x-%x %s %s %x:%x", &from, &to, &permissions, &offset, &major, &minor)
+		if !strings.HasSuffix(permissions, "s") || !chosen(unix.Mkdev(major, minor)) {
 			continue
 		}
 		for _, target := range targets {

@@ -126,7 +126,7 @@ func (f *File) Close(reads bool) {
 		return
 	}
 	if f.storable {
-		f.table.storable.Add(-1)
+		f.table.countStorable(-1)
 	}
 	if f.showsStores {
 		f.table.showStores.Add(-1)

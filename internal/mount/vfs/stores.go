@@ -104,7 +104,7 @@ func (f *File) differing(indices []uint64, since uint64) (left []uint64) {
 func (f *File) markStorable() {
 	if !f.storable && f.readers > 0 {
 		f.storable = true
-		f.table.storable.Add(1)
+		f.table.countStorable(1)
 	}
 }
 
@@ -115,5 +115,13 @@ func (f *File) NoteOthersStores() {
 	if !f.showsStores && f.readers > 0 {
 		f.showsStores = true
 		f.table.showStores.Add(1)
+	}
+}
+
+func (t *Table) countStorable(more int64) {
+	t.announcing.Lock()
+	defer t.announcing.Unlock()
+	if now := t.storable.Add(more); now == 0 || now == more {
+		t.kernel.AnnounceMaps(now > 0)
 	}
 }

@@ -74,6 +74,8 @@ type Kernel interface {
 	Lock(inode paddock.Inode, locked func()) bool
 	// HasLeft reports whether the thread is seen to be done with the change that was last answered.
 	HasLeft(thread uint32) bool
+	// AnnounceMaps tells the machine's other mounts the answer to HasStorableMaps. It never waits.
+	AnnounceMaps(has bool)
 	// MaySeek reports whether the caller of a request may be in lseek(2), and so hold the inode's lock.
 	MaySeek(thread uint32) bool
 	// HasEnded reports whether the thread is gone. It never waits.
@@ -111,6 +113,7 @@ type Table struct {
 	// These count the pages whose sums are kept, the files that may have been stored to, and the loads that have yet to be let in.
 	tracked, storable, parked atomic.Int64
 	showStores                atomic.Int64 // see File.NoteOthersStores
+	announcing                sync.Mutex   // orders the changes of storable
 	// recalls holds a value for each that is under way, by File.storable. Those with nothing to write back do not queue behind those that need servers.
 	recalls map[bool]chan struct{}
 	sweeps  chan struct{} // the same for sweep.go

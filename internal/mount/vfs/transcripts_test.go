@@ -261,6 +261,8 @@ func (w *world) Sweep(_ paddock.Inode, offset, end uint64) {
 	}
 }
 
+func (w *world) AnnounceMaps(bool) {}
+
 func (w *world) MaySeek(uint32) bool { return false }
 
 func (w *world) WriteBack(paddock.Inode) {
