@@ -51,11 +51,18 @@ func TestAFenceFailsWritersForGoodAndTheMountCarriesOn(t *testing.T) {
 func TestAFenceCostsAReaderOnlyTheFilesThatHadNoNameBeforeItsMountWasBack(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t)
-	held := map[string]*os.File{}
 	for _, name := range []string{"lost", "named", "unlinked later"} {
 		put(t, c.Mount(2), name, []byte(name))
-		held[name] = open(t, c.Mount(1), name, os.O_RDONLY)
 	}
+	// Another process holds them, since each child of this one would close its copies as it starts, and wait for the paused mount.
+	reader := command(t, `exec 3<"$1/lost" 4<"$1/named" 5<"$1/unlinked later" 2>&1; echo; read -r; set +e; export LC_ALL=C
+		for fd in 3 4 5; do { stat -c %s -; dd status=none; } <&$fd 2>&1 | sed 's/.*: //' | paste -sd,; done; true`, c.Mount(1))
+	goOn, err := reader.StdinPipe()
+	must(t, err)
+	said, err := reader.StdoutPipe()
+	must(t, errors.Join(err, reader.Start()))
+	_, err = said.Read(make([]byte, 1))
+	must(t, err)
 	epoch := c.Status().Live("mount1")
 	c.Pause("mount1")
 	must(t, os.Remove(c.Mount(2, "lost")))
@@ -67,13 +74,12 @@ func TestAFenceCostsAReaderOnlyTheFilesThatHadNoNameBeforeItsMountWasBack(t *tes
 	clustertest.Eventually(t, "the mount has a new epoch", func() bool { return c.Status().Live("mount1") > epoch })
 	must(t, os.Remove(c.Mount(2, "unlinked later")))
 	awaitFreeing(t, c, 2)
-	for name, f := range held {
-		_, statErr := f.Stat()
-		got, err := io.ReadAll(f)
-		if name == "lost" && (!errors.Is(statErr, syscall.ESTALE) || !errors.Is(err, syscall.ESTALE)) ||
-			name != "lost" && (statErr != nil || string(got) != name) {
-			t.Errorf("%s: stat gave %v, and reading %q, %v", name, statErr, got, err)
-		}
+	_, err = io.WriteString(goOn, "\n")
+	must(t, err)
+	got, err := io.ReadAll(said)
+	must(t, errors.Join(err, reader.Wait()))
+	if string(got) != "Stale file handle,Stale file handle\n5,named\n14,unlinked later\n" {
+		t.Errorf("a stat and a read of each gave:\n%s", got)
 	}
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** `mount`: `TestTheCloseOfAReadersDuplicateFreesItsLock`. Cases: `exit-frees-a-readers-lock`, `close-of-a-duplicate-frees-a-lock`.
 
-**Cost.** One more request to the mount, and none to a server, for each close of a read-only file.
+**Cost.** One more request to the mount, and none to a server, for each close of a read-only file. So while the mount itself is paused, a reader's close, exit or exec waits for it, as a writer's does.
