@@ -31,6 +31,6 @@ type PinSample struct {
 	Backup uint64
 	// Sums are checksums of pinned bytes from all over the disk. Zero stands for some that could not be read.
 	Sums []uint32
-	// CutShort says that the file was shorter than its journal says when the server started. It needs no pin.
+	// CutShort says that the file was shorter than its journal says when the server started. With the pin that was asked about, the journal counts up to that.
 	CutShort bool
 }

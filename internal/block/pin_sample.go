@@ -23,6 +23,7 @@ func (s *server) samplePin(_ context.Context, request *Pinned) (*PinSample, erro
 		return nil, err
 	}
 	ends, buffer := then.chunkEnds(), make([]byte, chunkBytes)
+	sample.CutShort = v.endedBefore(ends) // a copy may have later records than bytes, and the backup needs neither
 	for i := len(ends) - 1; i >= 0; i -= 1 + len(ends)/pinSamples {
 		sum, bytes := uint32(0), buffer[:ends[i].length]
 		if _, err := v.disk.ReadAt(bytes, ends[i].offset); err == nil {
@@ -35,13 +36,14 @@ func (s *server) samplePin(_ context.Context, request *Pinned) (*PinSample, erro
 
 // endedEarly is for a volume that has just been opened. A crash may keep a record and lose its data, so this is no reason not to start.
 func (v *volume) endedEarly() bool {
-	file, isFile := v.disk.(*File)
-	if !isFile || !file.sparse {
-		return false
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.ContainsFunc(v.chunkEnds(), func(s span) bool { return s.offset+s.length > file.openedAt })
+	return v.endedBefore(v.chunkEnds())
+}
+
+func (v *volume) endedBefore(ends []span) bool {
+	file, isFile := v.disk.(*File)
+	return isFile && file.sparse && slices.ContainsFunc(ends, func(s span) bool { return s.offset+s.length > file.openedAt })
 }
 
 // chunkEnds returns the last run of held bytes in each chunk, in the order of the disk.

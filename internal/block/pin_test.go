@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,4 +116,33 @@ func copyAndRevert(t *testing.T, random *rand.Rand) {
 		c.check(v)
 		work()
 	}
+}
+
+func TestAPinnedCopyIsCutShortOnlyIfItLacksPinnedBytes(t *testing.T) {
+	dir := t.TempDir()
+	inRack(t, func(r *rack) {
+		run := func(use func(*node)) {
+			file, err := OpenFile(dir)
+			r.expect(err, nil)
+			defer file.Close()
+			n := r.start("block1", memdisk.New(diskBytes), func(c *Config) { c.Disk = file })
+			defer n.stop()
+			use(n)
+		}
+		run(func(n *node) {
+			pieces := packed(40, chunkBytes/2)
+			n.open(1, 1)
+			n.write(1, 1, pieces[:10]...)
+			r.expect(n.repin(0, 7), nil)
+			n.write(1, 1, pieces[10:]...)
+		})
+		for _, chunks := range []int64{15, 4} {
+			r.expect(os.Truncate(filepath.Join(dir, FileName), chunks*chunkBytes), nil)
+			run(func(n *node) {
+				if got := must(n, SamplePin, Pinned{Backup: 7}); got.CutShort != (chunks == 4) {
+					r.Errorf("a copy of %d chunks gives %+v", chunks, got)
+				}
+			})
+		}
+	})
 }
