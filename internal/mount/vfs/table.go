@@ -16,6 +16,7 @@
 // # Lock order
 //
 // Whoever holds one of these waits only for those below it. The kernel takes the first three before it makes a request.
+// model/locks.pml checks the first six.
 //
 //  1. The inode's lock, after any directory's.
 //  2. Page locks, and a truncation's hold on write-backs.
