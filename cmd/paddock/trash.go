@@ -105,11 +105,11 @@ func newTrashListCommand() *cobra.Command {
 				listing.Entries = append(listing.Entries,
 					trashEntry{e.Path, time.Unix(0, e.Deleted), time.Unix(0, e.Expires), e.Cause.String(), e.IsDir(), e.UID, e.Size})
 			})
-			if err != nil {
+			if err != nil && err != trash.ErrTooDeep {
 				return err
 			}
 			slices.SortFunc(listing.Entries, func(a, b trashEntry) int { return cmp.Or(cmp.Compare(a.Path, b.Path), b.Deleted.Compare(a.Deleted)) })
-			return output.print(listing, func(w io.Writer) { describeTrash(w, keep, listing.Entries) })
+			return cmp.Or(output.print(listing, func(w io.Writer) { describeTrash(w, keep, listing.Entries) }), err)
 		},
 	}
 	output.addFlags(command)

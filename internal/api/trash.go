@@ -93,6 +93,9 @@ type RestoreRequest struct {
 	As    string
 	// Rewind gives Dir the mtime that the entry's directory had before it lost the entry.
 	Rewind bool
+	// Type, unless it is zero, is the only one that the caller may make. Permit is how a mount knows that.
+	Type   uint32
+	Permit string
 }
 
 // ErrOtherPermissions refuses to restore into a newer directory whose owners or permissions are not those of the deleted one.

@@ -386,8 +386,8 @@ func (z *ListTrashRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -411,6 +411,8 @@ func (z *RestoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Entry.Deleted)
 	o = msgp.AppendString(o, z.As)
 	o = msgp.AppendBool(o, z.Rewind)
+	o = msgp.AppendUint32(o, z.Type)
+	o = msgp.AppendString(o, z.Permit)
 	return
 }
 
@@ -540,6 +542,22 @@ func (z *RestoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Type, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Type")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Permit, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Permit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -558,7 +576,7 @@ func (z *RestoreRequest) Msgsize() (s int) {
 	for za0001 := range z.Via {
 		s += 1 + msgp.StringPrefixSize + len(z.Via[za0001].Name) + msgp.Int64Size
 	}
-	s += 1 + msgp.StringPrefixSize + len(z.Entry.Name) + msgp.Int64Size + msgp.StringPrefixSize + len(z.As) + msgp.BoolSize
+	s += 1 + msgp.StringPrefixSize + len(z.Entry.Name) + msgp.Int64Size + msgp.StringPrefixSize + len(z.As) + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Permit)
 	return
 }
 

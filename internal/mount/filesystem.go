@@ -31,6 +31,7 @@ type filesystem struct {
 
 	admission admission
 	listings  listings
+	permits   permits
 
 	// What the kernel believes of permissions.
 	acls     *acls

@@ -155,6 +155,9 @@ func (fs *filesystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target,
 func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, umask uint32, node api.MakeRequest, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
 	node.Dir, r.caller.Umask = r.inode, umask
+	if fs.permits.grant(&node) {
+		return r.end(errPermitted)
+	}
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
 	if err == nil {
 		fs.fillEntry(&r, out, &attr, place{in.NodeId, node.Name})

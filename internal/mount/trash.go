@@ -55,7 +55,9 @@ func (fs *filesystem) restore(r *request, value []byte) error {
 	if _, err := request.UnmarshalMsg(value); err != nil {
 		return syscall.EINVAL
 	}
-	request.Dir = r.inode
+	if request.Dir = r.inode; !fs.permits.use(&request) {
+		return syscall.EACCES
+	}
 	return fs.client.Restore(r.ctx, r.unchecked(), request)
 }
 
@@ -94,7 +96,12 @@ func (Trash) Set(dir string, request api.SetTrashRequest) (settled bool, err err
 
 // Restore takes one entry out of the trash.
 func (Trash) Restore(dir string, request api.RestoreRequest) error {
-	return setAttribute(dir, restoreAttribute, &request)
+	return withShortPath(dir, func(dir string) (err error) {
+		if request.Permit, err = askPermit(dir, request.Type); err != nil {
+			return err
+		}
+		return setAttribute(dir, restoreAttribute, &request)
+	})
 }
 
 // IsPaddock fails unless the directory is on a Paddock mount that is not read-only. It needs no right to read it.
@@ -127,9 +134,9 @@ func (Trash) List(dir string, request api.ListTrashRequest) (*api.ListTrashReply
 	if err != nil || copy(buffer[:], encoded) < len(encoded) {
 		return nil, syscall.ENAMETOOLONG
 	}
-	opened, err := os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	opened, err := openDirectory(dir)
 	if err != nil {
-		return nil, errors.Unwrap(err)
+		return nil, err
 	}
 	defer opened.Close()
 	errno := syscall.EINTR
@@ -148,14 +155,31 @@ func (Trash) List(dir string, request api.ListTrashRequest) (*api.ListTrashReply
 }
 
 // IsDir does not follow a symbolic link.
-func (Trash) IsDir(path string) (bool, error) {
-	info, err := os.Lstat(path)
-	return err == nil && info.IsDir(), errors.Unwrap(err)
+func (Trash) IsDir(path string) (isDir bool, err error) {
+	err = withShortPath(path, func(path string) error {
+		info, err := os.Lstat(path)
+		isDir = err == nil && info.IsDir()
+		return errors.Unwrap(err)
+	})
+	return isDir, err
+}
+
+func openDirectory(dir string) (opened *os.File, err error) {
+	err = withShortPath(dir, func(dir string) (err error) {
+		opened, err = os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
+		return errors.Unwrap(err)
+	})
+	return opened, err
 }
 
 // Subdirectories returns their names.
 func (Trash) Subdirectories(dir string) (names []string, _ error) {
-	entries, err := os.ReadDir(dir)
+	opened, err := openDirectory(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	entries, err := opened.ReadDir(0)
 	for _, entry := range entries {
 		if entry.IsDir() {
 			names = append(names, entry.Name())

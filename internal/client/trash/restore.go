@@ -127,7 +127,7 @@ func (r *restoration) revive(dir directory) error {
 	at, now := dir.base, directory{base: dir.base}
 	for _, step := range dir.via {
 		at = path.Join(at, step.Name)
-		e := Entry{api.TrashEntry{TrashName: step}, at, now}
+		e := Entry{api.TrashEntry{TrashName: step, Mode: syscall.S_IFDIR}, at, now}
 		switch err := r.restore(e, false); err {
 		case nil:
 			now = directory{base: at}
@@ -148,7 +148,7 @@ func (r *restoration) restore(e Entry, rewind bool) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
-	err := r.fs.Restore(path.Dir(e.Path), api.RestoreRequest{Via: e.in.via, Entry: e.TrashName, As: path.Base(e.Path), Rewind: rewind})
+	err := r.fs.Restore(path.Dir(e.Path), api.RestoreRequest{Via: e.in.via, Entry: e.TrashName, As: path.Base(e.Path), Rewind: rewind, Type: e.Mode & syscall.S_IFMT})
 	switch {
 	case errors.Is(err, syscall.EEXIST):
 		return ErrNameTaken
@@ -172,7 +172,7 @@ func (r *restoration) leave(at string, why error) {
 
 // unlessLeft notes a failure that is about the one path, and returns any other.
 func (r *restoration) unlessLeft(at string, failure error) error {
-	for _, ownFault := range []error{ErrNameTaken, ErrNotInTrash, ErrOtherPermissions, syscall.EACCES, syscall.EMLINK, syscall.ENAMETOOLONG} {
+	for _, ownFault := range []error{ErrNameTaken, ErrNotInTrash, ErrOtherPermissions, syscall.EACCES, syscall.EPERM, syscall.EMLINK, syscall.ENAMETOOLONG} {
 		if errors.Is(failure, ownFault) {
 			r.leave(at, ownFault)
 			return nil

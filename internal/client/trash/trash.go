@@ -49,9 +49,23 @@ type walk struct {
 	fs  Filesystem
 }
 
+// ErrTooDeep says that a listing has all but the depths of some deleted tree. A restore reaches those too.
+var ErrTooDeep = errors.New("some deleted directories lie too deep to be listed")
+
 // List visits all that the user may restore at a path and below it, in no order.
 func List(ctx context.Context, fs Filesystem, at string, visit func(Entry)) error {
-	w := walk{ctx, fs}
+	w := &tour{walk: walk{ctx, fs}}
+	err := w.visitAll(at, visit)
+	return cmp.Or(err, w.omission)
+}
+
+// A tour is the walk of one List.
+type tour struct {
+	walk
+	omission error
+}
+
+func (w *tour) visitAll(at string, visit func(Entry)) error {
 	versions, err := w.versions(at)
 	if err != nil {
 		return err
@@ -65,7 +79,7 @@ func List(ctx context.Context, fs Filesystem, at string, visit func(Entry)) erro
 	return w.visitLive(at, visit)
 }
 
-func (w walk) visitDeleted(entries []Entry, visit func(Entry)) error {
+func (w *tour) visitDeleted(entries []Entry, visit func(Entry)) error {
 	for _, e := range entries {
 		if visit(e); !e.IsDir() {
 			continue
@@ -77,15 +91,17 @@ func (w walk) visitDeleted(entries []Entry, visit func(Entry)) error {
 	return nil
 }
 
-func (w walk) visitTrashOf(at string, dir directory, visit func(Entry)) error {
+func (w *tour) visitTrashOf(at string, dir directory, visit func(Entry)) error {
 	found, err := w.list(at, "", dir)
-	if err != nil {
+	if errors.Is(err, syscall.ENAMETOOLONG) {
+		w.omission = ErrTooDeep
+	} else if err != nil {
 		return err
 	}
 	return w.visitDeleted(found.entries, visit)
 }
 
-func (w walk) visitLive(at string, visit func(Entry)) error {
+func (w *tour) visitLive(at string, visit func(Entry)) error {
 	if err := w.visitTrashOf(at, directory{base: at}, visit); err != nil {
 		return err
 	}

@@ -80,6 +80,9 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Type != 0 && r.Type != n.kind() {
+		return nil, syscall.EACCES
+	}
 	link := from.trashLink(r.Entry)
 	if err := firstOf(c.mayFill(to), c.mayReparent(place{dir: from}, to, n), c.mayRelink(n, link, entry)); err != nil {
 		return nil, err
