@@ -28,6 +28,8 @@ type Caller struct {
 	UserNamespace func() *api.UserNamespace
 	// IsLimited says that even as root it has only what UserNamespace gives. It is for requests that the kernel has not checked.
 	IsLimited bool
+	// Thread is its number on this machine, or 0.
+	Thread uint32
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
 	Within func(pid uint32) bool
 }

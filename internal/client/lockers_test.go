@@ -19,7 +19,7 @@ import (
 // deadTakers lists the processes that it is told of, each of which then ends.
 type deadTakers []uint32
 
-func (d *deadTakers) Note(pid uint32, _ paddock.Inode, _ bool) client.Taker {
+func (d *deadTakers) Note(pid uint32, _ paddock.Inode, _ *client.Handle) client.Taker {
 	*d = append(*d, pid)
 	return d
 }

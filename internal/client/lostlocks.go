@@ -17,9 +17,9 @@ var errLockLost = fmt.Errorf("a lock was lost: %w", paddock.ErrFenced)
 // A restart of the mount takes their locks as a fence does, and they are not told of that either.
 type Takers interface {
 	// Note is called before the process is told that it has a lock on the file.
-	// A heritable lock belongs to the open file, and so to every process that has inherited that.
-	Note(pid uint32, inode paddock.Inode, heritable bool) Taker
-	// Bars reports whether the caller still believes in a lock that it had through an earlier mount.
+	// Heritable is nil unless the lock belongs to that open file, and so to every process that has inherited it.
+	Note(pid uint32, inode paddock.Inode, heritable *Handle) Taker
+	// Bars reports whether the caller still believes in a lock that it had through an earlier mount, or has inherited a lost one.
 	Bars(who Caller) bool
 }
 
@@ -27,7 +27,7 @@ type Takers interface {
 type Taker interface {
 	// Alive is false once the process has ended, even if another has its number.
 	Alive() bool
-	// Covers reports whether the caller is, or descends from, the process or one that shares its open file.
+	// Covers reports whether the caller is, or descends from, the process.
 	Covers(who Caller) bool
 	Forget()
 }
@@ -112,12 +112,23 @@ func (l *locker) hold(ranges []byteRange) {
 	h.ranges = ranges
 	switch {
 	case len(ranges) > 0 && h.taker == nil && takers != nil:
-		h.taker = takers.Note(h.pid, l.file.inode, l.key.flocked != nil || l.number&ofOpenFile != 0)
+		h.taker = takers.Note(h.pid, l.file.inode, l.openFile())
 	case len(ranges) == 0 && h.taker != nil:
 		h.taker.Forget()
 		h.taker = nil
 	}
 }
+
+// openFile returns the handle that the locker's locks belong to, or nil if they are a process's.
+func (l *locker) openFile() *Handle {
+	if l.number&ofOpenFile != 0 {
+		return l.handle.Load()
+	}
+	return l.key.flocked
+}
+
+// Opener returns the Thread that opened the file.
+func (h *Handle) Opener() uint32 { return h.opener.Thread }
 
 // isLost reports whether the owner still believes in a lock that a fence has taken.
 func (l *locker) isLost() bool { return l.life.ended() != nil && l.holding.any() }
@@ -181,7 +192,8 @@ func (h *Handle) MayRead(ctx context.Context, who Caller) error {
 	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool {
 		// A caller that cannot be seen is only suspected, so it may read what the holder has been entitled to.
 		_, pid := l.holding.takenBy()
-		return l.handle.Load() == h || l.isOf(who) && (pid != 0 || h.hasChangedSince(l))
+		takers := h.file.client.takers
+		return l.handle.Load() == h || l.isOf(who) && (pid != 0 || h.hasChangedSince(l)) || l.openFile() != nil && takers != nil && who.Within != nil && takers.Bars(who)
 	})
 }
 

@@ -244,7 +244,7 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
 func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if in.Fh == 0 {
+	if in.Fh == 0 || fs.visitors.of(&in.InHeader) != nil {
 		return fuse.OK // a visitor's
 	}
 	r := fs.begin(cancel, &in.InHeader)

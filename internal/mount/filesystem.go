@@ -94,6 +94,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 		fs.holds.client = fs.client
 	}
 	fs.takers = newTakers(fs.mountpoint, number, fs.log)
+	fs.takers.heirs.identify = fs.handleBehind
 	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(fs.drain, fs.inOldCall)
 	fs.dirLoans.notify = device.ForgetAttributes

@@ -1,71 +1,188 @@
 package mount
 
 import (
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// A lock of an open file outlives its taker: after "exec 9>lock; flock 9" it is the shell that counts on it.
-// No request says who shares an open file. So a lost lock's heirs are looked for in /proc, before any new task could have locked the file.
+const (
+	// maxBlameless bounds the processes that need not be looked at again.
+	maxBlameless = 1 << 14
+	// strandedSweepEvery is how often the files of earlier mounts are looked for in all of /proc.
+	strandedSweepEvery = time.Minute
+)
+
+// heirs finds the processes that share the open file of a lost lock. After "exec 9>lock; flock 9" it is the shell that
+// counts on the lock, and any job that it starts. No request says who has an open file, so a caller's descriptors are looked at, and its ancestors'.
+type heirs struct {
+	device uint64
+	// identify returns the handle behind a descriptor of this mount, or nil if it may not look.
+	identify func(proc.Descriptor) *client.Handle
+
+	mu sync.Mutex
+	// lost has the locks by file. The inode 0 stands for every file of a mount.
+	lost map[proc.File][]*taker
+	// blameless has processes that have none of those files, nor have their ancestors. So they will inherit none.
+	blameless *lru.Cache[proc.Process, struct{}]
+	swept     time.Time
+}
 
 func (t *taker) file() proc.File { return proc.File{Device: t.device, Inode: uint64(t.inode)} }
 
-// heirsAmong returns the taker's descendants that have its file open. Once it has ended, all that have are suspects.
-func (t *taker) heirsAmong(holders map[proc.File][]proc.Holder) (heirs []proc.Process) {
-	for _, holder := range holders[t.file()] {
-		if holder.Process != t.Process && (!t.Alive() || proc.Thread(holder.PID).Within(t.PID)) {
-			heirs = append(heirs, holder.Process)
+func (h *heirs) add(t *taker) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Contains(h.lost[t.file()], t) {
+		h.lost[t.file()], h.blameless = append(h.lost[t.file()], t), nil
+	}
+}
+
+func (h *heirs) remove(t *taker) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	rest := slices.DeleteFunc(h.lost[t.file()], func(other *taker) bool { return other == t })
+	if delete(h.lost, t.file()); len(rest) > 0 {
+		h.lost[t.file()] = rest
+	}
+}
+
+// include reports whether the thread's process, or an ancestor of it, has the open file of a lost lock.
+func (h *heirs) include(caller proc.Thread) bool {
+	blameless := h.beginInquiry()
+	if blameless == nil {
+		return false
+	}
+	var line []proc.Process
+	for process := range caller.Lineage() {
+		if blameless.Contains(process) {
+			break
 		}
-	}
-	return heirs
-}
-
-// findHeirs must come between a fence and the rejoin.
-func (ts *takers) findHeirs() {
-	holders := sync.OnceValue(proc.Holders)
-	for t := range ts.heritable.Range {
-		t.(*taker).heirs.Store(new(t.(*taker).heirsAmong(holders())))
-	}
-}
-
-// Covers implements client.Taker.
-func (t *taker) Covers(who client.Caller) bool {
-	if who.Within(t.PID) && t.Alive() {
-		return true
-	}
-	heirs := t.heirs.Load()
-	return heirs != nil && slices.ContainsFunc(*heirs, func(heir proc.Process) bool {
-		if !who.Within(heir.PID) || !heir.Alive() {
-			return false
-		}
-		has, known := heir.HasOpen(t.device, uint64(t.inode))
-		return has || !known
-	})
-}
-
-// inherit bars the processes until they close a file of an earlier mount.
-func (ts *takers) inherit(file proc.File, processes []proc.Process) {
-	for _, process := range processes {
-		t := &taker{Process: process, device: file.Device, incarnation: incarnation(file.Device), inode: paddock.Inode(file.Inode), of: ts}
-		ts.inherited = append(ts.inherited, ts.write(t, ""))
-	}
-}
-
-// suspectStranded is for a mount that finds no notes at all, as in a new container. Any file that is still open on a dead mount may have been locked.
-func (ts *takers) suspectStranded(holders map[proc.File][]proc.Holder) {
-	dead := map[uint64]bool{}
-	for file, its := range holders {
-		if _, asked := dead[file.Device]; !asked && its[0].BlockBytes == client.BlockBytes && file.Device != ts.device {
-			dead[file.Device] = unlessStuck(its[0].IsDisconnected, func() {})()
-		}
-		for _, holder := range its {
-			if dead[file.Device] {
-				ts.inherit(file, []proc.Process{holder.Process})
+		isLost := func(d proc.Descriptor) bool { return h.isLost(d, len(line) > 0) }
+		for range 2 { // a look can miss a descriptor that is being moved
+			if slices.ContainsFunc(process.Descriptors(), isLost) {
+				return true
 			}
 		}
+		line = append(line, process)
 	}
+	for _, process := range line {
+		blameless.Add(process, struct{}{})
+	}
+	return false
+}
+
+// beginInquiry returns nil if no lock is lost.
+func (h *heirs) beginInquiry() *lru.Cache[proc.Process, struct{}] {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.lost) == 0 {
+		return nil
+	}
+	if h.blameless == nil {
+		h.blameless, _ = lru.New[proc.Process, struct{}](maxBlameless) // fails only for a size below 1
+	}
+	if time.Since(h.swept) > strandedSweepEvery {
+		h.swept = time.Now()
+		go h.sweep()
+	}
+	return h.blameless
+}
+
+// isLost takes a descriptor of a lost lock's file for the lock's own, unless it is known to be another.
+// An ancestor does not count if it handed the lock's file to its taker, and now withholds it from its children, as a shell does for "{ ...; } 9>&-".
+func (h *heirs) isLost(d proc.Descriptor, ofAncestor bool) bool {
+	h.mu.Lock()
+	locks := slices.Concat(h.lost[d.File], h.lost[proc.File{Device: d.Device}])
+	h.mu.Unlock()
+	locks = slices.DeleteFunc(locks, func(t *taker) bool { return ofAncestor && t.handedDown && d.ClosesOnExec() })
+	if d.Device != h.device || len(locks) == 0 {
+		return slices.ContainsFunc(locks, (*taker).isStranded)
+	}
+	handle := h.identify(d)
+	return handle == nil && d.IsOpen() || slices.ContainsFunc(locks, func(t *taker) bool { return t.handle == handle })
+}
+
+// sweep forgets the locks of earlier mounts whose files nobody is seen to have open.
+func (h *heirs) sweep() {
+	h.mu.Lock()
+	stranded := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(h.lost))...), func(t *taker) bool { return t.device == h.device })
+	h.swept = time.Now()
+	h.mu.Unlock()
+	for looks := 0; looks < 2 && len(stranded) > 0; looks++ { // one can miss a file whose holder forks and exits
+		open := map[proc.File]bool{}
+		for d := range proc.AllDescriptors() {
+			open[d.File], open[proc.File{Device: d.Device}] = true, true
+		}
+		stranded = slices.DeleteFunc(stranded, func(t *taker) bool { return open[t.file()] && t.isStranded() })
+	}
+	for _, t := range stranded {
+		t.Forget()
+	}
+}
+
+// noteFence must come between a fence and the rejoin.
+func (ts *takers) noteFence() {
+	for key := range ts.heritable.Range {
+		t := key.(*taker)
+		ts.heirs.add(t)
+		if _, held := ts.heritable.Load(t); !held {
+			ts.heirs.remove(t)
+		}
+	}
+}
+
+// strand bars whoever has a file of an earlier mount open.
+func (ts *takers) strand(file proc.File) *taker {
+	t := ts.write(&taker{device: file.Device, incarnation: incarnation(file.Device), inode: paddock.Inode(file.Inode), of: ts}, heritableSuffix)
+	ts.heirs.add(t)
+	return t
+}
+
+// suspectStranded is for a mount that finds no notes at all, as in a new container. Any file that
+// is still open on a dead mount may have been locked. One that is silent counts as dead until it answers.
+func (ts *takers) suspectStranded() {
+	asked := map[uint64]bool{ts.device: true}
+	for d := range proc.AllDescriptors() {
+		if asked[d.Device] || d.BlockBytes != client.BlockBytes {
+			continue
+		}
+		t := ts.strand(proc.File{Device: d.Device})
+		unlessStuck(func() bool {
+			if !d.IsDisconnected() {
+				t.Forget()
+			}
+			return true
+		}, func() {})()
+		asked[d.Device] = d.IsOpen()
+	}
+}
+
+// handleBehind has a visitor test a lock through a copy of the descriptor. The request names the handle.
+func (fs *filesystem) handleBehind(d proc.Descriptor) *client.Handle {
+	var handle atomic.Pointer[client.Handle]
+	v, asked := fs.unchanged(paddock.Inode(d.Inode)), make(chan error, 2)
+	v.tested = handle.Store
+	go func() {
+		asked <- fs.asVisitor(v, func() error {
+			fd, err := d.Copy()
+			if err != nil {
+				return err
+			}
+			defer unix.Close(fd) // which may wait for the file's lock, whose holder may be waiting for us
+			asked <- unix.FcntlFlock(uintptr(fd), unix.F_GETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+			return nil
+		})
+	}()
+	<-asked
+	return handle.Load()
 }

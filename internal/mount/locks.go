@@ -17,6 +17,12 @@ func lockOf(in *fuse.LkIn) schema.Lock {
 }
 
 func (fs *filesystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	if v := fs.visitors.of(&in.InHeader); v != nil {
+		if f := fs.files.get(in.Fh); f != nil {
+			v.tested(f.Handle)
+		}
+		return fuse.EAGAIN
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	obstacle, err := fs.files.get(in.Fh).TestLock(r.ctx, lockOf(in))
 	switch {

@@ -87,8 +87,27 @@ func TestALockThatGivesEBADFIsNotHeldOnAMountThatCannotTraceItsCaller(t *testing
 func TestALostLockBarsTheShellThatInheritedIt(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	script := command(t, `cd "$1"; exec 9>lock; flock 9; echo locked; read -r; mkdir old || echo barred; exec 9>&-
-		until mkdir new; do sleep 0.1; done`, c.Mount(1))
+	said := saysAfterARejoin(t, c, `exec 9>lock; flock 9; echo locked; read -r; mkdir old || echo barred; exec 9>&-
+		until mkdir new; do sleep 0.1; done`)
+	if said != "barred\n" {
+		t.Error("the shell made a directory after it had lost its lock")
+	}
+}
+
+func TestTheCloseOfAReadersDuplicateFreesItsLock(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	rival, reader := open(t, c.Mount(2), "f", os.O_CREATE|os.O_WRONLY), open(t, c.Mount(1), "f", os.O_RDONLY)
+	must(t, unix.FcntlFlock(reader.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
+	duplicate, err := unix.FcntlInt(reader.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	must(t, errors.Join(err, unix.Close(duplicate)))
+	must(t, unix.FcntlFlock(rival.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+}
+
+// saysAfterARejoin runs a script that prints a line once it has its lock, and then reads one. It returns what the script prints later.
+func saysAfterARejoin(t *testing.T, c *clustertest.Cluster, text string) string {
+	t.Helper()
+	script := command(t, `cd "$1"; `+text, c.Mount(1))
 	goOn, err := script.StdinPipe()
 	must(t, err)
 	said, err := script.StdoutPipe()
@@ -100,18 +119,28 @@ func TestALostLockBarsTheShellThatInheritedIt(t *testing.T) {
 	put(t, c.Mount(1), "bystander", nil)
 	_, err = io.WriteString(goOn, "\n")
 	must(t, err)
-	if rest, _ := io.ReadAll(said); string(rest) != "barred\n" {
-		t.Error("the shell made a directory after it had lost its lock")
-	}
-	must(t, script.Wait())
+	rest, err := io.ReadAll(said)
+	must(t, errors.Join(err, script.Wait()))
+	return string(rest)
 }
 
-func TestTheCloseOfAReadersDuplicateFreesItsLock(t *testing.T) {
+func TestALostLockBarsAJobThatOutlivesItsShell(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	rival, reader := open(t, c.Mount(2), "f", os.O_CREATE|os.O_WRONLY), open(t, c.Mount(1), "f", os.O_RDONLY)
-	must(t, unix.FcntlFlock(reader.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
-	duplicate, err := unix.FcntlInt(reader.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	must(t, errors.Join(err, unix.Close(duplicate)))
-	must(t, unix.FcntlFlock(rival.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	said := saysAfterARejoin(t, c, `(exec 9>lock; flock 9; echo locked; read -r; shell=$BASHPID
+		{ while kill -0 $shell; do sleep 0.1; done; mkdir old || echo barred; } &); :`)
+	if said != "barred\n" {
+		t.Error("the job made a directory after it had lost its lock")
+	}
+}
+
+func TestALostLockSparesWhoeverOpenedItsFileApart(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	said := saysAfterARejoin(t, c, `exec 8>lock
+		holder=$(exec 9>lock; flock 9; sleep 1000 >/dev/null 2>&1 & echo $!)
+		echo locked; read -r; mkdir new && echo spared; kill $holder`)
+	if said != "spared\n" {
+		t.Error("a process that never had the lock was refused")
+	}
 }

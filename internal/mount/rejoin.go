@@ -123,7 +123,7 @@ func (fs *filesystem) drain(ctx context.Context) error {
 	}()
 	_ = fs.device.Drain(draining, isDir) // fails only if it is cut short
 	census.Suspect(others)
-	fs.takers.findHeirs()
+	fs.takers.noteFence()
 	return ctx.Err()
 }
 

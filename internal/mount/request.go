@@ -38,7 +38,7 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 	return request{
 		ctx:    &signalWatch{caller: caller, interrupted: interrupted, began: time.Now()},
 		inode:  fs.nodes.inode(header.NodeId),
-		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.Groups, UserNamespace: caller.UserNamespace, Within: caller.Within},
+		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.Groups, UserNamespace: caller.UserNamespace, Thread: header.Pid, Within: caller.Within},
 		fs:     fs,
 	}
 }

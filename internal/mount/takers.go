@@ -40,6 +40,7 @@ type takers struct {
 	inherited []*taker
 	// heritable has the *taker of each such lock that is held through this mount.
 	heritable sync.Map
+	heirs     heirs
 }
 
 type taker struct {
@@ -48,39 +49,44 @@ type taker struct {
 	inode               paddock.Inode
 	note                string
 	of                  *takers
-	heirs               atomic.Pointer[[]proc.Process] // as of the last rejoin
+	handle              *client.Handle // that a heritable lock of this mount belongs to
+	handedDown          bool           // another process opened that
+	// opener is the note of an ancestor that opened the file, if that cannot be traced, and so is not found among the heirs.
+	opener *taker
 }
 
 // newTakers reads what the earlier mounts at the place have left. The device is this one's.
 func newTakers(mountpoint string, device uint64, log *slog.Logger) *takers {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc no process can be seen either
 	place := sha256.Sum256(append(boot, mountpoint...))
-	ts := &takers{device: device, incarnation: incarnation(device), log: log}
+	ts := &takers{device: device, incarnation: incarnation(device), log: log, heirs: heirs{device: device, lost: map[proc.File][]*taker{}}}
 	dir, isNew := notesDir()
 	if dir == "" {
 		return ts
 	}
 	ts.prefix = filepath.Join(dir, fmt.Sprintf("lock.%x.", place[:8]))
 	notes, _ := filepath.Glob(ts.prefix + "*")
-	holders := sync.OnceValue(proc.Holders)
 	for _, note := range notes {
 		t := &taker{note: note, of: ts}
 		if _, err := fmt.Sscanf(strings.TrimPrefix(note, ts.prefix), noteName, &t.device, &t.incarnation, &t.inode, &t.PID, &t.Started, new(uint64)); err != nil {
 			continue
 		}
 		// A device number is used again only once nothing is open on it.
-		if t.device != device && strings.HasSuffix(note, heritableSuffix) && incarnation(t.device) == t.incarnation {
-			ts.inherit(t.file(), t.heirsAmong(holders()))
+		if t.inode == 0 { // the last mount only had suspicions, which may have ended
+			isNew = true
+		} else if t.device != device && strings.HasSuffix(note, heritableSuffix) && t.isStranded() {
+			ts.strand(t.file())
 		}
-		if t.device == device || !t.believes() {
+		if t.device == device || t.PID == 0 || !t.believes() {
 			t.Forget()
 			continue
 		}
 		ts.inherited = append(ts.inherited, t)
 	}
 	if isNew {
-		ts.suspectStranded(holders())
+		ts.suspectStranded()
 	}
+	ts.heirs.sweep()
 	if len(ts.inherited) > 0 {
 		log.Warn("processes lost locks with the last mount here, and may change nothing until they close those files",
 			"locks", len(ts.inherited), "pid", ts.inherited[0].PID)
@@ -102,13 +108,34 @@ func notesDir() (_ string, isNew bool) {
 }
 
 // Note implements client.Takers.
-func (ts *takers) Note(pid uint32, inode paddock.Inode, heritable bool) client.Taker {
+func (ts *takers) Note(pid uint32, inode paddock.Inode, heritable *client.Handle) client.Taker {
 	t, suffix := &taker{Process: proc.Find(pid), device: ts.device, incarnation: ts.incarnation, inode: inode, of: ts}, ""
-	if heritable {
+	if heritable != nil {
+		opener := proc.Thread(heritable.Opener())
+		if t.handle, t.handedDown = heritable, !t.Has(opener); t.handedDown {
+			t.opener = ts.noteOpener(t, opener)
+		}
 		ts.heritable.Store(t, nil)
 		suffix = heritableSuffix
 	}
 	return ts.write(t, suffix)
+}
+
+func (ts *takers) noteOpener(t *taker, opener proc.Thread) *taker {
+	for process := range proc.Thread(t.PID).Lineage() {
+		if !process.Has(opener) {
+			continue
+		}
+		if _, known := process.HasOpen(t.device, uint64(t.inode)); !known {
+			return ts.write(&taker{Process: process, device: t.device, incarnation: t.incarnation, inode: t.inode, of: ts}, "")
+		}
+	}
+	return nil
+}
+
+// Covers implements client.Taker.
+func (t *taker) Covers(who client.Caller) bool {
+	return who.Within(t.PID) && t.Alive() || t.opener != nil && t.opener.Covers(who)
 }
 
 func (ts *takers) write(t *taker, suffix string) *taker {
@@ -144,7 +171,7 @@ func (ts *takers) Bars(who client.Caller) bool {
 		}
 	}
 	ts.drop(func(t *taker) bool { return over[t] })
-	return false
+	return ts.heirs.include(proc.Thread(who.Thread))
 }
 
 func (ts *takers) drop(chosen func(*taker) bool) {
@@ -161,17 +188,20 @@ func (ts *takers) drop(chosen func(*taker) bool) {
 // believes reports whether the taker may still think that it has its lock on an earlier mount.
 // One that cannot be traced may for as long as anything keeps that mount in the kernel.
 func (t *taker) believes() bool {
-	if _, err := os.Stat(t.note); err != nil {
-		return false // the earlier mount still runs, and has seen it unlock
-	}
-	if !t.Alive() {
+	if !t.isNoted() || !t.Alive() {
 		return false
 	}
 	if has, known := t.HasOpen(t.device, uint64(t.inode)); known {
 		return has
 	}
-	return incarnation(t.device) == t.incarnation
+	return t.isStranded()
 }
+
+// isNoted is false if the earlier mount still runs, and has seen it unlock.
+func (t *taker) isNoted() bool { return unix.Access(t.note, unix.F_OK) == nil }
+
+// isStranded reports whether its device number is still that of the earlier mount.
+func (t *taker) isStranded() bool { return incarnation(t.device) == t.incarnation }
 
 // incarnation tells a mount from others that have had its device number. It changes once the
 // kernel has let go of the mount, and is always 0 if there is no /sys to ask.
@@ -193,5 +223,9 @@ func incarnation(device uint64) uint64 {
 // Forget implements client.Taker.
 func (t *taker) Forget() {
 	t.of.heritable.Delete(t)
+	t.of.heirs.remove(t)
+	if t.opener != nil {
+		t.opener.Forget()
+	}
 	_ = syscall.Unlink(t.note) // it may never have been made
 }

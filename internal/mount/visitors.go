@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 )
 
 // visitors are threads of the mount that use one of its files as any program would. That is how
@@ -33,6 +34,8 @@ type visit struct {
 	ofRoot bool
 	// locked runs while the visitor holds the file's lock.
 	locked func()
+	// tested is told of the handle through which the visitor tests a lock.
+	tested func(*client.Handle)
 }
 
 // of returns the visit that a request is part of, or nil if it comes from any other program.

@@ -1,8 +1,9 @@
 package proc
 
 import (
+	"fmt"
+	"iter"
 	"strconv"
-	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,35 +11,86 @@ import (
 // A File is an inode of any filesystem.
 type File struct{ Device, Inode uint64 }
 
-// A Holder is a process that has a regular file open.
-type Holder struct {
-	Process
-	BlockBytes uint32 // the file's st_blksize
-	descriptor string // its path in /proc
+// A Descriptor is one that a process has of a regular file.
+type Descriptor struct {
+	File
+	BlockBytes  uint32 // the file's st_blksize
+	pid, number int
 }
 
-// Holders returns those that this user may trace. It asks no filesystem anything.
-func Holders() map[File][]Holder {
-	holders := map[File][]Holder{}
-	for _, name := range processes() {
-		pid, err := strconv.ParseUint(name, 10, 32)
-		if err != nil {
-			continue
+func (d Descriptor) path() string { return fmt.Sprintf("/proc/%d/fd/%d", d.pid, d.number) }
+
+// Descriptors returns none unless this user may trace the process. It asks no filesystem anything.
+func (p Process) Descriptors() (found []Descriptor) {
+	for _, name := range namesIn(fmt.Sprintf("/proc/%d/fd", p.PID)) {
+		d, stat := Descriptor{pid: int(p.PID)}, unix.Statx_t{}
+		d.number, _ = strconv.Atoi(name)
+		err := unix.Statx(unix.AT_FDCWD, d.path(), unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_TYPE, &stat)
+		if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG {
+			d.File, d.BlockBytes = File{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, stat.Blksize
+			found = append(found, d)
 		}
-		dir, process := "/proc/"+name+"/fd/", sync.OnceValue(func() Process { return Find(uint32(pid)) })
-		for _, descriptor := range namesIn(dir) {
-			var stat unix.Statx_t
-			err := unix.Statx(unix.AT_FDCWD, dir+descriptor, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_TYPE, &stat)
-			file := File{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}
-			if its := holders[file]; err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && (its == nil || its[len(its)-1].PID != uint32(pid)) {
-				holders[file] = append(its, Holder{process(), stat.Blksize, dir + descriptor})
+	}
+	return found
+}
+
+// AllDescriptors yields those of every process.
+func AllDescriptors() iter.Seq[Descriptor] {
+	return func(yield func(Descriptor) bool) {
+		for _, name := range processes() {
+			pid, _ := strconv.ParseUint(name, 10, 32) // any other name has none
+			for _, d := range (Process{PID: uint32(pid)}).Descriptors() {
+				if !yield(d) {
+					return
+				}
 			}
 		}
 	}
-	return holders
+}
+
+// IsOpen reports whether it is still one of that file.
+func (d Descriptor) IsOpen() bool {
+	device, inode, err := Identify(d.path())
+	return err == nil && d.File == File{device, inode}
+}
+
+// ClosesOnExec reports whether it is seen to have FD_CLOEXEC.
+func (d Descriptor) ClosesOnExec() bool {
+	flags, _ := strconv.ParseUint(field(Thread(d.pid).fdinfo(uint32(d.number)), "flags"), 8, 32)
+	return flags&unix.O_CLOEXEC != 0
+}
+
+// Copy gives the calling thread a descriptor of the same open file.
+func (d Descriptor) Copy() (int, error) {
+	process, err := unix.PidfdOpen(d.pid, 0)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(process)
+	return unix.PidfdGetfd(process, d.number, 0)
 }
 
 // IsDisconnected reports whether the file is on a FUSE mount whose process has gone. It waits for any other filesystem to answer.
-func (h Holder) IsDisconnected() bool {
-	return unix.Statfs(h.descriptor, new(unix.Statfs_t)) == unix.ENOTCONN
+func (d Descriptor) IsDisconnected() bool {
+	err := unix.Statfs(d.path(), new(unix.Statfs_t))
+	return err == unix.ENOTCONN || err == unix.ECONNABORTED
+}
+
+// Lineage yields the thread's process, and then its ancestors.
+func (t Thread) Lineage() iter.Seq[Process] {
+	return func(yield func(Process) bool) {
+		for t := t; t != 0; {
+			status := t.read("status")
+			process, _ := strconv.ParseUint(field(status, "Tgid"), 10, 32)
+			parent, _ := strconv.ParseUint(field(status, "PPid"), 10, 32)
+			if t = Thread(parent); process == 0 || !yield(Find(uint32(process))) {
+				return
+			}
+		}
+	}
+}
+
+// Has reports whether the thread is one of the process's.
+func (p Process) Has(t Thread) bool {
+	return unix.Access(fmt.Sprintf("/proc/%d/task/%d", p.PID, t), unix.F_OK) == nil
 }
