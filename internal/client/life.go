@@ -43,6 +43,8 @@ type life struct {
 	// rejoins is served once the life has ended, until there is a next, which closes followed.
 	rejoins  chan rejoinRequest
 	followed chan struct{}
+	// draining is what a try to rejoin has left unfinished, or nil. Only follow uses it.
+	draining *drainRun
 }
 
 type rejoinRequest struct {
@@ -209,6 +211,8 @@ func (c *Client) rejoinAfter(ctx context.Context, ended *life, o order) error {
 	}
 }
 
+var errOldCalls = errors.New("calls that were under way on the mount have not ended")
+
 // oldCalls is what OnRejoin was given.
 type oldCalls struct {
 	drain func(context.Context) error
@@ -231,10 +235,41 @@ func (c *Client) isOldCall(ctx context.Context) bool {
 func (c *Client) drainCalls(ctx context.Context) error {
 	if old := c.oldCalls.Load(); old != nil {
 		if err := old.drain(ctx); err != nil {
-			return fmt.Errorf("calls that were under way on the mount have not ended: %w", err)
+			return fmt.Errorf("%w: %w", errOldCalls, err)
 		}
 	}
 	return nil
+}
+
+// A drainRun is drainCalls for the calls from before one fence.
+type drainRun struct {
+	fence  api.FenceNumber
+	stop   context.CancelFunc
+	result chan error
+}
+
+// drainAfter goes on if ctx ends, so that the next try need not start again. A busy mount may take longer than any one try has.
+func (c *Client) drainAfter(ctx context.Context, ended *life, fence api.FenceNumber) error {
+	if run := ended.draining; run == nil || run.fence != fence {
+		if run != nil {
+			run.stop()
+			<-run.result
+		}
+		lasting, stop := context.WithCancel(c.ctx)
+		result := make(chan error, 1)
+		ended.draining = &drainRun{fence, stop, result}
+		go func() {
+			defer stop()
+			result <- c.drainCalls(lasting)
+		}()
+	}
+	select {
+	case err := <-ended.draining.result:
+		ended.draining = nil
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", errOldCalls, ctx.Err())
+	}
 }
 
 // follow starts the life after an ended one. It may fail and still return one, which has ended too.
@@ -248,7 +283,7 @@ func (c *Client) follow(ctx context.Context, ended *life, o order) (*life, error
 		return nil, err
 	}
 	left := time.Now()
-	if err := c.drainCalls(ctx); err != nil {
+	if err := c.drainAfter(ctx, ended, fence); err != nil {
 		return nil, err
 	}
 	drained := time.Now()

@@ -204,3 +204,24 @@ func TestAMountThatResumesComesBackFromEachFence(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowRejoinGoesOnFromTryToTryUntilAnotherFence(t *testing.T) {
+	runHolding(t, func(b bench) {
+		var drains atomic.Int32
+		b.client.OnRejoin(func(ctx context.Context) error {
+			drains.Add(1)
+			wait.For(ctx, b.Shape.Patience*3/2)
+			return ctx.Err()
+		}, func(context.Context) bool { return false })
+		for range 2 {
+			b.Must(b.Fence(b.client.Epoch()))
+			time.Sleep(time.Second)
+			if b.client.Rejoin(b.Context()) == nil {
+				b.Fatal("it rejoined before the old calls had ended")
+			}
+		}
+		if b.Must(b.client.Rejoin(b.Context())); drains.Load() != 2 {
+			b.Errorf("two fences took %d drains", drains.Load())
+		}
+	})
+}
