@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // parallelAncestries bounds the files that WrittenBeneath asks about at once.
 const parallelAncestries = 32
+
+// searchAfter is how long it waits for their partitions before it also lists the directory, which may be large.
+const searchAfter = time.Second
 
 // WrittenBeneath returns the files under dir, at any depth, that may hold writes of this mount which are not published, or are incomplete.
 // The servers are asked, since any node may have moved them since they were opened.
@@ -22,7 +27,30 @@ func (c *Client) WrittenBeneath(ctx context.Context, dir paddock.Inode) ([]paddo
 		files = append(files, f.inode)
 	}
 	slices.Sort(files)
-	files = slices.Compact(files)
+	if files = slices.Compact(files); len(files) == 0 {
+		return nil, nil
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	searched := make(chan []paddock.Inode, 1)
+	go func() {
+		for wait.For(ctx, searchAfter) {
+			if found, sure := c.searchBeneath(ctx, dir, files); sure {
+				searched <- found
+				stop()
+				return
+			}
+		}
+	}()
+	found, err := c.askBeneath(ctx, dir, files)
+	if err != nil && len(searched) > 0 {
+		return <-searched, nil
+	}
+	return found, err
+}
+
+// askBeneath asks the partition of each file.
+func (c *Client) askBeneath(ctx context.Context, dir paddock.Inode, files []paddock.Inode) ([]paddock.Inode, error) {
 	beneath := make([]paddock.Inode, len(files))
 	questions, ctx := errgroup.WithContext(ctx)
 	questions.SetLimit(parallelAncestries)

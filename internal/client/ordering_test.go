@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
 )
 
 func TestWhatIsWrittenBeneathADirectoryFollowsOtherMountsMoves(t *testing.T) {
@@ -29,6 +30,10 @@ func TestWhatIsWrittenBeneathADirectoryFollowsOtherMountsMoves(t *testing.T) {
 		b.Must(err)
 		if len(got) != 2 || !slices.Contains(got, moved.Inode()) || !slices.Contains(got, linked.Inode()) {
 			b.Fatalf("got %v, want %d and %d", got, moved.Inode(), linked.Inode())
+		}
+		written := slices.Sorted(slices.Values([]paddock.Inode{moved.Inode(), linked.Inode(), outside.Inode()}))
+		if listed, sure := client.SearchBeneath(b.client, ctx, shot.Inode, written); !sure || !slices.Equal(listed, got) {
+			b.Fatalf("a search found %v (sure: %v), want %v", listed, sure, got)
 		}
 	})
 }

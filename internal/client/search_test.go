@@ -1,0 +1,4 @@
+package client
+
+// SearchBeneath is for tests outside the package.
+var SearchBeneath = (*Client).searchBeneath
