@@ -316,6 +316,8 @@ type ScrubCursor struct {
 	From uint64
 	// Offset is how far into the file From its data has been read.
 	Offset uint64
+	// After is the last key that has been looked up in the directory From.
+	After string
 }
 
 // A ScrubPass sums up one pass, or as much of it as is done.

@@ -1803,11 +1803,11 @@ func (z *Scrub) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
 	for za0001 := range z.Cursors {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint8(o, z.Cursors[za0001].Part)
-		o = msgp.AppendUint64(o, z.Cursors[za0001].From)
-		o = msgp.AppendUint64(o, z.Cursors[za0001].Offset)
+		o, err = z.Cursors[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0001)
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.FoundLoss)
 	o = msgp.AppendUint64(o, z.Losses)
@@ -1879,44 +1879,10 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Cursors = make([]ScrubCursor, zb0002)
 		}
 		for za0001 := range z.Cursors {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Cursors[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cursors", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Cursors[za0001].Part, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cursors", za0001, "Part")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Cursors[za0001].From, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cursors", za0001, "From")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Cursors[za0001].Offset, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cursors", za0001, "Offset")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1952,18 +1918,23 @@ func (z *Scrub) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Scrub) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize + (len(z.Cursors) * (18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Current.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Cursors {
+		s += z.Cursors[za0001].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ScrubCursor) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ScrubCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, z.Part)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.Offset)
+	o = msgp.AppendString(o, z.After)
 	return
 }
 
@@ -2000,6 +1971,14 @@ func (z *ScrubCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.After, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2013,8 +1992,8 @@ func (z *ScrubCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ScrubCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *ScrubCursor) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.After)
 	return
 }
 

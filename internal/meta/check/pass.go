@@ -152,7 +152,7 @@ func (p *pass) follow(ctx context.Context, s slice, replies chan<- *sliceReply) 
 		if err != nil {
 			return err
 		}
-		s.From, s.Offset = reply.Next, reply.NextOffset
+		s.From, s.Offset, s.After = reply.Next, reply.NextOffset, reply.NextAfter
 		replies <- reply
 	}
 	return nil
@@ -163,7 +163,7 @@ func (p *pass) examineOne(ctx context.Context, s *slice, patience time.Duration)
 	defer cancel()
 	s.Divisible = true
 	reply, err := route.Call(ctx, p.router, s.Partition, examineMethod, s)
-	if err == nil && (reply.Next < s.From || reply.Next == s.From && reply.NextOffset <= s.Offset) {
+	if err == nil && (reply.Next < s.From || reply.Next == s.From && reply.NextOffset <= s.Offset && (reply.NextAfter == "" || reply.NextAfter == s.After)) {
 		err = fmt.Errorf("partition %d's scan is stuck at %d: %w", s.Partition, s.From, paddock.ErrCorrupt)
 	}
 	return reply, err

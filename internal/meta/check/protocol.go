@@ -148,6 +148,8 @@ type slice struct {
 	FinishCuts bool
 	// Unexplained has arenasPart look only for leaked bytes, a piece at a time.
 	Unexplained bool
+	// After, unless it is empty, has nodesPart go on with the entries of the directory From that follow this key.
+	After string
 }
 
 type sliceReply struct {
@@ -163,8 +165,9 @@ type sliceReply struct {
 	Untidy []paddock.ArenaID
 	// Silent names block servers whose copies could not be examined.
 	Silent []string
-	// NextOffset is the next slice's Offset.
+	// These are the next slice's Offset and After.
 	NextOffset uint64
+	NextAfter  string
 }
 
 type planRequest struct{ Partition paddock.Partition }

@@ -1161,8 +1161,8 @@ func (z rule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -1180,6 +1180,7 @@ func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Offset)
 	o = msgp.AppendBool(o, z.FinishCuts)
 	o = msgp.AppendBool(o, z.Unexplained)
+	o = msgp.AppendString(o, z.After)
 	return
 }
 
@@ -1316,6 +1317,14 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.After, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1330,15 +1339,15 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slice) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.After)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
@@ -1368,6 +1377,7 @@ func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Silent[za0004])
 	}
 	o = msgp.AppendUint64(o, z.NextOffset)
+	o = msgp.AppendString(o, z.NextAfter)
 	return
 }
 
@@ -1520,6 +1530,14 @@ func (z *sliceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NextAfter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1546,6 +1564,6 @@ func (z *sliceReply) Msgsize() (s int) {
 	for za0004 := range z.Silent {
 		s += msgp.StringPrefixSize + len(z.Silent[za0004])
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.NextAfter)
 	return
 }

@@ -242,7 +242,8 @@ func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, mo
 	var running sync.WaitGroup
 	for i, lane := range lanes {
 		next := model
-		next.Part, next.From, next.Offset = part(state.Cursors[lane].Part), state.Cursors[lane].From, state.Cursors[lane].Offset
+		cursor := state.Cursors[lane]
+		next.Part, next.From, next.Offset, next.After = part(cursor.Part), cursor.From, cursor.Offset, cursor.After
 		switch next.Part {
 		case arenasPart:
 			next.Partition, next.Limit = paddock.Partition(next.From%uint64(s.partitions)), max(next.Limit/rowsPerArena, 1)
@@ -271,7 +272,7 @@ func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, mo
 		if cursor := &state.Cursors[lanes[i]]; reply.Next == math.MaxUint64 {
 			*cursor = schema.ScrubCursor{Part: cursor.Part + 1}
 		} else {
-			cursor.From, cursor.Offset = reply.Next, reply.NextOffset
+			cursor.From, cursor.Offset, cursor.After = reply.Next, reply.NextOffset, reply.NextAfter
 		}
 	}
 	return failure

@@ -8,12 +8,16 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/net/route"
@@ -139,6 +143,43 @@ func TestTheScrubberKeepsItsPlaceWithinALargeFile(t *testing.T) {
 		})
 		if pass := f.awaitPasses(1, 5*time.Minute); pass.RepairedExtents != pieces {
 			t.Fatalf("the pass was %+v", pass)
+		}
+	})
+}
+
+func TestTheScrubberKeepsItsPlaceWithinALargeDirectory(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.Must(f.Mounts[0].Mkdir("frames"))
+		for i := range 600 {
+			file, err := f.Mounts[0].Open(fmt.Sprintf("frames/%03d", i), os.O_CREATE|os.O_WRONLY)
+			f.Must(err)
+			f.Must(file.Close())
+		}
+		// These entries will dangle. They are at the edges of slices.
+		var lost []kv.Key
+		for _, i := range []int{255, 256, 512, 599} {
+			attr, err := f.Mounts[0].Client().Lookup(f.Context(), client.Caller{}, paddock.Root, "frames")
+			f.Must(err)
+			attr, err = f.Mounts[0].Client().Lookup(f.Context(), client.Caller{}, attr.Inode, fmt.Sprint(i))
+			f.Must(err)
+			lost = append(lost, schema.InodeKey(attr.Inode))
+		}
+		f.unmount()
+		for _, k := range lost {
+			f.Tamper(k.Partition(), func(tx kv.Tx) {
+				tx.Delete(k)
+				tx.Add(schema.InodeCount.Key(k.Partition()), -1)
+			})
+		}
+		f.scrubber(check.ScrubRequest{Rate: new(int64(20))})
+		var slicesWithin atomic.Int64
+		defer f.Watch(func(a sim.Answer) {
+			if a.Method == "check.Examine" && strings.HasSuffix(fmt.Sprint(a.Request), "511}") {
+				slicesWithin.Add(1)
+			}
+		})()
+		if pass := f.awaitPasses(1, 10*time.Minute); int(pass.Unmended) != len(lost) || slicesWithin.Load() == 0 {
+			t.Fatalf("%d slices began after the 512th entry, and the pass was %+v", slicesWithin.Load(), pass)
 		}
 	})
 }

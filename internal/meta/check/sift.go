@@ -18,6 +18,9 @@ import (
 // maxSuspects ends a slice early, so that its findings fit in a reply.
 const maxSuspects = 2048
 
+// Without a tally each entry is looked up, so a slice ends within a directory that has more than Limit, and than entriesPerSlice.
+const entriesPerSlice = 256
+
 // A sieve goes through a snapshot and keeps the subjects that it cannot clear.
 // It must never clear one that a rule would fault, and may keep any other.
 type sieve struct {
@@ -39,10 +42,12 @@ func (x *examination) sift(ctx context.Context) error {
 		return err
 	}
 	s := &sieve{examination: x, snapshot: snapshot, view: snapshot.Tx(x.Partition), tally: newTally(x.slice)}
-	switch x.Part {
-	case nodesPart:
+	switch {
+	case x.Part == nodesPart && x.After != "":
+		err = s.laterEntries()
+	case x.Part == nodesPart:
 		err = s.nodes(ctx)
-	case ownersPart:
+	case x.Part == ownersPart:
 		err = s.owners(ctx)
 	default:
 		err = s.ledger(ctx)
@@ -135,13 +140,74 @@ func (s *sieve) nodes(ctx context.Context) (err error) {
 			return ctx.Err()
 		}
 		n.reset(id)
+		share := s.entryShare()
 		for i := range columns {
 			for c := &columns[i]; c.id == id; s.advance(c) {
-				s.row(n, c.key, c.rows.Value())
+				if share.takes(c.key) {
+					s.row(n, c.key, c.rows.Value())
+				} else {
+					n.absorb(c.key, c.rows.Value()) // the counts must be of one snapshot
+				}
 			}
 		}
-		s.node(n)
+		if s.node(n); share.isShort {
+			s.reply.Next, s.reply.NextAfter = uint64(id), string(share.last)
+			s.reply.Examined++
+			return ctx.Err()
+		}
 	}
+}
+
+// entryTables are in the order of nodeTables.
+var entryTables = []schema.Table{schema.Entries, schema.TrashEntries}
+
+// An entryShare is those of a directory's entries that one slice looks up.
+type entryShare struct {
+	left    int
+	last    kv.Key
+	isShort bool // it has left some out
+}
+
+func (s *sieve) entryShare() entryShare {
+	if s.Salt != 0 {
+		return entryShare{left: math.MaxInt}
+	}
+	return entryShare{left: max(s.Limit, entriesPerSlice)}
+}
+
+func (e *entryShare) takes(k kv.Key) bool {
+	if !slices.Contains(entryTables, schema.TableOf(k)) {
+		return true
+	}
+	if e.isShort = e.left == 0; !e.isShort {
+		e.left, e.last = e.left-1, k
+	}
+	return !e.isShort
+}
+
+// laterEntries looks up the next share of a large directory.
+func (s *sieve) laterEntries() error {
+	n, share, after := &node{id: paddock.Inode(s.From)}, s.entryShare(), kv.Key(s.After)
+	if record := s.view.Get(schema.InodeKey(n.id)); record != nil {
+		n.absorb(schema.InodeKey(n.id), record)
+	}
+	for _, table := range entryTables[max(slices.Index(entryTables, schema.TableOf(after)), 0):] {
+		rest := table.Of(n.id)
+		if table == schema.TableOf(after) {
+			rest = rest.After(after)
+		}
+		c := &column{rows: s.snapshot.Iterate(rest)}
+		for s.advance(c); c.key != "" && share.takes(c.key); s.advance(c) {
+			s.row(n, c.key, c.rows.Value())
+		}
+		if err := c.rows.Close(); err != nil {
+			return err
+		}
+	}
+	if s.reply.Next = s.From + 1; share.isShort {
+		s.reply.Next, s.reply.NextAfter = s.From, string(share.last)
+	}
+	return nil
 }
 
 func (s *sieve) row(n *node, k kv.Key, value []byte) {
