@@ -260,7 +260,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
-			server.Awaits, server.standingBy, server.Hung = c.namesAt(own.Awaits), own.StandingBy, own.Hung
+			server.Awaits, server.standingBy, server.Hung = c.namesAt(own.Awaits), own.StandingBy, own.Hung && !own.Full // a full one waits for room
 		}
 		s.Servers = append(s.Servers, server)
 	}

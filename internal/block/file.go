@@ -211,19 +211,22 @@ func (f *File) Sync() error {
 	return f.checkIntact()
 }
 
-// checkIntact fails if somebody has deleted the file or cut it short. The kernel would go on
+// checkIntact fails if somebody has deleted, moved, covered or shortened the file. The kernel would go on
 // taking writes and syncs as if nothing had happened, and what they confirm would be no copy.
 func (f *File) checkIntact() error {
 	if !f.sparse {
 		return nil
 	}
 	reached := f.reached.Load()
-	var stat unix.Stat_t
+	var stat, named unix.Stat_t
+	lookErr := unix.Stat(f.file.Name(), &named)
 	switch err := unix.Fstat(int(f.file.Fd()), &stat); {
 	case err != nil:
 		return os.NewSyscallError("fstat", err)
 	case stat.Nlink == 0:
 		return fmt.Errorf("%s has been deleted", f.file.Name())
+	case lookErr == unix.ENOENT || lookErr == nil && (named.Dev != stat.Dev || named.Ino != stat.Ino):
+		return fmt.Errorf("%s has been moved, or a disk has been mounted over it", f.file.Name())
 	case stat.Size < reached:
 		return fmt.Errorf("%s has been cut from %d bytes to %d", f.file.Name(), reached, stat.Size)
 	}

@@ -58,6 +58,7 @@ func TestABadSectorUnderPartOfAPieceIsMendedWithItsNeighbours(t *testing.T) {
 func TestAFileThatIsDeletedOrCutUnderItsServerIsAFailedDisk(t *testing.T) {
 	for name, harm := range map[string]func(string) error{
 		"deleted": os.Remove,
+		"moved":   func(path string) error { return os.Rename(path, path+".old") },
 		"cut":     func(path string) error { return os.Truncate(path, 2*chunkBytes) },
 	} {
 		t.Run(name, func(t *testing.T) {

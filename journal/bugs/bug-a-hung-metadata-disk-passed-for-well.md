@@ -6,7 +6,7 @@
 
 **Cause.** Only syncs were timed, and only a silent server could be lost.
 
-**Fix.** The oldest read that is under way is timed too. A server reports that it is hung, and then counts as down for rebuilds.
+**Fix.** The oldest read that is under way is timed too. A server reports that it is hung, and then counts as down for rebuilds. At first `status` said that of full disks too, whose writes wait for room: see `full-metadata-disk-is-not-called-hung`.
 
 **Test.** `leaders-hung-state-read-gives-way`, `hung-metadata-disk-is-rebuilt`, `TestAnOperationThatHangsShowsThoughOthersEnd`.
 
