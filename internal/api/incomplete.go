@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -11,10 +12,12 @@ import (
 // SetIncomplete goes to the leader of the inode's partition.
 var SetIncomplete = fileMethod[SetIncompleteRequest, wire.Empty](434, "SetIncomplete")
 
-// A SetIncompleteRequest says whether one version of a file lacks writes that the mount accepted. It does nothing to another version.
+// A SetIncompleteRequest says whether a file lacks writes that the mount accepted.
 type SetIncompleteRequest struct {
 	Change
-	Inode              paddock.Inode
-	Version            uint64
-	Incomplete, NoRoom bool
+	Inode      paddock.Inode
+	Loss       schema.Loss
+	Incomplete bool
+	// AfterFence marks a report that is made under no epoch, since that of the loss has ended. It has no receipt.
+	AfterFence bool
 }

@@ -21,9 +21,13 @@ func (z *SetIncompleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Version)
+	o, err = z.Loss.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Loss")
+		return
+	}
 	o = msgp.AppendBool(o, z.Incomplete)
-	o = msgp.AppendBool(o, z.NoRoom)
+	o = msgp.AppendBool(o, z.AfterFence)
 	return
 }
 
@@ -52,9 +56,9 @@ func (z *SetIncompleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Loss.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Loss")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -68,9 +72,9 @@ func (z *SetIncompleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
+		z.AfterFence, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "NoRoom")
+			err = msgp.WrapError(err, "AfterFence")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -90,6 +94,6 @@ func (z *SetIncompleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetIncompleteRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + z.Loss.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -33,8 +33,8 @@ type draft struct {
 
 	// The rest is guarded by file.mu.
 	err       error
-	loss      *loss // nil unless its failure dropped something
-	heard     bool  // a program has been told that all its pieces may be lost
+	loss      *loss             // nil unless its failure dropped something
+	writers   map[writer]uint64 // who has pieces, and has not been told that they may be lost; and the last part of each
 	pieces    []*piece
 	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
@@ -76,7 +76,8 @@ func (f *file) draftUnder(under *life) *draft {
 	if f.draft != nil && f.draft.life == under {
 		return f.draft
 	}
-	d := &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1), stalled: wait.NewBell()}
+	d := &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1), stalled: wait.NewBell(),
+		writers: map[writer]uint64{}}
 	if under.ended() == nil {
 		f.draft = d
 	}

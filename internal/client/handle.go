@@ -33,10 +33,11 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
-	// closedDeaf says that a close has failed whose caller gets no error. That is how a shell closes, and it heeds no later one either.
-	closedDeaf atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
+	writer  writer
+	// These say that a close has failed whose caller got the error, or did not. See closeFailed.
+	closedAloud, closedDeaf atomic.Bool
 	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
 	owner atomic.Pointer[uint64]
 }
@@ -145,6 +146,7 @@ func newHandle(f *file, under *life, who Caller, flags int) *Handle {
 	if Wants(flags)&access.Write != 0 {
 		h.draft, f.written = f.draftUnder(under), true
 		h.draft.handles++
+		h.writer = writer(f.client.losses.writers.Add(1))
 	}
 	if h.draft != nil && flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		f.mappable = append(f.mappable, h)
@@ -217,12 +219,15 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 		return syscall.EFBIG
 	}
 	h.wrote.Store(true)
+	if !part.Mapped {
+		part.writer = h.writer
+	}
 	err = h.draft.write(ctx, part)
 	if err != nil {
 		h.draft.awaitWithdrawal()
 	}
 	if err != nil && !part.Mapped {
-		h.draft.told()
+		h.told(ctx)
 	}
 	return err
 }
@@ -262,9 +267,13 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	err := h.Publish(ctx)
 	if err != nil && ofWrite && h.draft != nil {
 		h.draft.desert()
-		h.draft.told()
+		h.told(ctx)
 	}
-	return cmp.Or(err, h.file.client.losses.report(h.Inode(), &h.heard, !h.wrote.Load()))
+	counts := forAll
+	if h.wrote.Load() {
+		counts = forNobody
+	}
+	return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), &h.heard, counts))
 }
 
 // Publish is Sync without its report of earlier losses.
@@ -274,7 +283,7 @@ func (h *Handle) Publish(ctx context.Context) error {
 	}
 	err := h.draft.flush(ctx)
 	if err != nil {
-		h.draft.told()
+		h.told(ctx)
 		h.outlastStores(ctx)
 	}
 	return err
@@ -283,11 +292,11 @@ func (h *Handle) Publish(ctx context.Context) error {
 // Flush publishes if the handle can write, and otherwise does nothing. It is what close(2) does, so
 // if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
-	return h.FlushFor(ctx, func() bool { return true })
+	return h.FlushFor(ctx, func() Closer { return Listens })
 }
 
 // FlushFor is Flush for a caller that may never get the error, as when it is exiting. A loss is then kept for the next Sync.
-func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
+func (h *Handle) FlushFor(ctx context.Context, closer func() Closer) error {
 	if h.draft == nil {
 		return nil
 	}
@@ -300,11 +309,7 @@ func (h *Handle) FlushFor(ctx context.Context, listens func() bool) error {
 		return nil
 	}
 	h.draft.desert()
-	if !listens() {
-		h.closedDeaf.Store(true)
-	} else if !h.closedDeaf.Load() {
-		h.draft.told()
-	}
+	h.closeFailed(ctx, closer())
 	h.outlastStores(ctx)
 	return err
 }
@@ -320,6 +325,9 @@ func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
 	h.releaseLocks()
+	if h.closedAloud.Load() && !h.closedDeaf.Load() {
+		h.told(c.ctx)
+	}
 	if h.draft != nil {
 		h.draft.life.delegations.ReturnUnlent(h.Inode())
 	}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"syscall"
@@ -18,7 +19,7 @@ func (b bench) loseUnheard(h *client.Handle) {
 	b.Helper()
 	b.loseWrites(func() {
 		b.Must(h.WriteAt(b.Context(), []byte("lost"), 0))
-		b.expectErrno("the close", h.FlushFor(b.Context(), func() bool { return false }), syscall.EIO)
+		b.expectErrno("the close", h.FlushFor(b.Context(), func() client.Closer { return client.GoesOn }), syscall.EIO)
 	})
 }
 
@@ -76,4 +77,86 @@ func TestNoOtherMountGivesAnIncompleteFileANewName(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyTheLastCloseOfAnOpenFileTellsOfALoss(t *testing.T) {
+	for last, want := range map[client.Closer]syscall.Errno{client.Listens: 0, client.GoesOn: syscall.EIO} {
+		run(t, func(b bench) {
+			ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+			b.loseWrites(func() { b.Must(h.WriteAt(ctx, []byte("lost"), 0)) })
+			b.expectErrno("the close of a copy", h.Flush(ctx), syscall.EIO)
+			b.expectErrno("a rename before the last", b.Mounts[1].Rename("f", "current", 0), syscall.EIO)
+			b.expectErrno("the last close", h.FlushFor(ctx, func() client.Closer { return last }), syscall.EIO)
+			h.Release()
+			b.expectErrno("a new name here", b.client.PublishWhole(ctx, h.Inode()), want)
+			b.expectErrno("a new name there", b.Mounts[1].Rename("f", "current", 0), want)
+		})
+	}
+}
+
+func TestAWritersErrorExcusesNoOtherWritersLoss(t *testing.T) {
+	for _, test := range []struct{ together, elsewhere bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			run(t, func(b bench) {
+				ctx, header := b.Context(), b.create("f", os.O_WRONLY)
+				if test.together {
+					b.Must(header.WriteAt(ctx, []byte("header"), 0))
+				} else {
+					b.loseUnheard(header)
+				}
+				body := b.create("f", os.O_WRONLY|os.O_APPEND)
+				b.loseWrites(func() { b.Must(body.WriteAt(ctx, []byte("body"), 0)) })
+				b.expectErrno("the second writer's sync", body.Sync(ctx), syscall.EIO)
+				b.expectErrno("its close", body.Close(ctx), syscall.EIO)
+				header.Release()
+				again := b.create("f", os.O_WRONLY|os.O_APPEND)
+				b.Must(errors.Join(again.WriteAt(ctx, []byte("body"), 0), again.Close(ctx)))
+				if test.elsewhere {
+					b.expectErrno("the first rename", b.Mounts[1].Rename("f", "current", 0), syscall.EIO)
+				} else {
+					b.expectErrno("the first new name", b.client.PublishWhole(ctx, header.Inode()), syscall.EIO)
+				}
+				b.Must(b.Mounts[1].Rename("f", "current", 0))
+			})
+		})
+	}
+}
+
+func TestAFencedMountReportsTheLossOfAWriterThatGoesOn(t *testing.T) {
+	for closer, want := range map[client.Closer]syscall.Errno{client.Listens: 0, client.Fails: 0, client.GoesOn: syscall.EIO} {
+		run(t, func(b bench) {
+			ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+			b.Must(h.WriteAt(ctx, []byte("lost"), 0))
+			b.Must(b.Fence(b.client.Epoch()))
+			b.expectErrno("the close", h.FlushFor(ctx, func() client.Closer { return closer }), syscall.EIO)
+			b.expectErrno("another node's link", b.Mounts[1].Link("f", "next"), want)
+			rerun := b.openThere("f")
+			b.Must(errors.Join(rerun.WriteAt(ctx, []byte("again"), 0), rerun.Close(ctx), b.Mounts[1].Rename("f", "current", 0)))
+		})
+	}
+}
+
+func TestADirectoryIsRefusedForOneIncompleteFileAmongHundreds(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, other := b.Context(), b.Mounts[1]
+		b.Must(other.Mkdir("shot"))
+		frames := make([]*client.Handle, 300)
+		for n := range frames {
+			frames[n] = b.create(fmt.Sprint(n), os.O_WRONLY)
+			b.Must(other.Rename(fmt.Sprint(n), fmt.Sprint("shot/", n), 0))
+		}
+		last := len(frames) - 1
+		b.loseUnheard(frames[last])
+		b.loseWrites(func() {
+			for _, h := range frames[:last] {
+				b.Must(h.WritePart(ctx, client.Part{Data: []byte("lost"), Mapped: true}))
+				b.expectErrno("giving up", h.Abandon(syscall.EIO), syscall.EIO)
+			}
+		})
+		for n := range last {
+			b.Must(other.Unlink(fmt.Sprint("shot/", n)))
+		}
+		b.expectErrno("the rename", other.Rename("shot", "current", 0), syscall.EIO)
+		b.Must(errors.Join(other.Unlink(fmt.Sprint("shot/", last)), other.Rename("shot", "current", 0)))
+	})
 }

@@ -150,7 +150,7 @@ func (h *Handle) testLock(ctx context.Context, lock schema.Lock, wait bool) (*sc
 func (h *Handle) Unlock(ctx context.Context, lock schema.Lock) error {
 	if l := h.file.client.lockers.find(h, lock); l != nil {
 		err := l.unlock(ctx, lock)
-		return cmp.Or(err, h.file.client.losses.report(h.Inode(), &l.heard, false))
+		return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), &l.heard, forRecent))
 	}
 	return nil
 }

@@ -1,11 +1,14 @@
 package client
 
 import (
-	"errors"
+	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 )
 
 // losses remembers which files have had writes dropped, much as Linux remembers a failed write-back.
@@ -15,126 +18,141 @@ import (
 // Losses are numbered, and whoever may ask keeps the number up to which it has heard.
 type losses struct {
 	mu     sync.Mutex
-	latest loss
-	// byInode has a file's last loss for as long as the file is open, nobody has been told, or it is incomplete.
-	byInode map[paddock.Inode]*loss
+	latest *loss
+	// byInode has a file's losses, oldest first, for as long as the file is open, somebody has yet to hear, or it is incomplete.
+	byInode map[paddock.Inode][]*loss
+	writers atomic.Uint64 // numbers the handles
 }
+
+// A writer is the number of a handle that can write, or anyMapper.
+type writer uint64
+
+// anyMapper has made the stores to a map, since the kernel writes those back through any handle.
+const anyMapper writer = 0
 
 type loss struct {
 	number  uint64
 	err     error
 	version uint64 // of the file, which lacks the writes
+	mark    *mark
 
-	told bool
-	// incomplete keeps the file from a new name; see incomplete.go.
-	incomplete bool
-	mark       *mark // nil unless other mounts are to know
+	// The rest is guarded by losses.mu.
+	unheard []writer // whose writes they were, and who have had no error
+	excused bool
 }
 
-// hear needs losses.mu. On full disks a file stays incomplete, since so many programs go on regardless.
-func (l *loss) hear() {
-	l.told, l.incomplete = true, l.incomplete && errors.Is(l.err, syscall.ENOSPC)
-}
+func (l *loss) isTold() bool { return len(l.unheard) == 0 }
 
-func (ls *losses) add(inode paddock.Inode, version uint64, err error, told bool, share func(*loss) *mark) *loss {
+// stands reports whether it keeps the file from a new name; see incomplete.go. On full disks it does even after an error, since so many programs go on regardless.
+func (l *loss) stands() bool { return !l.excused && (!l.isTold() || l.errno() == syscall.ENOSPC) }
+
+// add numbers a loss, and forgets the file's earlier ones that say no more.
+func (ls *losses) add(attr *api.Attr, inode paddock.Inode, l *loss) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.byInode == nil {
-		ls.byInode = map[paddock.Inode]*loss{}
+		ls.byInode = map[paddock.Inode][]*loss{}
 	}
-	ls.latest = loss{number: ls.latest.number + 1, err: err, version: version, incomplete: true}
-	if told {
-		ls.latest.hear()
+	l.number = ls.latestNumber() + 1
+	l.share()
+	ls.latest, ls.byInode[inode] = l, append(slices.DeleteFunc(ls.byInode[inode], func(earlier *loss) bool {
+		return attr.EmptiedAt > earlier.version || earlier.isTold() && (!earlier.stands() || l.errno() == syscall.ENOSPC)
+	}), l)
+}
+
+func (ls *losses) latestNumber() uint64 {
+	if ls.latest == nil {
+		return 0
 	}
-	if ls.latest.incomplete {
-		ls.latest.mark = share(&ls.latest)
-	}
-	ls.byInode[inode] = new(ls.latest)
-	return ls.byInode[inode]
+	return ls.latest.number
 }
 
 // count is where somebody starts who need not hear of the losses so far.
 func (ls *losses) count() uint64 {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	return ls.latest.number
+	return ls.latestNumber()
 }
 
-// report returns the file's loss if it is later than *through, which it moves on.
-// With untold it also returns an earlier one that nobody has been told of.
-func (ls *losses) report(inode paddock.Inode, through *uint64, untold bool) error {
-	ls.mu.Lock()
-	l := ls.byInode[inode]
-	if l == nil || l.number <= *through && (l.told || !untold) {
-		ls.mu.Unlock()
-		return nil
-	}
-	*through = max(*through, l.number)
-	ls.mu.Unlock()
-	ls.tell(l)
-	return l.err
+// A hearing says whose losses a report counts for.
+type hearing int
+
+const (
+	// forNobody is a writer's. It may know of nothing but its own writes.
+	forNobody hearing = iota
+	// forRecent is a lock holder's.
+	forRecent
+	// forAll also reports earlier losses that somebody has yet to hear of.
+	forAll
+)
+
+// report returns the error of the file's losses that are later than *through, which it moves on.
+func (ls *losses) report(ctx context.Context, inode paddock.Inode, through *uint64, counts hearing) (err error) {
+	ls.revise(ctx, inode, func(l *loss) {
+		if l.number > *through || counts == forAll && !l.isTold() {
+			if *through, err = max(*through, l.number), l.err; counts != forNobody {
+				l.unheard = nil
+			}
+		}
+	})
+	return err
 }
 
 // reportAny is report for all files together.
 func (ls *losses) reportAny(through *uint64) error {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if ls.latest.number <= *through {
+	if ls.latestNumber() <= *through {
 		return nil
 	}
 	*through = ls.latest.number
 	return ls.latest.err
 }
 
-// tell notes that a writer has had the loss's error. The loss may be nil.
-func (ls *losses) tell(l *loss) {
-	if l == nil {
-		return
-	}
+// revise runs a change on each of the file's losses, and gives the servers a moment to learn of it.
+func (ls *losses) revise(ctx context.Context, inode paddock.Inode, change func(*loss)) {
+	var sendings []context.Context
 	ls.mu.Lock()
-	l.hear()
-	lifts := !l.incomplete && l.mark != nil
+	for _, l := range ls.byInode[inode] {
+		change(l)
+		if l.share(); l.mark.isSending() {
+			sendings = append(sendings, l.mark.sending)
+		}
+	}
 	ls.mu.Unlock()
-	if lifts {
-		l.mark.lift()
+	for _, sending := range sendings {
+		select {
+		case <-sending.Done():
+		case <-ctx.Done():
+		}
 	}
 }
 
-// last returns a copy of the file's last loss, or the zero loss.
-func (ls *losses) last(inode paddock.Inode) loss {
+// isUnheard reports whether a writer has yet to hear of the loss, which may be nil.
+func (ls *losses) isUnheard(l *loss) bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if l := ls.byInode[inode]; l != nil {
-		return *l
-	}
-	return loss{}
+	return l != nil && !l.isTold()
 }
 
+// incomplete returns the files that are, here or as far as the servers know.
 func (ls *losses) incomplete() (files []paddock.Inode) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	for inode, l := range ls.byInode {
-		if l.incomplete {
+	for inode, its := range ls.byInode {
+		if slices.ContainsFunc(its, func(l *loss) bool { return l.stands() || l.mark.isSending() }) {
 			files = append(files, inode)
 		}
 	}
 	return files
 }
 
-// excuse lets the file have new names in spite of the loss with that number.
-func (ls *losses) excuse(inode paddock.Inode, number uint64) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if l := ls.byInode[inode]; l != nil && l.number == number {
-		l.incomplete = false
-	}
-}
-
 // closed must be called when the file's last use ends.
 func (ls *losses) closed(inode paddock.Inode) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if l := ls.byInode[inode]; l != nil && l.told && !l.incomplete {
-		delete(ls.byInode, inode)
+	kept := slices.DeleteFunc(ls.byInode[inode], func(l *loss) bool { return l.isTold() && !l.stands() })
+	if delete(ls.byInode, inode); len(kept) > 0 {
+		ls.byInode[inode] = kept
 	}
 }

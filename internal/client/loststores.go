@@ -54,7 +54,5 @@ func (f *file) heedLostStores(attr *api.Attr) {
 	if attr.LostStores <= f.attr.LostStores || f.draft == nil || !f.draft.mapped || !f.isStorable() {
 		return
 	}
-	if last := f.client.losses.last(f.inode); last.err == nil || last.told && !last.incomplete { // or else that one must stay
-		f.client.losses.add(f.inode, attr.Version, errLostStores, true, nil)
-	}
+	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark)}) // no writer here has to hear of it
 }

@@ -50,7 +50,7 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 	defer f.mu.Unlock()
 	f.client.latest().delegations.LoseStores(f.inode)
 	if h.draft.fail(err); h.draft.loss == nil {
-		h.draft.heard = false
+		h.draft.writers[anyMapper] = h.draft.parts
 		h.draft.noteLoss()
 	}
 	return false
@@ -58,11 +58,8 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 
 var errRacedMap = errors.New("a write through the kernel's pages may have damaged a memory map's bytes")
 
-// AbandonPages fails the file's writers, and drops what they have not published.
-func (h *Handle) AbandonPages() error {
-	defer h.draft.awaitWithdrawal()
-	return h.draft.abandon(errRacedMap)
-}
+// AbandonPages is Abandon for that reason.
+func (h *Handle) AbandonPages() error { return h.Abandon(errRacedMap) }
 
 // OthersMayStore reports whether a map of the file that is made through another handle could be stored to.
 func (h *Handle) OthersMayStore() bool {

@@ -2,63 +2,70 @@ package client
 
 import (
 	"context"
-	"sync"
 	"syscall"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 // markPatience is how long a call that has failed already waits for a mark. The servers may be the reason why it failed.
 const markPatience = 500 * time.Millisecond
 
-// A mark is the servers' record that a file is incomplete, which keeps other mounts from renaming it.
+// A mark keeps the servers' record of a loss, by which other mounts refuse to rename its file. It is guarded by losses.mu.
 type mark struct {
-	// setting ends when the mark is stored, or is slow to be.
-	setting context.Context
-	// lift takes it away, and waits for that in the same way if it has been stored.
-	lift func()
+	client *Client
+	lease  *lease.Lease
+	inode  paddock.Inode
+	// deserted says that the writer had gone before the loss, so a later version is a successor's.
+	deserted bool
+	// misled says that a writer has gone on without an error. A fenced mount reports no other loss, since its tasks are run again elsewhere.
+	misled bool
+
+	sent     markState
+	sending  context.Context // ends when that is stored, or is slow to be
+	answered chan struct{}
 }
 
-// markFile begins to store a mark. It returns nil if the draft's epoch has ended, and so can change nothing.
-func (d *draft) markFile(l *loss) *mark {
-	if d.life.ended() != nil {
-		return nil
+type markState struct{ stands, lasting, outlastsFence bool }
+
+func (m *mark) isSending() bool { return m.sending != nil && m.sending.Err() == nil }
+
+// share begins to tell the servers what has become of the loss, after all that they were told before. It needs losses.mu.
+func (l *loss) share() {
+	m, state := l.mark, markState{}
+	if l.stands() && (m.misled || m.sent.stands || m.lease.Context().Err() == nil) {
+		state = markState{true, !l.isTold() && !m.deserted, m.misled}
 	}
-	c, set := d.file.client, make(chan struct{})
-	request := api.SetIncompleteRequest{Inode: d.file.inode, Version: l.version, NoRoom: l.errno() == syscall.ENOSPC}
-	begin := func(work func()) context.Context {
-		waiting, done := context.WithTimeout(d.life.lease.Context(), markPatience)
-		c.spawn(func() { work(); done() })
-		return waiting
+	if state == m.sent {
+		return
 	}
-	lifting := sync.OnceValue(func() context.Context { return begin(func() { <-set; d.sendMark(request, false) }) })
-	return &mark{setting: begin(func() { d.sendMark(request, true); close(set) }), lift: func() {
-		lifted := lifting().Done()
-		select {
-		case <-set:
-			<-lifted
-		default:
+	request := api.SetIncompleteRequest{Inode: m.inode, Incomplete: state.stands,
+		Loss: schema.Loss{Epoch: m.lease.Epoch(), Number: l.number, Version: l.version, NoRoom: l.errno() == syscall.ENOSPC, Lasting: state.lasting}}
+	sending, done := context.WithTimeout(m.client.ctx, markPatience)
+	earlier, answered := m.answered, make(chan struct{})
+	m.sent, m.sending, m.answered = state, sending, answered
+	m.client.spawn(func() {
+		defer done()
+		defer close(answered)
+		if earlier != nil {
+			select {
+			case <-earlier:
+			case <-m.client.ctx.Done():
+			}
 		}
-	}}
+		m.send(request, state.outlastsFence || !state.stands)
+	})
 }
 
-// sendMark tries for as long as the epoch lasts.
-func (d *draft) sendMark(request api.SetIncompleteRequest, incomplete bool) {
-	request.Incomplete = incomplete
-	// A file that is gone needs no mark, and nothing can be done about a fence.
-	_, _ = changeWithin(d.life.lease.Context(), d.file.client, d.life.lease, Caller{}, request.Inode.Partition(), api.SetIncomplete, &request)
-}
-
-// awaitMark must come before a close fails, since its caller's next step may be on another node.
-func (d *draft) awaitMark(ctx context.Context) {
-	d.file.mu.Lock()
-	lost := d.loss
-	d.file.mu.Unlock()
-	if lost != nil && lost.mark != nil {
-		select {
-		case <-lost.mark.setting.Done():
-		case <-ctx.Done():
-		}
+// send tries for as long as the epoch lasts, or the mount. A refusal means that the file is gone.
+func (m *mark) send(request api.SetIncompleteRequest, outlastsFence bool) {
+	c, p, live := m.client, m.inode.Partition(), m.lease.Context()
+	_, err := changeWithin(live, c, m.lease, Caller{}, p, api.SetIncomplete, new(request))
+	if request.AfterFence = err != nil && live.Err() != nil; request.AfterFence && outlastsFence {
+		_, _ = route.Call(c.ctx, c.router, p, api.SetIncomplete, &request)
 	}
 }

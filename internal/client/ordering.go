@@ -62,7 +62,7 @@ func (c *Client) askBeneath(ctx context.Context, dir paddock.Inode, files []padd
 			case reply.Beneath:
 				beneath[i] = file
 			default:
-				_, _, err = c.standingLoss(ctx, file) // or every later rename would ask about it
+				_, err = c.standingLoss(ctx, file, false) // or every later rename would ask about it
 			}
 			return err
 		})
@@ -97,7 +97,7 @@ func (f *file) isPublished() bool {
 func (f *file) unreportedLoss() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if d := f.dropped; d != nil && d.handles > 0 && !f.client.losses.last(f.inode).told {
+	if d := f.dropped; d != nil && d.handles > 0 && f.client.losses.isUnheard(d.loss) {
 		return d.err
 	}
 	return nil

@@ -49,7 +49,7 @@ func TestAFileIsNotWholeUntilItsWriterHasHeardOfALoss(t *testing.T) {
 		if b.client.PublishWhole(ctx, h.Inode()) == nil {
 			b.Fatal("a file passes for whole, though its bytes were dropped")
 		}
-		if h.Flush(ctx) == nil {
+		if h.Close(ctx) == nil {
 			b.Fatal("its writer was not told")
 		}
 		b.Must(b.client.PublishWhole(ctx, h.Inode()))

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
@@ -28,7 +29,6 @@ func (d *draft) flush(ctx context.Context) error {
 	}
 	if err != nil {
 		d.awaitWithdrawal()
-		d.awaitMark(ctx)
 	}
 	return err
 }
@@ -127,6 +127,9 @@ func (d *draft) cut() (tail *piece) {
 func (d *draft) publishCut() error {
 	d.publishing <- struct{}{}
 	defer func() { <-d.publishing }()
+	d.file.mu.Lock()
+	parts := d.cutParts
+	d.file.mu.Unlock()
 	pieces, author, err := d.storedPieces()
 	if err != nil || len(pieces) == 0 {
 		return err
@@ -148,6 +151,7 @@ func (d *draft) publishCut() error {
 		return d.err
 	}
 	d.life.writer.Settle(writes...)
+	maps.DeleteFunc(d.writers, func(_ writer, last uint64) bool { return last <= parts })
 	before := d.length
 	d.forget(len(pieces))
 	f.client.metrics.publishedBytes.Add(float64(before - d.length))

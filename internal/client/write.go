@@ -37,6 +37,8 @@ type Part struct {
 	Exposed bool
 	// Counted marks a part before which its call may end if there is no room, since the caller is then given a short count that is true.
 	Counted bool
+
+	writer writer
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -191,7 +193,7 @@ func (d *draft) beginPart(part *Part) error {
 	}
 	d.callBytes += len(part.Data)
 	d.parts++
-	d.heard = false
+	d.writers[part.writer] = d.parts
 	d.copying = true
 	d.hasStores = d.hasStores || part.Mapped
 	// Another node may have just made the file setuid. Root's write must not carry anyone else's bytes into it.

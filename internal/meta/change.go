@@ -21,7 +21,7 @@ var errLate = fmt.Errorf("the change was held up: %w: %w", paddock.ErrBusy, api.
 // A rule answers one request inside a transaction. *Reply is a wire.Message.
 type rule[Reply any] func(*namespace.Call) (*Reply, error)
 
-// change is the only way in which a mount changes a key. One transaction compares
+// change is the only way in which a mount changes a file. One transaction compares
 // that the epoch is not fenced, runs the rule, and stores its answer as a
 // receipt, which any other attempt at the same call gets in place of a second run.
 //
@@ -143,6 +143,10 @@ func (a *attempt[Reply]) step(call *namespace.Call) (err error) {
 		return err
 	case namespace.ErrUnfinished:
 		a.receipt.Cursor = call.Cursor
+		return nil
+	}
+	if notice, ok := a.verdict.(namespace.Notice); ok {
+		a.receipt.Errno = uint32(notice.Errno)
 		return nil
 	}
 	return a.verdict

@@ -169,7 +169,25 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 }
 
 func (f *files) setIncomplete(ctx context.Context, r *api.SetIncompleteRequest) (*wire.Empty, error) {
+	if r.AfterFence {
+		return &wire.Empty{}, f.reportLoss(ctx, r)
+	}
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetIncomplete(r) })
+}
+
+// reportLoss takes a fenced mount's word for what it has dropped. That changes no name, byte or attribute.
+func (f *files) reportLoss(ctx context.Context, r *api.SetIncompleteRequest) error {
+	peer, home := wire.PeerOf(ctx), r.Inode.Partition()
+	if peer.ReadOnly {
+		return syscall.EROFS
+	}
+	if err := f.admit(ctx, home, api.CallID{Epoch: r.Loss.Epoch}); err != nil {
+		return err
+	}
+	r.Loss.Lasting = false // it has no say about what a successor writes
+	return f.store.Update(ctx, home, func(tx kv.Tx) error {
+		return (&namespace.Call{Tx: tx, Squashed: peer.SquashRoot}).SetIncomplete(r)
+	})
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {

@@ -258,15 +258,13 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	if f.reads && !f.stores {
 		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
 	}
-	// An exit, an exec and dup2(2) also close descriptors, and return no error for that.
-	listens := func() bool { return !r.thread().IsExecuting() && r.thread().IsIn(unix.SYS_CLOSE) }
 	var err error
 	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
 	if f.stores && f.record.MayHaveStores() && !r.thread().IsExecuting() && r.thread().MayBeIn(unix.SYS_CLOSE) {
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()
-	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, listens), f.DropLocks(r.ctx, in.LockOwner)))
+	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, r.closer), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

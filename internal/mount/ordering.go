@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
@@ -70,4 +71,16 @@ func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
 		return err
 	}
 	return fs.client.PublishWhole(r.ctx, file)
+}
+
+// closer is for a close that fails. An exit, an exec and dup2(2) also close descriptors, and return no error for that.
+func (r *request) closer() client.Closer {
+	switch t := r.thread(); {
+	case t.IsExecuting():
+	case t.IsIn(unix.SYS_CLOSE):
+		return client.Listens
+	case t.IsFailing():
+		return client.Fails
+	}
+	return client.GoesOn
 }

@@ -25,6 +25,9 @@ func Free(tx kv.Tx, id paddock.Inode) (done bool) {
 			n.save(tx)
 			return false
 		}
+		if n.IsDir() && !n.forgetIncomplete(tx) {
+			return false
+		}
 		n.erase(tx)
 	}
 	tx.Delete(schema.UnlinkedKey(id))

@@ -3,7 +3,6 @@
 package schema
 
 import (
-	"github.com/paddockfs/paddock"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -15,15 +14,13 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Incomplete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendBool(o, z.NoRoom)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Beneath)))
-	for za0001 := range z.Beneath {
-		o, err = z.Beneath[za0001].MarshalMsg(o)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
+	for za0001 := range z.Losses {
+		o, err = z.Losses[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Beneath", za0001)
+			err = msgp.WrapError(err, "Losses", za0001)
 			return
 		}
 	}
@@ -39,41 +36,25 @@ func (z *Incomplete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NoRoom")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Beneath")
+			err = msgp.WrapError(err, "Losses")
 			return
 		}
 		if zb0002 > zf181b5eclimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Beneath) >= int(zb0002) {
-			z.Beneath = (z.Beneath)[:zb0002]
+		if cap(z.Losses) >= int(zb0002) {
+			z.Losses = (z.Losses)[:zb0002]
 		} else {
-			z.Beneath = make([]paddock.Inode, zb0002)
+			z.Losses = make([]Loss, zb0002)
 		}
-		for za0001 := range z.Beneath {
-			bts, err = z.Beneath[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Losses {
+			bts, err = z.Losses[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Beneath", za0001)
+				err = msgp.WrapError(err, "Losses", za0001)
 				return
 			}
 		}
@@ -94,9 +75,93 @@ func (z *Incomplete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Incomplete) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Beneath {
-		s += z.Beneath[za0001].Msgsize()
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Losses {
+		s += z.Losses[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Loss) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendBool(o, z.NoRoom)
+	o = msgp.AppendBool(o, z.Lasting)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Loss) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lasting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lasting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Loss) Msgsize() (s int) {
+	s = 1 + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -14,6 +14,7 @@
 //	u inode            Unlinked  an inode that has no name left, and may still be open
 //	b dir name time    TrashEntry
 //	k directory        counter   present while its trash policy has yet to be handed down
+//	m directory inode  counter   present if that file, at any depth beneath it, may have lost writes
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
 //	s epoch            Standing  the epoch's fence and seal, as installed here
@@ -51,24 +52,25 @@ type Table byte
 
 // The tables, as described above.
 const (
-	Inodes         Table = 'i'
-	Entries        Table = 'e'
-	ChangeTimes    Table = 't'
-	Subdirectories Table = 'n'
-	Extents        Table = 'x'
-	Xattrs         Table = 'a'
-	FileLocks      Table = 'l'
-	Readers        Table = 'h'
-	UnlinkedInodes Table = 'u'
-	TrashEntries   Table = 'b'
-	TrashPolicies  Table = 'k'
-	Owners         Table = 'p'
-	DeadPieces     Table = 'd'
-	Standings      Table = 's'
-	Receipts       Table = 'r'
-	GrantMarks     Table = 'g'
-	WatchMarks     Table = 'w'
-	Counters       Table = 'c'
+	Inodes          Table = 'i'
+	Entries         Table = 'e'
+	ChangeTimes     Table = 't'
+	Subdirectories  Table = 'n'
+	Extents         Table = 'x'
+	Xattrs          Table = 'a'
+	FileLocks       Table = 'l'
+	Readers         Table = 'h'
+	UnlinkedInodes  Table = 'u'
+	TrashEntries    Table = 'b'
+	TrashPolicies   Table = 'k'
+	IncompleteFiles Table = 'm'
+	Owners          Table = 'p'
+	DeadPieces      Table = 'd'
+	Standings       Table = 's'
+	Receipts        Table = 'r'
+	GrantMarks      Table = 'g'
+	WatchMarks      Table = 'w'
+	Counters        Table = 'c'
 
 	Epochs       Table = 'E'
 	LatestEpochs Table = 'L'

@@ -22,38 +22,39 @@ type form struct {
 func decodes[T any](value []byte) bool { return schema.Decoded[T](value) != nil }
 
 var forms = [256]form{
-	schema.Inodes:         {1, false, nil},
-	schema.Entries:        {1, true, nil},
-	schema.ChangeTimes:    {1, false, kv.IsCounter},
-	schema.Subdirectories: {1, false, kv.IsCounter},
-	schema.Extents:        {2, false, nil},
-	schema.Xattrs:         {1, true, decodes[schema.Xattr]},
-	schema.FileLocks:      {1, false, decodes[schema.Locks]},
-	schema.Readers:        {2, false, kv.IsCounter},
-	schema.UnlinkedInodes: {1, false, decodes[schema.Unlinked]},
-	schema.TrashEntries:   {1, true, decodes[schema.TrashEntry]},
-	schema.TrashPolicies:  {1, false, kv.IsCounter},
-	schema.Owners:         {2, false, nil},
-	schema.DeadPieces:     {2, false, decodes[schema.Dead]},
-	schema.Standings:      {1, false, decodes[schema.Standing]},
-	schema.Receipts:       {2, false, decodes[schema.Receipt]},
-	schema.Counters:       {0, true, kv.IsCounter},
-	schema.Epochs:         {1, false, decodes[schema.Epoch]},
-	schema.LatestEpochs:   {0, true, kv.IsCounter},
-	schema.Arenas:         {1, false, decodes[schema.Arena]},
-	schema.Tenures:        {2, false, decodes[schema.Tenure]},
-	schema.Spares:         {1, false, kv.IsCounter},
-	schema.BlockServers:   {0, true, decodes[schema.BlockServer]},
-	schema.Sweeps:         {1, false, kv.IsCounter},
-	schema.Backups:        {0, false, decodes[schema.Backup]},
-	schema.MountNames:     {0, true, decodes[schema.MountName]},
-	schema.Scrubs:         {0, false, decodes[schema.Scrub]},
+	schema.Inodes:          {1, false, nil},
+	schema.Entries:         {1, true, nil},
+	schema.ChangeTimes:     {1, false, kv.IsCounter},
+	schema.Subdirectories:  {1, false, kv.IsCounter},
+	schema.Extents:         {2, false, nil},
+	schema.Xattrs:          {1, true, decodes[schema.Xattr]},
+	schema.FileLocks:       {1, false, decodes[schema.Locks]},
+	schema.Readers:         {2, false, kv.IsCounter},
+	schema.UnlinkedInodes:  {1, false, decodes[schema.Unlinked]},
+	schema.TrashEntries:    {1, true, decodes[schema.TrashEntry]},
+	schema.TrashPolicies:   {1, false, kv.IsCounter},
+	schema.IncompleteFiles: {2, false, kv.IsCounter},
+	schema.Owners:          {2, false, nil},
+	schema.DeadPieces:      {2, false, decodes[schema.Dead]},
+	schema.Standings:       {1, false, decodes[schema.Standing]},
+	schema.Receipts:        {2, false, decodes[schema.Receipt]},
+	schema.Counters:        {0, true, kv.IsCounter},
+	schema.Epochs:          {1, false, decodes[schema.Epoch]},
+	schema.LatestEpochs:    {0, true, kv.IsCounter},
+	schema.Arenas:          {1, false, decodes[schema.Arena]},
+	schema.Tenures:         {2, false, decodes[schema.Tenure]},
+	schema.Spares:          {1, false, kv.IsCounter},
+	schema.BlockServers:    {0, true, decodes[schema.BlockServer]},
+	schema.Sweeps:          {1, false, kv.IsCounter},
+	schema.Backups:         {0, false, decodes[schema.Backup]},
+	schema.MountNames:      {0, true, decodes[schema.MountName]},
+	schema.Scrubs:          {0, false, decodes[schema.Scrub]},
 }
 
 // nodeTables are keyed by inode first. The ledger is every other table but the reverse map.
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories,
-		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries}
+		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
 	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.TrashPolicies, schema.Counters,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
@@ -82,7 +83,7 @@ func wellFormed(k kv.Key) bool {
 			return false
 		}
 		fallthrough
-	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes, schema.TrashPolicies:
+	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes, schema.TrashPolicies, schema.IncompleteFiles:
 		return inodeOf(k) != 0 && inodeOf(k).Partition() == k.Partition()
 	}
 	return true

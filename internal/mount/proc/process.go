@@ -18,14 +18,25 @@ type Process struct {
 
 // Find returns the process that has the number now. Its Started is 0 if there is none to be seen.
 func Find(pid uint32) Process {
-	const startTime = 19 // counted from the field after the name, which may have spaces
-	text := Thread(pid).read("stat")
+	const startTime = 19
+	return Process{pid, Thread(pid).statField(startTime)}
+}
+
+// IsFailing reports whether the thread is seen to be ending by a signal, or with a status other than 0.
+func (t Thread) IsFailing() bool {
+	const exitCode = 49
+	return t.statField(exitCode) != 0
+}
+
+// statField counts from the one after the name, which may have spaces. It returns 0 if there is none to be seen.
+func (t Thread) statField(index int) uint64 {
+	text := t.read("stat")
 	fields := bytes.Fields(text[bytes.LastIndexByte(text, ')')+1:])
-	if len(fields) <= startTime {
-		return Process{PID: pid}
+	if len(fields) <= index {
+		return 0
 	}
-	started, _ := strconv.ParseUint(string(fields[startTime]), 10, 64)
-	return Process{pid, started}
+	value, _ := strconv.ParseUint(string(fields[index]), 10, 64)
+	return value
 }
 
 // Alive is true of a process that cannot be seen.
