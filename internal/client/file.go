@@ -26,6 +26,7 @@ type file struct {
 	drops atomic.Uint64
 	// reopened says that the latest open found the map that an earlier one had left.
 	reopened atomic.Bool
+	runs     runs
 
 	mu        sync.Mutex
 	attr      api.Attr  // its Version never falls

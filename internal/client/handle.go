@@ -57,12 +57,18 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 		return nil, err
 	}
 	f, asked := c.files.hold(c, inode), time.Now()
-	if err := f.open(ctx, under, who, Wants(flags)); err != nil {
+	if err := outlastExit(ctx, func() error { return f.open(ctx, under, who, Wants(flags)) }); err != nil {
 		c.files.release(f)
 		return nil, err
 	}
 	f.checked(asked)
 	h := newHandle(f, under, who, flags)
+	if flags&OpenToExecute != 0 {
+		if err := f.beginRun(ctx); err != nil {
+			h.Release()
+			return nil, err
+		}
+	}
 	if flags&syscall.O_TRUNC != 0 {
 		if _, err := h.Truncate(ctx, 0); err != nil {
 			h.Release()
@@ -325,6 +331,9 @@ func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
 	h.releaseLocks()
+	if h.flags&OpenToExecute != 0 {
+		h.file.endRun()
+	}
 	if h.closedAloud.Load() && !h.closedDeaf.Load() {
 		h.told(c.ctx)
 	}

@@ -314,6 +314,7 @@ func (c *Client) follow(ctx context.Context, ended *life, o order) (*life, error
 	c.mu.Unlock()
 	next.lease.Announce()
 	next.lease.AwaitAnnouncement(ctx)
+	c.reportPrograms()
 	close(ended.followed)
 	return next, err
 }

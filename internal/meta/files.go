@@ -69,6 +69,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
 	api.SetIncomplete.Handle(server, f.setIncomplete)
+	api.SetRunning.Handle(server, f.setRunning)
 	api.Allocate.Handle(server, f.allocate)
 	api.Delegate.Handle(server, f.delegate)
 
@@ -188,6 +189,10 @@ func (f *files) reportLoss(ctx context.Context, r *api.SetIncompleteRequest) err
 	return f.store.Update(ctx, home, func(tx kv.Tx) error {
 		return (&namespace.Call{Tx: tx, Squashed: peer.SquashRoot}).SetIncomplete(r)
 	})
+}
+
+func (f *files) setRunning(ctx context.Context, r *api.SetRunningRequest) (*wire.Empty, error) {
+	return change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetRunning(r) })
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {

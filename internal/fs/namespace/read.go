@@ -62,6 +62,11 @@ func (c *Call) Open(r *api.OpenRequest) (*api.ExtentsReply, error) {
 	if err := access.Check(n.attr(), &c.Caller, r.Want); err != nil {
 		return nil, err
 	}
+	if r.Want&access.Write != 0 {
+		if err := n.checkNotRunning(c.Tx); err != nil {
+			return nil, err
+		}
+	}
 	return n.extentsReply(c.Tx, 0), nil
 }
 

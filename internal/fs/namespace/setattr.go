@@ -55,7 +55,7 @@ func (c *Call) mayTruncate(n node, r *api.SetAttrRequest) error {
 	case r.Set&api.ThroughOpenFile != 0:
 		return nil
 	}
-	return access.Check(n.attr(), &c.Caller, access.Write)
+	return firstOf(access.Check(n.attr(), &c.Caller, access.Write), n.checkNotRunning(c.Tx))
 }
 
 func (c *Call) truncate(n node, r *api.SetAttrRequest) error {

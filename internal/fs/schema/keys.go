@@ -11,6 +11,7 @@
 //	a inode name       Xattr     an extended attribute
 //	l inode            Locks     who has locked which of its bytes
 //	h inode epoch      counter   present while the epoch has a shared delegation of the file
+//	y inode epoch      counter   present while the epoch runs the file as a program
 //	u inode            Unlinked  an inode that has no name left, and may still be open
 //	b dir name time    TrashEntry
 //	k directory        counter   present while its trash policy has yet to be handed down
@@ -60,6 +61,7 @@ const (
 	Xattrs          Table = 'a'
 	FileLocks       Table = 'l'
 	Readers         Table = 'h'
+	Runners         Table = 'y'
 	UnlinkedInodes  Table = 'u'
 	TrashEntries    Table = 'b'
 	TrashPolicies   Table = 'k'
@@ -170,6 +172,11 @@ func LocksKey(i paddock.Inode) kv.Key { return FileLocks.key(i.Partition(), "", 
 // ReaderKey names the epoch's shared delegation of a file. The row of epoch 0 is present whenever another is, which spares most publications a scan.
 func ReaderKey(i paddock.Inode, e paddock.Epoch) kv.Key {
 	return Readers.key(i.Partition(), "", uint64(i), uint64(e))
+}
+
+// RunnerKey names the row which says that the epoch runs the file.
+func RunnerKey(i paddock.Inode, e paddock.Epoch) kv.Key {
+	return Runners.key(i.Partition(), "", uint64(i), uint64(e))
 }
 
 // UnlinkedKey names an Unlinked.

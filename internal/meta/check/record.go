@@ -34,6 +34,7 @@ var forms = [256]form{
 	schema.TrashEntries:    {1, true, decodes[schema.TrashEntry]},
 	schema.TrashPolicies:   {1, false, kv.IsCounter},
 	schema.IncompleteFiles: {2, false, kv.IsCounter},
+	schema.Runners:         {2, false, kv.IsCounter},
 	schema.Owners:          {2, false, nil},
 	schema.DeadPieces:      {2, false, decodes[schema.Dead]},
 	schema.Standings:       {1, false, decodes[schema.Standing]},
@@ -55,7 +56,7 @@ var forms = [256]form{
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
-	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.TrashPolicies, schema.Counters,
+	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.TrashPolicies, schema.Counters,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 

@@ -16,9 +16,16 @@ const (
 	sweepRows  = 1024
 )
 
-// sweep removes the shared delegations of fenced epochs. They are in nobody's way, but an input that is never written would keep them for good.
+// sweep removes the shared delegations of fenced epochs, and their running programs. They are in nobody's way, but an input that is never written would keep them for good.
 func sweep(ctx context.Context, db kv.DB, p paddock.Partition) error {
-	for rest := schema.Readers.In(p); ; {
+	if err := sweepRange(ctx, db, p, schema.Readers.In(p)); err != nil {
+		return err
+	}
+	return sweepRange(ctx, db, p, schema.Runners.In(p))
+}
+
+func sweepRange(ctx context.Context, db kv.DB, p paddock.Partition, rest kv.Range) error {
+	for {
 		var page []kv.Key
 		err := db.View(ctx, p, func(tx kv.Tx) error {
 			page = kv.ScanKeys(tx, rest, sweepRows)

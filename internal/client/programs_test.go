@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+)
+
+func TestNoMountMayOverwriteAProgramWhileAnotherRunsIt(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, other := b.Context(), b.Mounts[1]
+		program, err := b.client.Create(ctx, root, paddock.Root, "program", 0o755, os.O_WRONLY)
+		b.Must(err)
+		b.Must(errors.Join(program.WriteAt(ctx, []byte("one"), 0), program.Close(ctx)))
+		start := func() *client.Handle {
+			h, err := b.client.Open(ctx, root, program.Inode(), client.OpenToExecute)
+			b.Must(err)
+			return h
+		}
+		first, second := start(), start()
+		first.Release()
+		b.expectErrno("an overwrite", other.WriteFile("program", []byte("two")), syscall.ETXTBSY)
+		_, err = other.Client().SetAttr(ctx, root, api.SetAttrRequest{Inode: program.Inode(), Set: api.SetSize})
+		b.expectErrno("a truncation", err, syscall.ETXTBSY)
+
+		b.Must(errors.Join(b.Fence(b.client.Epoch()), b.client.Rejoin(ctx)))
+		time.Sleep(time.Second)
+		b.expectErrno("an overwrite after a rejoin", other.WriteFile("program", []byte("two")), syscall.ETXTBSY)
+		b.expectPublished("program", []byte("one"))
+		second.Release()
+		b.Must(other.WriteFile("program", []byte("two")))
+
+		start()
+		defer b.Net.Isolate("mount1")()
+		time.Sleep(3 * b.Shape.Lease)
+		b.Must(other.WriteFile("program", []byte("three")))
+	})
+}
