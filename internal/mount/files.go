@@ -192,7 +192,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	if err != nil {
 		return err
 	}
-	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
+	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data)), Counted: true}
 	part.Append, err = appends(r, call, in.Flags)
 	synced := in.Flags&syscall.O_DSYNC != 0 // as every write is, if the kernel will not tell of syncfs(2)
 	if rest, goesOn := fs.followCopy(r, f, call, &part); goesOn {
@@ -258,6 +258,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	if f.reads && !f.stores {
 		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
 	}
+	fs.mendOffset(f)
 	var err error
 	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
 	if f.stores && f.record.MayHaveStores() && !r.thread().IsExecuting() && r.thread().MayBeIn(unix.SYS_CLOSE) {

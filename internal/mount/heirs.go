@@ -167,22 +167,28 @@ func (ts *takers) suspectStranded() {
 	}
 }
 
-// handleBehind has a visitor test a lock through a copy of the descriptor. The request names the handle.
-func (fs *filesystem) handleBehind(d proc.Descriptor) *client.Handle {
+func (fs *filesystem) handleBehind(d proc.Descriptor) (handle *client.Handle) {
+	fs.borrow(d, func(_ int, its *client.Handle) { handle = its })
+	return handle
+}
+
+// borrow runs use on a visitor, with a copy of the descriptor, if it can have one. It first tests a lock through that, since the request names the handle.
+func (fs *filesystem) borrow(d proc.Descriptor, use func(fd int, handle *client.Handle)) {
 	var handle atomic.Pointer[client.Handle]
-	v, asked := fs.unchanged(paddock.Inode(d.Inode)), make(chan error, 2)
+	v, used := fs.unchanged(paddock.Inode(d.Inode)), make(chan error, 2)
 	v.tested = handle.Store
 	go func() {
-		asked <- fs.asVisitor(v, func() error {
+		used <- fs.asVisitor(v, func() error {
 			fd, err := d.Copy()
 			if err != nil {
 				return err
 			}
 			defer unix.Close(fd) // which may wait for the file's lock, whose holder may be waiting for us
-			asked <- unix.FcntlFlock(uintptr(fd), unix.F_GETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+			_ = unix.FcntlFlock(uintptr(fd), unix.F_GETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+			use(fd, handle.Load())
+			used <- nil
 			return nil
 		})
 	}()
-	<-asked
-	return handle.Load()
+	<-used
 }

@@ -117,6 +117,25 @@ func TestAKillTearsNoLongWrite(t *testing.T) {
 	}
 }
 
+func TestAWriteThatSharesItsOffsetWithAKilledOneFollowsIt(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("the mount must be able to copy this process's descriptor")
+	}
+	c := smallCluster(t)
+	log := open(t, c.Mount(1), "log", os.O_CREATE|os.O_WRONLY)
+	writer := command(t, `exec dd if=/dev/zero bs=32M count=4`)
+	writer.Stdout = log
+	must(t, writer.Start())
+	clustertest.Eventually(t, "the first write has begun", func() bool { return stat(t, c.Mount(1), "log").Size() > 0 })
+	must(t, writer.Process.Kill())
+	_ = writer.Wait() // it may have finished
+	at, err := log.Seek(0, unix.SEEK_CUR)
+	if size := stat(t, c.Mount(1), "log").Size(); err != nil || at != size {
+		t.Errorf("the offset is %d of %d bytes: %v", at, size, err)
+	}
+}
+
 func writeSynced(t *testing.T, dir string, data []byte, want int) {
 	t.Helper()
 	f := open(t, dir, "f", os.O_CREATE|os.O_TRUNC|os.O_WRONLY)

@@ -119,7 +119,7 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 			return err
 		}
 		s.taken, part.Offset = s.taken+uint64(len(part.Data)), part.Offset+uint64(len(part.Data))
-		if part.Data, part.Counted = nil, true; follows {
+		if part.Data = nil; follows {
 			part.Data = s.write.Read(buffer, s.taken, part.Offset)
 		}
 	}
@@ -136,4 +136,38 @@ func (f *openFile) takeFetched(r *request, part client.Part) error {
 		return f.Abandon(err)
 	}
 	return err
+}
+
+// mendOffset is for a close, as by a process that was killed in a call which was fetched whole. The kernel has moved the open file's
+// offset only by the parts that it sent, so whoever shares that would write into the middle of the call.
+func (fs *filesystem) mendOffset(f *openFile) {
+	s := &f.synced
+	if !s.mu.TryLock() { // a call is under way
+		return
+	}
+	next, unsent := s.next, s.taken-min(s.taken, s.arrived)
+	underWay := s.arrived > 0
+	s.mu.Unlock()
+	if !underWay || unsent == 0 || !fs.countHasMoved(next.thread, next.serial) {
+		return
+	}
+	for d := range proc.AllDescriptors() {
+		if d.File != (proc.File{Device: fs.number, Inode: uint64(f.Inode())}) {
+			continue
+		}
+		fs.borrow(d, func(fd int, handle *client.Handle) {
+			if handle != f.Handle {
+				return
+			}
+			if at, err := unix.Seek(fd, 0, unix.SEEK_CUR); err == nil && uint64(at) == next.offset {
+				_, _ = unix.Seek(fd, int64(next.offset+unsent), unix.SEEK_SET) // the kernel let the call reach that far
+			}
+		})
+	}
+	if s.mu.TryLock() {
+		defer s.mu.Unlock()
+		if s.next == next {
+			s.arrived = 0
+		}
+	}
 }
