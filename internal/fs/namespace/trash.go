@@ -40,7 +40,10 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 	usual := c.expiry(p.dir, p.dir.TrashState().Keep)
 	expires := usual
 	if own := n.TrashState(); n.IsDir() {
-		expires = max(usual, c.expiry(p.dir, own.Keep), c.keptUntil(n))
+		expires = max(usual, c.expiry(p.dir, own.Keep))
+		if until := c.keptUntil(n); until > c.Now {
+			expires = max(expires, until, c.expiry(p.dir, own.KeptFor)) // which a renewal would give its entries
+		}
 	}
 	if expires == c.Now || !n.unlinked() && len(n.TrashState().Links) >= maxTrashLinks {
 		return

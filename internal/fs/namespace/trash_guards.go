@@ -37,13 +37,23 @@ func (c *Call) carryGuards(from, to, n node) {
 	}
 	// Any directory below may have a policy of its own.
 	mayHaveTrash := n.TrashState().Keep > 0 || c.keptUntil(n) > c.Now || kv.Counter(c.Tx.Get(schema.SubdirectoriesKey(n.id))) > 0
+	since := n.TrashState().MovedAt
 	for dir := range c.upwardsFrom(from) {
-		if dir.id == to.id || dir.id == paddock.Root {
+		if dir.id == to.id {
+			return
+		}
+		if dir.id == paddock.Root {
+			if mayHaveTrash {
+				n.trashState().MovedAt = c.Now
+			}
 			return
 		}
 		for _, g := range append(slices.Clip(dir.TrashState().Guards), dir.guard(c.Now)) {
-			n.addGuard(g)
+			if g.From = max(g.From, since); g.From <= g.Until {
+				n.addGuard(g)
+			}
 		}
+		since = max(since, dir.TrashState().MovedAt)
 		if !mayHaveTrash { // it is not worth reading other partitions
 			return
 		}
@@ -109,8 +119,15 @@ func (l *lookIn) maySee(e *schema.TrashEntry, deleted int64) error {
 
 func (l *lookIn) couldReach(at int64) error {
 	if !l.isRead {
+		var since int64
 		for dir := range l.upwardsFrom(l.dir) {
-			l.guards, l.isRead = append(l.guards, dir.TrashState().Guards...), true
+			for _, g := range dir.TrashState().Guards {
+				if dir.id != paddock.Root {
+					g.From = max(g.From, since)
+				}
+				l.guards = append(l.guards, g)
+			}
+			since, l.isRead = max(since, dir.TrashState().MovedAt), true
 		}
 	}
 	for _, g := range l.guards {

@@ -134,3 +134,33 @@ func TestATreeWithoutAPolicyGuardsTheTrashBelowIt(t *testing.T) {
 	do(tr, (*Call).Rename, tr.renaming("home/work/job", "job", 0))
 	tr.expect("a stranger's restore", try(tr, asUser(7, (*Call).Restore), tr.restoring("job/out/bid")), syscall.ENOENT)
 }
+
+func TestADirectoryGuardsNothingFromBeforeItCameBelow(t *testing.T) {
+	tr := newTree(t, "copy/", "other/", "shot/", "shot/before", "shot/after")
+	tr.keep("", time.Hour)
+	tr.setMode("shot", 0o777)
+	tr.must(tr.remove("shot/before"))
+	tr.setMode("copy", 0o700)
+	do(tr, (*Call).Rename, tr.renaming("shot", "copy/shot", 0))
+	tr.must(tr.remove("copy/shot/after"))
+	tr.setMode("copy", 0o755)
+	for _, dir := range []string{"copy/shot", "other/shot"} {
+		do(tr, (*Call).Rename, tr.renaming("copy/shot", dir, 0))
+		if got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve(dir)}).Entries; len(got) != 1 || got[0].Name != "before" {
+			t.Errorf("in %s, a stranger sees %+v", dir, got)
+		}
+	}
+}
+
+func TestARenewedDirectoryOutlastsItsEntries(t *testing.T) {
+	tr := newTree(t, "jobs/", "jobs/shot/")
+	tr.keep("jobs/shot", time.Hour)
+	tr.must(tr.remove("jobs/shot/"))
+	tr.clock.Add(int64(50 * time.Minute))
+	tr.must(tr.remove("jobs/"))
+	renewed := tr.clock.Add(int64(24 * time.Hour))
+	tr.update(func(tx kv.Tx) { schema.TrashRenewedAt.Set(tx, tr.resolve("").Partition(), renewed) })
+	if left := time.Duration(tr.trash("")[0].Expires - renewed); left < time.Hour {
+		t.Errorf("it is kept for %v", left)
+	}
+}

@@ -36,6 +36,8 @@ type TrashState struct {
 	KeptFor time.Duration
 	// Entries that were deleted by ExpiredThrough have expired. Whatever was deleted by ExpiredBeside may have gone with them.
 	ExpiredThrough, ExpiredBeside int64
+	// MovedAt is when a directory came under those above it. Its own Guards speak for all the time before.
+	MovedAt int64
 }
 
 // A Guard is the permissions that a directory, or one above it, had from one time until another.

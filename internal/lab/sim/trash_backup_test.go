@@ -85,3 +85,22 @@ func TestABackupBeginsOnceARottenFileIsInTheTrash(t *testing.T) {
 		c.beginBackup()
 	})
 }
+
+func TestNoBackupBeginsWithoutTheDiskThatHasATrashedFile(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		c.Must(a.Unlink("frame"))
+		c.Must(a.Unmount())
+		restart := Together(copies, (*Node).Kill)
+		copies[0].Disk().Rot(contentOf("frame")[:32])
+		copies[1].Wipe()
+		restart()
+		time.Sleep(10 * time.Second)
+		if _, err := c.BeginBackup(); err == nil {
+			c.Error("a backup began without the file")
+		}
+	})
+}

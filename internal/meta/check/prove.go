@@ -155,8 +155,8 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	if s.salvaged && !proof.Away && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.held }) {
 		excused = true // likewise, once its whole arena was dropped; fsck will name the file
 	}
-	if s.deleted && !slices.ContainsFunc(flaws, func(f flaw) bool { return !f.held }) {
-		excused = true // the trash cannot be emptied by hand, and no disk is missing that could mend it
+	if s.deleted && r.calledLost.Contains(s.owner.Inode) {
+		excused = true // it was deleted as advised, and the trash cannot be emptied by hand
 	}
 	for _, f := range flaws {
 		// The piece may have been given up over a read error, on the server that is now away.
@@ -181,5 +181,6 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	if s.deleted {
 		return fmt.Errorf(`%q, in the trash: %w, since no server that is up has a sound one; bring back the disk that does, or give it up with "paddock fsck --repair --verify-data"`, s.path, arena.ErrUnmendable)
 	}
+	r.calledLost.Add(s.owner.Inode, struct{}{})
 	return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or see "paddock scrub --once" and delete what is lost`, s.path, arena.ErrUnmendable)
 }

@@ -25,12 +25,15 @@ type Rescuer struct {
 	examiner
 	// unsound has the Owner's key of the piece on which each arena's last proof failed.
 	unsound *lru.Cache[paddock.ArenaID, kv.Key]
+	// calledLost has the files that a proof has said to delete.
+	calledLost *lru.Cache[paddock.Inode, struct{}]
 }
 
 // NewRescuer returns a rescuer.
 func NewRescuer(s *store.Store, pool *wire.Pool) *Rescuer {
 	unsound, _ := lru.New[paddock.ArenaID, kv.Key](1 << 16) // fails only for a size below 1
-	return &Rescuer{examiner{store: s, pool: pool}, unsound}
+	calledLost, _ := lru.New[paddock.Inode, struct{}](1 << 16)
+	return &Rescuer{examiner{store: s, pool: pool}, unsound, calledLost}
 }
 
 // compareUnpublished fails if the copies differ where no file has checksums yet, since nobody can say which is right.
