@@ -36,6 +36,7 @@ type openFile struct {
 	synced      syncedCall
 	copies      sync.Map // of copyCall, by proc.Thread
 	parts       partClock
+	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool
 	unreachable atomic.Bool // to the last probe
 }
@@ -179,9 +180,6 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	err := fs.write(&r, f, in, data)
 	fs.truncators.Remove(r.thread())
 	f.record.Answering()
-	if taken, short := errors.AsType[shortWrite](err); short {
-		return uint32(taken), r.endChange(nil)
-	}
 	return uint32(len(data)), r.endChange(err)
 }
 
@@ -192,7 +190,9 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	if err != nil {
 		return err
 	}
-	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data)), Counted: true}
+	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
+	// Where calls cannot be told apart, one that follows a short part is all but certainly new.
+	part.Counted = !f.wasFull.Swap(len(data) == maxPartBytes) && f.direct && !call.IsCounted()
 	part.Append, err = appends(r, call, in.Flags)
 	synced := in.Flags&syscall.O_DSYNC != 0 // as every write is, if the kernel will not tell of syncfs(2)
 	if rest, goesOn := fs.followCopy(r, f, call, &part); goesOn {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,7 +24,6 @@ type syncedCall struct {
 	write   proc.VectoredWrite
 	arrived uint64 // of its bytes; 0 between calls
 	taken   uint64 // into the draft
-	full    bool   // there was no room for more
 }
 
 // A partID tells a part from those of other calls.
@@ -39,12 +37,6 @@ func mayBeginRecord(call proc.Call, part *client.Part) bool {
 	ends := 2 * call.Buffers() // each may lie in a page of its own
 	return ends > 0 && len(part.Data)/4096+ends >= maxPartPages || call.Number == unix.SYS_IO_SUBMIT && len(part.Data) == maxPartBytes
 }
-
-// A shortWrite is how many bytes of a part were taken before the disks were full.
-type shortWrite uint32
-
-func (shortWrite) Error() string { return "the rest of the write found no room" }
-func (shortWrite) Unwrap() error { return syscall.ENOSPC }
 
 func (s *syncedCall) isUnderWay() bool {
 	s.mu.Lock()
@@ -63,17 +55,11 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, part client.Part, synce
 	}
 	serial, _ := fs.threads.WritesBefore(r.thread())
 	if id := (partID{r.thread(), serial, part.Offset}); s.arrived == 0 || s.next != id {
-		s.next, s.write, s.arrived, s.taken, s.full = id, r.thread().VectoredWrite(uint64(r.inode), part.Offset, part.Append), 0, 0, false
+		s.next, s.write, s.arrived, s.taken = id, r.thread().VectoredWrite(uint64(r.inode), part.Offset, part.Append), 0, 0
 	}
 	from, length := s.arrived, uint64(len(part.Data))
 	s.arrived, s.next.offset = from+length, s.next.offset+length
-	switch {
-	case s.taken >= s.arrived:
-	case s.full && s.taken == from:
-		err = syscall.ENOSPC
-	case s.full:
-		err = shortWrite(s.taken - from)
-	default:
+	if s.taken < s.arrived {
 		part.Data, part.Offset = part.Data[s.taken-from:], part.Offset+s.taken-from
 		if synced {
 			r.mayGoOn, part.Call = part.Call != nil && s.write.Length() == 0, nil
@@ -112,10 +98,7 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 		if s.taken < s.arrived {
 			take = func(r *request, part client.Part) error { return f.take(r, part, false) }
 		}
-		err := take(r, part)
-		if s.full = errors.Is(err, syscall.ENOSPC) && s.taken >= s.arrived && f.Err() == nil; s.full {
-			part.Data, follows = nil, false // the call ends here, and its count will say so
-		} else if err != nil {
+		if err := take(r, part); err != nil {
 			return err
 		}
 		s.taken, part.Offset = s.taken+uint64(len(part.Data)), part.Offset+uint64(len(part.Data))
@@ -129,6 +112,7 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 // takeFetched is take for a part that follows others of its call. A kill ends only a wait for that very part, and then none of the call is published.
 func (f *openFile) takeFetched(r *request, part client.Part) error {
 	own := *r
+	part.Counted = false
 	own.ctx = &signalWatch{caller: r.thread(), interrupted: r.ctx.interrupted, began: time.Now(), savesWrites: true}
 	defer own.ctx.stop()
 	err := f.take(&own, part, false)
