@@ -4,7 +4,6 @@
 
 | Case | Why it is open |
 |---|---|
-| `directory-lock-outlasts-two-moves` | A rename holds the locks that a move of the node needs, so a directory that it is the first to meet gets a second node. To give it the old one anyway was tried, and gave `ESTALE`. An open of `.` looks nothing up, so it cannot be sent to the other node, and to refuse it would fail `ls`. |
 | `unseen-mounts-outlast-a-reused-name` | `mkdir` looks up under the parent's lock, so the directory cannot be set aside, and the kernel does not start that look-up again. Only `EINTR` keeps the mounts, and every program would get it, since the kernel does not list mount namespaces to a process in another PID namespace. |
 | `mounts-follow-a-local-rename-own-pid-ns`, `getcwd-survives-a-local-rename` | The kernel checks a name under no lock, and drops it wherever it has got to by the answer. A directory that is known to have mounts is pinned against that, at the price of `EINTR`. |
 | `directory-rename-error-is-true-own-pid-ns`, `mkdir-error-is-true-own-pid-ns` | To the mount, the last look-up of an unseen rename and that of a `mkdir` are the same request under the same lock. The first needs a refusal, which the second passes on to its caller. To refuse more often mends one case and widens the other. |

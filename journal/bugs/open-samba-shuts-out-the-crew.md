@@ -12,4 +12,4 @@
 
 **Cost.** A new file takes its read and write bits from its directory.
 
-**Undone.** An independent test found that this setting let anybody change a file that was saved in a directory of mode 1777 (`samba-save-is-not-writable-by-all`), which is worse. `inherit acls` has not been tried.
+**Undone.** An independent test found that this setting let anybody change a file that was saved in a directory of mode 1777 (`samba-save-is-not-writable-by-all`), which is worse. `inherit acls` left the masks at `r--` and `r-x`. A wider `create mask` and `directory mask` were not tried: they would let the owning group write whatever is saved where there is no ACL.
