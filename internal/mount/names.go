@@ -39,6 +39,9 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if fs.isEchoed(in) && strings.HasPrefix(name, lobbyName) {
 		return fuse.Status(paddock.Errno(fs.lookUpHidden(at, out)))
 	}
+	if fs.isEchoed(in) && (fs.isParking(had) || fs.nodes.get(had.id).place.parent == lobbyNode) {
+		return fuse.Status(errTryAgain) // an echo would bring it back from the lobby, unknown to nodes
+	}
 	if fs.isEchoed(in) {
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}

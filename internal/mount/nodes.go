@@ -97,6 +97,9 @@ type alias struct {
 	landed bool
 	// arrived is when it was last found after that, or after it was vacated.
 	arrived time.Time
+	// former is the place that it had before, and expected is when a bearer last set out for it. See arrivals.go.
+	former   place
+	expected time.Time
 	// dead says that the kernel has marked it as removed.
 	dead bool
 	// opens counts its open handles, and renames its moves through this mount.
@@ -581,7 +584,7 @@ func (n *nodes) put(a *alias, at place) {
 	n.unplace(a)
 	n.lastAt[at] = append(n.lastAt[at], a)
 	if a.place != at {
-		a.steps++
+		a.steps, a.former = a.steps+1, a.place
 	}
 	if a.isAside || a.vacated {
 		a.arrived = time.Now()

@@ -72,8 +72,10 @@ func refuseLobby() fuse.Status {
 	return fuse.Status(syscall.ENOMEM)
 }
 
-// isBearer reports whether any of the directories is one.
-func (fs *filesystem) isBearer(dirs ...alias) bool { return fs.nodes.search(dirs, fs.bears) }
+// isBearer reports whether any of the directories is one, or is about to be.
+func (fs *filesystem) isBearer(dirs ...alias) bool {
+	return fs.nodes.search(dirs, fs.bears) || slices.ContainsFunc(dirs, fs.nodes.expects)
+}
 
 // bears reports whether anything is mounted on or beneath any of the places.
 func (fs *filesystem) bears(places ...place) bool {
@@ -182,6 +184,9 @@ func (fs *filesystem) spareFound(r *request, at place, found paddock.Inode) erro
 		fs.awaitParking(dir, at.parent)
 	default:
 		fs.nodes.stopRoaming(dir)
+	}
+	if dir := fs.nodes.latestOf(found); dir.roams && dir.place != at {
+		fs.expectBearer(r, at.parent)
 	}
 	if dir := fs.nodes.latestOf(found); dir.roams && dir.place.parent == lobbyNode && !fs.isParking(dir) {
 		fs.setAside(dir, at.parent, asideLooks) // if that fails, the caller's own look-up may yet move it
