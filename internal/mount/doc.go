@@ -23,21 +23,24 @@
 //	starts.go    which of the kernel's sizes its call may have gone by
 //	signals.go   whether an interrupt is meant to stop the caller
 //	setuid.go    whether its caller may leave a file setuid
+//	gateway.go   whether it is from an NFS server that reads no ACL
 //	squash.go    whether it is for an access(2) that a squashed root must be refused
 //
 // # The kernel decides things from the names that it holds
 //
 //	nodes.go     what it holds where; a directory goes by an alias, so that it can be given another
 //	moves.go     a directory keeps its node when another mount moves it, and no call fails for that
+//	guides.go    it is brought to its place before a process that works in it goes to ".."
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
+//	arrivals.go  the same, while it comes to a parent that has moved too
 //	pins.go      the same, while this mount renames the directory
 //	departures.go the checks of its old name that come too late for that
 //	trails.go    each thread's last look-ups, which show a rename
 //	sources.go   which look-up is of a rename's target, where a trail cannot say
-//	acls.go      it keeps no ACL beyond the attributes that it was lent
+//	acls.go      it is let keep no ACL
+//	modes.go     it has taken in a changed mode before it judges a call
+//	creates.go   a create that finds its name taken leaves the checks to it
 //	dirloans.go  the attributes of still directories are lent
-//	nameloans.go so are the names of directories, behind their parents' attributes
-//	expiry.go    how such a name is taken back without a lock
 //	busy.go      a check of a busy directory's permissions needs no server
 //	steps.go     what stands in for the steps that are then not heard
 //	holds.go     the files that it holds without an open, which must outlast their names
