@@ -114,7 +114,7 @@ func (s *shapeFlags) addFlags(command *cobra.Command, partitions int) {
 func (s *shapeFlags) apply(config *cluster.Config) error {
 	config.Partitions, config.Replicas, config.Copies, config.Lease.Duration = s.partitions, s.replicas, s.copies, s.lease
 	if !s.command.Flags().Changed("replicas") {
-		config.Replicas = defaultReplicas(len(config.Meta))
+		config.Replicas, config.ReplicasGrow = defaultReplicas(len(config.Meta)), true
 	}
 	if !s.command.Flags().Changed("copies") {
 		config.Copies = min(len(config.Block), s.copies)

@@ -38,7 +38,7 @@ func newMetaCommand() *cobra.Command {
 				s.network.Discover, s.network.Addr = peers.discover, self.Addr
 				config := meta.Config{
 					Name: self.Name, Addr: self.Addr, Filesystem: s.config.Filesystem,
-					Partitions: s.config.Partitions, Replicas: s.config.Replicas, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
+					Partitions: s.config.Partitions, Replicas: s.config.Replicas, ReplicasGrow: s.config.ReplicasGrow, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
 					HighWater: store.HighWater(s.config.HighWater(self.Name)), NoteHighWater: s.highWaterKeeper(),

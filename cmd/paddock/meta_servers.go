@@ -61,7 +61,7 @@ func newMetaOrder(action store.ServerAction, done string, command *cobra.Command
 		if _, err := callControl(ctx, c, store.ChangeServers, change); err != nil {
 			return metaResult{}, err
 		}
-		if action == store.AddServer {
+		if action == store.AddServer && !c.config.ReplicasGrow {
 			c.warnOfLossLimit(ctx)
 		}
 		if action == store.RemoveServer {

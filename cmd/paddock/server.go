@@ -76,7 +76,7 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	s.loadRevocations(role)
 	s.network.Save, s.network.Discover = s.saveRevocations, metaServersOf
 	// A metadata server must answer its peers and its operator whoever is down, and it can change no file without them.
-	s.network.Wary, s.network.OneWillDo = role == cluster.RoleBlock, s.config.Replicas == 1
+	s.network.Wary, s.network.OneWillDo, s.network.ReplicasGrow = role == cluster.RoleBlock, s.config.Replicas == 1, s.config.ReplicasGrow
 	partners := s.config.MetaAddrs()
 	if role == cluster.RoleMeta && !slices.Contains(partners, self.Addr) {
 		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone

@@ -49,6 +49,8 @@ type Config struct {
 	Lease    Duration `json:"lease"`
 	Meta     []Server `json:"meta_servers"`
 	Block    []Server `json:"block_servers"`
+	// ReplicasGrow says that nobody asked for a number of replicas, so that it rises as metadata servers are added.
+	ReplicasGrow bool `json:"replicas_grow,omitempty"`
 	// RootUID and RootGID are the first owners of the top directory: those of whoever made the filesystem.
 	RootUID uint32 `json:"root_uid"`
 	RootGID uint32 `json:"root_gid"`

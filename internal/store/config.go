@@ -25,6 +25,8 @@ type Config struct {
 	Founders   []Member
 	Partitions int
 	Replicas   int
+	// ReplicasGrow raises the number of replicas as servers are added, so that any minority of them may be lost.
+	ReplicasGrow bool
 	// BlockServers are the addresses of some block servers, to be witnesses beside the founders.
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice of them, which no one failure domain has most of.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 
 	"github.com/paddockfs/paddock/internal/store/host"
 )
@@ -27,8 +26,7 @@ func (s *Store) rosterWith(r *host.Roster, server host.Server) (*host.Roster, er
 // separateReplicas runs at each roll call, because the founding roster knows no domains, and any restart may change them.
 // It waits until every server that could be given a replica is fit for one. If it fails, the next roll call tries again.
 func (s *Store) separateReplicas(ctx context.Context, status *Status) {
-	unfit := func(m MemberStatus) bool { return !m.Draining && !m.Lost && (!m.Up || m.Full) }
-	if s.config.DomainOf == nil || slices.ContainsFunc(status.Members, unfit) {
+	if s.config.DomainOf == nil || !canAllTakeReplicas(status) {
 		return
 	}
 	present, err := s.host.Roster(ctx)

@@ -26,6 +26,7 @@ func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
 		if err != nil {
 			continue
 		}
+		s.growReplicas(ctx, status)
 		s.separateReplicas(ctx, status)
 		for _, m := range status.Members {
 			if m.Works() != m.Lost || m.Draining || m.Lost && m.Full {
@@ -39,7 +40,7 @@ func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
 
 // setLost does nothing if it cannot. The next roll call tries again.
 func (s *Store) setLost(ctx context.Context, name string, lost bool, status *Status) {
-	if lost && mayDrain(name, s.config.Replicas, status) != nil {
+	if present, err := s.host.Roster(ctx); err != nil || lost && mayDrain(name, present.Replicas(), status) != nil {
 		return
 	}
 	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) {

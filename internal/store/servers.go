@@ -43,7 +43,7 @@ var rosterKey = ownKey(paddock.Control, rosterTable)
 
 func (s *Store) serveOperators() {
 	server := s.config.Server
-	GetStatus.Handle(server, func(ctx context.Context, _ *wire.Empty) (*Status, error) { return s.host.Status(ctx) })
+	GetStatus.Handle(server, func(ctx context.Context, _ *wire.Empty) (*Status, error) { return s.status(ctx) })
 	Vouch.Handle(server, func(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) { return nil, s.host.Vouch(ctx) })
 	Salvage.Handle(server, func(ctx context.Context, _ *wire.Empty) (*Salvaged, error) {
 		partitions, err := s.host.Salvage(ctx)
@@ -124,11 +124,15 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 		if at >= 0 {
 			was = r.Servers[at]
 		}
-		server, err := c.apply(was, r, status)
+		sized := r
+		if c.Action == DrainServer {
+			sized = r.Sparing(c.Name, l.store.config.Replicas)
+		}
+		server, err := c.apply(was, sized, status)
 		if err != nil || server == was {
 			return r, err
 		}
-		return l.store.rosterWith(r, server)
+		return l.store.rosterWith(sized, server)
 	})
 }
 
@@ -139,7 +143,7 @@ func (c *ServerChange) apply(server host.Server, r *host.Roster, status *Status)
 		return host.Server{Name: c.Name, Addr: c.Addr}, mayAdd(c, r, status)
 	case DrainServer:
 		server.Draining = true
-		return server, mayDrain(c.Name, len(r.Placement[0]), status)
+		return server, mayDrain(c.Name, r.Replicas(), status)
 	case RemoveServer:
 		err := mayRemove(server, status)
 		server.Removed = true

@@ -6,7 +6,7 @@
 
 **Cause.** The default was five replicas at most. And there were six seats for witnesses at most, of which four of nine servers could have most.
 
-**Fix.** The default is enough replicas for any minority, and there are seats for all of a partition's other replicas. With fewer, by `--replicas` or after `meta add`, `init`, `meta add` and `status` say how many losses the filesystem outlasts. The number of replicas is still fixed when it is made.
+**Fix.** The default is enough replicas for any minority, and there are seats for all of a partition's other replicas. With fewer, by `--replicas` or after `meta add`, `init`, `meta add` and `status` say how many losses the filesystem outlasts.
 
 **Test.** `cmd/paddock`: `TestTheDefaultShapeOutlastsAnyMinority`, `TestStatusSaysHowManyLossesFewerReplicasOutlast`. `store`: `TestNineReplicasOutlastTheLossOfTheFirstFour`.
 

@@ -38,7 +38,8 @@ type Network struct {
 	// Wary, if it is set before use, admits no caller until servers have said what is revoked. See noteInformant.
 	Wary bool
 	// OneWillDo says that the filesystem can work with a single metadata server, so a second may never answer.
-	OneWillDo bool
+	// If ReplicasGrow, that holds only until it has three.
+	OneWillDo, ReplicasGrow bool
 
 	path       string
 	own        atomic.Pointer[Credential]

@@ -51,6 +51,8 @@ type Config struct {
 	Filesystem string
 	// Founding is the roster that the filesystem was made with.
 	Founding *Roster
+	// ReplicasGrow is as in store.Config.
+	ReplicasGrow bool
 	// BlockServers are the addresses of those that share a seat on the panel of witnesses.
 	BlockServers []string
 	// SpreadBlockServers, if any, are a second choice for that seat.
@@ -201,7 +203,7 @@ func (h *Host) startAfresh(ctx context.Context, damage error) error {
 	if backup, _ := findBackup(h.Disk); backup != nil {
 		return h.park(damage, others, backup)
 	}
-	if len(h.Founding.Placement[0]) == 1 {
+	if !h.mayHaveOtherReplicas(others) {
 		return fmt.Errorf("%w; there is no other replica to rebuild it from", damage)
 	}
 	if !h.awaitOtherCopies(ctx, damage, others) {

@@ -43,7 +43,7 @@ func (h *Host) park(damage error, others []string, backup *sealedBackup) error {
 }
 
 func (n *node) stayParked() error {
-	if len(n.Founding.Placement[0]) > 1 && n.awaitOtherCopies(n.ctx, n.parked.damage, n.parked.others) {
+	if n.mayHaveOtherReplicas(n.parked.others) && n.awaitOtherCopies(n.ctx, n.parked.damage, n.parked.others) {
 		return errCopiesFound
 	}
 	return nil

@@ -1,0 +1,52 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Replicas returns how many servers each partition belongs on.
+func (r *Roster) Replicas() int { return len(r.Placement[0]) }
+
+// Grown returns r if its partitions outlast the loss of any minority of the active servers, and otherwise the next roster, in which they do.
+func (r *Roster) Grown() *Roster {
+	active := r.active()
+	replicas := (len(active)-1)/2*2 + 1
+	if replicas <= r.Replicas() {
+		return r
+	}
+	next, held := &Roster{Version: r.Version + 1, Servers: r.Servers}, map[ServerID]int{}
+	for _, id := range slices.Concat(r.Placement...) {
+		held[id]++
+	}
+	for _, place := range r.Placement {
+		others := slices.DeleteFunc(slices.Clone(active), func(id ServerID) bool { return slices.Contains(place, id) })
+		slices.SortStableFunc(others, func(a, b ServerID) int { return cmp.Compare(held[a], held[b]) })
+		others = others[:replicas-len(place)]
+		for _, id := range others {
+			held[id]++
+		}
+		next.Placement = append(next.Placement, slices.Concat(place, others))
+	}
+	next.rebalance()
+	return next
+}
+
+// Sparing returns r, unless no other server could take over the named one's replicas, and partitions have
+// more than the fewest. It then returns a roster of the same version in which they do without, for With.
+func (r *Roster) Sparing(name string, fewest int) *Roster {
+	active, leaver := r.active(), r.idOf(name)
+	if len(active) != r.Replicas() || r.Replicas() <= fewest || !slices.Contains(active, leaver) {
+		return r
+	}
+	next := &Roster{Version: r.Version, Servers: r.Servers}
+	for _, place := range r.Placement {
+		next.Placement = append(next.Placement, slices.DeleteFunc(slices.Clone(place), func(id ServerID) bool { return id == leaver }))
+	}
+	return next
+}
+
+// mayHaveOtherReplicas is for a server whose disk cannot say.
+func (h *Host) mayHaveOtherReplicas(others []string) bool {
+	return h.Founding.Replicas() > 1 || h.ReplicasGrow && len(others) > 0
+}
