@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// electionTimeout is the silence after which a server counts as down.
+	// electionTimeout is the silence after which a server counts as down, unless some are overloaded. See strain.go.
 	electionTimeout tick = 8
 	// Followers stand for election in the order of the placement, this far apart.
 	standingGap tick = 2
@@ -34,6 +34,8 @@ type election struct {
 	votesUnderWay int
 	votedAt       tick
 
+	// tickedAt is when Raft's own clock last ticked.
+	tickedAt tick
 	// announced is the commit index as of the last heartbeat.
 	announced     uint64
 	owesHeartbeat bool
@@ -96,7 +98,9 @@ func (g *group) tick() {
 	if due {
 		g.oldCommit, g.recentCommit = g.recentCommit, g.log.hard.commit
 	}
-	if due || g.isRestless() {
+	// Raft deposes a leader after a fixed number of its own ticks, so those are spread over the patience.
+	if (due || g.isRestless()) && g.node.now-g.tickedAt >= g.node.patience/electionTimeout {
+		g.tickedAt = g.node.now
 		g.raw.Tick()
 		g.stirred, g.owesHeartbeat, g.announced = true, false, g.log.hard.commit
 	}
@@ -111,7 +115,7 @@ func (g *group) tick() {
 func (g *group) considerStanding() {
 	n := g.node
 	silence := n.now - g.heardAt
-	if silence < electionTimeout {
+	if silence < n.patience {
 		return
 	}
 	g.raw.ForgetLeader()
@@ -120,7 +124,7 @@ func (g *group) considerStanding() {
 		// Servers that started together end this wait together, and must still stand in turn.
 		g.notBefore = max(g.notBefore, n.now+1+g.rank()*standingGap)
 	}
-	if !g.isVoter() || g.votesUnderWay > 0 || n.now < g.notBefore || silence <= electionTimeout+g.rank()*standingGap {
+	if !g.isVoter() || g.votesUnderWay > 0 || n.now < g.notBefore || silence <= n.patience+g.rank()*standingGap {
 		return
 	}
 	if g.raw.BasicStatus().RaftState == raft.StateCandidate {

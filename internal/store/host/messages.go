@@ -116,6 +116,8 @@ type report struct {
 	WantsAttestations bool
 	// Hung is as in MemberStatus.
 	Hung bool
+	// WantedPatience is how many ticks of silence the server's load could explain. See strain.go.
+	WantedPatience int64
 }
 
 // A claim says that a replica leads its partition.

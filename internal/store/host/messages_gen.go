@@ -2387,8 +2387,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -2414,6 +2414,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.WantsAttestations)
 	o = msgp.AppendBool(o, z.Hung)
+	o = msgp.AppendInt64(o, z.WantedPatience)
 	return
 }
 
@@ -2575,6 +2576,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WantedPatience, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WantedPatience")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2593,7 +2602,7 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

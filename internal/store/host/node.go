@@ -81,13 +81,17 @@ type node struct {
 	// spareBytes is the disk's room beyond twice its reserve. WantsRoom is rung while there is none.
 	spareBytes atomic.Int64
 	wantsRoom  wait.Bell
+	// wantedPatience is as in a report.
+	wantedPatience atomic.Int64
 
 	// The rest belongs to the loop.
 
-	now    tick
-	random *rand.Rand
-	roster *Roster
-	self   ServerID // zero until the roster names this server
+	// patience is the silence after which a server counts as down.
+	patience tick
+	now      tick
+	random   *rand.Rand
+	roster   *Roster
+	self     ServerID // zero until the roster names this server
 	// started means that the witnesses have spoken, and the slots say what this server holds.
 	started   bool
 	startedAt tick
@@ -115,7 +119,7 @@ type node struct {
 func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	partitions := len(h.Founding.Placement)
 	n := &node{
-		Host: h, disk: d, behind: behind, order: o, stopped: make(chan struct{}),
+		Host: h, disk: d, behind: behind, order: o, patience: electionTimeout, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		slots: make([]slot, partitions), replace: wait.NewBell(), wantsRoom: wait.NewBell(), marked: make(chan struct{}),
@@ -153,6 +157,7 @@ func (n *node) run(ctx context.Context) error {
 		n.work(n.keepMark)
 	}
 	n.workers.Go(n.attest)
+	n.workers.Go(n.watchStrain)
 	n.work(n.keepSeats)
 	n.work(n.watchSpace)
 	n.work(n.shrinkLog)
@@ -246,6 +251,7 @@ func (n *node) loop() {
 func (n *node) tick() {
 	n.now++
 	n.announce = true
+	n.choosePatience()
 	n.judgePeers()
 	n.heedOrders()
 	n.heedWitness()

@@ -58,8 +58,8 @@ func (n *node) peer(id ServerID) *peer {
 	return nil
 }
 
-func (p *peer) judge(now tick) {
-	p.up = now-p.heardAt < electionTimeout
+func (p *peer) judge(now, patience tick) {
+	p.up = now-p.heardAt < patience
 	switch well := p.up && len(p.report.Held) > 0 && !p.report.Unwell; {
 	case well && p.wellSince == 0:
 		p.wellSince = now
@@ -103,7 +103,7 @@ func (n *node) judgePeers() {
 			continue
 		}
 		peer.nextProbe(0)
-		if peer.judge(n.now); peer.up {
+		if peer.judge(n.now, n.patience); peer.up {
 			n.hears, most = n.hears+1, max(most, peer.report.Hears)
 		}
 	}
@@ -116,7 +116,7 @@ func (n *node) judgePeers() {
 // disk has stalled, or it cannot hear a server that others can. Raft would let it
 // lead on, while transactions that need both servers waited for the cut to heal.
 func (n *node) isUnwell() bool {
-	return n.syncing.Load() && n.now-n.syncBeganAt > stallTimeout || n.now-n.heardAllAt > electionTimeout || n.now < n.unwellUntil || n.isHung()
+	return n.syncing.Load() && n.now-n.syncBeganAt > max(stallTimeout, n.patience) || n.now-n.heardAllAt > n.patience || n.now < n.unwellUntil || n.isHung()
 }
 
 func (n *node) isHung() bool {
@@ -238,7 +238,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 
 func (n *node) report() *report {
 	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell(), Hung: n.isHung()}
-	r.WantsAttestations = n.now < n.askUntil
+	r.WantsAttestations, r.WantedPatience = n.now < n.askUntil, n.wantedPatience.Load()
 	if !n.started {
 		return r
 	}
@@ -332,7 +332,7 @@ func (n *node) noteClaims(claims []claim) {
 
 // leaderOf returns the claim of p's leader, or nil if none has been heard lately.
 func (n *node) leaderOf(p paddock.Partition) *claim {
-	if slot := &n.slots[p]; n.now-slot.claimedAt < electionTimeout {
+	if slot := &n.slots[p]; n.now-slot.claimedAt < n.patience {
 		return &slot.claim
 	}
 	return nil
