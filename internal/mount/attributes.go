@@ -99,6 +99,9 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	if size != answer.Size || file.HasCachedReads() {
 		answer.Size, answer.AttrLasts = size, 0
 	}
+	if file.MayBlockReplies() && r.thread().IsInStat() {
+		kernel{fs}.Expire(r.inode)
+	}
 	return answer, err
 }
 
