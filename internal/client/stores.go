@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -67,4 +70,22 @@ func (d *draft) fitsThoughStalled() bool {
 
 func (f *file) isLocked() bool {
 	return len(f.client.lockers.matching(f.inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() })) > 0
+}
+
+// SyncUnasked is Sync where there may be nobody to tell of a failure. So it is no waiter, and has no stores dropped.
+func (c *Client) SyncUnasked(ctx context.Context) (err error) {
+	var publications errgroup.Group
+	for _, f := range c.files.all() {
+		if d, _ := f.openCall(); d != nil && f.dirty() {
+			publications.Go(d.publish)
+		}
+	}
+	done := make(chan error, 1)
+	go func() { done <- publications.Wait() }()
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = gaveUp(ctx)
+	}
+	return cmp.Or(c.losses.reportAny(&c.heard), err)
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		return fmt.Errorf("looking at the new mount %s: %w", config.Mountpoint, errors.Join(err, Detach(config.Mountpoint)))
 	}
 	if device.NoSyncs != nil && !slices.Contains(config.Options, "ro") {
-		log.Warn("the kernel will not tell this mount of sync and syncfs, so it publishes each write before that returns, which is slow; memory maps still need msync", "why", device.NoSyncs)
+		log.Warn("the kernel makes no request for sync and syncfs, so this mount publishes each write before that returns, which is slow", "why", device.NoSyncs)
 		if _, err := markPlace(config.Mountpoint); err != nil {
 			log.Warn("the next mount at this place will not wait for this one to publish what is left", "why", err)
 		}
@@ -79,6 +79,11 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	go fs.sweepLobby(watching)
 	served := make(chan error, 1)
 	go func() { served <- device.Serve() }()
+	if device.NoSyncs != nil {
+		if err := device.OnSync(fs.awaitStores); err != nil && !slices.Contains(config.Options, "ro") {
+			log.Warn("sync and syncfs will not wait for stores to memory maps, which need msync", "why", err)
+		}
+	}
 	fs.findLobby()
 	if config.Ready != nil {
 		config.Ready()
@@ -97,6 +102,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		fs.takeAllStores()
 	}
 	c.NoteReturnedCalls()
+	device.EndSyncs()
 	// After "umount -l" the place may be another mount's. If that went, writes to it would land on the local disk.
 	if fs.isInPlace() {
 		err = Detach(config.Mountpoint)

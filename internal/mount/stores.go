@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -36,6 +37,15 @@ func (fs *filesystem) takeAllStores() {
 // takeUnmarkedStores follows a write-back of the whole mount.
 func (fs *filesystem) takeUnmarkedStores(ctx context.Context) error {
 	return fs.forEachWritten(func(file *vfs.File) error { return file.TakeStores(ctx, 0, math.MaxInt64) })
+}
+
+// awaitStores is for what may be a syncfs(2), on a kernel that has begun its write-backs and waits for none.
+func (fs *filesystem) awaitStores() error {
+	ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
+	defer cancel()
+	return cmp.Or(fs.takeUnmarkedStores(ctx), fs.forEachWritten(func(file *vfs.File) error {
+		return kernel{fs}.AwaitWriteBacks(ctx, file.Inode())
+	}), fs.client.SyncUnasked(ctx))
 }
 
 func (fs *filesystem) forEachWritten(do func(*vfs.File) error) error {

@@ -2,6 +2,7 @@ package fusedev
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,7 +25,10 @@ func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, 
 		words = append(words, "allow_other")
 	}
 	if d.NoSyncs == nil {
-		if fd, d.NoSyncs = attachWithSyncs(mountpoint, options.FsName, options.Name, words); d.NoSyncs == nil {
+		if fd, d.NoSyncs = d.attachWithSyncs(mountpoint, options.FsName, options.Name, words); d.NoSyncs == nil {
+			if d.tripwire != nil {
+				d.NoSyncs = errors.New("that needs Linux 6.18 or later")
+			}
 			return fd, nil
 		}
 		words = append(words, "sync")

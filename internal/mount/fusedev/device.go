@@ -110,7 +110,8 @@ type Device struct {
 	writeBacks inHand                // which numbers every request alike
 	draining   atomic.Pointer[drain] // nil unless Drain is running
 
-	guard guard
+	guard    guard
+	tripwire *tripwire // may be nil
 
 	retrievals retrievals
 	stopped    chan struct{} // closed once Serve reads no more
@@ -300,6 +301,7 @@ func (d *Device) answer(r request, reply []byte) {
 	case opSyncFS:
 		r = asFsyncDir(r, WholeFilesystem)
 	case opDestroy:
+		d.EndSyncs()
 		r = asFsyncDir(r, Unmounting)
 	}
 	if !d.reservesName {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -16,7 +17,7 @@ import (
 
 // The kernel answers syncfs(2) and sync(2) by itself, with success, for a mount of type fuse. Since Linux 6.18 it
 // passes them on for type fuseblk, which is meant for local disks. So root mounts that type, on an empty loop
-// device that nothing reads and that goes away with the mount.
+// device that nothing reads and that goes away with the mount. For older kernels see tripwire.go.
 
 // These handles in an FsyncDir stand for requests that go-fuse has no method for.
 const (
@@ -50,9 +51,9 @@ func kernelPassesSyncsOn() bool {
 }
 
 // attachWithSyncs is attachAsRoot for type fuseblk.
-func attachWithSyncs(mountpoint, source, name string, words []string) (int, error) {
-	if os.Geteuid() != 0 || !kernelPassesSyncsOn() {
-		return 0, errors.New("that needs root, and Linux 6.18 or later")
+func (d *Device) attachWithSyncs(mountpoint, source, name string, words []string) (int, error) {
+	if os.Geteuid() != 0 {
+		return 0, errors.New("that needs root")
 	}
 	// The end of such a filesystem waits for our answer, and no signal ends that wait. If we are killed as the last
 	// process of a mount namespace, the kernel ends its mounts before it closes our files, and would wait for ever.
@@ -60,11 +61,26 @@ func attachWithSyncs(mountpoint, source, name string, words []string) (int, erro
 	if _, err := unix.Open("/proc/self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
 		return 0, fmt.Errorf("the mount namespace: %w", err)
 	}
-	loop, err := emptyLoopDevice()
+	var wire *tripwire
+	var loop *os.File
+	var err error
+	if kernelPassesSyncsOn() {
+		loop, err = emptyLoopDevice()
+	} else {
+		loop, err = newLoopDevice(func(loop *os.File) (err error) {
+			wire, err = d.layTripwire(loop)
+			return err
+		})
+		words = append(slices.Clone(words), "sync", fmt.Sprint("blksize=", os.Getpagesize()))
+	}
 	if err != nil {
 		return 0, fmt.Errorf("a loop device: %w", err)
 	}
-	defer loop.Close()
+	defer func() {
+		if d.tripwire == nil {
+			loop.Close()
+		}
+	}()
 	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("/dev/fuse: %w", err)
@@ -74,23 +90,32 @@ func attachWithSyncs(mountpoint, source, name string, words []string) (int, erro
 		unix.Close(fd)
 		return 0, err
 	}
+	d.tripwire = wire
 	return fd, nil
 }
 
 // emptyLoopDevice returns a block device that lasts while it is open or mounted.
 func emptyLoopDevice() (*os.File, error) {
-	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer control.Close()
 	empty, err := unix.MemfdCreate("paddock", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(empty)
+	return newLoopDevice(func(loop *os.File) error { return backLoopDevice(loop, empty) })
+}
+
+func backLoopDevice(loop *os.File, backing int) error {
+	return unix.IoctlLoopConfigure(int(loop.Fd()), &unix.LoopConfig{Fd: uint32(backing), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}})
+}
+
+func newLoopDevice(back func(loop *os.File) error) (*os.File, error) {
+	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer control.Close()
 	for try := 1; ; try++ {
-		loop, err := takeLoopDevice(control, empty)
+		loop, err := takeLoopDevice(control, back)
 		takenFirst := errors.Is(err, unix.EBUSY) || errors.Is(err, unix.ENXIO)
 		if !takenFirst || try == maxLoopTries {
 			return loop, err
@@ -98,7 +123,7 @@ func emptyLoopDevice() (*os.File, error) {
 	}
 }
 
-func takeLoopDevice(control *os.File, backing int) (*os.File, error) {
+func takeLoopDevice(control *os.File, back func(loop *os.File) error) (*os.File, error) {
 	number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
 	if err != nil {
 		return nil, err
@@ -107,8 +132,7 @@ func takeLoopDevice(control *os.File, backing int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &unix.LoopConfig{Fd: uint32(backing), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
-	if err := unix.IoctlLoopConfigure(int(loop.Fd()), config); err != nil {
+	if err := back(loop); err != nil {
 		loop.Close()
 		return nil, err
 	}
@@ -139,9 +163,9 @@ func mountOn(device *os.File, mountpoint, source string, words []string) error {
 	return unix.MoveMount(mount, "", unix.AT_FDCWD, mountpoint, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
 }
 
-// configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both.
+// configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both, and "sync" for the filesystem.
 func configure(context int, word string) error {
-	if _, forMount := mountFlags[word]; forMount && word != "ro" {
+	if _, forMount := mountFlags[word]; forMount && word != "ro" && word != "sync" {
 		return nil
 	}
 	if key, value, ok := strings.Cut(word, "="); ok {
@@ -166,17 +190,27 @@ func createUnderAlias(context int, device *os.File, source string) error {
 	return unix.FsconfigCreate(context)
 }
 
-// enterEmptyRoot moves the thread into a tmpfs that is mounted nowhere.
-func enterEmptyRoot() error {
-	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+// mountNowhere returns a descriptor of the root of a new filesystem.
+func mountNowhere(kind string, words ...string) (int, error) {
+	context, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer unix.Close(context)
-	if err := unix.FsconfigCreate(context); err != nil {
-		return err
+	for _, word := range words {
+		if err := configure(context, word); err != nil {
+			return 0, err
+		}
 	}
-	root, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
+	if err := unix.FsconfigCreate(context); err != nil {
+		return 0, err
+	}
+	return unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
+}
+
+// enterEmptyRoot moves the thread into a tmpfs that is mounted nowhere.
+func enterEmptyRoot() error {
+	root, err := mountNowhere("tmpfs")
 	if err != nil {
 		return err
 	}
