@@ -84,6 +84,7 @@ type Client struct {
 
 	// deserted has each *draft with deserted pieces, and the number of its latest desertion.
 	deserted   sync.Map
+	ordered    sync.Map // by *draft; see announced.go
 	desertions atomic.Uint64
 	losses     losses
 	heard      uint64 // of losses, by Sync
@@ -186,6 +187,7 @@ func (c *Client) Close(ctx context.Context) error {
 	if err != nil && !errors.Is(err, paddock.ErrFenced) {
 		err = fmt.Errorf("%w: %w", ErrUnpublished, err)
 	}
+	c.latest().delegations.AwaitReleases(ctx)
 	c.stop()
 	defer c.pool.Close()
 	c.cache.Close(ctx)

@@ -160,7 +160,7 @@ func (d *draft) sendPublish(ctx context.Context, author Caller, request api.Publ
 	return c.changeBytes(ctx, d.life, request.Inode, func() (*api.Attr, error) {
 		request := request
 		end := d.life.delegations.BeginReleasing(request.Inode)
-		request.Release = end != nil && d.endsWith(request.Writes)
+		request.Release = end != nil && d.endsWith(request.Writes) && len(d.announced()) == 0
 		attr, err := changeUnder(ctx, c, d.life, author, request.Inode.Partition(), api.Publish, &request)
 		if end != nil {
 			end(d.life.outcome(attr, err))

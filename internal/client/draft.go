@@ -135,6 +135,9 @@ func (d *draft) abandon(cause error) error {
 func (d *draft) forget(n int) {
 	d.hasStores, d.persisted = d.hasStores && n < len(d.pieces), false
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
+	if len(d.pieces) == 0 {
+		d.file.client.ordered.Delete(d)
+	}
 	d.forgetDeserted(n)
 	d.layOut()
 	if len(d.pieces) == 0 && d.timer != nil {

@@ -45,13 +45,20 @@ func (d delegate) Drain(ctx context.Context, inode paddock.Inode) {
 }
 
 func (d *draft) drain() error {
+	if err := d.publishAnnounced(); err != nil {
+		return err
+	}
 	d.file.mu.Lock()
-	owed, seen := d.parts, d.parts
+	owed := d.parts
 	if d.returnedParts != nil {
 		owed, d.returnedParts = *d.returnedParts, nil
 	}
 	d.file.mu.Unlock()
-	since := time.Now()
+	return d.publishThrough(owed)
+}
+
+func (d *draft) publishThrough(owed uint64) error {
+	seen, since := d.partsSoFar(), time.Now()
 	err := d.awaitCut(owed, func(open *Call) bool {
 		if parts := d.partsSoFar(); parts != seen {
 			seen, since = parts, time.Now()

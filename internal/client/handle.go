@@ -232,6 +232,9 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 	if err != nil {
 		h.draft.awaitWithdrawal()
 	}
+	if err == nil && !part.Mapped {
+		h.draft.noteWrite()
+	}
 	if err != nil && !part.Mapped {
 		h.told(ctx)
 	}

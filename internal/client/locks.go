@@ -150,7 +150,11 @@ func (h *Handle) testLock(ctx context.Context, lock schema.Lock, wait bool) (*sc
 func (h *Handle) Unlock(ctx context.Context, lock schema.Lock) error {
 	if l := h.file.client.lockers.find(h, lock); l != nil {
 		err := l.unlock(ctx, lock)
-		return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), &l.heard, forRecent))
+		heard := &l.heard
+		if h.file.client.losses.areOfStores(h.Inode()) {
+			heard = &h.heard // its map may be older than its lock
+		}
+		return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), heard, forRecent))
 	}
 	return nil
 }

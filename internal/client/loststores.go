@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 )
 
@@ -55,4 +57,12 @@ func (f *file) heedLostStores(attr *api.Attr) {
 		return
 	}
 	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark)}) // no writer here has to hear of it
+}
+
+// areOfStores reports whether the file has losses, and all are of that kind.
+func (ls *losses) areOfStores(inode paddock.Inode) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	its := ls.byInode[inode]
+	return len(its) > 0 && !slices.ContainsFunc(its, func(l *loss) bool { return l.err != errLostStores })
 }

@@ -82,3 +82,14 @@ func TestTheFenceOfAReaderOfPagesFailsNoMap(t *testing.T) {
 		here.Must(errors.Join(here.fault(ours, true), ours.Sync(here.Context())))
 	})
 }
+
+func TestAMapIsHandedOverOnlyAfterTheWritesThatItMayTellOf(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		here.Must(here.fault(ours, true))
+		here.Must(here.acquire("log", os.O_RDWR, delegation.Exclusive).WriteAt(here.Context(), []byte("frame"), 0))
+		ours.WriteBack(here.Context(), []byte("new"), 0)
+		here.client.Return(ours.Inode())
+		here.Must(there.fault(theirs, true))
+		here.expectPublished("log", []byte("frame"))
+	})
+}

@@ -28,7 +28,12 @@ func (fs *filesystem) takeStores(r *request) error {
 func (fs *filesystem) takeAllStores() {
 	ctx, cancel := context.WithTimeout(context.Background(), lastStoresPatience)
 	defer cancel()
-	err := fs.forEachWritten(func(file *vfs.File) error { return file.Drop(ctx) })
+	err := fs.forEachWritten(func(file *vfs.File) error {
+		if _, paged := file.IsRead(); paged {
+			defer fs.inodes.Recall(file.Inode())
+		}
+		return file.Drop(ctx)
+	})
 	if err != nil {
 		fs.log.Warn("stopping before the kernel has written back every memory map, so stores that were not synced may be lost")
 	}

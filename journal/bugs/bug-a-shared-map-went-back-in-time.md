@@ -13,6 +13,10 @@ Holders of older locks get no more pages, and no lock is granted until they have
 To refuse only the locks would not do: SQLite's last connection makes its checkpoint under no lock of the index. To refuse pages to every map would kill programs that
 only fill their own parts of a file, whenever a neighbour died.
 
+An independent test of that fix found more. The index could be handed over before the unsynced log that it told of, so a map's release now waits for the mount's other delegated writes (`sqlite-index-runs-ahead-of-no-log`).
+A mount that stopped in order counted as dead, and now gives its maps' delegations back (`orderly-stop-kills-no-database-user`). An unlock missed a loss from before its lock (`unlock-tells-of-a-map-that-went-back`).
+A file still counts as mapped after its last map has gone: nothing orders the answers that would set and clear that.
+
 **Test.** `client/loststores_test.go`, `sqlite-commits-outlast-a-sudden-death`, `sqlite-commits-outlast-their-node`, `sqlite-wal-outlasts-full-disks`, `scattered-stores-outlast-a-long-outage`.
 
 **Cost.** A mapped file gives back its delegation after an unlock, and its first map takes one more commit. Nobody can know whether the dead node had stored,

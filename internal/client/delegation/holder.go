@@ -235,6 +235,14 @@ func (h *Holder) AwaitRelease(ctx context.Context, file paddock.Inode) {
 	}
 }
 
+// AwaitReleases is AwaitRelease for every file. A mount that leaves with the delegation of a map counts as having lost its stores.
+func (h *Holder) AwaitReleases(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, releasePatience)
+	defer cancel()
+	for h.anyRecord(func(r *record) bool { return r.guards() && r.held.returning }) && wait.For(ctx, minTurn) {
+	}
+}
+
 // End must be called once the epoch has ended and its writes are dropped. It tells the mount what it has lost.
 func (h *Holder) End() {
 	h.mu.Lock()
