@@ -53,6 +53,7 @@ type filesystem struct {
 	callStarts callStarts
 	truncators truncators
 	visitors   visitors
+	mappers    sync.Map // by proc.Thread; see futexes.go
 	longReads  longReads
 	loads      atomic.Int64 // that are under way
 

@@ -75,6 +75,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	defer stopWatching()
 	go fs.watch(watching)
 	go fs.watchFollowed(watching)
+	go fs.watchFutexes(watching)
 	go fs.pruneIdle(watching)
 	go fs.sweepLobby(watching)
 	served := make(chan error, 1)

@@ -21,6 +21,7 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 		}
 		if attr := f.LastAttr(); attr.Mapped && mayBeForMap() {
 			f.record.NoteOthersStores()
+			fs.noteMapper(r.thread())
 		}
 		return f.ReadPages(r.ctx, into, offset)
 	}

@@ -95,22 +95,33 @@ func (t Thread) fdinfo(descriptor uint32) []byte {
 	return append([]byte{'\n'}, t.read(fmt.Sprint("fdinfo/", descriptor))...)
 }
 
-// InSharedMaps returns the parts of the targets that lie in shared maps of files on the chosen devices.
-func (t Thread) InSharedMaps(targets []Target, chosen func(device uint64) bool) (mapped []Target) {
+type sharedMap struct {
+	File
+	from, to, offset uint64
+}
+
+func (t Thread) sharedMaps() (maps []sharedMap) {
 	for line := range strings.Lines(string(t.unlessDeadlocked(func() []byte { return t.read("maps") }))) {
 		if !strings.Contains(line, "s ") {
 			continue
 		}
-		var from, to uint64
+		var m sharedMap
 		var major, minor uint32
-		var permissions, offset string
-		fmt.Sscanf(line, "%x-%x %s %s %x:%x", &from, &to, &permissions, &offset, &major, &minor)
-		if !strings.HasSuffix(permissions, "s") || !chosen(unix.Mkdev(major, minor)) {
-			continue
+		var permissions string
+		fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &m.from, &m.to, &permissions, &m.offset, &major, &minor, &m.Inode)
+		if m.Device = unix.Mkdev(major, minor); strings.HasSuffix(permissions, "s") {
+			maps = append(maps, m)
 		}
+	}
+	return maps
+}
+
+// InSharedMaps returns the parts of the targets that lie in shared maps of files on the chosen devices.
+func (t Thread) InSharedMaps(targets []Target, chosen func(device uint64) bool) (mapped []Target) {
+	for _, m := range t.sharedMaps() {
 		for _, target := range targets {
-			start, end := max(from, target.Address), min(to, target.Address+uint64(len(target.Data)))
-			if start < end {
+			start, end := max(m.from, target.Address), min(m.to, target.Address+uint64(len(target.Data)))
+			if start < end && chosen(m.Device) {
 				mapped = append(mapped, Target{start, target.Data[start-target.Address : end-target.Address]})
 			}
 		}

@@ -1,0 +1,63 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// A thread that waits for a mutex or a semaphore in a shared map sleeps on a futex, which only its own kernel wakes.
+// So the mount wakes it whenever another node may have stored to that file. It sleeps again if the word is as it was.
+
+const (
+	futexPause = 500 * time.Millisecond
+	// wakePatience is how long one file may hold up the others.
+	wakePatience = 5 * time.Second
+)
+
+// noteMapper is for a thread that loads pages of a file which some node maps for storing.
+func (fs *filesystem) noteMapper(thread proc.Thread) {
+	if _, known := fs.mappers.Load(thread); !known {
+		fs.mappers.Store(thread.Leader(), nil)
+	}
+}
+
+// watchFutexes runs until ctx ends.
+func (fs *filesystem) watchFutexes(ctx context.Context) {
+	var woken map[proc.Futex]uint64 // with the version that the file had before
+	for wait.For(ctx, futexPause) {
+		before := woken
+		woken = map[proc.Futex]uint64{}
+		for process := range fs.mappers.Range {
+			futexes, lives := proc.Futexes(process.(proc.Thread))
+			if !lives {
+				fs.mappers.Delete(process)
+			}
+			for _, futex := range futexes {
+				if _, done := woken[futex]; !done && futex.Device == fs.number {
+					woken[futex] = fs.wakeIfChanged(ctx, futex, before[futex])
+				}
+			}
+		}
+	}
+}
+
+// wakeIfChanged returns a version of the file that the sleepers have seen.
+func (fs *filesystem) wakeIfChanged(ctx context.Context, futex proc.Futex, seen uint64) uint64 {
+	file := fs.inodes.Use(paddock.Inode(futex.Inode))
+	defer file.Done()
+	attr, _ := fs.client.OpenAttr(file.Inode())
+	if attr.Version == seen && !file.MayLag() {
+		return seen
+	}
+	ctx, cancel := context.WithTimeout(ctx, wakePatience)
+	defer cancel()
+	if err := futex.Wake(ctx); err != nil {
+		fs.log.Debug("a thread that sleeps on a shared map could not be woken", "inode", file.Inode(), "error", err)
+		return seen
+	}
+	return attr.Version
+}

@@ -1,0 +1,87 @@
+package proc
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	futexWait, futexWake, futexWaitBitset, futexClockRealtime = 0, 1, 9, 256
+
+	wakerName = "paddock-waker"
+)
+
+// A Futex is a word of a shared map on which a thread sleeps.
+type Futex struct {
+	File
+	Offset uint64
+	path   string // of the file, in /proc
+}
+
+// Futexes returns those of the process with that number, and false if it has ended.
+func Futexes(process Thread) (futexes []Futex, lives bool) {
+	var addresses []uint64
+	threads := threadsOf(fmt.Sprint(process))
+	for _, t := range threads {
+		call, _, _ := t.BlockedIn()
+		if how := uint32(call.Args[1]) &^ futexClockRealtime; call.Number == unix.SYS_FUTEX && (how == futexWait || how == futexWaitBitset) {
+			addresses = append(addresses, call.Args[0])
+		}
+	}
+	if len(addresses) == 0 {
+		return nil, len(threads) > 0
+	}
+	for _, m := range process.sharedMaps() {
+		for _, address := range addresses {
+			if m.from <= address && address < m.to {
+				futexes = append(futexes, Futex{m.File, m.offset + address - m.from, fmt.Sprintf("/proc/%d/map_files/%x-%x", process, m.from, m.to)})
+			}
+		}
+	}
+	return futexes, true
+}
+
+// Leader returns the first thread of its process, or 0 if it has ended.
+func (t Thread) Leader() Thread {
+	number, _ := strconv.ParseUint(field(t.read("status"), "Tgid"), 10, 32)
+	return Thread(number)
+}
+
+// Wake has the sleepers look at the word again. That takes a map of the file, which a mount must not make itself:
+// mmap(2) can wait for one of its answers with all of its memory locked.
+func (f Futex) Wake(ctx context.Context) error {
+	waker := exec.CommandContext(ctx, "/proc/self/exe", f.path, fmt.Sprint(f.Offset))
+	waker.Args[0], waker.Dir = wakerName, "/"
+	return waker.Run()
+}
+
+// Any program that mounts can be its own waker. Its status is an errno.
+func init() {
+	if os.Args[0] == wakerName && len(os.Args) == 3 {
+		offset, _ := strconv.ParseInt(os.Args[2], 10, 64)
+		errno, _ := wake(os.Args[1], offset).(syscall.Errno)
+		syscall.Exit(int(errno))
+	}
+}
+
+func wake(path string, offset int64) error {
+	fd, err := unix.Open(path, unix.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	inPage := offset % int64(os.Getpagesize())
+	page, err := unix.Mmap(fd, offset-inPage, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	_, _, errno := unix.Syscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&page[inPage])), futexWake, math.MaxInt32)
+	return errno
+}
