@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
@@ -44,6 +46,12 @@ func (fs *filesystem) checkTaken(r *request, found *api.Attr, flags int) error {
 	file := fs.inodes.Use(found.Inode)
 	defer file.Done()
 	if mayRun, _ := file.IsRead(); mayRun && found.Mode&0o111 != 0 && flags&syscall.O_TRUNC != 0 {
+		return syscall.ESTALE
+	}
+	if r.caller.UID == 0 && !r.thread().Has(unix.CAP_DAC_OVERRIDE) { // to the servers, user 0 has every capability
+		return syscall.ESTALE
+	}
+	if flags&syscall.O_TRUNC != 0 && found.Size > 0 && r.thread().MayBeSandboxed() {
 		return syscall.ESTALE
 	}
 	if found.UID == r.caller.UID {

@@ -47,3 +47,6 @@ func outerIDs(idMap []byte) (ranges []api.IDRange) {
 	}
 	return ranges
 }
+
+// MayBeSandboxed reports whether the thread has given up new privileges, as it must before it restricts itself by Landlock without any.
+func (t Thread) MayBeSandboxed() bool { return field(t.read("status"), "NoNewPrivs") == "1" }
