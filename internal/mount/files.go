@@ -210,15 +210,18 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	case fs.device.Severed(): // the caller has moved on, so what /proc has just shown may be of its next call
 		return syscall.ENOTCONN
 	case !synced && f.direct && (f.synced.isUnderWay() || mayBeginRecord(call, &part)):
-		return fs.takeWhole(r, f, part, false)
+		return fs.takeWhole(r, f, call, part, false)
 	case !synced:
 		return f.take(r, part, !f.direct && in.Flags&syscall.O_DIRECT == 0)
 	}
-	if err := fs.takeWhole(r, f, part, true); err != nil {
+	if err := fs.takeWhole(r, f, call, part, true); err != nil {
 		return err
 	}
 	fs.client.Between(r.inode, 0)
-	return f.SyncWrite(r.ctx) // no FSYNC follows a direct write
+	if err = f.SyncWrite(r.ctx); err != nil { // no FSYNC follows a direct write
+		f.synced.giveUp(call)
+	}
+	return err
 }
 
 // take puts a part in the draft. Cached says that the kernel has put it in its pages.

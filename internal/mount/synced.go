@@ -24,6 +24,7 @@ type syncedCall struct {
 	write   proc.VectoredWrite
 	arrived uint64 // of its bytes; 0 between calls
 	taken   uint64 // into the draft
+	givenUp bool   // while it was being published, so the kernel has not moved the offset at all
 }
 
 // A partID tells a part from those of other calls.
@@ -35,7 +36,7 @@ type partID struct {
 // mayBeginRecord reports whether more may follow a part. The kernel sends no more once its caller is killed, so such a call is fetched whole too.
 func mayBeginRecord(call proc.Call, part *client.Part) bool {
 	ends := 2 * call.Buffers() // each may lie in a page of its own
-	return ends > 0 && len(part.Data)/4096+ends >= maxPartPages || call.Number == unix.SYS_IO_SUBMIT && len(part.Data) == maxPartBytes
+	return ends > 0 && len(part.Data)/4096+ends >= maxPartPages || call.Number == unix.SYS_IO_SUBMIT && (part.Append || len(part.Data) == maxPartBytes)
 }
 
 func (s *syncedCall) isUnderWay() bool {
@@ -44,9 +45,15 @@ func (s *syncedCall) isUnderWay() bool {
 	return s.arrived > 0
 }
 
+func (s *syncedCall) giveUp(call proc.Call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.givenUp = call.Number == unix.SYS_WRITE || call.Number == unix.SYS_WRITEV
+}
+
 // takeWhole puts the part in the draft, with all that is seen to follow it, unless it is there already.
 // If it is to be synced, what was taken counts as a whole call.
-func (fs *filesystem) takeWhole(r *request, f *openFile, part client.Part, synced bool) (err error) {
+func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part client.Part, synced bool) (err error) {
 	s := &f.synced
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -55,7 +62,11 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, part client.Part, synce
 	}
 	serial, _ := fs.threads.WritesBefore(r.thread())
 	if id := (partID{r.thread(), serial, part.Offset}); s.arrived == 0 || s.next != id {
-		s.next, s.write, s.arrived, s.taken = id, r.thread().VectoredWrite(uint64(r.inode), part.Offset, part.Append), 0, 0
+		s.write = proc.VectoredWrite{}
+		if s.next != id || !call.IsCounted() { // or else it is in the middle of a call whose buffers could not be read
+			s.write = r.thread().VectoredWrite(call, uint64(r.inode), part.Offset, part.Append)
+		}
+		s.next, s.arrived, s.taken, s.givenUp = id, 0, 0, false
 	}
 	from, length := s.arrived, uint64(len(part.Data))
 	s.arrived, s.next.offset = from+length, s.next.offset+length
@@ -130,7 +141,10 @@ func (fs *filesystem) mendOffset(f *openFile) {
 		return
 	}
 	next, unsent := s.next, s.taken-min(s.taken, s.arrived)
-	underWay := s.arrived > 0
+	underWay, left := s.arrived > 0, next.offset
+	if s.givenUp {
+		left -= s.arrived
+	}
 	s.mu.Unlock()
 	if !underWay || unsent == 0 || !fs.countHasMoved(next.thread, next.serial) {
 		return
@@ -143,7 +157,7 @@ func (fs *filesystem) mendOffset(f *openFile) {
 			if handle != f.Handle {
 				return
 			}
-			if at, err := unix.Seek(fd, 0, unix.SEEK_CUR); err == nil && uint64(at) == next.offset {
+			if at, err := unix.Seek(fd, 0, unix.SEEK_CUR); err == nil && uint64(at) == left {
 				_, _ = unix.Seek(fd, int64(next.offset+unsent), unix.SEEK_SET) // the kernel let the call reach that far
 			}
 		})

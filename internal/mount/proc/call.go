@@ -202,8 +202,8 @@ type VectoredWrite struct {
 }
 
 // VectoredWrite returns the one that begins at that offset in the inode. It has no buffers if there is none to be seen.
-func (t Thread) VectoredWrite(inode, offset uint64, appends bool) VectoredWrite {
-	switch call, _ := t.AwaitBlocked(); call.Number {
+func (t Thread) VectoredWrite(call Call, inode, offset uint64, appends bool) VectoredWrite {
+	switch call.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		return t.writeOfBuffer(call.Args[1], call.Args[2])
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
