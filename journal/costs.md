@@ -2,6 +2,16 @@
 
 The format and the protocol rise to 3.
 
+Timed in turn on one quiet machine with 32 cores, by `SYSTEMS=Paddock LOADS="render jobstart trees" ROUNDS=1 compare/run`, three times each:
+
+| | `7e310c6` | `7a3e8f0` | Ratio of medians |
+|---|---|---|---|
+| Main job, files/s | 2,060, 2,259, 2,385 | 1,690, 1,695, 1,810 | 0.75 |
+| Job start, tasks/s | 331, 394, 363 | 140, 145, 148 | 0.40 |
+| Small trees, trees/s | 179, 187, 192 | 186, 229, 187 | 1.00 |
+
+We take most of that to be the end of lent names. The fixes were not timed one by one.
+
 | Fix | Cost in speed, availability or format |
 |---|---|
 | [A backup began on empty disks](bugs/bug-a-backup-began-on-empty-disks.md) | No backup begins between the finding of a loss by a proof and its repair. |
