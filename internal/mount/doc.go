@@ -56,6 +56,8 @@
 //	visitors.go  our own threads open a file to drop its pages, stat it to set its size, or take its lock
 //	routes.go    how they get to it without a lock that a program may hold
 //	attempts.go  how such a thread is given up on, if it needs a lock that the request's caller holds
+//	futexes.go   waking those who wait in a shared map
+//	longreads.go one state for a read of many requests
 //	followed.go  the sizes of files that are open for reading and have no delegation
 //	stores.go    what has been stored to maps is fetched before a rename, a syncfs or a stop
 //	targets.go   a read into a memory map is not lost when that map's pages are dropped
