@@ -57,23 +57,33 @@ func (h *heirs) remove(t *taker) {
 }
 
 // include reports whether the thread's process, or an ancestor of it, has the open file of a lost lock.
+// An ancestor does not count if it handed the file to the lock's taker, and has now closed that number and kept a copy, as a shell does for "{ ...; } 9>&-".
 func (h *heirs) include(caller proc.Thread) bool {
 	blameless := h.beginInquiry()
 	if blameless == nil {
 		return false
 	}
 	var line []proc.Process
+	withheld := false // by an ancestor, which is not blameless itself
 	for process := range caller.Lineage() {
 		if blameless.Contains(process) {
 			break
 		}
-		isLost := func(d proc.Descriptor) bool { return h.isLost(d, len(line) > 0) }
+		isLost := func(d proc.Descriptor) bool {
+			return h.isLost(d, func(t *taker) bool {
+				spares := len(line) > 0 && d.IsSetAside(t.handedDown)
+				withheld = withheld || spares
+				return spares
+			})
+		}
 		for range 2 { // a look can miss a descriptor that is being moved
 			if slices.ContainsFunc(process.Descriptors(), isLost) {
 				return true
 			}
 		}
-		line = append(line, process)
+		if !withheld {
+			line = append(line, process)
+		}
 	}
 	for _, process := range line {
 		blameless.Add(process, struct{}{})
@@ -99,12 +109,11 @@ func (h *heirs) beginInquiry() *lru.Cache[proc.Process, struct{}] {
 }
 
 // isLost takes a descriptor of a lost lock's file for the lock's own, unless it is known to be another.
-// An ancestor does not count if it handed the lock's file to its taker, and now withholds it from its children, as a shell does for "{ ...; } 9>&-".
-func (h *heirs) isLost(d proc.Descriptor, ofAncestor bool) bool {
+func (h *heirs) isLost(d proc.Descriptor, spares func(*taker) bool) bool {
 	h.mu.Lock()
 	locks := slices.Concat(h.lost[d.File], h.lost[proc.File{Device: d.Device}])
 	h.mu.Unlock()
-	locks = slices.DeleteFunc(locks, func(t *taker) bool { return ofAncestor && t.handedDown && d.ClosesOnExec() })
+	locks = slices.DeleteFunc(locks, spares)
 	if d.Device != h.device || len(locks) == 0 {
 		return slices.ContainsFunc(locks, (*taker).isStranded)
 	}

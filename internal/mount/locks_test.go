@@ -134,6 +134,19 @@ func TestALostLockBarsAJobThatOutlivesItsShell(t *testing.T) {
 	}
 }
 
+func TestALostLockBarsTheChildrenOfAShellThatRedirectsItsNumber(t *testing.T) {
+	t.Parallel()
+	c := smallCluster(t)
+	said := saysAfterARejoin(t, c, `exec 9>lock; flock 9; echo locked; read -r
+		{ mkdir apart && first=spared; } 9>&-
+		{ mkdir nested || second=barred; } 9>/dev/null
+		mkdir after || third=barred
+		echo $first $second $third`)
+	if said != "spared barred barred\n" {
+		t.Errorf("with the number closed, redirected and restored, the shell's children were %q", said)
+	}
+}
+
 func TestALostLockSparesWhoeverOpenedItsFileApart(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)

@@ -50,7 +50,8 @@ type taker struct {
 	note                string
 	of                  *takers
 	handle              *client.Handle // that a heritable lock of this mount belongs to
-	handedDown          bool           // another process opened that
+	// handedDown has the descriptors that an ancestor had of the file, if that opened it.
+	handedDown []proc.Descriptor
 	// opener is the note of an ancestor that opened the file, if that cannot be traced, and so is not found among the heirs.
 	opener *taker
 }
@@ -112,8 +113,8 @@ func (ts *takers) Note(pid uint32, inode paddock.Inode, heritable *client.Handle
 	t, suffix := &taker{Process: proc.Find(pid), device: ts.device, incarnation: ts.incarnation, inode: inode, of: ts}, ""
 	if heritable != nil {
 		opener := proc.Thread(heritable.Opener())
-		if t.handle, t.handedDown = heritable, !t.Has(opener); t.handedDown {
-			t.opener = ts.noteOpener(t, opener)
+		if t.handle = heritable; !t.Has(opener) {
+			ts.noteOpener(t, opener)
 		}
 		ts.heritable.Store(t, nil)
 		suffix = heritableSuffix
@@ -121,16 +122,17 @@ func (ts *takers) Note(pid uint32, inode paddock.Inode, heritable *client.Handle
 	return ts.write(t, suffix)
 }
 
-func (ts *takers) noteOpener(t *taker, opener proc.Thread) *taker {
+func (ts *takers) noteOpener(t *taker, opener proc.Thread) {
 	for process := range proc.Thread(t.PID).Lineage() {
 		if !process.Has(opener) {
 			continue
 		}
 		if _, known := process.HasOpen(t.device, uint64(t.inode)); !known {
-			return ts.write(&taker{Process: process, device: t.device, incarnation: t.incarnation, inode: t.inode, of: ts}, "")
+			t.opener = ts.write(&taker{Process: process, device: t.device, incarnation: t.incarnation, inode: t.inode, of: ts}, "")
 		}
+		t.handedDown = slices.DeleteFunc(process.Descriptors(), func(d proc.Descriptor) bool { return d.File != t.file() })
+		return
 	}
-	return nil
 }
 
 // Covers implements client.Taker.

@@ -54,10 +54,15 @@ func (d Descriptor) IsOpen() bool {
 	return err == nil && d.File == File{device, inode}
 }
 
-// ClosesOnExec reports whether it is seen to have FD_CLOEXEC.
-func (d Descriptor) ClosesOnExec() bool {
+// IsSetAside reports whether it is seen to have FD_CLOEXEC, while its process has nothing under the numbers of the originals.
+func (d Descriptor) IsSetAside(originals []Descriptor) bool {
+	for _, original := range originals {
+		if original.pid = d.pid; unix.Lstat(original.path(), new(unix.Stat_t)) != unix.ENOENT {
+			return false
+		}
+	}
 	flags, _ := strconv.ParseUint(field(Thread(d.pid).fdinfo(uint32(d.number)), "flags"), 8, 32)
-	return flags&unix.O_CLOEXEC != 0
+	return len(originals) > 0 && flags&unix.O_CLOEXEC != 0
 }
 
 // Copy gives the calling thread a descriptor of the same open file.
