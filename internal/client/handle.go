@@ -36,6 +36,8 @@ type Handle struct {
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
 	writer  writer
+	// lastWriter is the Thread whose bytes it accepted last.
+	lastWriter atomic.Uint32
 	// These say that a close has failed whose caller got the error, or did not. See closeFailed.
 	closedAloud, closedDeaf atomic.Bool
 	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
@@ -233,6 +235,7 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 		h.draft.awaitWithdrawal()
 	}
 	if err == nil && !part.Mapped {
+		h.lastWriter.Store(part.Author.Thread)
 		h.draft.noteWrite()
 	}
 	if err != nil && !part.Mapped {

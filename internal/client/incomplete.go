@@ -62,7 +62,12 @@ const (
 	GoesOn
 	// Fails gets none either, but is ending with a failure.
 	Fails
+	// Inherits gets none either, but is only a descendant of the writer, whose own close decides.
+	Inherits
 )
+
+// LastWriter returns the Thread whose bytes the handle accepted last, or 0.
+func (h *Handle) LastWriter() uint32 { return h.lastWriter.Load() }
 
 // closeFailed must come before the close returns, since its caller's next step may be on another node.
 //

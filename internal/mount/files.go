@@ -268,7 +268,8 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()
-	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, r.closer), f.DropLocks(r.ctx, in.LockOwner)))
+	closer := func() client.Closer { return r.closer(proc.Thread(f.LastWriter())) }
+	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, closer), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A new name must not overtake the bytes that were written before it. Otherwise a file that is renamed
@@ -74,13 +75,17 @@ func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
 }
 
 // closer is for a close that fails. An exit, an exec and dup2(2) also close descriptors, and return no error for that.
-func (r *request) closer() client.Closer {
-	switch t := r.thread(); {
+func (r *request) closer(writer proc.Thread) client.Closer {
+	t := r.thread()
+	switch {
 	case t.IsExecuting():
 	case t.IsIn(unix.SYS_CLOSE):
 		return client.Listens
 	case t.IsFailing():
 		return client.Fails
+	}
+	if t.DescendsFrom(writer) {
+		return client.Inherits
 	}
 	return client.GoesOn
 }

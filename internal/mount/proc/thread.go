@@ -75,6 +75,13 @@ func (t Thread) Within(process uint32) bool {
 	return false
 }
 
+// DescendsFrom reports whether the other thread belongs to an ancestor of this one's process. Like IsExecuting, it waits for no execve(2).
+func (t Thread) DescendsFrom(other Thread) bool {
+	parent, _ := strconv.ParseUint(field(t.read("status"), "PPid"), 10, 32)
+	process, err := strconv.ParseUint(field(other.read("status"), "Tgid"), 10, 32)
+	return err == nil && Thread(parent).Within(uint32(process))
+}
+
 // Uninterruptible reports whether the thread is in a sleep that no signal ends.
 func (t Thread) Uninterruptible() bool {
 	return strings.HasPrefix(field(t.read("status"), "State"), "D")
@@ -124,8 +131,11 @@ func (t Thread) AbandonsStat() bool {
 // process leaves the same, but it also stays among those that are pending for the process as a whole.
 func (t Thread) EndsUnasked() bool {
 	status := t.read("status")
-	fatal := signalsIn(status, "ShdPnd") &^ (unheeded(status) | signalsIn(status, "SigCgt"))
-	return signalsIn(status, "SigPnd")&signalSet(unix.SIGKILL) != 0 && fatal == 0
+	return signalsIn(status, "SigPnd")&signalSet(unix.SIGKILL) != 0 && fatalToProcess(status) == 0
+}
+
+func fatalToProcess(status []byte) uint64 {
+	return signalsIn(status, "ShdPnd") &^ (unheeded(status) | signalsIn(status, "SigCgt"))
 }
 
 var harmless = signalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
