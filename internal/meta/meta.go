@@ -137,7 +137,7 @@ func detoursToBlockServers(router *route.Router, own string) func(addr string) [
 func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) {
 	holders := lease.NewHolders(s)
 	var keeper *lease.Keeper
-	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace,
+	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace, Lease: cfg.Lease,
 		Pieces: check.NewRescuer(s, pool), AskToSeal: func(e paddock.Epoch, through paddock.Token) { keeper.AskToSeal(e, through) },
 		Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
 	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Router: s.Router(), Length: cfg.Lease, FenceArenas: arenas.Fence,

@@ -2,7 +2,9 @@ package arena
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -10,10 +12,25 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
-// recallPause spares each of a farm's waiting writers a scan of the tenures.
-const recallPause = time.Second
+const (
+	// recallPause spares each of a farm's waiting writers a scan of the tenures.
+	recallPause = time.Second
+	// recallSlack allows, after a lease has run out, for the fence and for the servers' next reports of their room.
+	recallSlack = 2 * time.Second
+)
 
 var errSetAside = fmt.Errorf("the room that is left is set aside for other writers, which are asked for it: %w", paddock.ErrBusy)
+
+// whyNoCredit has writers wait for a lease, in which each holder of credit either hears the recall or is fenced.
+// What is still out then counts as used: its seal may need a stopped partition, or the end of the very call that is waiting.
+func (t *term) whyNoCredit(ctx context.Context) error {
+	t.shortSince.CompareAndSwap(nil, new(time.Now()))
+	err := t.recallCredit(ctx)
+	if since := t.shortSince.Load(); err == nil && since != nil && time.Since(*since) > t.Lease+recallSlack {
+		return fmt.Errorf("the block servers are full, but for room that writers cannot give back: %w", syscall.ENOSPC)
+	}
+	return errors.Join(errSetAside, err)
+}
 
 // recallCredit asks for every tenure back, and so for the room that is set aside for it. A dead writer's returns with its fence.
 func (t *term) recallCredit(ctx context.Context) error {

@@ -53,11 +53,11 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	}
 	isUpkeep := block.MayUseReserve(wire.PeerOf(ctx))
 	site, err := t.findSite(request.Avoid, isUpkeep)
+	if errors.Is(err, errSetAside) {
+		err = t.whyNoCredit(ctx)
+	}
 	if errors.Is(err, syscall.ENOSPC) && !isUpkeep {
 		t.refusedAt.Store(new(time.Now()))
-	}
-	if errors.Is(err, errSetAside) {
-		err = errors.Join(err, t.recallCredit(ctx))
 	}
 	if err != nil {
 		return nil, err
@@ -76,6 +76,7 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", paddock.ErrBusy, err)
 	}
+	t.shortSince.Store(nil)
 	reply := &api.TakeArenaReply{Token: o.token, Start: o.tenure.Start, End: block.ArenaBytes, CreditBytes: creditBytes}
 	reply.Arena = o.tenure.Arena
 	for _, m := range site.servers {

@@ -59,6 +59,8 @@ type Config struct {
 	Pieces      Pieces // nil if there are no files
 	// AskToSeal tells an epoch, some time soon, that its tenures up to the token are wanted back. It goes with Pieces.
 	AskToSeal func(paddock.Epoch, paddock.Token)
+	// Lease is how long an epoch may go without renewing.
+	Lease time.Duration
 	// Grace is how long a block server may be down before its copies are rebuilt elsewhere. Zero means the default.
 	Grace   time.Duration
 	Seed    uint64
@@ -128,6 +130,8 @@ type term struct {
 	refusedAt atomic.Pointer[time.Time]
 	// recalledAt is when writers were last asked for their credit.
 	recalledAt atomic.Pointer[time.Time]
+	// shortSince is when a writer first had to wait for credit, or nil if an arena has been lent since.
+	shortSince atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	running sync.WaitGroup

@@ -23,3 +23,30 @@ func TestAWriterWaitsForAServerThatHasRoomUntilItIsLost(t *testing.T) {
 		f.expect(err, syscall.ENOSPC)
 	})
 }
+
+func TestAWriterWaitsForCreditOnlyWhileItMayReturn(t *testing.T) {
+	inFarm(t, 2, 2, func(f *farm) {
+		holder, writer := f.mount("mount1"), f.mount("mount2")
+		for range 2 { // one refusal must not cut the next wait short
+			f.setCapacities(diskBytes)
+			held := holder.take()
+			f.setCapacities(held.CreditBytes)
+			began := time.Now()
+			_, err := writer.tryTake()
+			f.expect(err, syscall.ENOSPC)
+			if time.Since(began) < time.Second {
+				f.Fatal("the holder had no time to give its credit back")
+			}
+			holder.seal(held)
+			time.Sleep(time.Second)
+			writer.seal(writer.take())
+		}
+	})
+}
+
+func (f *farm) setCapacities(bytes uint64) {
+	for _, disk := range f.disks {
+		disk.SetCapacity(int64(bytes))
+	}
+	time.Sleep(grace / 4)
+}
