@@ -40,6 +40,9 @@ func (c *Call) carryGuards(from, to, n node) {
 	since := n.TrashState().MovedAt
 	for dir := range c.upwardsFrom(from) {
 		if dir.id == to.id {
+			if since > n.TrashState().MovedAt { // n came below it with a directory that it now leaves
+				n.trashState().MovedAt = since
+			}
 			return
 		}
 		if dir.id == paddock.Root {

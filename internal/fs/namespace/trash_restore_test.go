@@ -164,3 +164,25 @@ func TestARenewedDirectoryOutlastsItsEntries(t *testing.T) {
 		t.Errorf("it is kept for %v", left)
 	}
 }
+
+func TestAMoveUpwardsChangesNobodysViewOfTheTrash(t *testing.T) {
+	tr := newTree(t, "show/", "seq/", "seq/shot/", "seq/shot/private", "seq/shot/before", "seq/shot/after")
+	tr.keep("", time.Hour)
+	tr.setMode("show", 0o700)
+	tr.setMode("seq", 0o740) // equal guards would be joined, with the time between them
+	tr.setMode("seq/shot", 0o777)
+	tr.must(tr.remove("seq/shot/private"))
+	tr.setMode("seq", 0o755)
+	tr.must(tr.remove("seq/shot/before"))
+	do(tr, (*Call).Rename, tr.renaming("seq", "show/seq", 0))
+	tr.must(tr.remove("show/seq/shot/after"))
+	tr.setMode("show", 0o755)
+	from := "show/seq/shot"
+	for _, dir := range []string{from, "show/shot", "shot"} {
+		do(tr, (*Call).Rename, tr.renaming(from, dir, 0))
+		if got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve(dir)}).Entries; len(got) != 1 || got[0].Name != "before" {
+			t.Errorf("in %s, a stranger sees %+v", dir, got)
+		}
+		from = dir
+	}
+}
