@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -218,7 +219,14 @@ func TestARestoreOfStoppedServersChecksEvenThoseThatWereAdded(t *testing.T) {
 				for _, b := range c.Blocks {
 					older[b] = b.BackUp()
 				}
-				c.Must(a.WriteFile("plate", pixels))
+				// One piece at a time, so that both disks have them in one order and a cut takes the same from each.
+				plate, err := a.Open("plate", os.O_WRONLY|os.O_CREATE)
+				c.Must(err)
+				for at := 0; at < len(pixels); at += 1 << 20 {
+					c.Must(plate.Write(pixels[at:at+1<<20], int64(at)))
+					c.Must(plate.Sync())
+				}
+				c.Must(plate.Close())
 				copies := c.copiesOf(a, "plate")
 				var mend func()
 				c.startOn(func() {
