@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoreOfStoppedServersChecksEvenThoseThatWereAdded`. Case: `restore-refuses-stopped-copies-without-block-disks`.
 
-**Cost.** One new call. Such a restore reads some hundreds of pieces, and a million extents of each partition at most; for format 2 it reads each saved partition once more. A file that was lost before the backup may make it need `--accept-loss`.
+**Cost.** One new call. Such a restore reads some hundreds of pieces, and a million extents of each partition at most; for format 2 it reads each saved partition once more. A file that was lost before the backup, and that fsck has not given up, may make it need `--accept-loss`.

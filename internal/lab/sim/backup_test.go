@@ -256,3 +256,25 @@ func TestARestoreOfStoppedServersChecksEvenThoseThatWereAdded(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreOfStoppedServersExcusesOnlyWhatWasGivenUp(t *testing.T) {
+	for _, rotten := range [][]string{{"lost"}, {"lost", "kept"}} {
+		scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+			c.publish(a, "lost")
+			c.publish(a, "kept")
+			copies := c.copiesOf(a, "lost")
+			c.changeOwner(a, "lost", func(owner *schema.Owner) { owner.Lost = true })
+			c.startOn(func() {
+				for _, b := range copies {
+					for _, name := range rotten {
+						b.Disk().Rot(patternOf(name))
+					}
+				}
+			})
+			restored, err := c.restoreTo("", false)
+			if len(rotten) == 1 && (err != nil || len(restored.Awaited) > 0) || len(rotten) > 1 && (err == nil || !strings.Contains(err.Error(), copies[0].Name)) {
+				c.Errorf("with %v rotten, the restore gave %+v, %v", rotten, restored, err)
+			}
+		})
+	}
+}

@@ -60,6 +60,12 @@ func (c DataCheck) checkPieces(ctx context.Context, source host.Source) (report 
 		named := blamed
 		if silent := slices.DeleteFunc(slices.Clone(holders), func(p part) bool { return p.sample != nil }); len(silent) > 0 {
 			holders, named = silent, awaited
+		} else if !slices.ContainsFunc(holders, func(p part) bool { return !blamed[p.Name] }) {
+			continue // which spares a reading of the partition
+		} else if isLost, err := f.wasGivenUp(ctx, source); err != nil {
+			return report, err
+		} else if isLost {
+			continue
 		}
 		for _, p := range holders {
 			named[p.Name] = true
@@ -88,41 +94,60 @@ func sample(ctx context.Context, source host.Source, r kv.Range, count int, visi
 	return err
 }
 
+// A filePiece is a piece of some file in the partition.
+type filePiece struct {
+	schema.Piece
+	partition paddock.Partition
+}
+
+// wasGivenUp reports whether the checker had called the piece lost before the copies were taken.
+func (p filePiece) wasGivenUp(ctx context.Context, source host.Source) (isLost bool, _ error) {
+	err := sample(ctx, source, kv.Prefix(schema.OwnerKey(p.partition, p.Arena, p.Offset)), 1, func(_ kv.Key, value []byte) {
+		owner := schema.Decoded[schema.Owner](value)
+		isLost = owner != nil && owner.Lost
+	})
+	return isLost, err
+}
+
 // samplePieces returns them in the order of their arenas.
-func samplePieces(ctx context.Context, source host.Source) ([]schema.Piece, error) {
-	found := make([][]schema.Piece, source.Partitions())
+func samplePieces(ctx context.Context, source host.Source) ([]filePiece, error) {
+	found := make([][]filePiece, source.Partitions())
 	var reading errgroup.Group
 	reading.SetLimit(partitionsAtOnce)
 	for p := range paddock.Partition(len(found)) {
 		reading.Go(func() error {
 			return sample(ctx, source, schema.Extents.In(p), max(sampledPieces/len(found), leastPieces), func(_ kv.Key, value []byte) {
 				if extent := schema.Decoded[schema.Extent](value); extent != nil {
-					found[p] = append(found[p], extent.Piece)
+					found[p] = append(found[p], filePiece{extent.Piece, p})
 				}
 			})
 		})
 	}
 	err := reading.Wait()
 	pieces := slices.Concat(found...)
-	slices.SortFunc(pieces, func(a, b schema.Piece) int { return cmp.Compare(a.Arena, b.Arena) })
+	slices.SortFunc(pieces, func(a, b filePiece) int { return cmp.Compare(a.Arena, b.Arena) })
 	return pieces, err
 }
 
 // A flawedPiece is sound on no server that answers.
 type flawedPiece struct {
-	arena paddock.ArenaID
+	filePiece
 	// Corrupt names the servers that have other bytes in its place. Holders is nil if its arena's record is unknown.
 	corrupt, holders []string
 }
 
-func (c DataCheck) verify(ctx context.Context, parts []part, pieces []schema.Piece) (flaws []flawedPiece, _ error) {
+func (c DataCheck) verify(ctx context.Context, parts []part, pieces []filePiece) (flaws []flawedPiece, _ error) {
+	var asked []schema.Piece
+	for _, p := range pieces {
+		asked = append(asked, p.Piece)
+	}
 	var mu sync.Mutex
 	isSound, corrupt := make([]bool, len(pieces)), make([][]string, len(pieces))
 	err := each(parts, func(p *part) error {
 		if p.sample == nil {
 			return nil
 		}
-		reply, err := block.Verify.Call(ctx, c.Pool.To(p.Addr), &block.VerifyRequest{Pieces: pieces})
+		reply, err := block.Verify.Call(ctx, c.Pool.To(p.Addr), &block.VerifyRequest{Pieces: asked})
 		mu.Lock()
 		defer mu.Unlock()
 		for i := 0; err == nil && i < len(pieces); i++ {
@@ -136,7 +161,7 @@ func (c DataCheck) verify(ctx context.Context, parts []part, pieces []schema.Pie
 	})
 	for i, piece := range pieces {
 		if !isSound[i] {
-			flaws = append(flaws, flawedPiece{arena: piece.Arena, corrupt: corrupt[i]})
+			flaws = append(flaws, flawedPiece{filePiece: piece, corrupt: corrupt[i]})
 		}
 	}
 	return flaws, err
@@ -144,14 +169,14 @@ func (c DataCheck) verify(ctx context.Context, parts []part, pieces []schema.Pie
 
 func findHolders(ctx context.Context, source host.Source, flaws []flawedPiece) error {
 	holders := map[paddock.ArenaID][]string{}
-	records := kv.Range{From: schema.ArenaKey(flaws[0].arena), To: schema.ArenaKey(flaws[len(flaws)-1].arena + 1)}
+	records := kv.Range{From: schema.ArenaKey(flaws[0].Arena), To: schema.ArenaKey(flaws[len(flaws)-1].Arena + 1)}
 	err := sample(ctx, source, records, recordsAtOnce, func(k kv.Key, value []byte) {
 		if record := schema.Decoded[schema.Arena](value); record != nil {
 			holders[schema.Number[paddock.ArenaID](k, 0)] = record.Copies
 		}
 	})
 	for i := range flaws {
-		flaws[i].holders = holders[flaws[i].arena]
+		flaws[i].holders = holders[flaws[i].Arena]
 	}
 	return err
 }
