@@ -63,23 +63,36 @@ func (f *file) readAfresh(ctx context.Context, s span, ahead *readAhead, placed 
 			p.fetchAll() // the buffer may hold bytes of a draft that has been dropped
 		}
 		err = p.carryOut(ctx, f, ahead)
-		stale := errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
-		lost := tries >= maxStaleMaps && !errors.Is(err, paddock.ErrUnavailable)
-		if !stale || lost || !wait.For(ctx, time.Duration(tries-1)*staleMapPause) {
+		if !f.awaitFreshMap(ctx, err, tries) {
 			return p.length, err
 		}
-		progressOf(ctx).restart()
 		last, dropsBeforeLast = p, drops
-		f.forgetWindows()
 	}
+}
+
+// awaitFreshMap reports whether a read that ended with err should start over, and prepares for that.
+func (f *file) awaitFreshMap(ctx context.Context, err error, tries int) bool {
+	stale := errors.Is(err, paddock.ErrGone) || errors.Is(err, paddock.ErrCorrupt)
+	lost := tries >= maxStaleMaps && !errors.Is(err, paddock.ErrUnavailable)
+	if !stale || lost || !wait.For(ctx, time.Duration(tries-1)*staleMapPause) {
+		return false
+	}
+	progressOf(ctx).restart()
+	f.forgetWindows()
+	return true
 }
 
 // appendsBefore reports whether unpublished appends may land below end. Only publishing them tells where.
 func (f *file) appendsBefore(end uint64) bool {
+	return f.hasPiece(func(p *piece) bool { return p.appended && p.start < end })
+}
+
+// hasPiece reports whether such a piece may yet be published.
+func (f *file) hasPiece(such func(*piece) bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	// A fence fails the draft a moment before its pieces are dropped.
-	return f.draft != nil && f.draft.failure() == nil && slices.ContainsFunc(f.draft.pieces, func(p *piece) bool { return p.appended && p.start < end })
+	return f.draft != nil && f.draft.failure() == nil && slices.ContainsFunc(f.draft.pieces, such)
 }
 
 // planOneState is planWhole for a single state of the file.

@@ -1,47 +1,51 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // The kernel asks for a long direct read in parts, and the file may change between two of them. The mount then reads the whole
-// call again, from one state, and stores that in the caller's memory. It answers the remaining parts from there.
+// call again, from one publication, and stores that in the caller's memory. It answers the remaining parts from there.
 
 // readersKept is more threads than are in a read at once.
 const readersKept = 1 << 14
 
+// A call is read again in steps of rereadStepBytes. All such calls together hold rereadBytes at most.
+const rereadStepBytes, rereadBytes = 4 << 20, 32 << 20
+
 type longReads struct {
 	latest *lru.Cache[proc.Thread, readPart]
-	memory *semaphore.Weighted // for calls that are being read again; the longest fits
+	memory *semaphore.Weighted // for calls that are being read again
 }
 
 // A readPart is one that more of its call may follow.
 type readPart struct {
-	file    *openFile
-	end     uint64
-	version uint64 // that the file had before it
+	file  *openFile
+	end   uint64
+	state client.ReadState // that the file had before it
 	// storedTo, if not 0, is where the call's bytes end, all of which are in its memory.
 	storedTo uint64
 }
 
 func newLongReads() longReads {
 	latest, _ := lru.New[proc.Thread, readPart](readersKept) // fails only for a size below 1
-	return longReads{latest, semaphore.NewWeighted(math.MaxInt32)}
+	return longReads{latest, semaphore.NewWeighted(rereadBytes)}
 }
 
 // readInOneState is readDirect for a request that may be a part of its call.
 func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offset uint64) (n int, err error) {
 	last, _ := fs.longReads.latest.Peek(r.thread())
-	part := readPart{file: f, end: offset + uint64(len(into)), version: f.LastAttr().Version}
+	part := readPart{file: f, end: offset + uint64(len(into)), state: f.ReadState(uint32(r.thread()))}
 	n, err = fs.readDirect(r, f, into, offset)
-	if err == nil && last.file == f && last.end == offset && (last.storedTo != 0 || last.version != f.LastAttr().Version) {
+	if err == nil && last.file == f && last.end == offset && (last.storedTo != 0 || !last.state.LastedUntil(f.ReadState(uint32(r.thread())))) {
 		n, part.storedTo, err = fs.mendRead(r, last, into, n)
 	}
 	if err == nil && n == len(into) && n >= maxPartPages {
@@ -77,25 +81,24 @@ func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_
 
 // readAgain leaves the earlier parts alone if the file has shrunk below their end, since the kernel has counted them.
 func (fs *filesystem) readAgain(r *request, last readPart, read proc.Read) (end uint64, err error) {
-	const growth = 1 << 20
-	for {
-		size := last.file.LastAttr().Size + growth
-		length := min(read.Length(), max(size, last.end)-read.Start)
-		if end, err = fs.storeRead(r, last, read, length); err != nil || end < read.Start+length || length == read.Length() {
-			return end, err
-		}
+	f, to, step := last.file, read.Start+read.Length(), int64(min(read.Length(), rereadStepBytes))
+	if err := f.record.TakeStores(r.ctx, read.Start, to); err != nil {
+		return 0, err
 	}
-}
-
-func (fs *filesystem) storeRead(r *request, last readPart, read proc.Read, length uint64) (end uint64, err error) {
-	if err := fs.longReads.memory.Acquire(r.ctx, int64(length)); err != nil {
+	if err := fs.longReads.memory.Acquire(r.ctx, step); err != nil {
 		return 0, fmt.Errorf("%v: %w", err, paddock.ErrUnavailable)
 	}
-	defer fs.longReads.memory.Release(int64(length))
-	whole := make([]byte, length)
-	n, err := fs.readDirect(r, last.file, whole, read.Start)
-	if end = read.Start + uint64(n); err != nil || end < last.end {
-		return end, err
+	store := func(offset uint64, data []byte) error {
+		if err := f.MayRead(r.ctx, r.caller); err != nil {
+			return err
+		}
+		return fs.reach(read.Targets(offset, data), r.thread().Fill)
 	}
-	return end, fs.reach(read.Targets(read.Start, whole[:n]), r.thread().Fill)
+	// This needs no delegation. If the call does, its latest part has had other nodes publish what they wrote before it.
+	end, err = f.Pour(r.ctx, client.Pouring{From: read.Start, To: to, Least: last.end, Buffer: make([]byte, step), Store: store})
+	fs.longReads.memory.Release(step)
+	if err != nil {
+		return 0, err
+	}
+	return end, cmp.Or(f.record.Extend(r.ctx), f.MayRead(r.ctx, r.caller))
 }
