@@ -4,61 +4,132 @@ The format and the protocol rise to 3.
 
 Timed in turn on one quiet machine with 32 cores, by `SYSTEMS=Paddock LOADS="render jobstart trees" ROUNDS=1 compare/run`, three times each:
 
-| | `7e310c6` | `7a3e8f0` | Ratio of medians |
+| | `7e310c6` | `73c7107` | Ratio of medians |
 |---|---|---|---|
-| Main job, files/s | 2,060, 2,259, 2,385 | 1,690, 1,695, 1,810 | 0.75 |
-| Job start, tasks/s | 331, 394, 363 | 140, 145, 148 | 0.40 |
-| Small trees, trees/s | 179, 187, 192 | 186, 229, 187 | 1.00 |
+| Main job, files/s | 2,007, 2,157, 2,259 | 1,587, 1,649, 1,783 | 0.76 |
+| Job start, tasks/s | 368, 345, 395 | 137, 126, 156 | 0.37 |
+| Small trees, trees/s | 188, 179, 229 | 185, 192, 199 | 1.02 |
 
-We take most of that to be the end of lent names. The fixes were not timed one by one.
+At `7a3e8f0` the ratios were already 0.75, 0.40 and 1.00. We take most of that to be the end of lent names. The fixes were not timed one by one.
 
 | Fix | Cost in speed, availability or format |
 |---|---|
+| [A background job wrote on without its lock](bugs/bug-a-background-job-wrote-on-without-its-lock.md) | While a lock is lost, the first change of each process reads its descriptors in `/proc`. |
 | [A backup began on empty disks](bugs/bug-a-backup-began-on-empty-disks.md) | No backup begins between the finding of a loss by a proof and its repair. |
+| [A backup began on old disks that had yet to be checked](bugs/bug-a-backup-began-on-unchecked-disks.md) | After all block servers have restarted, no backup begins until they have caught up. |
 | [A backup waited for a hung disk](bugs/bug-a-backup-waited-for-a-hung-disk.md) | None. |
+| [The room that a backup took emptied the trash](bugs/bug-a-backups-room-emptied-the-trash.md) | A backup needs that much more room on most replicas. While a server is full, each leader makes two more calls a second. |
+| [A whole backup of a busy farm of format 2 was refused](bugs/bug-a-busy-backup-of-format-2-was-refused.md) | None. |
+| [A block server confirmed writes after a disk was mounted over it](bugs/bug-a-covered-block-server-confirmed-writes.md) | One `stat` for each sync. |
+| [A create acted before the kernel had checked it](bugs/bug-a-create-acted-before-it-was-checked.md) | Whoever loses a race to create makes up to four more calls to a server. |
 | [A dead server kept an empty disk from being refilled from a third copy](bugs/bug-a-dead-server-held-up-a-refill.md) | Each pass of the healer compares those copies' ranges again until the dead server is back or removed. |
+| [A very deep tree stopped the trash's commands](bugs/bug-a-deep-tree-stopped-the-trash.md) | Paths of over 2,048 bytes need `/proc`. |
+| [A rebuild that did not fit kept its server full for good](bugs/bug-a-failed-rebuild-kept-its-room.md) | Discards are tried on a lost server until its arenas are proved, and not only until they are rebuilt. |
+| [A fenced node's failed task blocked its rerun](bugs/bug-a-fenced-nodes-failed-task-blocked-its-rerun.md) | A failed close reads a few more files in `/proc`. A fenced writer that ignores the error of its own `close` is not reported, whatever its children do. |
+| [A file that fsck had given up stopped a restore](bugs/bug-a-file-given-up-stopped-a-restore.md) | One more call for each lost piece in the sample, and for each server that is blamed. With a backup of format 2, each reads a saved partition. |
 | [A file that had lost writes was renamed into place](bugs/bug-a-file-that-lost-writes-was-renamed-into-place.md) | The output of a task that was killed after its writes were dropped cannot be moved aside until it is synced, written again or removed. |
+| [A freed file kept its shared delegations](bugs/bug-a-freed-file-kept-its-delegations.md) | One more read for each inode that is freed. |
 | [A full metadata disk failed only the close](bugs/bug-a-full-metadata-disk-failed-only-the-close.md) | A new last field in two replies, and one new call, which is made only while a disk is full. |
 | [A lost metadata server that returned on a full disk was given a share](bugs/bug-a-full-spare-server-was-given-a-share.md) | None. |
+| [A futex in a map was never woken](bugs/bug-a-futex-in-a-map-was-never-woken.md) | A look in `/proc` at each thread of those processes. Each waking takes the file's delegation for a moment. |
 | [A hung block disk passed for well while no mount wrote to it](bugs/bug-a-hung-disk-passed-for-well.md) | The volume's lock is taken twice more for each write and each commit. |
+| [A hung metadata disk filled the sound ones](bugs/bug-a-hung-metadata-disk-filled-the-others.md) | A follower that was unwell for longer than the log lasts needs a snapshot, and so does one that falls as far behind a leader with little room. |
+| [A metadata server whose disk hung kept its leads and its replicas](bugs/bug-a-hung-metadata-disk-passed-for-well.md) | A lock is taken twice for each read of a table that misses the cache. One new field in two messages. |
+| [A killed write left its offset behind, and a refused one dropped others](bugs/bug-a-killed-write-left-its-offset-behind.md) | One pass over all descriptors after such a kill. |
+| [A long write was left in part](bugs/bug-a-long-write-was-left-in-part.md) | Writes of about 1 MiB and more are copied twice more. |
+| [A loss counted as heard too soon](bugs/bug-a-loss-counted-as-heard-too-soon.md) | One more scan in a directory's rename. If a program's output was lost and its shell kept the descriptor, that file needs `sync FILE` before it can be moved aside. |
 | [A minority of seven metadata servers could take a partition's majority](bugs/bug-a-minority-of-seven-servers-could-take-a-partition.md) | With seven servers or more and the defaults, every change goes to nearly all of them, so more servers add no speed. |
+| [A move upwards hid a shot's trash](bugs/bug-a-move-upwards-hid-the-trash.md) | None. |
 | [A name could not be revoked without its file](bugs/bug-a-name-without-its-file-could-not-be-revoked.md) | None. |
+| [A nested lock block wrote on without its lock](bugs/bug-a-nested-lock-block-wrote-on-without-its-lock.md) | A lock on an inherited descriptor reads the opener's descriptors in `/proc` once more. |
+| [A new parent hid a shot's trash from its crew](bugs/bug-a-new-parent-hid-the-trash.md) | One more field in the record of a directory that has been moved. |
+| [A read from another mount missed its map](bugs/bug-a-read-from-another-mount-missed-its-map.md) | One `fcntl` for each read. While any mount of a machine has such a map, each read on the others looks in `/proc`. |
+| [A reader's close kept its lock](bugs/bug-a-readers-close-kept-its-lock.md) | One more request to the mount, and none to a server, for each close of a read-only file. So while the mount itself is paused, a reader's close, exit or exec waits for it, as a writer's does. |
+| [A reader's new size hid what an unseen call meant](bugs/bug-a-readers-size-hid-what-a-call-meant.md) | An unseen write over bytes that another node has just added can give `ESTALE` once, if another thread has read them. |
 | [A short write that found no room dropped the writes before it](bugs/bug-a-refused-short-write-dropped-earlier-ones.md) | None. |
 | [A rejoin blamed idle and new tasks](bugs/bug-a-rejoin-blamed-idle-and-new-tasks.md) | Ten looks a second at the other mounts, until they have answered. |
+| [A directory's rename waited for an unrelated partition](bugs/bug-a-rename-waited-for-an-unrelated-partition.md) | Such a rename takes a second, and a listing of its tree. A tree that never stops changing still waits. |
+| [The repair after an accepted loss named nothing](bugs/bug-a-repair-after-an-accepted-loss-named-nothing.md) | That repair reads all the data. |
+| [A restore brought back a revoked credential](bugs/bug-a-restore-brought-back-a-revoked-credential.md) | One more small file for each metadata server. |
+| [A restore expired the backup's trash](bugs/bug-a-restore-expired-the-trash.md) | After a restore, entries stay up to twice as long. A directory's record has one more field. |
 | [A restore freed files that had moved on later disks](bugs/bug-a-restore-freed-files-that-had-moved-on-later-disks.md) | One stored counter for each block server, and one more transaction for each server in a sweep. |
+| [`trash restore` kept quiet about two kinds of gap](bugs/bug-a-restore-kept-quiet-about-two-gaps.md) | Expiries write a directory's record up to 16 times in each length of its policy. Where files are deleted all the time, a restore without `--since` exits with 1. |
 | [A restore of crashed servers went back unasked](bugs/bug-a-restore-of-crashed-servers-went-back-unasked.md) | Some copies of running servers now need `--to backup`. |
 | [A restore took an earlier night's metadata](bugs/bug-a-restore-took-an-earlier-nights-metadata.md) | The manifest and the protocol grew. A restore reads the saved partitions twice, and needs block servers. `begin` scans the arenas twice, and each block server reads its journal and 64 MiB. |
+| [A restore of stopped servers took empty or older block disks](bugs/bug-a-restore-took-empty-block-disks.md) | One new call. Such a restore reads some hundreds of pieces, and a million extents of each partition at most; for format 2 it reads each saved partition once more. A file that was lost before the backup, and that fsck has not given up, may make it need `--accept-loss`. |
 | [`trash restore` exited with 0 for part of a tree, or the wrong one](bugs/bug-a-restore-was-partial-in-silence.md) | New last fields in a directory's record and in a listing. Eviction, and the expiry of a deleted tree, write the directory's record. |
+| [A revocation without a file missed a fast clock's credential](bugs/bug-a-revocation-missed-a-fast-clocks-credential.md) | One more small file for each name. |
+| [A rotten file in the trash stopped every backup](bugs/bug-a-rotten-file-in-the-trash-stopped-backups.md) | None. |
+| [A salvage could restore a filesystem that was in use](bugs/bug-a-salvage-restored-beside-mounts.md) | Such a salvage waits a few seconds longer. |
+| [A sandbox did not stop `trash restore`](bugs/bug-a-sandbox-did-not-stop-a-restore.md) | One more look-up for each entry. An older `paddock` cannot restore through a newer mount. Restoring a block device needs `CAP_MKNOD`. |
+| [A create's last try emptied a file that its caller might not write](bugs/bug-a-second-create-emptied-a-forbidden-file.md) | In that race such callers get `ESTALE` even if the open was allowed. A refusal by SELinux or AppArmor, or by a Landlock that root entered without `no_new_privs`, can still come after the truncation. |
+| [A second part passed for a write's first](bugs/bug-a-second-part-passed-for-a-writes-first.md) | None. |
+| [A restore that was run again said that data was lost](bugs/bug-a-second-restore-missed-the-pins.md) | A block server that starts late on its copy waits while any partition has no leader. |
 | [A server on a busy copy went unseen](bugs/bug-a-server-on-a-busy-copy-went-unseen.md) | None. |
-| [A shared map went back in time](bugs/bug-a-shared-map-went-back-in-time.md) | A mapped file gives back its delegation after an unlock. |
+| [A metadata server ran on without its directory](bugs/bug-a-server-ran-on-without-its-directory.md) | None. |
+| [A shared map went back in time](bugs/bug-a-shared-map-went-back-in-time.md) | A mapped file gives back its delegation after an unlock, and its first map takes one more commit. Nobody can know whether the dead node had stored, so its death within about half a second of a query also ends the database's other users. Three fields in the inode's record, and three in requests. |
 | [A shell wrote on after it had lost its lock](bugs/bug-a-shell-wrote-on-after-losing-its-lock.md) | One pass over all descriptors at such a rejoin or start. A process that merely has the file open is barred too, until it closes it. Heirs that the mount may not trace are not found. |
+| [A squashed root's stat dropped other users' names](bugs/bug-a-squashed-roots-stat-dropped-names.md) | One reading of a stack for each step of a squashed root into a directory where it lacks any right. A mount that cannot read stacks still has the bug. |
 | [A stalled leader went on renewing leases, and its successor fenced every mount](bugs/bug-a-stalled-leader-went-on-renewing.md) | Mounts repeat their renewals while the store takes over a tenth of a lease to answer. No silence counts meanwhile. |
 | [A stalled log output had every mount fenced](bugs/bug-a-stalled-log-fenced-every-mount.md) | A stalled log drops what comes after 4,096 lines, and says how many. |
+| [A stat waited for a reader's page](bugs/bug-a-stat-waited-for-a-readers-page.md) | One notice for each such reply. |
 | [A witness went back together with the disk that it answered for](bugs/bug-a-witness-went-back-with-its-server.md) | Where metadata and block servers share three failure domains, one that boots while another is down waits for it, or for `paddock meta vouch`. Nothing that is up can tell that from the run above. Two new fields in an exchange of marks. An abandoned history takes room until it is deleted. |
 | [Absent servers, pinned room and a repack emptied the trash](bugs/bug-absent-servers-emptied-the-trash.md) | The trash gives way 3 s later for block servers, and 10 s later for metadata servers. One new call, and one new field in a block server's description. |
+| [A filesystem that had grown did not outlast every minority](bugs/bug-added-servers-brought-no-replicas.md) | With the defaults, added servers bring safety, and neither speed nor room. One new field in `cluster.json`. |
 | [An earlier pass cleared a loss that had been found](bugs/bug-an-earlier-pass-cleared-a-found-loss.md) | Two stored fields, and one in a message. |
+| [An election left full devices uncompacted until the daily scrub](bugs/bug-an-election-stopped-compaction-of-full-devices.md) | One more question to each block server every 20 s, and one listing for each term in which it is cramped. |
 | [An empty server spread a later roster after a restore](bugs/bug-an-empty-server-spread-a-later-roster.md) | None. |
+| [An exec waited for its own close](bugs/bug-an-exec-waited-for-its-own-close.md) | One more reading of `/proc` for a close that fails, or may have stores to fetch. |
+| [A directory that was opened showed the trash below it](bugs/bug-an-opened-directory-showed-its-old-trash.md) | A private directory's record grows by a few dozen bytes with each new mode or owner, 16 times at most. |
+| [A copy that had nowhere to go held up the rebuild of another](bugs/bug-an-unmovable-copy-held-up-another.md) | None. |
 | [A revocation that was not saved was confirmed](bugs/bug-an-unsaved-revocation-was-confirmed.md) | None. |
 | [An upgrade from format 1 revived an abandoned history](bugs/bug-an-upgrade-revived-an-abandoned-history.md) | One new last field in each boot of a lineage. |
 | [Another mount renamed a file that had lost writes](bugs/bug-another-mount-renamed-a-file-that-lost-writes.md) | One byte in each inode, in a new last field, and one new call. |
+| [Another node overwrote a running program](bugs/bug-another-node-overwrote-a-running-program.md) | A commit when a node starts a program that it is not running yet, and one after the last has ended. One more scan for each open for writing. A dead node's programs cannot be overwritten for a lease. |
+| [Calls waited without bound for lent names](bugs/bug-calls-waited-for-lent-names.md) | Each directory along a path is a request to the mount again, which answers from its cache. |
 | [Copies served before a restore](bugs/bug-copies-served-before-a-restore.md) | The note has a third line. If most metadata servers lose their notes and restart during a backup, they wait for `restore --to latest`. |
+| [Room that was set aside for dead mounts refused a write](bugs/bug-dead-mounts-credit-refused-a-write.md) | On disks that are about to fill, a write may wait for a renewal, or for a dead mount's lease, before it gets `ENOSPC`. |
+| [Each dead writer cost a scan of every extent](bugs/bug-each-dead-writer-cost-a-scan.md) | A lone scan takes longer, so a lone dead writer's room returns later. The request for a page names several arenas. |
+| [Each try to rejoin began its wait again](bugs/bug-each-rejoin-began-its-wait-again.md) | None. Such a mount still needs more than one try. |
 | [The bytes of an emptied file missed the trash](bugs/bug-emptied-bytes-missed-the-trash.md) | A row for each name, up to 1,024. |
 | [fsck made lost+found without a trash, and gave deleted files no path](bugs/bug-fsck-ignored-the-trash.md) | None. |
+| [On full disks a writer waited for credit that could not return](bugs/bug-full-disks-kept-a-writer-waiting-for-credit.md) | Credit that cannot return is refused to writers, though `df` shows it as free. A mount whose patience is shorter than the wait still gives `EIO`. Giving credit back without a seal would end both. |
+| [Two guesses for untraced callers showed](bugs/bug-guesses-for-untraced-callers-showed.md) | An untraced write through the kernel's pages takes the file's delegation if it is the first since a `stat`. |
 | [Holes that were exact to the byte made ordinary tools zero or miscopy data](bugs/bug-holes-finer-than-a-block-misled-tools.md) | A sparse copy carries up to 128 KiB of zeros at each edge of a hole. |
+| [A block server whose reads hung passed for well](bugs/bug-hung-block-reads-passed-for-well.md) | A lock is taken twice more for each read. A disk whose queue is 10 s long counts as hung. |
 | [Lost locks slowed every other task](bugs/bug-lost-locks-slowed-every-other-task.md) | None. |
 | [A million open files stopped all freeing](bugs/bug-many-open-files-stopped-all-freeing.md) | One more field in a message. |
 | [New files had every copy on disks that were only mount points](bugs/bug-new-files-went-to-bare-mount-points.md) | If every block disk is lost at once, writes wait until `fsck --repair` has recorded the loss, or the damaged files are deleted. Three new last fields in a block server's record, and one in its status. |
 | [The NFS export believed any user](bugs/bug-nfs-believed-any-user.md) | The operator must name the workstations. macOS needs the mount option `resvport`. |
 | [NFS confirmed writes that a fence had dropped](bugs/bug-nfs-confirmed-lost-writes.md) | Each NFS write waits for a publication. |
+| [NFS let in those whom an ACL kept out](bugs/bug-nfs-ignored-acls.md) | Each use of an inode that has an ACL makes requests of the mount, and root's read /proc twice. Over NFS only one of an ACL's groups has its rights. |
 | [NFS listings skipped and repeated files that nobody had touched](bugs/bug-nfs-listings-skipped-and-repeated.md) | A SHA-256 for each listed name, and 10 to 25 MB a mount. Offsets need 64 bits, as inode numbers do. |
+| [Disks that all went back by a few seconds were believed](bugs/bug-notes-were-five-seconds-behind.md) | Up to a hundred small unsynced writes a second. A disk that lacks only its last second is now known to be old, and is refilled. If most of a partition's disks do, it waits for a restore or a salvage. |
+| [Old copies of block disks took the only copies of new files](bugs/bug-old-block-disks-took-the-only-copies.md) | A new kind of record in a block server's journal, of 17 bytes a sync, and a sync a minute on an idle disk. One transaction a second while anything is written. New last fields in a server's record and description. |
 | [One fast clock expired the trash](bugs/bug-one-fast-clock-expired-the-trash.md) | One call to each metadata server in a pass that finds something expired, and a second's wait if one is silent. |
-| [An open backup filled the disks, and raised no alert](bugs/bug-pinned-room-was-not-counted.md) | Room that only compaction frees waits for the backup's end, even if it was written since the backup began. |
+| [One slow clock expired the trash](bugs/bug-one-slow-clock-expired-the-trash.md) | A delete under a policy reads one more key. Each leader asks each metadata server for its time once a minute. |
+| [Healthy servers held elections under load](bugs/bug-overload-brought-elections.md) | A leader that dies while a server is overloaded is replaced after up to 4 s, and not 0.4. One new last field in a report. |
+| [An open backup filled the disks, and raised no alert](bugs/bug-pinned-room-was-not-counted.md) | One more call to each copy of an arena that is compacted, and a new last field in its reply. |
+| [Readers got bytes that were not the file's](bugs/bug-readers-got-bytes-that-were-not-the-files.md) | A change waits for a held mount that maps the file, 4 s at most, and for an aborted one 2.5 s. A long read that meets a change is made twice, in a buffer of its length. A mount that maps a file which was once mapped for storing asks a server at each read. |
 | [Recalls and the kernel waited for each other](bugs/bug-recalls-and-the-kernel-waited-for-each-other.md) | Not timed by itself. |
+| [Mount points that lacked nothing passed for disks](bugs/bug-refilled-mount-points-passed-for-disks.md) | Whoever gives up a disk for the directory under it must move the data to another path. One new last field in a block server's record, two in its description and one in its status. |
 | [`paddock rm` and `trash` went round the kernel's checks](bugs/bug-rm-and-trash-went-round-the-kernel.md) | `paddock rm` takes a transaction for each name, not for 200, so in one directory it is no faster than `rm`. One call leaves the protocol. |
+| [seekdir lost its place](bugs/bug-seekdir-lost-its-place.md) | A seek hashes up to about 4,600 names. Offsets have 60 bits of hash, and 30 in a 32-bit program. One that is built without large-file support gets `EOVERFLOW` from `readdir`, as 64-bit inode numbers already gave it. |
+| [syncfs passed over stores to a map](bugs/bug-syncfs-passed-over-stores.md) | On those kernels the mount holds a loop device, and `sync` waits for it. No signal ends that wait: the patience does, or the mount's death. A failure is always `EIO`, and the kernel logs it as the loop device's. Stores are also published about twice a minute, when the kernel writes the page by itself. |
 | [The checks of a restore had gaps](bugs/bug-the-checks-of-a-restore-had-gaps.md) | A restore of stopped servers waits 3 s for a block server that is down. Without sums, a device that was copied in part, or not at all, still passes. |
+| [The kernel judged by an old ACL or mode](bugs/bug-the-kernel-judged-by-old-rights.md) | Each check against an ACL makes two requests and a notice. The first use of a node after another mount's `chmod` or `chown` starts a thread, and may ask a server once more. |
+| [".." did not follow another node's move](bugs/bug-the-parent-did-not-follow-a-move.md) | Two more fields in the protocol's attributes. The first call in a moved directory waits for two questions about each directory above it. `getcwd` makes no request, so it shows the old path until some call has used the directory. |
+| [The scrubber took a huge directory in one slice](bugs/bug-the-scrubber-took-a-directory-whole.md) | One more field in the cursor, and in a slice and its reply. |
 | [The trash gave users files that they could never reach](bugs/bug-the-trash-opened-private-files.md) | Up to 16 guards in a directory's record. Moving a directory under a policy, and listing or restoring another user's file, read the directories above, and so need their partitions. Moves before the upgrade left no guards. |
 | [The trash gave up too much, or nothing](bugs/bug-the-trash-was-weighed-wrongly.md) | A pass sorts its entries. Each deleted hard link across partitions costs it a read, and 2 ms more of rest. |
 | [`trash set` did not return on a busy farm](bugs/bug-trash-set-never-returned.md) | Setting an unchanged policy walks the tree. One new call between servers. It still waits for other `set`s that are under way. |
+| [Two more ways showed a private trash](bugs/bug-two-more-ways-showed-a-private-trash.md) | Moving a directory with subdirectories to another parent reads, and waits for, the partitions above its old place, even with no trash. |
+| [Two quick renames detached mounts](bugs/bug-two-quick-renames-detached-mounts.md) | Those directories count as having mounts for 5 s, even after an unmount. The wait is bounded, so a look-up that is kept off its processor for a second can still detach them. |
+| [One long read took a mount far past its memory](bugs/long-read-keeps-to-the-mounts-memory.md) | One more question to a metadata server for each call that is read again. The call fails if the file is meanwhile truncated below the parts that the kernel has counted and its bytes are freed, since those parts have been overwritten by then. |
+| [One long read had parts of two writes of its own mount](bugs/one-long-read-sees-one-state-beside-a-local-writer.md) | A read of more than 1 MB that races a write on its own mount waits for a publication. |
+| [What was saved through Samba shut out the rest of the crew](bugs/open-samba-shuts-out-the-crew.md) | A new file takes its read and write bits from its directory. |
+| [The unit's mount could not be remounted, and held up logins](bugs/units-mount-was-not-remounted.md) | A service that relied on `After=remote-fs.target` must name the unit. |
+| [A user could not make a whiteout](bugs/whiteout-needed-root.md) | None. |
 
 # What the fixes since `f7c9a75` cost
 
