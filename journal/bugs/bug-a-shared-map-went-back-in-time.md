@@ -15,7 +15,7 @@ only fill their own parts of a file, whenever a neighbour died.
 
 An independent test of that fix found more. The index could be handed over before the unsynced log that it told of, so a map's release now waits for the mount's other delegated writes (`sqlite-index-runs-ahead-of-no-log`).
 A mount that stopped in order counted as dead, and now gives its maps' delegations back (`orderly-stop-kills-no-database-user`). An unlock missed a loss from before its lock (`unlock-tells-of-a-map-that-went-back`).
-A file still counts as mapped after its last map has gone: nothing orders the answers that would set and clear that.
+A file counted as mapped for good. It now does only until it is changed without a delegation (`once-mapped-file-can-be-locked-after-a-death`). To clear that at a release would be unsafe, since only a new version orders the answers.
 
 **Test.** `client/loststores_test.go`, `sqlite-commits-outlast-a-sudden-death`, `sqlite-commits-outlast-their-node`, `sqlite-wal-outlasts-full-disks`, `scattered-stores-outlast-a-long-outage`.
 

@@ -125,5 +125,7 @@ func (n node) mayChangeBytes(tx kv.Tx, epoch paddock.Epoch) error {
 		return api.ErrDelegated
 	}
 	n.forfeitIfVoid(tx)
+	// No other node has pages. The change's new version keeps a late answer from telling a mount that the file is still noted as mapped.
+	n.Mapped = n.Mapped && n.Writer == epoch
 	return nil
 }
