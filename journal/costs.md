@@ -14,6 +14,7 @@ At `7a3e8f0` the ratios were already 0.75, 0.40 and 1.00. We take most of that t
 
 | Fix | Cost in speed, availability or format |
 |---|---|
+| [A late revocation took a later delegation](bugs/bug-a-late-revocation-took-a-later-grant.md) | A row of Readers holds the time of its grant, where it held 1; old rows need no change. A claim reads one more key for each holder. |
 | [A background job wrote on without its lock](bugs/bug-a-background-job-wrote-on-without-its-lock.md) | While a lock is lost, the first change of each process reads its descriptors in `/proc`. |
 | [A backup began on empty disks](bugs/bug-a-backup-began-on-empty-disks.md) | No backup begins between the finding of a loss by a proof and its repair. |
 | [A backup began on old disks that had yet to be checked](bugs/bug-a-backup-began-on-unchecked-disks.md) | After all block servers have restarted, no backup begins until they have caught up. |

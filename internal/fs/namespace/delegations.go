@@ -36,7 +36,9 @@ func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
 		file.forfeit(c.Tx)
 	}
 	if r.Mode == api.Shared {
-		c.Tx.Put(row, kv.CounterValue(1))
+		if c.Tx.Get(row) == nil {
+			c.Tx.Put(row, kv.CounterValue(max(c.Now, 1)))
+		}
 		c.Tx.Put(schema.ReaderKey(file.id, 0), kv.CounterValue(1))
 		file.setWriter(c.Tx, 0)
 		return file.attr(), nil
@@ -58,10 +60,15 @@ func (c *Call) InTheWay(r *api.ClaimRequest) ([]paddock.Epoch, error) {
 	return live, nil
 }
 
+// GrantOf tells the holder's shared delegation from its earlier and later ones. It is zero if there is none.
+func GrantOf(tx kv.Tx, id paddock.Inode, holder paddock.Epoch) int64 {
+	return kv.Counter(tx.Get(schema.ReaderKey(id, holder)))
+}
+
 // Revoke ends a delegation that its holder has been slow to release. An exclusive one may guard
 // unpublished bytes, so it stays, unless its epoch is over and a salvage or damage has hidden that from this partition.
-func Revoke(tx kv.Tx, id paddock.Inode, holder paddock.Epoch) {
-	if tx.Get(schema.ReaderKey(id, holder)) != nil || fenceRecorded(tx, holder) {
+func Revoke(tx kv.Tx, id paddock.Inode, holder paddock.Epoch, grant int64) {
+	if grant != 0 && GrantOf(tx, id, holder) == grant || fenceRecorded(tx, holder) {
 		release(tx, id, holder, true)
 	}
 }

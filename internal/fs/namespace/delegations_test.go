@@ -46,7 +46,7 @@ func TestADelegationKeepsOthersFromChangingBytesUntilItsEpochIsFenced(t *testing
 func TestOnlyASharedDelegationIsRevokedFromALiveEpochAndThenCannotBeUpgraded(t *testing.T) {
 	f := newFile(t)
 	f.setEpoch(1, schema.Live)
-	revoke := func(tx kv.Tx) { Revoke(tx, f.id, 1) }
+	revoke := func(tx kv.Tx) { Revoke(tx, f.id, 1, GrantOf(tx, f.id, 1)) }
 	upgrade := api.DelegateRequest{Change: by(1), Inode: f.id, Mode: api.Exclusive, Upgrade: true}
 	f.must(f.delegate(1, api.Shared))
 	f.update(revoke)
@@ -54,6 +54,18 @@ func TestOnlyASharedDelegationIsRevokedFromALiveEpochAndThenCannotBeUpgraded(t *
 	f.must(f.delegate(1, api.Shared))
 	f.must(try(f.tree, (*Call).Delegate, upgrade))
 	f.update(revoke)
+	f.expectChanges(2, api.ErrDelegated)
+}
+
+func TestALateRevocationSparesALaterGrant(t *testing.T) {
+	f := newFile(t)
+	f.setEpoch(1, schema.Live)
+	f.must(f.delegate(1, api.Exclusive))
+	var grant int64
+	f.update(func(tx kv.Tx) { grant = GrantOf(tx, f.id, 1) })
+	f.must(f.delegate(1, api.NoDelegation))
+	f.must(f.delegate(1, api.Shared))
+	f.update(func(tx kv.Tx) { Revoke(tx, f.id, 1, grant) })
 	f.expectChanges(2, api.ErrDelegated)
 }
 

@@ -129,18 +129,22 @@ func (a *Arbiter) awaitTurn(ctx context.Context, q *queues, c *claim, r *api.Cla
 // clearWay recalls what is in the way of a claim whose turn it is, and reports whether nothing was.
 func (a *Arbiter) clearWay(ctx context.Context, q *queues, c *claim, r *api.ClaimRequest) (clear bool, err error) {
 	var holders []paddock.Epoch
+	grants := map[paddock.Epoch]int64{}
 	err = a.viewAs(ctx, r.Inode.Partition(), r.Epoch, func(tx kv.Tx) (err error) {
 		call := namespace.Call{Tx: tx, Squashed: wire.PeerOf(ctx).SquashRoot}
 		holders, err = call.InTheWay(r)
+		for _, holder := range holders {
+			grants[holder] = namespace.GrantOf(tx, r.Inode, holder)
+		}
 		return err
 	})
 	if err != nil {
 		return false, err
 	}
-	if overdue := q.recall(c, holders, time.Now(), a.lease); len(overdue) > 0 {
+	if overdue := q.recall(c, holders, grants, time.Now(), a.lease); len(overdue) > 0 {
 		err = a.db.Update(ctx, r.Inode.Partition(), func(tx kv.Tx) error {
 			for _, holder := range overdue {
-				namespace.Revoke(tx, r.Inode, holder)
+				namespace.Revoke(tx, r.Inode, holder, grants[holder])
 			}
 			return nil
 		})

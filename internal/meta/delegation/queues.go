@@ -33,8 +33,13 @@ type queues struct {
 
 type queue struct {
 	file     paddock.Inode
-	claims   []*claim                    // the oldest first, and one for each epoch at most
-	recalled map[paddock.Epoch]time.Time // since when
+	claims   []*claim // the oldest first, and one for each epoch at most
+	recalled map[paddock.Epoch]recall
+}
+
+type recall struct {
+	grant int64 // see namespace.GrantOf
+	since time.Time
 }
 
 type claim struct {
@@ -63,7 +68,7 @@ func (qs *queues) join(r api.ClaimRequest, credential string, now time.Time) (*c
 	defer qs.mu.Unlock()
 	q := qs.byFile[r.Inode]
 	if q == nil {
-		q = &queue{file: r.Inode, recalled: map[paddock.Epoch]time.Time{}}
+		q = &queue{file: r.Inode, recalled: map[paddock.Epoch]recall{}}
 	}
 	c := q.claimOf(r.Epoch)
 	if c == nil {
@@ -174,7 +179,7 @@ func (qs *queues) remove(q *queue, chosen func(*claim) bool) {
 }
 
 // recall takes note of all the holders that are in a claim's way. It returns those that were recalled more than timeout ago.
-func (qs *queues) recall(c *claim, holders []paddock.Epoch, now time.Time, timeout time.Duration) (overdue []paddock.Epoch) {
+func (qs *queues) recall(c *claim, holders []paddock.Epoch, grants map[paddock.Epoch]int64, now time.Time, timeout time.Duration) (overdue []paddock.Epoch) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	q := qs.byFile[c.Inode]
@@ -192,12 +197,15 @@ func (qs *queues) recall(c *claim, holders []paddock.Epoch, now time.Time, timeo
 		}
 	}
 	for _, holder := range holders {
-		switch since, recalled := q.recalled[holder]; {
-		case recalled && now.Sub(since) > timeout:
+		if q.recalled[holder].grant != grants[holder] {
+			qs.endRecall(q, holder) // its release went unheard here
+		}
+		switch last, recalled := q.recalled[holder]; {
+		case recalled && now.Sub(last.since) > timeout:
 			overdue = append(overdue, holder)
 		case !recalled && qs.recalls < maxRecalls:
 			qs.recalls++
-			q.recalled[holder] = now
+			q.recalled[holder] = recall{grants[holder], now}
 			box := qs.inboxOf(holder)
 			box.files[q.file] = struct{}{}
 			box.news.Ring()

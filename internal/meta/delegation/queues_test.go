@@ -38,7 +38,7 @@ func TestSharedClaimsGoTogetherButPassNoExclusiveOne(t *testing.T) {
 func TestAClaimantThatNeverTakesItsTurnLosesIt(t *testing.T) {
 	qs := newQueues()
 	for now := start; !now.After(start.Add(keepPlace + claimHold)); now = now.Add(claimHold) {
-		qs.recall(claimAt(t, qs, 1, api.Shared, now), nil, now, time.Minute)
+		qs.recall(claimAt(t, qs, 1, api.Shared, now), nil, nil, now, time.Minute)
 		claimAt(t, qs, 2, api.Exclusive, now)
 		qs.expire(now)
 	}
@@ -50,10 +50,10 @@ func TestAClaimantThatNeverTakesItsTurnLosesIt(t *testing.T) {
 func TestAHolderIsOverdueOnlyOnceItsOwnRecallIsOld(t *testing.T) {
 	qs := newQueues()
 	c := claimAt(t, qs, 1, api.Exclusive, start)
-	qs.recall(c, []paddock.Epoch{2, 3}, start, time.Minute)
+	qs.recall(c, []paddock.Epoch{2, 3}, nil, start, time.Minute)
 	qs.changed(file, 2, api.NoDelegation)
 	qs.changed(file, 3, api.Shared)
-	if overdue := qs.recall(c, []paddock.Epoch{2, 3, 4}, start.Add(time.Hour), time.Minute); !slices.Equal(overdue, []paddock.Epoch{3}) {
+	if overdue := qs.recall(c, []paddock.Epoch{2, 3, 4}, nil, start.Add(time.Hour), time.Minute); !slices.Equal(overdue, []paddock.Epoch{3}) {
 		t.Errorf("%v are overdue", overdue)
 	}
 }
@@ -66,9 +66,22 @@ func TestClaimsAreBoundedByCredentialAndLeaveNothingBehind(t *testing.T) {
 			t.Fatalf("claim %d: %v", i, err)
 		}
 	}
-	qs.recall(claimAt(t, qs, 2, api.Exclusive, start), []paddock.Epoch{3}, start, time.Minute)
+	qs.recall(claimAt(t, qs, 2, api.Exclusive, start), []paddock.Epoch{3}, nil, start, time.Minute)
 	qs.expire(start.Add(time.Hour))
 	if left := len(qs.byFile) + len(qs.inboxes) + len(qs.claims) + qs.recalls; left != 0 {
 		t.Errorf("%d records are left", left)
+	}
+}
+
+func TestALaterGrantHasItsOwnTimeThoughNoReleaseWasHeard(t *testing.T) {
+	qs := newQueues()
+	c, holders := claimAt(t, qs, 2, api.Exclusive, start), []paddock.Epoch{1}
+	var overdue []int
+	for hour, grant := range []int64{5, 6, 6} {
+		now := start.Add(time.Duration(hour) * time.Hour)
+		overdue = append(overdue, len(qs.recall(c, holders, map[paddock.Epoch]int64{1: grant}, now, time.Minute)))
+	}
+	if !slices.Equal(overdue, []int{0, 0, 1}) {
+		t.Errorf("these many were overdue: %v", overdue)
 	}
 }
