@@ -136,3 +136,7 @@ These have yet to be run on a quiet machine: `read-of-many-extents-ends`, its `-
 An independent record of calls at `093ee53` failed four seeds of five. Three had only the `SIGBUS` and `EIO` with which the users of a map now hear of its lost stores. Seed 66103 had a torn untraced `writev`, a call of 20.5 s, and a follower that saw part of an untraced synced append.
 
 Under emulated Linux 6.1, `render-load-gets-right-answers` did not end in its 300 s at `83bf6e8`. `7e310c6` held later, on a quieter machine, after 143 s of set-up.
+
+## A false "delegated twice"
+
+Seed 520801877991062 failed 8 runs of 64. A mount that had given up its epoch was lent a shared delegation which rests on its cache, and of which the servers know nothing. They still listed the epoch as live, so the check took it for a grant. The check now leaves out the shared delegations of a held mount, and the seed passed 160 runs of 160. What such a mount reads is judged as before.

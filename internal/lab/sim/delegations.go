@@ -33,7 +33,12 @@ func (k *kernel) acquire(inode paddock.Inode, mode delegation.Mode) error {
 
 // holds reads the epoch first. If the delegation is of a later one, the earlier is fenced, and excuses it.
 func (k *kernel) holds(inode paddock.Inode) (paddock.Epoch, delegation.Mode) {
-	return k.client.Epoch(), k.client.Delegation(inode)
+	epoch, mode := k.client.Epoch(), k.client.Delegation(inode)
+	if mode == delegation.Shared && k.client.Held() {
+		// No server granted this one. It rests on the cache, and the servers may not know yet that its epoch was given up.
+		mode = delegation.None
+	}
+	return epoch, mode
 }
 
 func (c *Cluster) expectEitherFenced(inode paddock.Inode, a, b paddock.Epoch) {
