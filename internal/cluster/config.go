@@ -50,7 +50,7 @@ type Config struct {
 	Meta     []Server `json:"meta_servers"`
 	Block    []Server `json:"block_servers"`
 	// ReplicasGrow says that nobody asked for a number of replicas, so that it rises as metadata servers are added.
-	ReplicasGrow bool `json:"replicas_grow,omitempty"`
+	ReplicasGrow bool `json:"replicas_grow"`
 	// RootUID and RootGID are the first owners of the top directory: those of whoever made the filesystem.
 	RootUID uint32 `json:"root_uid"`
 	RootGID uint32 `json:"root_gid"`
@@ -110,6 +110,13 @@ func (c *Config) decode(text []byte) error {
 	}
 	if c.Version != configVersion {
 		return fmt.Errorf("it has version %d and this program reads version %d; use the paddock that wrote it", c.Version, configVersion)
+	}
+	// An older description may not say. It is then taken to have asked for its number only if that is less than the default was.
+	var said struct {
+		ReplicasGrow *bool `json:"replicas_grow"`
+	}
+	if json.Unmarshal(text, &said); said.ReplicasGrow == nil {
+		c.ReplicasGrow = c.Replicas >= min(len(c.Meta), 5)
 	}
 	return c.Validate()
 }

@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -23,6 +26,24 @@ func FuzzADescriptionThatLoadsKeepsItsServersInsideItsDirectory(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestReplicasGrowUnlessADescriptionShowsThatTheirNumberWasAskedFor(t *testing.T) {
+	for _, test := range []struct {
+		founders, replicas int
+		says               string
+		grow               bool
+	}{{1, 1, "", true}, {3, 3, "", true}, {7, 5, "", true}, {5, 3, "", false}, {3, 3, `"replicas_grow":false,`, false}, {5, 3, `"replicas_grow":true,`, true}} {
+		saved := Config{Version: configVersion, Partitions: 1, Replicas: test.replicas, Copies: 1, Lease: Duration{minLease}, Block: []Server{{Name: "block1", Addr: "b1:7410"}}}
+		for i := range test.founders {
+			saved.Meta = append(saved.Meta, Server{Name: fmt.Sprint("meta", i), Addr: fmt.Sprintf("m%d:7400", i)})
+		}
+		text, _ := json.Marshal(saved)
+		var loaded Config
+		if err := loaded.decode(bytes.Replace(text, []byte(`"replicas_grow":false,`), []byte(test.says), 1)); err != nil || loaded.ReplicasGrow != test.grow {
+			t.Errorf("%+v: got %v, %v", test, loaded.ReplicasGrow, err)
+		}
+	}
 }
 
 func TestFreeAddrsAreNeverGivenTwiceNorAmongThePortsOfOutgoingConnections(t *testing.T) {
