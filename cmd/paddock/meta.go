@@ -67,10 +67,10 @@ func newMetaCommand() *cobra.Command {
 }
 
 // highWaterKeeper only warns of a failure, since the cluster's directory need not be writable.
-func (s *server) highWaterKeeper() func(store.HighWater, bool) {
+func (s *server) highWaterKeeper() func(store.HighWater) {
 	var warning sync.Once
-	return func(note store.HighWater, durable bool) {
-		if err := s.config.NoteHighWater(s.name, cluster.HighWater(note), durable); err != nil {
+	return func(note store.HighWater) {
+		if err := s.config.NoteHighWater(s.name, cluster.HighWater(note)); err != nil {
 			warning.Do(func() {
 				s.log.Warn("cannot note how far this server has got, so if every server is put back to an older disk none will know; "+
 					"make this directory, and let the server write to it", "dir", filepath.Dir(s.config.HighWaterPath(s.name)), "err", err)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // A HighWater is a metadata server's note of how far it has got. It is zero if the server has never run.
@@ -33,11 +34,11 @@ func (c *Config) HighWater(name string) HighWater {
 	return note
 }
 
-// NoteHighWater replaces the named server's note. Unless it is durable, a power cut may bring back the last one.
-func (c *Config) NoteHighWater(name string, note HighWater, durable bool) error {
+// NoteHighWater replaces the named server's note, and syncs it.
+func (c *Config) NoteHighWater(name string, note HighWater) error {
 	path := c.HighWaterPath(name)
 	text := fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken)
-	if !durable && overwrite(path, text) {
+	if overwrite(path, text) {
 		return nil
 	}
 	if err := os.Mkdir(filepath.Dir(path), 0o755); err == nil {
@@ -57,5 +58,5 @@ func overwrite(path string, text []byte) bool {
 		return false
 	}
 	_, err = file.Write(text)
-	return err == nil
+	return err == nil && syscall.Fdatasync(int(file.Fd())) == nil
 }

@@ -35,10 +35,9 @@ type Config struct {
 	NearBlockServers []string
 	// Peers are addresses that other servers have had. They are asked for copies if the store is too damaged to name them.
 	Peers []string
-	// HighWater is what NoteHighWater was last given. That, if not nil, should keep it somewhere other than in Dir.
-	// A note that need not be durable has only to outlast the process.
+	// HighWater is what NoteHighWater was last given. That, if not nil, should sync it somewhere other than in Dir. Each change waits for that.
 	HighWater     HighWater
-	NoteHighWater func(_ HighWater, durable bool)
+	NoteHighWater func(HighWater)
 	// DomainOf, if not nil, returns a server's failure domain. A partition's replicas are kept in different ones, if there are enough.
 	DomainOf func(name, addr string) string
 	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.

@@ -40,6 +40,7 @@ type cluster struct {
 	// prepare, if set, sees each store before it runs.
 	prepare    func(*server, *Store)
 	keepsNotes bool
+	noteTime   atomic.Int64 // that a note takes to sync, in nanoseconds
 	// Until it is formatted, a cluster is as soon as every founder runs.
 	formatted bool
 
@@ -223,7 +224,8 @@ func (c *cluster) tryStart(s *server) (err error) {
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
 	config.NearBlockServers = s.near
 	if c.keepsNotes {
-		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater, _ bool) {
+		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater) {
+			time.Sleep(time.Duration(c.noteTime.Load()))
 			if !l.crashed.Load() {
 				s.highWater.Store(&note)
 			}

@@ -97,14 +97,35 @@ func TestDisksThatAllWentBackByOneChangeServeNothing(t *testing.T) {
 		for _, s := range c.servers {
 			copies = append(copies, s.copyDisk())
 		}
+		c.noteTime.Store(int64(50 * time.Millisecond))
 		c.put(key(0, "k"), "new")
-		time.Sleep(20 * time.Millisecond)
+		c.noteTime.Store(0)
 		c.crash(c.servers...)
 		for i, s := range c.servers {
 			s.fs = copies[i]
 		}
 		c.start(c.servers...)
 		c.expectSilence()
+	})
+}
+
+func TestNotesThatHangStopNoChange(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		const hang = time.Minute
+		c.keepsNotes = true
+		c.boot()
+		c.put(key(0, "k"), "before")
+		c.noteTime.Store(int64(hang))
+		began := time.Now()
+		for range 100 {
+			c.put(key(0, "k"), "meanwhile")
+		}
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("the changes took %v of virtual time", took)
+		}
+		c.noteTime.Store(0)
+		time.Sleep(hang)
 	})
 }
 

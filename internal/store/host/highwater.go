@@ -1,6 +1,8 @@
 package host
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/net/witness"
@@ -10,11 +12,18 @@ import (
 // If a server's disk is put back together with those of all its witnesses, none of them knows better.
 // So the server is one more witness to itself: it notes how far it has got, somewhere other than on that disk.
 
-const (
-	// The note is written after each write to the log, but only once in highWaterPause. It is synced every highWaterInterval.
-	highWaterPause    = 10 * time.Millisecond
-	highWaterInterval = 5 * time.Second
-)
+// notePatience is how long a note may take before its storage counts as failed. That may be shared by every server, so its hang must not stop them.
+const notePatience = 250 * time.Millisecond
+
+// notekeeping is what the log's writer shares with the note's.
+type notekeeping struct {
+	// unnoted is rung when the mark has risen, and noted when the note has followed it to notedMark.
+	unnoted, noted wait.Bell
+	notedMark      atomic.Uint64
+	// overdueMark is the last that the log's writer gave up waiting for. It warned of that at warnedAt.
+	overdueMark uint64
+	warnedAt    time.Time
+}
 
 // outdates reports whether the note shows that the server has run on a later disk than this one.
 func (w *HighWater) outdates(found past, founding witness.Founding) bool {
@@ -28,31 +37,46 @@ func (n *node) fillNote(w *HighWater) {
 	w.Founding, w.Incarnation, w.Mark = uint64(n.Origin()), n.incarnation.Load(), n.mark.Load()
 }
 
-func (h *Host) changeNote(change func(*HighWater)) { h.writeNote(change, true) }
-
-func (h *Host) writeNote(change func(*HighWater), durable bool) {
+func (h *Host) changeNote(change func(*HighWater)) {
 	h.noting.Lock()
 	defer h.noting.Unlock()
 	now := *h.highWater.Load()
 	change(&now)
-	if last := h.highWater.Swap(&now); (*last != now || durable && h.noteUnsynced) && h.NoteHighWater != nil {
-		h.NoteHighWater(now, durable)
-		h.noteUnsynced = !durable
+	if last := h.highWater.Swap(&now); *last != now && h.NoteHighWater != nil {
+		h.NoteHighWater(now)
 	}
 }
 
-// keepHighWater has the note follow the log. No change waits for it, since a note's storage may hang, and be shared by every server.
+// keepHighWater has the note follow the log.
 func (n *node) keepHighWater() {
 	defer n.noteHighWater()
-	syncs := time.NewTicker(highWaterInterval)
-	defer syncs.Stop()
-	for wait.For(n.ctx, highWaterPause) {
+	for n.unnoted.Await(n.ctx) {
+		mark := n.mark.Load()
+		n.noteHighWater()
+		n.notedMark.Store(mark)
+		n.noted.Ring()
+	}
+}
+
+// awaitNote comes between the sync of a write and its acknowledgement. The note cannot be synced
+// beside the log, since a power cut could then leave it ahead, and the right disk would seem old.
+func (n *node) awaitNote(ctx context.Context) {
+	n.unnoted.Ring()
+	if n.NoteHighWater == nil || n.notedMark.Load() < n.overdueMark {
+		return
+	}
+	impatient := time.After(notePatience)
+	for mark := n.mark.Load(); n.notedMark.Load() < mark; {
 		select {
-		case <-n.unnoted:
-			n.writeNote(n.fillNote, false)
-		case <-syncs.C:
-			n.noteHighWater()
-		case <-n.ctx.Done():
+		case <-n.noted:
+		case <-impatient:
+			if n.overdueMark = mark; time.Since(n.warnedAt) > time.Minute {
+				n.warnedAt = time.Now()
+				n.Log.Warn("the storage of this server's note is slow, so changes are confirmed ahead of the note until it has caught up")
+			}
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }

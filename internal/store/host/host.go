@@ -62,7 +62,7 @@ type Config struct {
 	DomainOf         func(name, addr string) string
 	Peers            []string
 	HighWater        HighWater
-	NoteHighWater    func(_ HighWater, durable bool)
+	NoteHighWater    func(HighWater)
 
 	Disk   disk.Config
 	Pool   *wire.Pool
@@ -110,8 +110,6 @@ type Host struct {
 	pending   atomic.Pointer[order]
 	highWater atomic.Pointer[HighWater]
 	noting    sync.Mutex
-	// noteUnsynced is guarded by noting.
-	noteUnsynced bool
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.

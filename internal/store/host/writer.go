@@ -32,6 +32,7 @@ func (n *node) writeLogs(ctx context.Context) {
 			}
 			n.mark.Store(mark)
 			n.written.Ring()
+			n.unnoted.Ring()
 			raised <- mark
 			continue
 		case <-ctx.Done():
@@ -53,7 +54,7 @@ func (n *node) writeLogs(ctx context.Context) {
 		}
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		n.written.Ring()
-		n.unnoted.Ring()
+		n.awaitNote(ctx)
 		n.post(func() {
 			for _, w := range writes {
 				w.group.synced(w)
