@@ -140,6 +140,8 @@ type Description struct {
 	Path, MountPoint string
 	// Tally counts the syncs that have added bytes to the disk, and FirstTally those before this start.
 	Tally, FirstTally uint64
+	// MountRoot is the directory of its filesystem that shows at MountPoint. It is "/" unless that is a bind mount.
+	MountRoot string
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.

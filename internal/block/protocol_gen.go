@@ -269,8 +269,8 @@ func (z Credit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -298,6 +298,7 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.MountPoint)
 	o = msgp.AppendUint64(o, z.Tally)
 	o = msgp.AppendUint64(o, z.FirstTally)
+	o = msgp.AppendString(o, z.MountRoot)
 	return
 }
 
@@ -462,6 +463,14 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MountRoot, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MountRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -476,7 +485,7 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Description) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot)
 	return
 }
 

@@ -73,8 +73,8 @@ type server struct {
 	// cutShort is as in PinSample.
 	cutShort bool
 	// These are as in Description.
-	path, mountPoint string
-	firstTally       uint64
+	path, mountPoint, mountRoot string
+	firstTally                  uint64
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -99,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 	s.cutShort = s.volume.endedEarly()
 	s.firstTally = s.volume.describe().Tally
 	if disk, ok := config.Disk.(placedDisk); ok {
-		s.path, s.mountPoint = disk.Place()
+		s.path, s.mountPoint, s.mountRoot = disk.Place()
 	}
 	s.exportGauges(config.Metrics)
 
@@ -257,7 +257,7 @@ func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
 	d := s.volume.describe()
 	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
 	d.Origin = uint64(s.witness.Founding())
-	d.Path, d.MountPoint, d.FirstTally = s.path, s.mountPoint, s.firstTally
+	d.Path, d.MountPoint, d.MountRoot, d.FirstTally = s.path, s.mountPoint, s.mountRoot, s.firstTally
 	d.Floor = s.gate.newArenasFloor()
 	d.Rollback, d.Marks = s.witness.Evidence()
 	return d, nil

@@ -277,6 +277,8 @@ type BlockServer struct {
 	MountPoint string
 	// Tally is how far Disk had got in the run TallyBoot, and FormerTally how far FormerDisk had.
 	Tally, TallyBoot, FormerTally uint64
+	// MountRoot is the directory of that disk which showed at MountPoint, if that is known.
+	MountRoot string
 }
 
 // A ServerState is what the operator wants of a block server.

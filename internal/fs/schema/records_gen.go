@@ -200,8 +200,8 @@ func (z *Arena) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -217,6 +217,7 @@ func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Tally)
 	o = msgp.AppendUint64(o, z.TallyBoot)
 	o = msgp.AppendUint64(o, z.FormerTally)
+	o = msgp.AppendString(o, z.MountRoot)
 	return
 }
 
@@ -353,6 +354,14 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MountRoot, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MountRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -367,7 +376,7 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockServer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot)
 	return
 }
 

@@ -17,6 +17,8 @@ type BlockServer struct {
 	disk *memdisk.Disk
 	// unmounted says that the next start finds only its disk's mount point.
 	unmounted bool
+	// contained says that it sees its directory through a bind mount.
+	contained bool
 }
 
 func (c *Cluster) newBlockServer(name string) *BlockServer {
@@ -29,7 +31,7 @@ func (b *BlockServer) prepare(l *life) func() error {
 	c := b.cluster
 	b.disk.SetSyncTime(c.Shape.SyncTime)
 	config := block.Config{Name: b.Name, Addr: b.Name, Filesystem: filesystem, Meta: Names(c.Metas),
-		Network: l.network, Disk: file{b.disk, b.unmounted}, Log: l.log, Prepare: c.tap(b.Name)}
+		Network: l.network, Disk: file{b.disk, b.unmounted, b.contained}, Log: l.log, Prepare: c.tap(b.Name)}
 	if c.Shape.DeviceBytes > 0 {
 		config.Disk = device{b.disk, c.Shape.DeviceBytes}
 	}
@@ -39,14 +41,17 @@ func (b *BlockServer) prepare(l *life) func() error {
 // A file is a disk in a filesystem.
 type file struct {
 	*memdisk.Disk
-	unmounted bool
+	unmounted, contained bool
 }
 
-func (f file) Place() (path, mountPoint string) {
-	if f.unmounted {
-		return "/srv/arenas", "/"
+func (f file) Place() (path, mountPoint, mountRoot string) {
+	switch {
+	case f.unmounted && f.contained:
+		return "/srv/arenas", "/srv", "/srv"
+	case f.unmounted:
+		return "/srv/arenas", "/", "/"
 	}
-	return "/srv/arenas", "/srv"
+	return "/srv/arenas", "/srv", "/"
 }
 
 // A device is a disk that lends room only in whole chunks.

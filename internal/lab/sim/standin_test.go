@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 )
 
@@ -53,16 +54,40 @@ func startBare(servers ...*BlockServer) (mountDisks func()) {
 }
 
 func TestBareMountPointsTakeNoFileOfAFilesystemThatHasNone(t *testing.T) {
+	for _, contained := range []bool{false, true} {
+		t.Run(fmt.Sprint("contained=", contained), func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				c.AwaitHealth()
+				for _, server := range c.Blocks {
+					server.contained = contained
+				}
+				mountDisks := startBare(c.Blocks...)
+				time.Sleep(5 * time.Second)
+				written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
+				time.Sleep(10 * time.Second)
+				mountDisks()
+				<-written
+				c.expect(b, "meanwhile")
+				c.AwaitHealth()
+			})
+		})
+	}
+}
+
+func TestAServerIsNotForgottenWhileOnlyMountPointsHaveItsCopies(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.AwaitHealth()
-		mountDisks := startBare(c.Blocks...)
+		sure, mountOne, mountOther := c.Blocks[0], startBare(c.Blocks[1]), startBare(c.Blocks[2])
 		time.Sleep(5 * time.Second)
-		written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
-		time.Sleep(10 * time.Second)
-		mountDisks()
-		<-written
-		c.expect(b, "meanwhile")
-		c.AwaitHealth()
+		c.publish(a, "frame")
+		sure.Kill()
+		c.Must(c.setState(sure.Name, schema.Removing))
+		time.Sleep(2 * time.Minute)
+		c.expectStillNeeded(sure)
+		mountOne()
+		c.awaitForgotten(sure, time.Minute)
+		mountOther()
+		c.expect(b, "frame")
 	})
 }
 

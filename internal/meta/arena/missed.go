@@ -18,7 +18,7 @@ import (
 // and the server is not forgotten, so readers wait for it. The name is struck out when:
 //
 //   - the server has offered its copy to the listed ones, and they are proved; or
-//   - the listed copies are proved, by the checksums in files, not to need it; or
+//   - the listed copies are proved, by the checksums in files, not to need it, and are not all on stand-ins (standin.go); or
 //   - the operator has abandoned it.
 
 // makeUpAll comes after the work that restores copies, because it reads much and needs every partition.
@@ -68,6 +68,11 @@ func (p *pass) makeUpFor(missed member, id paddock.ArenaID, record *schema.Arena
 		}
 	case !missed.lost():
 		err = fmt.Errorf("%s is down", missed.name)
+	case p.awaitsSureCopy(missed, record):
+		if len(record.Unproved) > 0 { // no disk is accepted until then
+			err = p.prove(id, record, Proof{Away: true, Retry: true})
+		}
+		err = errors.Join(err, fmt.Errorf("%s is lost, and is still needed, since the other copies are on new disks that have yet to be accepted", missed.name))
 	default:
 		if err = p.prove(id, record, Proof{Away: true, Retry: true}); err != nil {
 			err = fmt.Errorf("%s is lost, and may have the only sound copy: %w", missed.name, err)

@@ -90,17 +90,20 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 	}
 	var domains []string
 	old := p.member(leaving)
-	isLastSure, hasEstablished := old.up && !old.standsIn(), false
+	isOldSure, othersStandIn, hasEstablished := old.up && !old.standsIn(), true, false
 	for _, name := range without(record.Copies, leaving) {
 		m := p.member(name)
-		domains, isLastSure = append(domains, m.record.Domain), isLastSure && m.standsIn()
+		domains, othersStandIn = append(domains, m.record.Domain), othersStandIn && m.standsIn()
 		hasEstablished = hasEstablished || m.established()
 	}
 	p.mu.Lock()
 	chosen := p.rank(nil, func(m member) bool {
-		return m.roomy() && !(isLastSure && m.standsIn()) &&
+		return m.roomy() && !(isOldSure && othersStandIn && m.standsIn()) &&
 			!slices.Contains(record.Copies, m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
 	})
+	if othersStandIn {
+		chosen = chosen[max(0, slices.IndexFunc(chosen, func(m *member) bool { return !m.standsIn() })):]
+	}
 	if !hasEstablished {
 		chosen = chosen[max(0, slices.IndexFunc(chosen, (*member).established)):]
 	}

@@ -19,7 +19,7 @@ import (
 // An older copy of its own disk may likewise have been attached by mistake.
 //
 // So no arena is placed on *stand-ins* alone: disks that have not been proved to hold all that their servers should.
-// One that is seen to be a bare mount point stands in for good. That cannot always be seen, as from inside a container,
+// One that is seen to be a bare mount point stands in for good. That cannot always be seen,
 // so for a while any disk that has been refilled is given an older partner if there is one.
 
 // probation is long enough for an operator to notice a disk that was not mounted.
@@ -49,7 +49,13 @@ func (m member) established() bool {
 }
 
 // isBare reports whether the server's file lies where its disk used to be mounted, and nothing is mounted there now.
+// A container or a unit binds that directory either way. It then shows by lying deeper in its filesystem than it did, or by being bound over itself.
 func (m member) isBare() bool {
+	if m.said.MountPoint == m.record.MountPoint {
+		was, now := m.record.MountRoot, m.said.MountRoot
+		isOtherSubdirectory := was != "" && now != was && len(now) > len("/")
+		return isOtherSubdirectory && (was == "/" || strings.HasSuffix(now, was) || strings.HasSuffix(m.said.MountPoint, now))
+	}
 	return strings.HasPrefix(m.said.Path, m.record.MountPoint+"/") && len(m.said.MountPoint) < len(m.record.MountPoint)
 }
 
@@ -64,7 +70,7 @@ func (m member) noteDisk(s *schema.BlockServer) {
 		s.ReplacedAt = time.Now().Unix()
 	}
 	if s.Disk, s.Tally, s.TallyBoot = m.said.Disk, m.said.Tally, m.said.Boot; !s.StandIn {
-		s.MountPoint = m.said.MountPoint
+		s.MountPoint, s.MountRoot = m.said.MountPoint, m.said.MountRoot
 	}
 }
 
@@ -115,6 +121,11 @@ func (p *pass) keepSureCopy(stray member, id paddock.ArenaID, record *schema.Are
 	return nil
 }
 
+// awaitsSureCopy reports whether a lost server may have the arena's only copy on a disk that is sure to stay.
+func (p *pass) awaitsSureCopy(lost member, record *schema.Arena) bool {
+	return !lost.record.StandIn && !slices.ContainsFunc(record.Copies, func(name string) bool { return !p.member(name).standsIn() })
+}
+
 // acceptDisk ends the standing in of a server that had caught up before the scan, if that found it to lack nothing.
 // While other disks are missing, this one may be late for the same reason, and merely have held little.
 func (p *pass) acceptDisk(m member) error {
@@ -123,7 +134,7 @@ func (p *pass) acceptDisk(m member) error {
 	}
 	return p.changeServer(m.name, func(s *schema.BlockServer) {
 		if s.Disk == m.said.Disk && s.TallyBoot == m.said.Boot {
-			s.StandIn, s.MountPoint = false, m.said.MountPoint
+			s.StandIn, s.MountPoint, s.MountRoot = false, m.said.MountPoint, m.said.MountRoot
 		}
 	})
 }
