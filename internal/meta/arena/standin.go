@@ -32,9 +32,9 @@ func (m member) standsIn() bool {
 	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack())
 }
 
-// wentBack reports whether the server may have started on an older copy of its disk, which any start may.
+// wentBack reports whether the server has started on an older copy of its disk.
 func (m member) wentBack() bool {
-	return m.sameDisk() && m.said.Boot != m.record.TallyBoot && m.record.TallyBoot != 0
+	return m.sameDisk() && m.said.Boot != m.record.TallyBoot && m.said.FirstTally < m.record.Tally
 }
 
 // hasDiskBack reports whether the server has started on the disk that another stood in for.
