@@ -10,3 +10,16 @@
 | A block server in a container starts on a bare mount point | [Fixed](bug-bound-mount-points-passed-for-disks.md). |
 | One arena that is whole nowhere keeps every new disk a stand-in | Left. Writes wait only if no other disk has room, and `status` then asks for `fsck --repair`. |
 | A witness counts as having outlived a server whichever boot it met | No fault found. Its process has run on since that boot, so it has forgotten no later mark. |
+
+## Block disks that go back by under a second
+
+`last-second-block-disks-take-no-only-copies` starts every block server on a snapshot that was taken a moment before it died. The leader's tallies are a second behind, so the snapshots are believed, and take new files.
+Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn, which is the case's control.
+
+For a snapshot that lacks nothing, no fix is possible, since it is the disk, byte for byte. One such disk is enough for new files to be placed. For the rest:
+
+| Attempt | Outcome |
+|---|---|
+| Every restarted server stands in until it is proved. Committed as "Try: let every restarted block server stand in", and reverted. | The case holds. But after any power cut no file could be written until a server had read all it holds: 28 hours for 20 TB at 200 MB/s. |
+| A note beside `cluster.json`, as metadata servers keep | Not built. Every write of all a host's disks would wait for a sync of its system disk. |
+| Each publication stores its copies' tallies | Not built. It adds two rows to each, and after a restart writes would need every partition. A server that was idle for that second passes all the same. |
