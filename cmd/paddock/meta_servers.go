@@ -170,9 +170,9 @@ on their old disks, and run "paddock fsck --repair" afterwards.`,
 }
 
 func (c *console) salvageBackup(ctx context.Context, name string) (metaResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, upTimeout)
+	ctx, extend, cancel := withPatience(ctx, upTimeout)
 	defer cancel()
-	restored, err := c.restore(ctx, host.ToBackup, true)
+	restored, err := c.restore(ctx, restoreOptions{to: host.ToBackup, acceptLoss: true}, extend)
 	if err != nil {
 		return metaResult{}, fmt.Errorf(`%s has only its part of a backup, so run "paddock restore --accept-loss": %w`, name, err)
 	}

@@ -17,6 +17,15 @@ import (
 type order struct {
 	target
 	wait time.Duration
+	// extend begins the wait anew.
+	extend func()
+}
+
+// withPatience returns a context that ends once extend has not been called for the limit.
+func withPatience(ctx context.Context, limit time.Duration) (_ context.Context, extend, cancel func()) {
+	ctx, end := context.WithCancel(ctx)
+	timer := time.AfterFunc(limit, end)
+	return ctx, func() { timer.Reset(limit) }, func() { timer.Stop(); end() }
 }
 
 func (o *order) addFlags(command *cobra.Command) {
@@ -41,9 +50,11 @@ func (o *order) give(ctx context.Context, work func(context.Context, *console) e
 		}
 		defer func() { err = errors.Join(err, stop()) }()
 	}
-	ctx, cancel := context.WithTimeout(ctx, o.wait)
+	ctx, extend, cancel := withPatience(ctx, o.wait)
 	defer cancel()
-	defer time.AfterFunc(10*time.Second, func() { fmt.Fprintln(os.Stderr, `Still waiting for the servers; "paddock status" says for which.`) }).Stop()
+	hint := time.AfterFunc(10*time.Second, func() { fmt.Fprintln(os.Stderr, `Still waiting for the servers; "paddock status" says for which.`) })
+	defer hint.Stop()
+	o.extend = func() { hint.Stop(); extend() }
 	return work(ctx, c)
 }
 

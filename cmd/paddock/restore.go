@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
@@ -16,12 +18,21 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
+// progressPause is how often a restore says how much it has read.
+const progressPause = 10 * time.Second
+
+type restoreOptions struct {
+	to         host.Point
+	acceptLoss bool
+	// blocks has the addresses of added block servers that have moved.
+	blocks map[string]string
+}
+
 func newRestoreCommand() *cobra.Command {
 	var (
-		order  order
-		output output
-		to     host.Point
-		accept bool
+		order   order
+		output  output
+		options restoreOptions
 	)
 	command := &cobra.Command{
 		Use:   "restore --dir DIR",
@@ -30,15 +41,15 @@ func newRestoreCommand() *cobra.Command {
 from those that they have, and gives up all that came later. Stop every node, put the disks back, start
 the servers, and run it. It needs a majority of each partition's servers; the others are refilled when
 they start. A mount that was left running refuses every call until it is mounted again.
-If the copies of a backup lack some of it, the command names them and changes nothing.`,
+It first reads every file. If the copies lack anything, it names them and changes nothing.`,
 		Example: "  paddock restore --dir /etc/paddock",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if to != "" && to != host.ToBackup && to != host.ToLatest {
+			if to := options.to; to != "" && to != host.ToBackup && to != host.ToLatest {
 				return usagef("--to must be %s or %s", host.ToBackup, host.ToLatest)
 			}
 			return order.give(command.Context(), func(ctx context.Context, c *console) error {
-				restored, err := c.restore(ctx, to, accept)
+				restored, err := c.restore(ctx, options, order.extend)
 				if err != nil {
 					return err
 				}
@@ -61,20 +72,29 @@ If the copies of a backup lack some of it, the command names them and changes no
 	}
 	order.addFlags(command)
 	output.addFlags(command)
-	command.Flags().StringVar((*string)(&to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
-	command.Flags().BoolVar(&accept, "accept-loss", false, "go back to a backup although the block servers lack some of its data")
+	command.Flags().StringVar((*string)(&options.to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
+	command.Flags().BoolVar(&options.acceptLoss, "accept-loss", false, "go back to a backup although the running block servers lack some of its data")
+	command.Flags().StringToStringVar(&options.blocks, "block", nil, "where a block server that is not in cluster.json has moved to: `NAME=HOST:PORT`")
 	return command
 }
 
-func (c *console) restore(ctx context.Context, to host.Point, acceptLoss bool) (*host.Restored, error) {
+// restore calls extend whenever it has read more.
+func (c *console) restore(ctx context.Context, options restoreOptions, extend func()) (*host.Restored, error) {
 	if err := c.refuseIfInUse(ctx); err != nil {
 		return nil, err
 	}
-	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, Copies: c.config.Copies, AcceptLoss: acceptLoss}
+	data, toldAt := &backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, AcceptLoss: options.acceptLoss}, time.Now()
+	maps.Copy(data.Blocks, options.blocks)
 	for _, server := range c.config.Block {
 		data.Blocks[server.Name] = server.Addr
 	}
-	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: to, CheckData: data.Check, Prepare: c.remindOfRevocations})
+	data.Progress = func(bytes uint64) {
+		if extend(); time.Since(toldAt) > progressPause {
+			toldAt = time.Now()
+			fmt.Fprintf(os.Stderr, "Checked %s of the files.\n", humanize.IBytes(bytes))
+		}
+	}
+	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: c.remindOfRevocations})
 }
 
 // remindOfRevocations is for servers on new machines, which know only of those from before the backup.

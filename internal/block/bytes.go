@@ -219,18 +219,25 @@ func (v *volume) read(arena paddock.ArenaID, offset uint64, into []byte) error {
 			source, spans = h, h.locate(nil, r)
 		}
 	})
-	defer v.reads.Begin()()
-	for _, s := range spans {
-		if _, err := v.disk.ReadAt(into[:s.length], s.offset); err != nil {
-			return fmt.Errorf("arena %d: %w: %v", arena, paddock.ErrCorrupt, err)
-		}
-		into = into[s.length:]
+	if err := v.readSpans(arena, spans, into); err != nil {
+		return err
 	}
 	// Bytes that are still held were not trimmed, nor their chunk reused, during the read.
 	held := false
 	v.inspect(arena, func(h *holding) { held = h == source && h.held.covers(r) })
 	if !held {
 		return fmt.Errorf("arena %d, bytes %d to %d: %w", arena, r.From, r.To, paddock.ErrGone)
+	}
+	return nil
+}
+
+func (v *volume) readSpans(arena paddock.ArenaID, spans []span, into []byte) error {
+	defer v.reads.Begin()()
+	for _, s := range spans {
+		if _, err := v.disk.ReadAt(into[:s.length], s.offset); err != nil {
+			return fmt.Errorf("arena %d: %w: %v", arena, paddock.ErrCorrupt, err)
+		}
+		into = into[s.length:]
 	}
 	return nil
 }

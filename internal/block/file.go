@@ -41,8 +41,6 @@ type File struct {
 	reached atomic.Int64
 	size    int64
 	sparse  bool
-	// openedAt is the length that a sparse file had when it was opened.
-	openedAt int64
 	// solid says that the file's filesystem cannot punch holes, so that room once taken stays with the file.
 	solid bool
 }
@@ -116,7 +114,7 @@ func (f *File) openSparse(path string) (err error) {
 // probeHoles punches beyond the end, which changes nothing so long as no other server can be writing.
 func (f *File) probeHoles() error {
 	end, err := f.file.Seek(0, io.SeekEnd)
-	if f.openedAt = end; err == nil {
+	if err == nil {
 		f.solid = f.punch(int64(roundUp(uint64(end), chunkBytes)), pageBytes) == unix.EOPNOTSUPP
 	}
 	return err

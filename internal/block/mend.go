@@ -17,13 +17,20 @@ const mendTimeout = 5 * time.Second
 
 func rangeOf(p *schema.Piece) Range { return Range{p.Offset, p.End()} }
 
-// readPiece returns the piece's bytes, even if they then fail with ErrCorrupt.
+// An arenaReader is volume.read, or its like.
+type arenaReader func(arena paddock.ArenaID, offset uint64, into []byte) error
+
 func (s *server) readPiece(p *schema.Piece, buffer []byte) ([]byte, error) {
+	return readChecked(s.volume.read, p, buffer)
+}
+
+// readChecked returns the piece's bytes, even if they then fail with ErrCorrupt.
+func readChecked(read arenaReader, p *schema.Piece, buffer []byte) ([]byte, error) {
 	if err := checkPiece(rangeOf(p)); err != nil {
 		return nil, err
 	}
 	data := slices.Grow(buffer[:0], int(p.Length))[:p.Length]
-	if err := s.volume.read(p.Arena, p.Offset, data); err != nil {
+	if err := read(p.Arena, p.Offset, data); err != nil {
 		return data, err
 	}
 	if !slices.Equal(p.Sums, schema.Sums(data)) {
@@ -33,16 +40,20 @@ func (s *server) readPiece(p *schema.Piece, buffer []byte) ([]byte, error) {
 }
 
 func (s *server) verify(ctx context.Context, request *VerifyRequest) (*VerifyReply, error) {
+	return verifyPieces(ctx, request.Pieces, s.volume.read)
+}
+
+func verifyPieces(ctx context.Context, pieces []schema.Piece, read arenaReader) (*VerifyReply, error) {
 	reply := &VerifyReply{}
 	longest := 0
-	for _, piece := range request.Pieces {
+	for _, piece := range pieces {
 		longest = max(longest, min(int(piece.Length), schema.MaxPieceBytes))
 	}
 	var spare wire.Buffer
 	defer spare.Free()
 	buffer := spare.Take(longest)
-	for i := range request.Pieces {
-		switch _, err := s.readPiece(&request.Pieces[i], buffer); {
+	for i := range pieces {
+		switch _, err := readChecked(read, &pieces[i], buffer); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case errors.Is(err, paddock.ErrCorrupt):

@@ -23,6 +23,8 @@ type pin struct {
 	deadBytes uint64
 	// idle has those of the chunks that only the pin keeps from the pool.
 	idle []chunk
+	// index is the volume's when it was pinned. It is nil until a restore asks about that.
+	index *index
 }
 
 func pinRecord(backup uint64) record { return record{kind: recordPin, arena: paddock.ArenaID(backup)} }

@@ -3,6 +3,7 @@
 package block
 
 import (
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -74,97 +75,6 @@ func (z PinRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *PinSample) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendString(o, z.Name)
-	o = msgp.AppendUint64(o, z.Backup)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sums)))
-	for za0001 := range z.Sums {
-		o = msgp.AppendUint32(o, z.Sums[za0001])
-	}
-	o = msgp.AppendBool(o, z.CutShort)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PinSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Name, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Backup, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Backup")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sums")
-			return
-		}
-		if zb0002 > zb8a9b278limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Sums) >= int(zb0002) {
-			z.Sums = (z.Sums)[:zb0002]
-		} else {
-			z.Sums = make([]uint32, zb0002)
-		}
-		for za0001 := range z.Sums {
-			z.Sums[za0001], bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sums", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CutShort, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CutShort")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PinSample) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Pinned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -214,5 +124,85 @@ func (z *Pinned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Pinned) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PinnedPieces) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Backup)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
+	for za0001 := range z.Pieces {
+		o, err = z.Pieces[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pieces", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinnedPieces) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Backup, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Backup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pieces")
+			return
+		}
+		if zb0002 > zb8a9b278limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pieces) >= int(zb0002) {
+			z.Pieces = (z.Pieces)[:zb0002]
+		} else {
+			z.Pieces = make([]schema.Piece, zb0002)
+		}
+		for za0001 := range z.Pieces {
+			bts, err = z.Pieces[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pieces", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PinnedPieces) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Pieces {
+		s += z.Pieces[za0001].Msgsize()
+	}
 	return
 }

@@ -129,8 +129,11 @@ func TestAPinnedCopyIsCutShortOnlyIfItLacksPinnedBytes(t *testing.T) {
 			defer n.stop()
 			use(n)
 		}
+		pieces, asked := packed(40, chunkBytes/2), PinnedPieces{Backup: 7}
+		for _, r := range pieces[:11] {
+			asked.Pieces = append(asked.Pieces, pieceOf(1, r))
+		}
 		run(func(n *node) {
-			pieces := packed(40, chunkBytes/2)
 			n.open(1, 1)
 			n.write(1, 1, pieces[:10]...)
 			r.expect(n.repin(0, 7), nil)
@@ -139,7 +142,7 @@ func TestAPinnedCopyIsCutShortOnlyIfItLacksPinnedBytes(t *testing.T) {
 		for _, chunks := range []int64{15, 4} {
 			r.expect(os.Truncate(filepath.Join(dir, FileName), chunks*chunkBytes), nil)
 			run(func(n *node) {
-				if got := must(n, SamplePin, Pinned{Backup: 7}); got.CutShort != (chunks == 4) {
+				if got := must(n, VerifyPinned, asked); (len(got.Corrupt) > 0) != (chunks == 4) || len(got.Missing) != 1 || got.Missing[0] != 10 {
 					r.Errorf("a copy of %d chunks gives %+v", chunks, got)
 				}
 			})

@@ -70,8 +70,6 @@ type server struct {
 	pace    *rate.Limiter // of merged bytes
 	log     *slog.Logger
 	metrics *metrics
-	// cutShort is as in PinSample.
-	cutShort bool
 	// These are as in Description.
 	path, mountPoint, mountRoot string
 	firstTally                  uint64
@@ -96,7 +94,6 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
 	}
 	defer s.volume.close()
-	s.cutShort = s.volume.endedEarly()
 	s.firstTally = s.volume.describe().Tally
 	if disk, ok := config.Disk.(placedDisk); ok {
 		s.path, s.mountPoint, s.mountRoot = disk.Place()
@@ -162,7 +159,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	SetPin.Handle(w, s.setPin)
 	GetPin.Handle(w, s.getPin)
 	Revert.Handle(w, s.revert)
-	SamplePin.Handle(w, s.samplePin)
+	VerifyPinned.Handle(w, s.verifyPinned)
 	return w
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -113,13 +114,15 @@ func (c *Cluster) restore(acceptLoss bool) (*host.Restored, error) {
 }
 
 func (c *Cluster) restoreTo(to host.Point, acceptLoss bool, unlisted ...string) (*host.Restored, error) {
-	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, Copies: c.Shape.Copies, AcceptLoss: acceptLoss}
+	data := backup.DataCheck{Pool: c.pool, Blocks: map[string]string{}, AcceptLoss: acceptLoss}
 	for _, name := range Names(c.Blocks[:c.Shape.Block]) {
 		if !slices.Contains(unlisted, name) {
 			data.Blocks[name] = name
 		}
 	}
-	return host.Restore(c.ctx, c.pool, Names(c.Metas[:c.Shape.Meta]), host.RestoreOptions{To: to, CheckData: data.Check})
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Minute) // as the command does
+	defer cancel()
+	return host.Restore(ctx, c.pool, Names(c.Metas[:c.Shape.Meta]), host.RestoreOptions{To: to, CheckData: data.Check})
 }
 
 // stormWithBackup takes a backup at some point of the storm. While that is open, old files are deleted, and every

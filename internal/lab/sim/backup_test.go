@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -237,7 +238,7 @@ func TestARestoreOfStoppedServersChecksEvenThoseThatWereAdded(t *testing.T) {
 				})
 				if flaw == "down" {
 					defer Together(copies, (*Node).Kill)()
-					if restored, err := c.restoreTo("", false, Names(copies)...); err != nil || len(restored.Awaited) != len(copies) {
+					if restored, err := c.restoreTo("", true, Names(copies)...); err != nil || len(restored.Awaited) != len(copies) {
 						c.Errorf("the restore gave %+v, %v", restored, err)
 					}
 					return
@@ -277,4 +278,49 @@ func TestARestoreOfStoppedServersExcusesOnlyWhatWasGivenUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARestoreReadsEveryPiece(t *testing.T) {
+	const pieces = 8000 // which take several pages
+	for _, to := range []host.Point{host.ToBackup, host.ToLatest} {
+		scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+			file, err := a.Open("cache", os.O_WRONLY|os.O_CREATE)
+			c.Must(err)
+			piece := func(i int) []byte { return fmt.Appendf(nil, "this is piece %d.", i) }
+			for i := range pieces {
+				c.Must(file.Write(piece(i), int64(i)<<20))
+			}
+			c.Must(file.Close())
+			putBack := func() {}
+			if to == host.ToBackup {
+				putBack = c.CopyBackup(c.beginBackup())
+			}
+			var mends []func()
+			c.startOn(func() {
+				putBack()
+				for _, b := range c.Blocks {
+					mends = append(mends, b.BackUp())
+					b.Disk().Rot(piece(pieces - 102))
+				}
+			})
+			if _, err := c.restoreTo(to, false); err == nil || !strings.Contains(err.Error(), "damaged") {
+				c.Fatalf("a restore to the %s gave %v", to, err)
+			}
+			c.startOn(all(mends[1:]...))
+			_, err = c.restoreTo(to, false)
+			c.Must(err)
+		})
+	}
+}
+
+func TestARestoreRefusesWhileAddedServersHaveTheOnlyCopiesAndAreDown(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		c.startOn(c.CopyBackup(c.beginBackup()))
+		defer Together(copies, (*Node).Kill)()
+		if _, err := c.restoreTo(host.ToBackup, false, Names(copies)...); err == nil || !strings.Contains(err.Error(), copies[0].Name+" does not answer") {
+			c.Errorf("the restore gave %v", err)
+		}
+	})
 }

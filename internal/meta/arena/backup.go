@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -83,11 +82,9 @@ func (m *Manager) Fleet(ctx context.Context) (*Fleet, error) {
 	return f, nil
 }
 
-// Needs returns sets of the servers that are up. One of each set, together, have all the data.
-// It fails if some of that may be only on a disk that no running server has.
-func (f *Fleet) Needs(ctx context.Context) ([][]string, error) {
+// CheckHasAll fails if some data may be only on a disk that no running server has.
+func (f *Fleet) CheckHasAll(ctx context.Context) error {
 	var lacking error
-	needs := map[string][]string{}
 	err := f.term.scan(ctx, schema.Arenas, func(k kv.Key, value []byte) {
 		id, record := schema.Number[paddock.ArenaID](k, 0), schema.Decoded[schema.Arena](value)
 		if record == nil {
@@ -97,34 +94,33 @@ func (f *Fleet) Needs(ctx context.Context) ([][]string, error) {
 		if len(record.Unproved) > 0 && len(withoutAll(filled(record), record.Unproved)) == 0 {
 			lacking = fmt.Errorf(`no copy of arena %d, on %s, has been found whole; mount the right disks, or do as "paddock status" says`, id, strings.Join(record.Copies, " or "))
 		}
-		for _, set := range f.reliedOn(record) {
-			if m := f.members[set[0]]; !m.up {
+		for _, name := range f.reliedOn(record) {
+			if m := f.members[name]; !m.up {
 				lacking = fmt.Errorf("%s is down, and no other server is known to have all of arena %d", m.name, id)
 			} else if !m.sameDisk() {
 				lacking = fmt.Errorf("%s is not on the disk that it had, and no other server is known to have all of arena %d", m.name, id)
 			} else if m.behind() { // it may be on an older copy of its disk
 				lacking = fmt.Errorf("%s is still catching up, and no other server is known to have all of arena %d", m.name, id)
 			}
-			needs[fmt.Sprintf("%q", set)] = set
 		}
 	})
-	return slices.SortedFunc(maps.Values(needs), slices.Compare), errors.Join(err, lacking)
+	return errors.Join(err, lacking)
 }
 
-// reliedOn returns the arena's share of Needs. Any copy that is known to be whole will do. If none is, each may have what the others lack.
-func (f *Fleet) reliedOn(record *schema.Arena) (sets [][]string) {
+// reliedOn returns the servers that the arena needs. Any copy that is known to be whole will do. If none is, each may have what the others lack.
+func (f *Fleet) reliedOn(record *schema.Arena) (names []string) {
 	whole := slices.DeleteFunc(slices.Sorted(slices.Values(filled(record))), func(name string) bool {
 		return !f.members[name].whole() || slices.Contains(record.Unproved, name)
 	})
 	if len(whole) > 0 {
-		return [][]string{whole}
+		return whole[:1]
 	}
 	for _, name := range slices.Concat(record.Copies, record.Missed) {
 		if m, known := f.members[name]; known && m.record.State != schema.Abandoned {
-			sets = append(sets, []string{name})
+			names = append(names, name)
 		}
 	}
-	return sets
+	return names
 }
 
 // CheckUnchanged fails if a server that is not among Up may have been given data since.

@@ -3,11 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,180 +18,218 @@ import (
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
-// Copies of stopped servers, and backups of format 2, do not say what their block servers had. But their files do.
-
 const (
-	// About sampledPieces are read, and leastPieces of each partition.
-	sampledPieces, leastPieces = 256, 4
-	// recordsAtOnce fit in a reply. An arena whose record is not among them may be on any server.
-	recordsAtOnce    = 1 << 12
-	partitionsAtOnce = 8
+	partitionsAtOnce = 16
+	piecesPerCall    = 32
+	// verifyTimeout lets a block server read the journal of a full disk.
+	verifyTimeout = time.Minute
 )
 
-// checkPieces looks for a sample of the files' pieces on every block server that the metadata names.
-func (c DataCheck) checkPieces(ctx context.Context, source host.Source) (report host.DataReport, _ error) {
-	pieces, err := samplePieces(ctx, source)
-	if err != nil {
-		return report, err
-	}
-	m := &host.Manifest{Backup: cmp.Or(source.Backup, &host.Manifest{}).Backup}
-	err = sample(ctx, source, schema.BlockServers.In(paddock.Control), recordsAtOnce, func(k kv.Key, value []byte) {
-		if record := schema.BlockServerIn(value); record != nil {
-			m.Blocks = append(m.Blocks, host.BlockPart{Name: string(k[len(schema.BlockServerKey("")):]), Addr: record.Addr})
-		}
-	})
-	if err != nil {
-		return report, err
-	}
-	parts := c.ask(ctx, m)
-	flaws, err := c.verify(ctx, parts, pieces)
-	if err != nil || len(flaws) == 0 {
-		return report, err
-	}
-	if err := findHolders(ctx, source, flaws); err != nil {
-		return report, err
-	}
-	blamed, awaited := map[string]bool{}, map[string]bool{}
-	for _, f := range flaws {
-		holders := slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return f.holders != nil && !slices.Contains(f.holders, p.Name) })
-		if slices.ContainsFunc(holders, func(p part) bool { return p.isPinnedFor(m.Backup) && !slices.Contains(f.corrupt, p.Name) }) {
-			continue // it has been discarded since, and the pin keeps it
-		}
-		named := blamed
-		if silent := slices.DeleteFunc(slices.Clone(holders), func(p part) bool { return p.sample != nil }); len(silent) > 0 {
-			holders, named = silent, awaited
-		} else if !slices.ContainsFunc(holders, func(p part) bool { return !blamed[p.Name] }) {
-			continue // which spares a reading of the partition
-		} else if isLost, err := f.wasGivenUp(ctx, source); err != nil {
-			return report, err
-		} else if isLost {
-			continue
-		}
-		for _, p := range holders {
-			named[p.Name] = true
-		}
-	}
-	report.Lacking, report.Awaited = len(blamed) > 0, slices.Sorted(maps.Keys(awaited))
-	if !report.Lacking || c.AcceptLoss {
-		return report, nil
-	}
-	if isLater, err := c.anyIsLater(ctx, source, parts); isLater || err != nil {
-		return report, err
-	}
-	return report, fmt.Errorf(`no block server has some data of the backup: the copies of %s are empty, of another time, cut short or damaged; `+
-		`put back whole ones, or give "--accept-loss"`, strings.Join(slices.Sorted(maps.Keys(blamed)), ", "))
+// errSeenEnough ends a reading whose verdict can no longer change.
+var errSeenEnough = errors.New("some data is lacking")
+
+// A reading is one pass over all the files' pieces. Each must match its writer's checksums on some block server.
+type reading struct {
+	*DataCheck
+	source  host.Source
+	backup  uint64 // zero for copies of stopped servers
+	title   string
+	parts   map[string]*part
+	holders map[paddock.ArenaID][]string
+
+	mu    sync.Mutex
+	bytes uint64
+	// failed has the servers that have stopped answering, and flaws what is wrong with those that should have a lacking piece.
+	failed map[string]bool
+	flaws  map[string]string
+	// isFinal says that some piece is lacking although all its servers answer.
+	isFinal bool
 }
 
-func (p part) isPinnedFor(backup uint64) bool {
-	return backup != 0 && p.sample != nil && p.sample.Backup == backup
-}
-
-func sample(ctx context.Context, source host.Source, r kv.Range, count int, visit func(kv.Key, []byte)) error {
-	rows, err := source.Sample(ctx, r.From.Partition(), string(r.From), string(r.To), count)
-	for _, row := range rows {
-		visit(kv.Key(row.Key), row.Value)
-	}
-	return err
-}
-
-// A filePiece is a piece of some file in the partition.
-type filePiece struct {
+// A stretch is some of a piece that a file needs.
+type stretch struct {
 	schema.Piece
-	partition paddock.Partition
+	extent  host.Row
+	owner   kv.Key
+	isSound bool
 }
 
-// wasGivenUp reports whether the checker had called the piece lost before the copies were taken.
-func (p filePiece) wasGivenUp(ctx context.Context, source host.Source) (isLost bool, _ error) {
-	err := sample(ctx, source, kv.Prefix(schema.OwnerKey(p.partition, p.Arena, p.Offset)), 1, func(_ kv.Key, value []byte) {
-		owner := schema.Decoded[schema.Owner](value)
-		isLost = owner != nil && owner.Lost
+func (r *reading) readAll(ctx context.Context) error {
+	r.holders = map[paddock.ArenaID][]string{}
+	err := scan(ctx, r.source, schema.Arenas.In(paddock.Control), func(k kv.Key, value []byte) {
+		if record := schema.Decoded[schema.Arena](value); record != nil {
+			r.holders[schema.Number[paddock.ArenaID](k, 0)] = record.Copies
+		}
 	})
-	return isLost, err
-}
-
-// samplePieces returns them in the order of their arenas.
-func samplePieces(ctx context.Context, source host.Source) ([]filePiece, error) {
-	found := make([][]filePiece, source.Partitions())
-	var reading errgroup.Group
-	reading.SetLimit(partitionsAtOnce)
-	for p := range paddock.Partition(len(found)) {
-		reading.Go(func() error {
-			return sample(ctx, source, schema.Extents.In(p), max(sampledPieces/len(found), leastPieces), func(_ kv.Key, value []byte) {
-				if extent := schema.Decoded[schema.Extent](value); extent != nil {
-					found[p] = append(found[p], filePiece{extent.Piece, p})
-				}
-			})
-		})
+	if err != nil {
+		return err
 	}
-	err := reading.Wait()
-	pieces := slices.Concat(found...)
-	slices.SortFunc(pieces, func(a, b filePiece) int { return cmp.Compare(a.Arena, b.Arena) })
-	return pieces, err
-}
-
-// A flawedPiece is sound on no server that answers.
-type flawedPiece struct {
-	filePiece
-	// Corrupt names the servers that have other bytes in its place. Holders is nil if its arena's record is unknown.
-	corrupt, holders []string
-}
-
-func (c DataCheck) verify(ctx context.Context, parts []part, pieces []filePiece) (flaws []flawedPiece, _ error) {
-	var asked []schema.Piece
-	for _, p := range pieces {
-		asked = append(asked, p.Piece)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partitionsAtOnce)
+	for p := range paddock.Partition(r.source.Partitions()) {
+		group.Go(func() error { return r.readPartition(ctx, p) })
 	}
-	var mu sync.Mutex
-	isSound, corrupt := make([]bool, len(pieces)), make([][]string, len(pieces))
-	err := each(parts, func(p *part) error {
-		if p.sample == nil {
+	if err := group.Wait(); err != errSeenEnough {
+		return err
+	}
+	return nil
+}
+
+func (r *reading) readPartition(ctx context.Context, p paddock.Partition) error {
+	extents := schema.Extents.In(p)
+	givenUp := sync.OnceValues(func() (map[kv.Key]bool, error) { return r.findGivenUp(ctx, p) })
+	return r.source.Scan(ctx, p, string(extents.From), string(extents.To), func(rows []host.Row) error {
+		lacking := r.lookFor(ctx, stretchesOf(p, rows), func(s *stretch) []string { return r.holders[s.Arena] })
+		// A reader needs each checksum to match on some copy, and a copy that is not listed can mend the others.
+		all := slices.Sorted(maps.Keys(r.parts))
+		if lacking = r.lookFor(ctx, cutAtSums(lacking), func(*stretch) []string { return all }); len(lacking) == 0 {
 			return nil
 		}
-		reply, err := block.Verify.Call(ctx, c.Pool.To(p.Addr), &block.VerifyRequest{Pieces: asked})
-		mu.Lock()
-		defer mu.Unlock()
-		for i := 0; err == nil && i < len(pieces); i++ {
-			if slices.Contains(reply.Corrupt, i) {
-				corrupt[i] = append(corrupt[i], p.Name)
-			} else if !slices.Contains(reply.Missing, i) {
-				isSound[i] = true
+		isLost, err := givenUp()
+		if err != nil {
+			return err
+		}
+		if lacking, err = r.stillNeeded(ctx, lacking); err != nil {
+			return err
+		}
+		return r.blame(slices.DeleteFunc(lacking, func(s *stretch) bool { return isLost[s.owner] }))
+	})
+}
+
+// stretchesOf leaves rows that make no sense to the checker. They are no flaw of a copy, which has checksums of its own.
+func stretchesOf(p paddock.Partition, extents []host.Row) (stretches []*stretch) {
+	for _, row := range extents {
+		if e := schema.Decoded[schema.Extent](row.Value); e != nil && e.Piece.Arena != schema.LostArena {
+			if part, ok := e.Piece.Covering(uint64(e.Skip), uint64(e.Skip)+uint64(e.Length)); ok {
+				stretches = append(stretches, &stretch{Piece: part, extent: row, owner: schema.OwnerKey(p, e.Piece.Arena, e.Piece.Offset)})
 			}
 		}
-		return err
-	})
-	for i, piece := range pieces {
-		if !isSound[i] {
-			flaws = append(flaws, flawedPiece{filePiece: piece, corrupt: corrupt[i]})
-		}
 	}
-	return flaws, err
+	return stretches
 }
 
-func findHolders(ctx context.Context, source host.Source, flaws []flawedPiece) error {
-	holders := map[paddock.ArenaID][]string{}
-	records := kv.Range{From: schema.ArenaKey(flaws[0].Arena), To: schema.ArenaKey(flaws[len(flaws)-1].Arena + 1)}
-	err := sample(ctx, source, records, recordsAtOnce, func(k kv.Key, value []byte) {
-		if record := schema.Decoded[schema.Arena](value); record != nil {
-			holders[schema.Number[paddock.ArenaID](k, 0)] = record.Copies
+func cutAtSums(stretches []*stretch) (parts []*stretch) {
+	for _, s := range stretches {
+		for at := uint64(0); at < uint64(s.Length); at += schema.SumBytes {
+			part := *s
+			part.Piece, _ = s.Covering(at, at+1)
+			parts = append(parts, &part)
 		}
-	})
-	for i := range flaws {
-		flaws[i].holders = holders[flaws[i].Arena]
 	}
-	return err
+	return parts
 }
 
-// anyIsLater reports whether some disk has an arena that the metadata has yet to make. Compaction may have moved pieces there, which a repair finds.
-func (c DataCheck) anyIsLater(ctx context.Context, source host.Source, parts []part) (bool, error) {
-	var request block.ListRequest
-	err := sample(ctx, source, kv.Prefix(schema.LastArena.Key(paddock.Control)), 1, func(_ kv.Key, value []byte) {
-		request.After = paddock.ArenaID(kv.Counter(value))
-	})
-	return err == nil && slices.ContainsFunc(parts, func(p part) bool {
-		if p.sample == nil {
-			return false
+// lookFor asks each stretch's servers in turn, and returns the stretches that are sound on none.
+func (r *reading) lookFor(ctx context.Context, wanted []*stretch, serversOf func(*stretch) []string) []*stretch {
+	for turn := 0; ; turn++ {
+		shares := map[string][]*stretch{}
+		for _, s := range wanted {
+			if servers := serversOf(s); turn < len(servers) {
+				shares[servers[turn]] = append(shares[servers[turn]], s)
+			}
 		}
-		later, err := block.List.Call(ctx, c.Pool.To(p.Addr), &request)
-		return err == nil && len(later.Copies) > 0
-	}), err
+		if len(shares) == 0 {
+			return wanted
+		}
+		var asking sync.WaitGroup
+		for name, share := range shares {
+			asking.Go(func() {
+				for batch := range slices.Chunk(share, piecesPerCall) {
+					r.verify(ctx, name, batch)
+				}
+			})
+		}
+		asking.Wait()
+		wanted = slices.DeleteFunc(wanted, func(s *stretch) bool { return s.isSound })
+	}
+}
+
+// flawOf is called with the lock held.
+func (r *reading) flawOf(server string) string {
+	if r.failed[server] {
+		return silent
+	}
+	return r.parts[server].flaw(r.backup)
+}
+
+// verify marks the stretches that are sound on the server.
+func (r *reading) verify(ctx context.Context, server string, batch []*stretch) {
+	r.mu.Lock()
+	flaw := r.flawOf(server)
+	r.mu.Unlock()
+	if flaw != "" {
+		return
+	}
+	reply, err := r.ask(ctx, r.parts[server].addr, batch)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		r.failed[server] = r.failed[server] || ctx.Err() == nil
+		return
+	}
+	for i, s := range batch {
+		if s.isSound = !slices.Contains(reply.Corrupt, i) && !slices.Contains(reply.Missing, i); s.isSound {
+			r.bytes += uint64(s.Length)
+		}
+	}
+	if r.bytes > r.furthest && r.Progress != nil {
+		r.furthest = r.bytes
+		r.Progress(r.bytes)
+	}
+}
+
+func (r *reading) ask(ctx context.Context, addr string, batch []*stretch) (*block.VerifyReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	var pieces []schema.Piece
+	for _, s := range batch {
+		pieces = append(pieces, s.Piece)
+	}
+	if r.backup == 0 {
+		return block.Verify.Call(ctx, r.Pool.To(addr), &block.VerifyRequest{Pieces: pieces})
+	}
+	return block.VerifyPinned.Call(ctx, r.Pool.To(addr), &block.PinnedPieces{Backup: r.backup, Pieces: pieces})
+}
+
+// findGivenUp returns the owner keys of the pieces that the checker had called lost before the copies were taken.
+func (r *reading) findGivenUp(ctx context.Context, p paddock.Partition) (map[kv.Key]bool, error) {
+	isLost := map[kv.Key]bool{}
+	return isLost, scan(ctx, r.source, schema.Owners.In(p), func(k kv.Key, value []byte) {
+		if owner := schema.Decoded[schema.Owner](value); owner != nil && owner.Lost {
+			isLost[k] = true
+		}
+	})
+}
+
+// stillNeeded is given stretches in the order of their extents. Servers that do not know that they were put back go on freeing and moving pieces.
+func (r *reading) stillNeeded(ctx context.Context, lacking []*stretch) ([]*stretch, error) {
+	if ctx.Err() != nil {
+		return nil, paddock.Interrupted(ctx)
+	} else if r.backup != 0 {
+		return lacking, nil
+	}
+	present, extents := map[string][]byte{}, kv.Range{From: kv.Key(lacking[0].extent.Key), To: kv.Key(lacking[len(lacking)-1].extent.Key + "\x00")}
+	err := scan(ctx, r.source, extents, func(k kv.Key, value []byte) { present[string(k)] = value })
+	return slices.DeleteFunc(lacking, func(s *stretch) bool { return !slices.Equal(present[s.extent.Key], s.extent.Value) }), err
+}
+
+// blame notes the servers that should have had the stretches.
+func (r *reading) blame(lacking []*stretch) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range lacking {
+		holders, mayCome := r.holders[s.Arena], false
+		if holders == nil { // the arena is later than the control partition's copy
+			holders = slices.Collect(maps.Keys(r.parts))
+		}
+		for _, name := range holders {
+			r.flaws[name] = cmp.Or(r.flawOf(name), unsound)
+			mayCome = mayCome || r.flaws[name] == silent
+		}
+		r.isFinal = r.isFinal || !mayCome
+	}
+	if r.isFinal || len(r.flaws) > 0 && !r.AcceptLoss {
+		return errSeenEnough
+	}
+	return nil
 }

@@ -27,7 +27,6 @@ type survey struct {
 	metas  []metaServer
 	fleet  *arena.Fleet
 	blocks []blockServer
-	needs  [][]string // those of the fleet, before the cut
 }
 
 type metaServer struct {

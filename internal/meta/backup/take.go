@@ -75,9 +75,6 @@ func (t *term) attempt(ctx context.Context, nonce int64, pause time.Duration) er
 		return err
 	}
 	manifest := &host.Manifest{Backup: r.ID, Time: r.Time, Format: paddock.Format}
-	if err := before.describeData(ctx, manifest); err != nil {
-		return err
-	}
 	after, err := t.awaitSaves(ctx, manifest)
 	if err != nil {
 		return err
@@ -106,7 +103,7 @@ func (t *term) prepare(ctx context.Context, backup uint64) (*survey, error) {
 	if len(s.blocks) < len(s.fleet.Up) {
 		return nil, errors.New("a block server has stopped answering")
 	}
-	if s.needs, err = s.fleet.Needs(ctx); err != nil {
+	if err := s.fleet.CheckHasAll(ctx); err != nil {
 		return nil, err
 	}
 	return s, t.freeOthers(ctx, s)

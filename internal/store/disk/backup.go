@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/binary"
@@ -9,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"strconv"
+	"strings"
 
 	"github.com/golang/snappy"
 
@@ -96,27 +97,71 @@ func (b Backup) Write(name string, next func() ([]byte, error)) error {
 	})
 }
 
+// A Bookmark is a place between two records of a file: where a Snappy frame begins, and how many of its bytes come first.
+type Bookmark struct{ Frame, Skip int64 }
+
+// snappyMagic begins a stream, and may be repeated.
+const snappyMagic = "\xff\x06\x00\x00sNaPpY"
+
 // Read visits the file's records, each of which lasts until visit returns.
 func (b Backup) Read(name string, visit func([]byte) error) error {
+	return b.Resume(name, Bookmark{}, func(record []byte, _ Bookmark) error { return visit(record) })
+}
+
+// Resume is Read from a place that an earlier visit was given, which is that of its record.
+func (b Backup) Resume(name string, from Bookmark, visit func([]byte, Bookmark) error) error {
 	file, err := b.FS.Open(b.path(name))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	stream := bufio.NewReader(snappy.NewReader(file))
-	for record := new(bytes.Buffer); ; record.Reset() {
-		length, err := binary.ReadUvarint(stream)
-		if err == nil {
-			_, err = io.CopyN(record, stream, int64(length))
+	stream := &markedStream{frames: io.NewSectionReader(file, 0, math.MaxInt64), at: Bookmark{Frame: from.Frame}}
+	stream.bytes = snappy.NewReader(io.MultiReader(strings.NewReader(snappyMagic), stream.frames))
+	if _, err = stream.frames.Seek(from.Frame, io.SeekStart); err == nil {
+		_, err = io.CopyN(io.Discard, stream, from.Skip)
+	}
+	for record := new(bytes.Buffer); err == nil; record.Reset() {
+		at := stream.at
+		if err = stream.readRecord(record); err != nil {
+			break
 		}
-		if err != nil {
-			return fmt.Errorf("%s: %w: %v", b.path(name), paddock.ErrCorrupt, err)
-		}
-		if length == 0 {
+		if record.Len() == 0 {
 			return nil
 		}
-		if err := visit(record.Bytes()); err != nil {
+		if err := visit(record.Bytes(), at); err != nil {
 			return err
 		}
 	}
+	return fmt.Errorf("%s: %w: %v", b.path(name), paddock.ErrCorrupt, err)
+}
+
+// A markedStream knows its place, since a Snappy reader takes a frame only once it has given all of the last.
+type markedStream struct {
+	frames *io.SectionReader
+	bytes  *snappy.Reader
+	at     Bookmark
+}
+
+func (s *markedStream) Read(into []byte) (int, error) {
+	before, _ := s.frames.Seek(0, io.SeekCurrent)
+	n, err := s.bytes.Read(into)
+	if after, _ := s.frames.Seek(0, io.SeekCurrent); after != before {
+		s.at = Bookmark{Frame: before}
+	}
+	s.at.Skip += int64(n)
+	return n, err
+}
+
+func (s *markedStream) ReadByte() (byte, error) {
+	var one [1]byte
+	_, err := io.ReadFull(s, one[:])
+	return one[0], err
+}
+
+func (s *markedStream) readRecord(into *bytes.Buffer) error {
+	length, err := binary.ReadUvarint(s)
+	if err == nil {
+		_, err = io.CopyN(into, s, int64(length))
+	}
+	return err
 }

@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:2097152
-//msgp:vartuple BackupRequest BackupPart Manifest BlockPart sampleRequest sampleReply Row
+//msgp:vartuple BackupRequest BackupPart Manifest scanRequest scanReply Row
 //msgp:replace paddock.Partition with:uint16
 
 // The calls by which the control partition's leader looks after a server's part of a backup. All are safe to repeat.
@@ -20,18 +20,23 @@ var (
 // checkBackup fails unless all of the server's part can be read.
 var checkBackup = wire.Method[BackupRequest, wire.Empty]{ID: 153, Name: "host.CheckBackup", Roles: paddock.RoleAdmin}
 
-// sampleCopy reads a copy of a partition that need have no leader.
-var sampleCopy = wire.Method[sampleRequest, sampleReply]{ID: 154, Name: "host.SampleCopy", Roles: paddock.RoleAdmin}
+// scanCopy reads a page of a copy of a partition that need have no leader.
+var scanCopy = wire.Method[scanRequest, scanReply]{ID: 154, Name: "host.ScanCopy", Roles: paddock.RoleAdmin}
 
-// A sampleRequest asks for rows from all over a range: all of them, or Count at least. With no Backup they are the store's own.
-type sampleRequest struct {
+// A scanRequest asks for the first rows of a range. With no Backup they are the store's own.
+type scanRequest struct {
 	Backup    uint64
 	Partition paddock.Partition
 	From, To  string
-	Count     int
+	// Frame and Skip are a disk.Bookmark, before which the backup has no row of the range.
+	Frame, Skip int64
 }
 
-type sampleReply struct{ Rows []Row }
+type scanReply struct {
+	Rows []Row
+	// Next asks for the rest. It is nil if there is none.
+	Next *scanRequest
+}
 
 // A Row is one of a partition's.
 type Row struct {
@@ -63,16 +68,6 @@ type Manifest struct {
 	Roster Roster
 	// Holders names, for each partition, the servers that have saved it.
 	Holders [][]string
-	// Format is that of the saved rows. Format 2 has neither this field nor those below.
+	// Format is that of the saved rows. Format 2 lacks this field, and format 3 has two more, which are ignored.
 	Format int
-	Blocks []BlockPart
-	// Needs are sets of indexes into Blocks. The backup has all its data if it has one part of each set.
-	Needs [][]int
-}
-
-// A BlockPart is a block server whose disk was pinned.
-type BlockPart struct {
-	Name, Addr string
-	// Sums are those of a block.PinSample.
-	Sums []uint32
 }

@@ -190,92 +190,10 @@ func (z BackupRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *BlockPart) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Name)
-	o = msgp.AppendString(o, z.Addr)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sums)))
-	for za0001 := range z.Sums {
-		o = msgp.AppendUint32(o, z.Sums[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *BlockPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Name, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Addr, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Addr")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sums")
-			return
-		}
-		if zb0002 > z8dd3afe8limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Sums) >= int(zb0002) {
-			z.Sums = (z.Sums)[:zb0002]
-		} else {
-			z.Sums = make([]uint32, zb0002)
-		}
-		for za0001 := range z.Sums {
-			z.Sums[za0001], bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sums", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *BlockPart) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Addr) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Backup)
 	o = msgp.AppendInt64(o, z.Time)
 	o, err = z.Roster.MarshalMsg(o)
@@ -291,21 +209,6 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.Format)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
-	for za0003 := range z.Blocks {
-		o, err = z.Blocks[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Blocks", za0003)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Needs)))
-	for za0004 := range z.Needs {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Needs[za0004])))
-		for za0005 := range z.Needs[za0004] {
-			o = msgp.AppendInt(o, z.Needs[za0004][za0005])
-		}
-	}
 	return
 }
 
@@ -392,73 +295,6 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Blocks")
-			return
-		}
-		if zb0004 > z8dd3afe8limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Blocks) >= int(zb0004) {
-			z.Blocks = (z.Blocks)[:zb0004]
-		} else {
-			z.Blocks = make([]BlockPart, zb0004)
-		}
-		for za0003 := range z.Blocks {
-			bts, err = z.Blocks[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blocks", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Needs")
-			return
-		}
-		if zb0005 > z8dd3afe8limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Needs) >= int(zb0005) {
-			z.Needs = (z.Needs)[:zb0005]
-		} else {
-			z.Needs = make([][]int, zb0005)
-		}
-		for za0004 := range z.Needs {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Needs", za0004)
-				return
-			}
-			if zb0006 > z8dd3afe8limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Needs[za0004]) >= int(zb0006) {
-				z.Needs[za0004] = (z.Needs[za0004])[:zb0006]
-			} else {
-				z.Needs[za0004] = make([]int, zb0006)
-			}
-			for za0005 := range z.Needs[za0004] {
-				z.Needs[za0004][za0005], bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Needs", za0004, za0005)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -480,14 +316,7 @@ func (z *Manifest) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Holders[za0001][za0002])
 		}
 	}
-	s += msgp.IntSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Blocks {
-		s += z.Blocks[za0003].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Needs {
-		s += msgp.ArrayHeaderSize + (len(z.Needs[za0004]) * (msgp.IntSize))
-	}
+	s += msgp.IntSize
 	return
 }
 
@@ -561,10 +390,10 @@ func (z *Row) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *sampleReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *scanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
 	for za0001 := range z.Rows {
 		// array header, size 2
@@ -572,11 +401,20 @@ func (z *sampleReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Rows[za0001].Key)
 		o = msgp.AppendBytes(o, z.Rows[za0001].Value)
 	}
+	if z.Next == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Next.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *sampleReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *scanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -651,6 +489,25 @@ func (z *sampleReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Next = nil
+		} else {
+			if z.Next == nil {
+				z.Next = new(scanRequest)
+			}
+			bts, err = z.Next.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -664,29 +521,35 @@ func (z *sampleReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *sampleReply) Msgsize() (s int) {
+func (z *scanReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Rows {
 		s += 1 + msgp.StringPrefixSize + len(z.Rows[za0001].Key) + msgp.BytesPrefixSize + len(z.Rows[za0001].Value)
+	}
+	if z.Next == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Next.Msgsize()
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *sampleRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *scanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Backup)
 	o = msgp.AppendUint16(o, uint16(z.Partition))
 	o = msgp.AppendString(o, z.From)
 	o = msgp.AppendString(o, z.To)
-	o = msgp.AppendInt(o, z.Count)
+	o = msgp.AppendInt64(o, z.Frame)
+	o = msgp.AppendInt64(o, z.Skip)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *sampleRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *scanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -730,9 +593,17 @@ func (z *sampleRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		z.Frame, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Count")
+			err = msgp.WrapError(err, "Frame")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Skip, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Skip")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -751,7 +622,7 @@ func (z *sampleRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *sampleRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.To) + msgp.IntSize
+func (z *scanRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.To) + msgp.Int64Size + msgp.Int64Size
 	return
 }

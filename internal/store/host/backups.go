@@ -124,7 +124,7 @@ func (h *Host) handleBackups() {
 		h.noteRemoval(r.Backup)
 		return nil, nil
 	})
-	sampleCopy.Handle(h.Server, h.sampleCopy)
+	scanCopy.Handle(h.Server, h.scanCopy)
 	checkBackup.Handle(h.Server, func(_ context.Context, r *BackupRequest) (*wire.Empty, error) { return nil, h.checkPart(r.Backup) })
 }
 

@@ -34,7 +34,7 @@ type Restored struct {
 	Servers []string `json:"servers"`
 	// Uneven says that their disks were copied at different moments, so the partitions may disagree.
 	Uneven bool `json:"uneven"`
-	// Lacking says that the block servers' copies lack some data. Only reading all of it shows which.
+	// Lacking says that the block servers' copies lack some data. A repair names the files.
 	Lacking bool `json:"lacking,omitempty"`
 	// Backup is when "paddock backup begin" was run, if the disks were copied after that.
 	Backup time.Time `json:"backup,omitzero"`
@@ -60,9 +60,8 @@ type RestoreOptions struct {
 	Prepare func(ctx context.Context, addr string)
 }
 
-// A DataReport is what the block servers have of a backup.
+// A DataReport is what the operator has agreed to do without. Its fields are as in Restored.
 type DataReport struct {
-	// Lacking says that the operator has agreed to do without some of it, or that a repair must look for it.
 	Lacking bool
 	Awaited []string
 }
