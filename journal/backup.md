@@ -45,3 +45,5 @@ None of these was built. The saved files cost a read of the whole state, as each
 An independent test of the first fix found [four gaps in it](bugs/bug-the-checks-of-a-restore-had-gaps.md).
 
 **Not done.** Whole machines that are put back with their notes still look like the originals.
+
+The sample was later given up: a restore now [reads every file](bugs/bug-a-restore-read-only-a-sample.md), once, against the checksums that the metadata has anyway.

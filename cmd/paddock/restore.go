@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/meta/backup"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -22,8 +24,8 @@ import (
 const progressPause = 10 * time.Second
 
 type restoreOptions struct {
-	to         host.Point
-	acceptLoss bool
+	to                            host.Point
+	acceptLoss, forgetRevocations bool
 	// blocks has the addresses of added block servers that have moved.
 	blocks map[string]string
 }
@@ -74,6 +76,7 @@ It first reads every file. If the copies lack anything, it names them and change
 	output.addFlags(command)
 	command.Flags().StringVar((*string)(&options.to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
 	command.Flags().BoolVar(&options.acceptLoss, "accept-loss", false, "go back to a backup although the running block servers lack some of its data")
+	command.Flags().BoolVar(&options.forgetRevocations, "forget-revocations", false, "on new machines, go ahead without the authority's notes of what was revoked after the backup")
 	command.Flags().StringToStringVar(&options.blocks, "block", nil, "where a block server that is not in cluster.json has moved to: `NAME=HOST:PORT`")
 	return command
 }
@@ -94,17 +97,26 @@ func (c *console) restore(ctx context.Context, options restoreOptions, extend fu
 			fmt.Fprintf(os.Stderr, "Checked %s of the files.\n", humanize.IBytes(bytes))
 		}
 	}
-	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: c.remindOfRevocations})
+	remind := func(ctx context.Context, addr string, onNewMachines bool) error {
+		return c.remindOfRevocations(ctx, addr, onNewMachines && !options.forgetRevocations)
+	}
+	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: remind})
 }
 
 // remindOfRevocations is for servers on new machines, which know only of those from before the backup.
-func (c *console) remindOfRevocations(ctx context.Context, addr string) {
-	if notes, _ := pathsOf(c.config.RevocationPath); len(notes) == 0 {
-		return
+// Only the authority's machine is sure to have a note of each.
+func (c *console) remindOfRevocations(ctx context.Context, addr string, isNeeded bool) (err error) {
+	if notes, _ := pathsOf(c.config.RevocationPath); len(notes) > 0 {
+		err = c.passOnNotedRevocations(ctx, addr)
 	}
-	if err := c.passOnNotedRevocations(ctx, addr); err != nil {
+	if _, absent := os.Stat(c.config.CredentialPath(cluster.AuthorityName)); isNeeded && cmp.Or(err, absent) != nil {
+		return fmt.Errorf(`the servers are on new machines, and would accept credentials that were revoked after the backup; `+
+			`run this where the authority and its notes are, or give "--forget-revocations": %w`, cmp.Or(err, absent))
+	}
+	if err != nil {
 		fmt.Fprintf(os.Stderr, "The server at %s may not know of every revocation, so repeat those since the backup: %v\n", addr, err)
 	}
+	return nil
 }
 
 // refuseIfInUse keeps a restore that was aimed at the wrong filesystem from ending its mounts.

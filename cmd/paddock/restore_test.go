@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
@@ -63,6 +64,19 @@ func TestOfManyNightsCopiesTheLastIsRestoredOnceItIsWhole(t *testing.T) {
 	c.Must("restore")
 	c.Must("up", "--detach")
 	wantFile(t, frame, "thursday")
+}
+
+func TestARestoreOnNewMachinesNeedsTheAuthoritysNotes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "0", "--meta", "1", "--block", "2")
+	c.Must("backup", "begin")
+	c.Must("down")
+	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
+	must(t, os.Remove(c.CredentialPath(cluster.AuthorityName)))
+	if refused := c.Run("restore", "--to", "backup"); refused.Code == 0 || !strings.Contains(refused.Stderr, "where the authority") {
+		t.Fatalf("the restore gave %+v", refused)
+	}
+	c.Must("restore", "--to", "backup", "--forget-revocations")
 }
 
 func TestCopiesOfCrashedServersOnNewMachinesNeitherServeNorGoBackUnasked(t *testing.T) {

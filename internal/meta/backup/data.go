@@ -93,8 +93,8 @@ func (r *reading) verdict() (report host.DataReport, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(r.flaws)) {
 		if flaws = append(flaws, name+" "+r.flaws[name]); r.flaws[name] == silent {
 			report.Awaited = append(report.Awaited, name)
-			// One whose address is certain was meant to run, and so has no copy.
-			report.Lacking = report.Lacking || r.Blocks[name] != ""
+			// A backup's server whose address is certain was meant to run, and so has no copy.
+			report.Lacking = report.Lacking || r.backup != 0 && r.Blocks[name] != ""
 		}
 	}
 	if r.AcceptLoss || len(flaws) == 0 && !r.isFinal {

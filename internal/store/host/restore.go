@@ -56,8 +56,9 @@ type RestoreOptions struct {
 	To Point
 	// CheckData, if set, asks the block servers for the data that the metadata needs. Its failure refuses the restore.
 	CheckData func(context.Context, Source, Point) (DataReport, error)
-	// Prepare, if set, is given each server that takes part, before any of them serves.
-	Prepare func(ctx context.Context, addr string)
+	// Prepare, if set, is given each server that takes part, before any of them serves. Its failure refuses the restore.
+	// OnNewMachines says that none of them has the notes that it kept outside its disk.
+	Prepare func(ctx context.Context, addr string, onNewMachines bool) error
 }
 
 // A DataReport is what the operator has agreed to do without. Its fields are as in Restored.
@@ -79,6 +80,10 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 		if backup != nil && options.To != ToBackup {
 			err = backup.checkCopied(servers)
 		}
+		onNewMachines := !slices.ContainsFunc(servers, func(s survivor) bool { return s.HighWater.Mark != 0 })
+		for i := 0; err == nil && options.Prepare != nil && i < len(servers); i++ {
+			err = options.Prepare(ctx, servers[i].addr, onNewMachines)
+		}
 		if err == nil && options.CheckData != nil {
 			data, err = options.CheckData(ctx, Source{backup, pool, servers}, options.To)
 		}
@@ -98,9 +103,6 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 	addrs = nil
 	for _, s := range servers {
 		result.Servers, addrs = append(result.Servers, s.Name), append(addrs, s.addr)
-		if options.Prepare != nil {
-			options.Prepare(ctx, s.addr)
-		}
 		result.Uneven = result.Uneven || request.Backup == 0 && slices.ContainsFunc(servers, s.isLaterThan)
 	}
 	if err := orderAll(ctx, pool, servers, orderRestore, func(survivor) *restoreRequest { return request }); err != nil {
