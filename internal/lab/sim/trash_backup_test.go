@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -23,20 +22,12 @@ func TestTheTrashOutlastsTheRoomThatASlowBackupTakes(t *testing.T) {
 		c.setTrash(a, ".", time.Hour)
 		files := c.publishEverywhere(a, "shot")
 		c.Must(a.RemoveAll("."))
-		sampled := make(chan struct{})
-		defer c.Watch(func(a Answer) {
-			if a.Method == "block.SamplePin" {
-				<-sampled
-			}
-		})()
-		var beginning sync.WaitGroup
-		beginning.Go(func() { c.BeginBackup() })
-		time.Sleep(2 * time.Second)
 		makeRoom := c.Metas[0].Fill()
-		time.Sleep(40 * time.Second)
+		for range 400 { // the server has a part of a backup that is not yet open, however often that is collected
+			c.Must(c.Metas[0].disk.MkdirAll("store/backups/1", 0o700))
+			time.Sleep(100 * time.Millisecond)
+		}
 		makeRoom()
-		close(sampled)
-		beginning.Wait()
 		time.Sleep(2 * time.Second)
 		c.expectOutOfTrash(a, files...)
 	})
