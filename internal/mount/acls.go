@@ -32,6 +32,8 @@ type acls struct {
 	mu sync.Mutex
 	// recent has the newest attributes that the kernel was given for each file. They spare the check of an uncached file a call.
 	recent *lru.Cache[paddock.Inode, recentAttr]
+	// copied has the files that were made over NFS, and have had no chmod yet. See noteCreated.
+	copied *lru.Cache[paddock.Inode, struct{}]
 
 	modes modes
 }
@@ -43,7 +45,8 @@ type recentAttr struct {
 
 func newACLs() *acls {
 	recent, _ := lru.New[paddock.Inode, recentAttr](recentFiles) // fails only for a size below 1
-	return &acls{recent: recent}
+	copied, _ := lru.New[paddock.Inode, struct{}](recentFiles)
+	return &acls{recent: recent, copied: copied}
 }
 
 // note is for the attributes in a reply.

@@ -146,6 +146,9 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	defer fs.truncators.Remove(r.thread())
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
+	if err := fs.unfold(&r, &request); err != nil {
+		return r.endChange(err)
+	}
 	var attr api.Attr
 	var err error
 	if isDir(in.NodeId) {

@@ -19,6 +19,9 @@ import (
 func (fs *filesystem) create(r *request, name string, mode uint32, flags int, first bool) (*client.Handle, error) {
 	for {
 		handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, mode, flags|syscall.O_EXCL)
+		if err == nil {
+			fs.noteCreated(r, handle.LastAttr())
+		}
 		if flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
 			return handle, err
 		}

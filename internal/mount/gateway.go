@@ -1,8 +1,11 @@
 package mount
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 )
@@ -15,9 +18,56 @@ const nfsServer = "ganesha.nfsd"
 
 // foldACL is for a reply to a request for attributes. One that names a handle is for a read or a seek.
 func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, out *fuse.Attr) {
-	if attr.ACL == "" || in.Fh() != 0 || r.caller.UID != 0 || r.thread().Program() != nfsServer {
+	if attr.ACL == "" || in.Fh() != 0 || !r.isNFSServers() {
 		return
 	}
-	out.Mode, out.Gid = access.WithoutACL(attr)
+	out.Mode, out.Gid = access.Folded(attr)
 	fs.forgetAttributes(r, in.NodeId)
+}
+
+// isNFSServers reports whether that server asks as root, for a user whom it does not name.
+func (r *request) isNFSServers() bool { return r.caller.UID == 0 && r.thread().Program() == nfsServer }
+
+// copyPause is how long after a new file's last write a chmod still counts as part of making it.
+const copyPause = 5 * time.Second
+
+// noteCreated lets a file that is copied over NFS be given its mode afterwards, as it could have been by the create.
+func (fs *filesystem) noteCreated(r *request, attr api.Attr) {
+	if shown, _ := access.Folded(&attr); shown != attr.Mode && r.thread().Program() == nfsServer {
+		fs.acls.copied.Add(attr.Inode, struct{}{})
+	}
+}
+
+// unfold is for a change of attributes, which may have been made from those that foldACL showed.
+func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
+	if change.Set&(api.SetMode|api.SetGID) == 0 || !r.isNFSServers() {
+		return nil
+	}
+	if change.GID == access.NoID {
+		change.Set &^= api.SetGID
+	}
+	if change.Set&api.SetMode == 0 {
+		return nil
+	}
+	attr, err := fs.client.GetAttr(r.ctx, r.inode)
+	if err != nil || fs.acls.copied.Remove(r.inode) && time.Since(time.Unix(0, attr.Ctime)) < copyPause {
+		return err
+	}
+	return access.ChmodFolded(&attr, change.Mode)
+}
+
+// checkNFSLink stands in for the servers' check, which root passes.
+func (fs *filesystem) checkNFSLink(r *request, source paddock.Inode) error {
+	if !r.isNFSServers() {
+		return nil
+	}
+	file, err := fs.client.GetAttr(r.ctx, source)
+	if err != nil {
+		return err
+	}
+	dir, err := fs.client.GetAttr(r.ctx, r.inode)
+	if err != nil {
+		return err
+	}
+	return access.LinkFolded(&file, &dir)
 }

@@ -175,6 +175,9 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	r := fs.begin(cancel, &in.InHeader)
 	second := !fs.retries.renew(r.thread())
 	source := fs.nodes.inode(in.Oldnodeid)
+	if err := fs.checkNFSLink(&r, source); err != nil {
+		return r.endChange(err)
+	}
 	if err := fs.publishLocked(&r, source); err != nil {
 		return r.endChange(err)
 	}
