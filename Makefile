@@ -64,7 +64,7 @@ sim:
 	for seed in 1 0; do \
 		bin/sim.test -test.run Seeded -test.v -sim.seed $$seed -sim.count $$(($(SCHEDULES) / 2)) -sim.out out/sim || exit 1; \
 	done
-	for mix in rebuilds replicas fences rollbacks; do \
+	for mix in rebuilds replicas fences rollbacks backups holds features; do \
 		bin/sim.test -test.run Seeded -test.v -sim.mix $$mix -sim.count 250 -sim.out out/sim || exit 1; \
 	done
 
