@@ -73,6 +73,9 @@ func TestABackupBeginsOnceARottenFileIsInTheTrash(t *testing.T) {
 		}
 		c.Must(b.Unlink("rotten"))
 		c.AwaitHealth()
+		c.CopyBackup(c.beginBackup())
+		Together(c.Servers(), (*Node).Kill)()
+		c.AwaitHealth()
 		c.beginBackup()
 	})
 }
@@ -94,4 +97,25 @@ func TestNoBackupBeginsWithoutTheDiskThatHasATrashedFile(t *testing.T) {
 			c.Error("a backup began without the file")
 		}
 	})
+}
+
+func TestTheTrashOutlastsAStoppedFarmAndThenExpires(t *testing.T) {
+	t.Parallel()
+	const keep = 2 * time.Minute
+	for _, before := range []time.Duration{0, keep / 2} {
+		scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+			c.setTrash(a, ".", keep)
+			files := c.publishEverywhere(a, "shot")
+			c.Must(a.RemoveAll("."))
+			c.unmountAll()
+			time.Sleep(before)
+			restart := Together(c.Servers(), (*Node).Kill)
+			time.Sleep(2 * keep)
+			restart()
+			c.remountAll()
+			time.Sleep(keep / 3)
+			c.expectOutOfTrash(a, files[1:]...)
+			c.Await("the rest has expired", keep, func() bool { return len(c.trashed(a)) == 0 })
+		})
+	}
 }

@@ -123,7 +123,7 @@ func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []k
 		if len(own) > 0 {
 			err = r.judgeFlaws(ctx, proof, own)
 		} else if h.owner.Lost {
-			err = r.noteFound(ctx, k)
+			err = r.noteLost(ctx, k, false)
 		} else {
 			continue
 		}
@@ -155,9 +155,9 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	if s.salvaged && !proof.Away && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.held }) {
 		excused = true // likewise, once its whole arena was dropped; fsck will name the file
 	}
-	if s.deleted && r.calledLost.Contains(s.owner.Inode) {
-		excused = true // it was deleted as advised, and the trash cannot be emptied by hand
-	}
+	// To delete a file as advised is to give it up, since the trash cannot be emptied by hand.
+	isGivenUp := s.deleted && r.calledLost.Contains(s.owner.Inode)
+	excused = excused || isGivenUp
 	for _, f := range flaws {
 		// The piece may have been given up over a read error, on the server that is now away.
 		excused = excused && !(proof.Away && f.held)
@@ -171,6 +171,9 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 		if !useless {
 			return fmt.Errorf(`%q: the server at %s could not give what may be the only sound copy; if it never can, delete the file, or stop the server and use "paddock block remove --force"`, s.path, proof.Stray)
 		}
+	}
+	if excused && isGivenUp && !s.owner.Lost {
+		return r.noteLost(ctx, flaws[0].owner, true)
 	}
 	if excused {
 		return nil

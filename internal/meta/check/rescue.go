@@ -215,11 +215,11 @@ func (r *Rescuer) holdingsUnder(ctx context.Context, owners []kv.Key) (holdings 
 	return holdings, err
 }
 
-// noteFound takes back the mark of a piece that was given up for lost, so that later proofs do not excuse it.
-func (r *Rescuer) noteFound(ctx context.Context, k kv.Key) error {
+// noteLost stores whether the piece under k is given up.
+func (r *Rescuer) noteLost(ctx context.Context, k kv.Key, isLost bool) error {
 	return r.store.Update(ctx, k.Partition(), func(tx kv.Tx) error {
-		if owner := schema.Decoded[schema.Owner](tx.Get(k)); owner != nil && owner.Lost {
-			owner.Lost = false
+		if owner := schema.Decoded[schema.Owner](tx.Get(k)); owner != nil && owner.Lost != isLost {
+			owner.Lost = isLost
 			schema.Put(tx, k, owner)
 		}
 		return nil
