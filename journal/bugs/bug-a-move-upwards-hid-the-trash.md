@@ -11,5 +11,3 @@
 **Test.** `TestAMoveUpwardsChangesNobodysViewOfTheTrash`. Case: `trash-stays-visible-after-a-move-up`.
 
 **Cost.** None.
-
-**Still open.** `addGuard` joins two guards with the same owners, mode and ACL, with the time between them. What was deleted in that time is hidden from others who could have deleted it. Its owner and root can restore it. The test shows this if `seq` is given mode 0700.

@@ -15,7 +15,7 @@ import (
 // Who could have deleted an entry depends on every directory above it, and a delete reads none of those. So a directory
 // that is moved, or given other permissions, remembers what has guarded it so far. That goes on guarding what was deleted meanwhile.
 
-// maxGuards bounds the Inode record. Beyond it, the oldest become one that admits only an owner whom both did.
+// maxGuards bounds the Inode record. Beyond it, two become one, which also guards the time between them.
 const maxGuards = 16
 
 func (n node) guard(until int64) schema.Guard {
@@ -69,20 +69,43 @@ func (n node) addGuard(g schema.Guard) {
 	}
 	state := n.trashState()
 	state.Guards = slices.DeleteFunc(state.Guards, func(old schema.Guard) bool {
-		same := old.Mode == g.Mode && old.UID == g.UID && old.GID == g.GID && old.ACL == g.ACL
-		if same {
-			g.From, g.Until = min(g.From, old.From), max(g.Until, old.Until)
+		joins := areAlike(old, g) && old.From <= g.Until && g.From <= old.Until
+		if joins {
+			g = joined(old, g)
 		}
-		return same
+		return joins
 	})
 	if state.Guards = append(state.Guards, g); len(state.Guards) > maxGuards {
-		a, b := state.Guards[0], state.Guards[1]
-		both := schema.Guard{From: min(a.From, b.From), Until: max(a.Until, b.Until), Mode: syscall.S_IFDIR, UID: a.UID}
-		if a.UID == b.UID {
+		i, j := cheapestToJoin(state.Guards)
+		state.Guards[i] = joined(state.Guards[i], state.Guards[j])
+		state.Guards = slices.Delete(state.Guards, j, j+1)
+	}
+}
+
+func areAlike(a, b schema.Guard) bool {
+	return a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && a.ACL == b.ACL
+}
+
+// cheapestToJoin returns the oldest two that are alike, or else the oldest two.
+func cheapestToJoin(guards []schema.Guard) (i, j int) {
+	for j, later := range guards {
+		if i := slices.IndexFunc(guards[:j], func(g schema.Guard) bool { return areAlike(g, later) }); i >= 0 {
+			return i, j
+		}
+	}
+	return 0, 1
+}
+
+// joined admits, unless the guards are alike, only an owner whom both did.
+func joined(a, b schema.Guard) schema.Guard {
+	both := a
+	if !areAlike(a, b) {
+		if both = (schema.Guard{Mode: syscall.S_IFDIR, UID: a.UID}); a.UID == b.UID {
 			both.Mode |= a.Mode & b.Mode & 0o700
 		}
-		state.Guards = slices.Replace(state.Guards, 0, 2, both)
 	}
+	both.From, both.Until = min(a.From, b.From), max(a.Until, b.Until)
+	return both
 }
 
 // upwardsFrom yields dir and the directories above it, deleted or not. Each is read only when it is wanted.

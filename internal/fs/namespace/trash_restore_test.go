@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"math"
 	"syscall"
 	"testing"
@@ -165,11 +166,33 @@ func TestARenewedDirectoryOutlastsItsEntries(t *testing.T) {
 	}
 }
 
+func TestADirectoryThatWasOftenPrivateHidesOnlyWhatWasDeletedThen(t *testing.T) {
+	for _, times := range []int{2, maxGuards + 3} {
+		t.Run(fmt.Sprint(times), func(t *testing.T) {
+			paths := []string{"show/", "show/shot/"}
+			for i := range times {
+				paths = append(paths, fmt.Sprint("show/shot/private", i), fmt.Sprint("show/shot/open", i))
+			}
+			tr := newTree(t, paths...)
+			tr.keep("", time.Hour)
+			tr.setMode("show/shot", 0o777)
+			for i, path := range paths[2:] {
+				tr.setMode("show", []uint32{0o700, 0o755}[i%2])
+				tr.must(tr.remove(path))
+			}
+			got := do(tr, asUser(7, (*Call).ListTrash), api.ListTrashRequest{Dir: tr.resolve("show/shot")}).Entries
+			if len(got) != min(times, maxGuards) || got[len(got)-1].Name >= "private" {
+				t.Errorf("after %d times, a stranger sees %+v", times, got)
+			}
+		})
+	}
+}
+
 func TestAMoveUpwardsChangesNobodysViewOfTheTrash(t *testing.T) {
 	tr := newTree(t, "show/", "seq/", "seq/shot/", "seq/shot/private", "seq/shot/before", "seq/shot/after")
 	tr.keep("", time.Hour)
 	tr.setMode("show", 0o700)
-	tr.setMode("seq", 0o740) // equal guards would be joined, with the time between them
+	tr.setMode("seq", 0o700)
 	tr.setMode("seq/shot", 0o777)
 	tr.must(tr.remove("seq/shot/private"))
 	tr.setMode("seq", 0o755)
