@@ -205,11 +205,8 @@ func parseMoment(flag, text string) (int64, error) {
 }
 
 // findTrash returns a path in the form that package trash needs, and the policy of the nearest directory that exists.
-// The last name is not followed, since it may be a symbolic link that is to be restored.
 func findTrash(given string) (path string, keep time.Duration, err error) {
-	// Nothing may be cleaned before its links are resolved, since ".." leads up from where a link leads.
-	dir, missing := given, ""
-	if !filepath.IsAbs(given) {
+	if path = given; !filepath.IsAbs(given) {
 		working, err := syscall.Getwd()
 		if err != nil {
 			working = os.Getenv("PWD") // it has been deleted, and may be what is wanted
@@ -217,31 +214,51 @@ func findTrash(given string) (path string, keep time.Duration, err error) {
 		if !filepath.IsAbs(working) {
 			return "", 0, fmt.Errorf("%q: %w", given, syscall.ENOENT)
 		}
-		dir = working + "/" + given
+		path = working + "/" + given
 	}
-	goUp := func() {
-		above, name := filepath.Split(strings.TrimRight(dir, "/"))
-		dir, missing = above, filepath.Join(name, missing)
-	}
-	if isDir, _ := (mount.Trash{}).IsDir(dir); !isDir {
-		goUp()
-	}
-	for ; ; goUp() {
-		var page *api.ListTrashReply
-		resolved, err := filepath.EvalSymlinks(dir)
-		if err == nil {
-			page, err = mount.Trash{}.List(resolved, api.ListTrashRequest{})
+	path, err = followLinks(path)
+	for dir := path; err == nil; dir = filepath.Dir(dir) {
+		isDir, absence := mount.Trash{}.IsDir(dir)
+		if !errors.Is(absence, syscall.ENOENT) && !errors.Is(absence, syscall.ENOTDIR) {
+			err = absence
 		}
-		if errors.Is(err, trash.ErrNotPaddock) && missing != "" { // a link on another filesystem may lead to a mount
-			if beyond, failure := filepath.EvalSymlinks(filepath.Join(resolved, missing)); failure == nil && beyond != given {
-				return findTrash(beyond)
+		if isDir {
+			var page *api.ListTrashReply
+			if page, err = (mount.Trash{}).List(dir, api.ListTrashRequest{}); err == nil {
+				return path, page.Keep, nil
 			}
 		}
-		switch {
-		case err == nil:
-			return filepath.Join(resolved, missing), page.Keep, nil
-		case strings.Trim(dir, "/") == "" || !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ENOTDIR):
-			return "", 0, fmt.Errorf("%q: %w", given, err)
-		}
 	}
+	return "", 0, fmt.Errorf("%q: %w", given, err)
+}
+
+// maxLinks is how many Linux follows in one path.
+const maxLinks = 40
+
+// followLinks resolves an absolute path, even through links to what has been deleted.
+// A link at its very end is not followed if the trash has something of that name, which may be what is wanted.
+func followLinks(path string) (resolved string, _ error) {
+	resolved = "/"
+	for names, links := strings.Split(path, "/"), 0; len(names) > 0; {
+		name, next := names[0], filepath.Join(resolved, names[0])
+		names = names[1:]
+		target, err := os.Readlink(next)
+		if err != nil || len(names) == 0 && hasDeleted(resolved, name) {
+			resolved = next
+			continue
+		}
+		if links++; links > maxLinks {
+			return "", syscall.ELOOP
+		}
+		if filepath.IsAbs(target) {
+			resolved = "/"
+		}
+		names = append(strings.Split(target, "/"), names...)
+	}
+	return resolved, nil
+}
+
+func hasDeleted(dir, name string) bool {
+	page, err := mount.Trash{}.List(dir, api.ListTrashRequest{Only: name})
+	return err == nil && len(page.Entries) > 0
 }
