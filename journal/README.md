@@ -430,8 +430,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 ## Attempts that failed
 
 - [A direct read from a disk into a map is lost now and then](bugs/open-a-direct-read-into-a-map-is-lost-now-and-then.md)
-- [A fast clock hides a restore from a running mount](bugs/open-a-fast-clock-hides-a-restore-from-a-mount.md)
-- [One start with a fast clock spoils a later restore](bugs/open-a-fast-clock-spoils-a-restore.md)
 - [A killed mapper makes no close](bugs/open-a-killed-mapper-makes-no-close.md)
 - [A map lags behind a read](bugs/open-a-map-lags-behind-a-read.md)
 - [A second look-up of one name outlasts SIGKILL](bugs/open-a-second-look-up-outlasts-sigkill.md)

@@ -167,7 +167,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A chmod cleared another node's append](bugs/bug-a-chmod-cleared-another-nodes-append.md) | A change to a file that is open for reading, and has grown, takes a visit. |
 | [A close changed the times that fstat had shown](bugs/bug-a-close-changed-the-times-that-fstat-had-shown.md) | Such a `stat` takes as long as an `fsync`, and waits if the servers are away. |
 | [A copy was published in steps](bugs/bug-a-copy-was-published-in-steps.md) | A program that ignores a short count from these calls now meets one more often, and always with `O_SYNC`. A mount that cannot see the caller still publishes a copy in steps. |
-| [A crash loop spoiled the restore that followed it](bugs/bug-a-crash-loop-spoiled-a-restore.md) | Where the clock has gone back, a start passes 67 million writes that no witness heard of, and no longer 4 billion. A clock that was fast in the lost history [still has the old effect](bugs/open-a-fast-clock-spoils-a-restore.md). |
+| [A crash loop spoiled the restore that followed it](bugs/bug-a-crash-loop-spoiled-a-restore.md) | Where the clock has gone back, a start passes 67 million writes that no witness heard of, and no longer 4 billion. A clock that was fast in the lost history [still has the old effect](bugs/bug-a-fast-clock-spoiled-a-restore.md). |
 | [A server in a crash loop was never rebuilt](bugs/bug-a-crash-loop-was-never-rebuilt.md) | A server that is cured after such a loop is taken back 30 s later. Meanwhile it is no source for others. A new leader starts the count again. No format or protocol changed. |
 | [A shorter lease fenced mounts that had joined before an upgrade](bugs/bug-a-cut-fenced-leases-from-the-last-release.md) | One write for up to a thousand such epochs. Do not shorten the lease in the same restart as the upgrade: nothing then knows the old length. |
 | [A cut-off mount sent old pages](bugs/bug-a-cut-off-mount-sent-old-pages.md) | In an outage of over 4 s, `sendfile` waits where it went on from its pages, and so does a map's first touch of a page that had been read ahead. A program that runs from a mount that has noticed a restore gets `SIGBUS`. Shedding also writes back dirty pages, so an outage that outlasts the patience now drops a map's unsynced stores, with `EIO` (`unsynced-store-outlasts-a-long-outage`). |

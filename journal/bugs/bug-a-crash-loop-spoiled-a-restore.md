@@ -11,4 +11,4 @@ had skipped, and the others, who had recorded it, took themselves for an abandon
 
 **Test.** `internal/store/host`: `TestAStartAfterARestoreIsPastTheMarksOfACrashLoop`. The case `restore-after-a-crash-loop-stops-no-server` failed 3 times of 3 before, and held 3 times of 3 after.
 
-**Cost.** Where the clock has gone back, a start passes 67 million writes that no witness heard of, and no longer 4 billion. A clock that was fast in the lost history [still has the old effect](open-a-fast-clock-spoils-a-restore.md).
+**Cost.** Where the clock has gone back, a start passes 67 million writes that no witness heard of, and no longer 4 billion. A clock that was fast in the lost history [still has the old effect](bug-a-fast-clock-spoiled-a-restore.md).

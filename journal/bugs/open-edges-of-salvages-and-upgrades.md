@@ -6,7 +6,7 @@
   which drops a bounded number of extents in a transaction and stores the size that it has reached. Rewriting the file in fewer extents does not help a large one, since none has over 1 MiB, and a new inode would lose
   its links and open descriptors. A mount could only refuse the call. Upgrade the metadata servers first.
 
-**Since fixed:** [a backup taken disk by disk](bug-a-backup-of-block-servers-lacked-moved-files.md) and [a trial at a retired founder's address](bug-a-mount-trusted-a-retired-founders-address.md).
+**Since fixed:** [a backup taken disk by disk](bug-a-backup-of-block-servers-lacked-moved-files.md), [a repair beside a discard](bug-a-late-discard-undid-a-repair.md) and [a trial at a retired founder's address](bug-a-mount-trusted-a-retired-founders-address.md).
 A fix for [a lone survivor](bug-a-lone-survivor-left-block-servers-shut.md) was undone.
 
 **Reproduced, and nothing was lost.**
@@ -19,5 +19,4 @@ A fix for [a lone survivor](bug-a-lone-survivor-left-block-servers-shut.md) was 
 
 **From reading the code, and not tried.**
 
-- After a restore of the block servers, a dead piece could be discarded just after fsck has given it back to its file, if the repair falls between `readDead` and `withoutOriginals` (`reclaim/dead.go`).
 - A mount could hang up on its own cluster, if the only address that the old and the new `cluster.json` share is a retired founder's.

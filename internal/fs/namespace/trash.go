@@ -60,7 +60,13 @@ func (c *Call) expiry(home node, keep time.Duration) int64 {
 	if keep == 0 {
 		return c.Now
 	}
-	return c.Now + schema.TrashClockLag.Read(c.Tx, home.id.Partition()) + int64(keep)
+	p := home.id.Partition()
+	now := c.Now + schema.TrashClockLag.Read(c.Tx, p)
+	// The lag is in whole seconds. Beyond that, the clock has been set back since it was measured.
+	if served := kv.Counter(kv.Peek(c.Tx, schema.TrashServedAt.Key(p))); now+int64(time.Second) < served {
+		now = served + int64(2*schema.TrashServedEvery)
+	}
+	return now + int64(keep)
 }
 
 // keptUntil is a directory's KeptUntil, after any renewal of the entries that it speaks for.

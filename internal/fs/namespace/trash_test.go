@@ -382,3 +382,13 @@ func TestASlowClockShortensNoExpiry(t *testing.T) {
 		t.Errorf("got %+v", e)
 	}
 }
+
+func TestAClockThatHasJustBeenSetBackShortensNoExpiry(t *testing.T) {
+	tr, served := newTree(t, "f"), time.Now().Add(48*time.Hour).UnixNano()
+	tr.keep("", time.Hour)
+	tr.update(func(tx kv.Tx) { schema.TrashServedAt.Set(tx, paddock.Control, served) })
+	tr.must(tr.remove("f"))
+	if e := tr.trash("")[0]; time.Duration(e.Expires-served) < time.Hour+schema.TrashServedEvery {
+		t.Errorf("got %+v", e)
+	}
+}

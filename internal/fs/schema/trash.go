@@ -150,13 +150,20 @@ const (
 // TrashClockLag is how far the clock of a partition's leader is behind most of the servers'. It is added to new expiries.
 const TrashClockLag Counter = "trash clock lag"
 
-// TrashRenewedAt is when a partition was last restored or salvaged. It is Undated until most of the servers have told the time.
+// TrashServedAt is when a partition was last known to serve, by most of the servers' clocks.
+// Once it has had any trash, its leader notes that every TrashServedEvery.
+const (
+	TrashServedAt    Counter = "trash served at"
+	TrashServedEvery         = 5 * time.Second
+)
+
+// TrashRenewedAt is when a partition last came back from an outage, a restore or a salvage. It is Undated until most of the servers have told the time.
 const (
 	TrashRenewedAt Counter = "trash renewed at"
 	Undated                = math.MaxInt64
 )
 
-// A Renewal begins the time of all that is in a partition's trash anew. Nobody could take it out while it lay in a backup.
+// A Renewal begins the time of all that is in a partition's trash anew. Nobody could take it out while it was down, or lay in a backup.
 type Renewal int64
 
 // ReadRenewal returns a partition's latest.

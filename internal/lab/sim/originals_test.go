@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
@@ -109,6 +110,10 @@ func TestAnOriginalThatIsStillListedAsDeadIsKeptWhileItsCopyIsMissing(t *testing
 		})
 		time.Sleep(10 * time.Second)
 		c.repairUntilClean()
+		// The partition may have read that row before the repair.
+		late := &reclaim.DeadRequest{Partition: inode.Partition(), Arenas: []block.ArenaRanges{{Arena: original.Arena, Ranges: []block.Range{{From: original.Offset, To: original.End()}}}}}
+		_, err := control(c, reclaim.DiscardDead, late)
+		c.Must(err)
 		c.remountAll()
 		c.expectText(m, "old", "old")
 		c.RemoveEverything()

@@ -39,7 +39,7 @@ func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []kv.Key) (left []kv.Key, err error) {
 	dead, err := r.readDead(ctx, p, keys)
 	if err == nil && len(dead.signed) > 0 {
-		_, err = route.Call(ctx, r.store.Router(), paddock.Control, discardDead, &dead.request)
+		_, err = route.Call(ctx, r.store.Router(), paddock.Control, DiscardDead, &dead.request)
 	}
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (r *reclaimer) forward(ctx context.Context, p paddock.Partition, keys []kv.
 
 // deadRows are a batch of Dead rows. The request discards the pieces of those that are signed.
 type deadRows struct {
-	request          block.DiscardRequest
+	request          DeadRequest
 	signed, unsigned []kv.Key
 }
 
@@ -70,7 +70,7 @@ func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []kv
 		return nil, err
 	}
 	defer snapshot.Close()
-	dead, view := &deadRows{}, snapshot.Tx(p)
+	dead, view := &deadRows{request: DeadRequest{Partition: p}}, snapshot.Tx(p)
 	request := &dead.request
 	for _, k := range keys {
 		arena, value := schema.Number[paddock.ArenaID](k, 0), view.Get(k)
@@ -121,7 +121,7 @@ func (r *reclaimer) leaveToSweeps(ctx context.Context, keys []kv.Key) (swept, le
 
 // discardDead discards pieces on the copies that are up. A copy that is down
 // leaves one request to sweep each of its arenas, and not a row for every piece.
-func (r *reclaimer) discardDead(ctx context.Context, request *block.DiscardRequest) (*wire.Empty, error) {
+func (r *reclaimer) discardDead(ctx context.Context, request *DeadRequest) (*wire.Empty, error) {
 	if !r.store.Leads(paddock.Control) {
 		return nil, paddock.ErrNotLeader
 	}
@@ -133,7 +133,7 @@ func (r *reclaimer) discardDead(ctx context.Context, request *block.DiscardReque
 	if err != nil {
 		return nil, err
 	}
-	unwanted, err := r.withoutOriginals(ctx, ids, request.Arenas)
+	unwanted, err := r.withoutOriginals(ctx, ids, request)
 	if err != nil {
 		return nil, err
 	}

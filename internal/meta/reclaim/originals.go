@@ -70,14 +70,34 @@ func (r *reclaimer) forgetOldCompactions(term context.Context) {
 }
 
 // withoutOriginals leaves out the arenas whose dead pieces may be all that is left of a file. Those are then left to sweeps.
-func (r *reclaimer) withoutOriginals(ctx context.Context, ids []paddock.ArenaID, dead []block.ArenaRanges) ([]block.ArenaRanges, error) {
+func (r *reclaimer) withoutOriginals(ctx context.Context, ids []paddock.ArenaID, dead *DeadRequest) ([]block.ArenaRanges, error) {
 	destinations, err := r.readDestinations(ctx, ids...)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
-	return slices.DeleteFunc(slices.Clone(dead), func(in block.ArenaRanges) bool { return r.confirmAllWhole(ctx, destinations[in.Arena]) != nil }), nil
+	return slices.DeleteFunc(slices.Clone(dead.Arenas), func(in block.ArenaRanges) bool {
+		// In this order, since a copy also stops being missed when fsck gives its file the original.
+		reached, wasCompacted := destinations[in.Arena]
+		return wasCompacted && (r.confirmAllWhole(ctx, reached) != nil || !r.areStillDead(ctx, dead.Partition, in))
+	}), nil
+}
+
+func (r *reclaimer) areStillDead(ctx context.Context, p paddock.Partition, in block.ArenaRanges) bool {
+	var keys []kv.Key
+	for _, piece := range in.Ranges {
+		keys = append(keys, schema.OwnerKey(p, in.Arena, piece.From))
+	}
+	if slices.Sort(keys); len(keys) == 0 {
+		return true
+	}
+	anyIsOwned := false
+	err := kv.ViewAll(ctx, r.store, kv.Range{From: keys[0], To: keys[len(keys)-1] + "\x00"}, func(k kv.Key, _ []byte) {
+		_, isAmong := slices.BinarySearch(keys, k)
+		anyIsOwned = anyIsOwned || isAmong
+	})
+	return err == nil && !anyIsOwned
 }
 
 // confirmMoves fails unless some server has each piece that may have been moved out of the arena.

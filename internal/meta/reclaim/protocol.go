@@ -9,16 +9,16 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move usedRequest usedReply
+//msgp:vartuple DeadRequest SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move usedRequest usedReply
 
 const servers = paddock.RoleServer | paddock.RoleAdmin
 
 var (
 	// Sweep asks the control partition's leader to discard an arena's orphans now, and to drop it if it is empty.
 	Sweep = wire.Method[SweepRequest, SweepReply]{ID: 700, Name: "reclaim.Sweep", Roles: servers}
-	// discardDead hands dead pieces to the control partition's leader, which knows where their copies are.
+	// DiscardDead hands dead pieces to the control partition's leader, which knows where their copies are.
 	// When it returns, each piece is gone from every copy or its arena is down for a sweep.
-	discardDead = wire.Method[block.DiscardRequest, wire.Empty]{ID: 701, Name: "reclaim.DiscardDead", Roles: paddock.RoleServer}
+	DiscardDead = wire.Method[DeadRequest, wire.Empty]{ID: 701, Name: "reclaim.DiscardDead", Roles: servers}
 	// listPieces reads a page of a partition's reverse map, or of its dead pieces, on its leader.
 	listPieces = wire.Method[piecesRequest, piecesReply]{ID: 702, Name: "reclaim.ListPieces", Roles: servers}
 	// repack asks the control partition's leader to compact a few arenas now.
@@ -97,4 +97,10 @@ type ArenaPieces struct {
 	Ranges, Overlaps []block.Range
 	// Unreadable says that some row did not decode, so Ranges may lack something.
 	Unreadable bool
+}
+
+// A DeadRequest has pieces that a partition found dead, some time ago.
+type DeadRequest struct {
+	Partition paddock.Partition
+	Arenas    []block.ArenaRanges
 }

@@ -80,7 +80,7 @@ func Start(config Config) {
 		droppedArenas:  counter("arenas", "Empty arenas that were dropped."),
 		evictedEntries: counter("evicted_trash_entries", "Trash entries that were dropped before their time, for want of room."),
 	}
-	discardDead.Handle(config.Server, r.discardDead)
+	DiscardDead.Handle(config.Server, r.discardDead)
 	listPieces.Handle(config.Server, r.listPieces)
 	listUsed.Handle(config.Server, r.listUsed)
 	repack.Handle(config.Server, r.repack)
@@ -93,7 +93,7 @@ func Start(config Config) {
 		duties.Go(func() { r.freeUnlinked(term, p) })
 		duties.Go(func() { r.forwardDead(term, p) })
 		duties.Go(func() { r.expireTrash(term, p) })
-		duties.Go(func() { r.noteClockLag(term, p) })
+		duties.Go(func() { r.keepTrashTime(term, p) })
 		duties.Go(func() { r.handDownPolicies(term, p) })
 		if p == paddock.Control {
 			duties.Go(func() { r.evictTrash(term) })

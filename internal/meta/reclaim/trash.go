@@ -122,6 +122,9 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evic
 		if err != nil {
 			r.trouble(ctx, "expire the trash", err)
 		}
+		if hasBeenOut(view, p, min(agreed, now)) {
+			return 0
+		}
 		return agreed
 	})
 	renewal := schema.ReadRenewal(view, p, now)

@@ -21,6 +21,7 @@ import (
 // What leaves the trash is gone for good, so no single reading of a clock or a disk drops anything:
 //
 //   - An entry expires by a time that most of the metadata servers have reached, and is dated by that too.
+//   - Its time begins anew after an outage, or once the clock that dated it has been set back.
 //   - It goes early only for a shortage that has lasted, and that dropping it would ease.
 //     Room that is pinned, on an absent server, or on its way back from compaction is no shortage.
 
@@ -29,8 +30,8 @@ const (
 	shortReadings = 4
 	// What compaction has moved is taken to be stored twice for movedReadings.
 	movedReadings = 15
-	// A leader compares its clock with the others' every clockPause.
-	clockPause = time.Minute
+	// A partition has been out if it has not noted that it serves for outageAfter.
+	outageAfter = 3 * schema.TrashServedEvery
 )
 
 // agreedTime returns a time that the clocks of a majority of the metadata servers have reached.
@@ -138,27 +139,54 @@ func (s *shortage) note(account *arena.Account, movedBytes uint64) (wanted uint6
 
 func latest(figures []uint64, count int) []uint64 { return figures[max(len(figures)-count, 0):] }
 
-// noteClockLag keeps p's TrashClockLag true, for as long as this server leads it. It also dates a restore.
-func (r *reclaimer) noteClockLag(term context.Context, p paddock.Partition) {
-	for term.Err() == nil {
+// hasBeenOut reports whether a partition with a trash has gone unserved, and has yet to renew that.
+func hasBeenOut(tx kv.Tx, p paddock.Partition, agreed int64) bool {
+	served := lastServed(tx, p)
+	return served != 0 && agreed-served > int64(outageAfter)
+}
+
+// lastServed returns zero for a partition that has had no trash.
+func lastServed(tx kv.Tx, p paddock.Partition) int64 {
+	served := schema.TrashServedAt.Read(tx, p)
+	if served == 0 {
+		for _, k := range kv.ScanKeys(tx, schema.TrashEntries.In(p), 1) {
+			served = schema.TrashLinkOf(k).Deleted
+		}
+	}
+	return served
+}
+
+// keepTrashTime keeps p's TrashClockLag and TrashServedAt true, for as long as this server leads it. It also dates a renewal.
+func (r *reclaimer) keepTrashTime(term context.Context, p paddock.Partition) {
+	for isFirst := true; term.Err() == nil; {
 		agreed, err := r.agreedTime(term)
 		if err == nil {
-			lag := int64(max(time.Until(time.Unix(0, agreed)), 0).Truncate(time.Second))
+			lag := max(time.Until(time.Unix(0, agreed)), 0).Truncate(time.Second)
 			err = r.store.Update(term, p, func(tx kv.Tx) error {
-				if schema.TrashClockLag.Read(tx, p) != lag {
-					schema.TrashClockLag.Set(tx, p, lag)
-				}
-				if schema.TrashRenewedAt.Read(tx, p) == schema.Undated {
-					schema.TrashRenewedAt.Set(tx, p, agreed)
-				}
+				noteTime(tx, p, agreed, lag, isFirst)
 				return nil
 			})
 		}
-		pause := clockPause
 		if err != nil {
 			r.trouble(term, "compare the clocks", err)
-			pause = trashRest
+			wait.For(term, trashRest)
+			continue
 		}
-		wait.For(term, pause)
+		isFirst = false
+		wait.For(term, schema.TrashServedEvery)
+	}
+}
+
+// noteTime is told if the stored lag is another leader's.
+func noteTime(tx kv.Tx, p paddock.Partition, agreed int64, lag time.Duration, isFirst bool) {
+	grown := lag - time.Duration(schema.TrashClockLag.Read(tx, p))
+	if grown != 0 {
+		schema.TrashClockLag.Set(tx, p, int64(lag))
+	}
+	if schema.TrashRenewedAt.Read(tx, p) == schema.Undated || hasBeenOut(tx, p, agreed) || grown > time.Second && !isFirst {
+		schema.TrashRenewedAt.Set(tx, p, agreed)
+	}
+	if lastServed(tx, p) != 0 {
+		schema.TrashServedAt.Set(tx, p, agreed)
 	}
 }
