@@ -24,7 +24,8 @@ const recentFiles = 4096
 // acls keeps the kernel's copies of ACLs right.
 //
 // The kernel asks for a node's ACL when it checks anyone but the owner, and would keep it for as long as it has the node. It is let keep only
-// that there is none. It drops that when it asks for the attributes, as it does before each check once there is one, since those are then not lent.
+// that a directory which is not open has none. It drops that when it asks for the attributes, as it does before each check once there is one,
+// since those are then not lent. But fgetxattr(2) never asks for them.
 type acls struct {
 	// root has what the kernel was last given for the root.
 	root atomic.Pointer[api.Attr]
@@ -85,7 +86,7 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && fs.threads.Stack(r.thread()).ChecksPermission() {
 		list, err = []byte(acl.OfMode(attr.Mode)), nil // the check may have begun with the mode that went with the ACL
 	}
-	if err == nil || r.thread().IsIn(unix.SYS_FGETXATTR) { // which never asks for the attributes
+	if err == nil || !attr.IsDir() || fs.listings.isOpen(r.inode) {
 		fs.forgetAttributes(r, in.NodeId)
 	}
 	return list, err

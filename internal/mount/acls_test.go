@@ -21,6 +21,7 @@ func TestACLs(t *testing.T) {
 	}
 	runScenarios(t, map[string]scenario{
 		"a descriptor shows a change at once":     aDescriptorShowsAChangedACLWithNoStat,
+		"a stranger's descriptor shows the first": aStrangersDescriptorShowsAFirstACL,
 		"copies keep them":                        copiesKeepACLs,
 		"a change binds a kernel that has a loan": aChangedACLBindsAKernelThatHasALoan,
 		"an open file shows a change":             anOpenFileShowsAChangedACL,
@@ -88,5 +89,16 @@ func aDescriptorShowsAChangedACLWithNoStat(t *testing.T, here, there string) {
 			t.Errorf("after setfacl %s the list still has %d bytes", change, size)
 		}
 		last = size
+	}
+}
+
+func aStrangersDescriptorShowsAFirstACL(t *testing.T, here, there string) {
+	shell(t, `cd "$1"; touch file; mkdir dir; chown 5:5 file dir`, there)
+	for _, name := range []string{"file", "dir"} {
+		f := open(t, here, name, os.O_RDONLY)
+		shell(t, `setfacl -m u:7:- "$1/$2"`, there, name)
+		if _, err := unix.Fgetxattr(int(f.Fd()), "system.posix_acl_access", nil); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -39,6 +39,9 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 			if err := fs.checkTaken(r, &found.Attr, flags); err != nil {
 				return nil, err
 			}
+			if found.Size == 0 && r.thread().MayBeSandboxed() {
+				flags &^= syscall.O_TRUNC // whatever it has by now was written after this open found it
+			}
 			return fs.client.Open(r.ctx, r.caller, found.Inode, flags)
 		}
 	}

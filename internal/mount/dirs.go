@@ -34,6 +34,7 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	if err == nil {
 		open, inode := &openDir{Dir: dir, began: time.Now()}, r.inode
 		fs.listings.open(inode)
+		fs.forgetAttributes(&r, in.NodeId) // and that it has no ACL; see acls
 		dir.Omit = func(name string) bool { return fs.listings.cameAfter(inode, name, open.began) }
 		out.Fh = fs.dirs.add(open)
 	} else {

@@ -71,14 +71,19 @@ func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) error 
 	if !fs.isAstray(node, &attr) || fs.isOwn(r.thread()) {
 		return nil
 	}
-	if fs.threads.Stack(r.thread()).HoldsParent() { // its paths have been followed, and its locks would stop a guide
+	stack := fs.threads.Stack(r.thread())
+	if stack.HoldsParent() { // its paths have been followed, and its locks would stop a guide
 		return nil
 	}
 	call, err := fs.callIn(r)
 	if err != nil {
 		return err
 	}
-	climbs := r.thread().MayClimb(call)
+	if stack.ChecksPermission() && !stack.Steps() && !call.ChangesDirectory() {
+		fs.guide(node, attr.Inode) // a create or an unlink holds the directory's lock, for which a rename may wait with the one that a move needs
+		return nil
+	}
+	climbs := r.thread().MayClimb(call) || proc.Climbs(fs.trails.of(r.thread()).latest.target)
 	for range maxTours {
 		t := fs.guide(node, attr.Inode)
 		var enough <-chan time.Time
@@ -143,12 +148,7 @@ func (fs *filesystem) walkTo(dir paddock.Inode) error {
 		self := proc.Self()
 		fs.moves.guides.ways.Store(self, w)
 		defer fs.moves.guides.ways.Delete(self)
-		leave, err := fs.enterRoot()
-		if err != nil {
-			return err
-		}
-		defer leave()
-		return touch(path)
+		return touch(fs.wayTo(path))
 	})
 }
 

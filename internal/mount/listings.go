@@ -51,6 +51,12 @@ func (ls *listings) close(dir paddock.Inode) {
 	}
 }
 
+func (ls *listings) isOpen(dir paddock.Inode) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.byDir[dir] != nil
+}
+
 // missed is for a look-up that found nothing.
 func (ls *listings) missed(dir paddock.Inode, name string, began time.Time) {
 	ls.mu.Lock()

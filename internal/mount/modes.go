@@ -130,7 +130,7 @@ func (fs *filesystem) settleMode(r *request, in *fuse.GetAttrIn, attr *api.Attr)
 	}
 }
 
-// offerMode has a visitor stat the node until the kernel keeps the reply. A mount that cannot get there by handle can do nothing.
+// offerMode has a visitor stat the node until the kernel keeps the reply. A mount that cannot get there can do nothing.
 func (fs *filesystem) offerMode(r *request, node uint64) error {
 	var before *unix.Statx_t
 	var mu sync.Mutex // for before and offered
@@ -150,10 +150,7 @@ func (fs *filesystem) offerMode(r *request, node uint64) error {
 		}
 		return attr, nil
 	}}
-	return fs.approach(paddock.Inode(node), v, func(fd int) error {
-		if fd < 0 {
-			return nil
-		}
+	return fs.visitNode(r.thread(), node, v, func(fd int) error {
 		for range maxOffers {
 			mu.Lock()
 			before = heldAttr(fd)

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"encoding/binary"
+	"errors"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A route opens a visitor's file.
@@ -77,10 +79,77 @@ func (fs *filesystem) byName(flags int) (int, error) {
 	return unix.Open(filepath.Join(fs.lobby(), strconv.Itoa(unix.Gettid())), flags|unix.O_CLOEXEC, 0)
 }
 
+// visitNode runs use on a visitor, with an O_PATH descriptor of any kind of node, for a request whose caller may hold locks.
+// It does nothing if there is no way there.
+func (fs *filesystem) visitNode(caller proc.Thread, node uint64, v *visit, use func(fd int) error) error {
+	err := fs.approach(paddock.Inode(node), v, func(fd int) error {
+		if fd < 0 {
+			return errNoHandle
+		}
+		return use(fd)
+	})
+	if err != errNoHandle {
+		return err
+	}
+	err = fs.attempt(asideLooks, func() error {
+		var fd int
+		var err error
+		if isDir(node) {
+			fd, err = fs.openInPlace(caller, node)
+		}
+		self := uint32(unix.Gettid())
+		fs.visitors.visits.Store(self, v)
+		defer fs.visitors.visits.Delete(self)
+		if !isDir(node) {
+			fd, err = fs.byName(unix.O_PATH | unix.O_NOFOLLOW)
+		}
+		if err != nil {
+			return nil
+		}
+		defer unix.Close(fd)
+		return use(fd)
+	})
+	if err == errLocked {
+		return nil
+	}
+	return err
+}
+
+var errNoHandle = errors.New("the mount cannot open it by its handle")
+
+// openInPlace opens a directory by the names that the kernel has, since a name in the lobby would move it there.
+// If the mount's user may not go that way, the caller's working directory may be the one.
+func (fs *filesystem) openInPlace(caller proc.Thread, node uint64) (fd int, err error) {
+	path, _ := fs.nodes.path(node)
+	err = fs.echoing(func() error {
+		for _, way := range []string{fs.wayTo(path), caller.WorkingDir()} {
+			if fd, err = unix.Open(way, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
+				continue
+			}
+			if held := heldAttr(fd); unix.Mkdev(held.Dev_major, held.Dev_minor) == fs.number && held.Ino == uint64(fs.nodes.inode(node)) {
+				return nil
+			}
+			unix.Close(fd)
+		}
+		return errElsewhere
+	})()
+	return fd, err
+}
+
+// wayTo returns a path that leads to one within the filesystem. Once the mount point has gone, a bind mount may still do so.
+func (fs *filesystem) wayTo(path string) string {
+	if !fs.isInPlace() {
+		if way, found := fs.submounts.mounts.WayTo(fs.number, filepath.Join("/", path)); found {
+			return way
+		}
+	}
+	return filepath.Join(fs.mountpoint, path)
+}
+
 // lobbyName is too long to be any file's.
 var lobbyName = strings.Repeat("_", namespace.MaxNameBytes+1)
 
-func (fs *filesystem) lobby() string { return filepath.Join(fs.mountpoint, lobbyName) }
+func (fs *filesystem) lobby() string { return fs.wayTo(lobbyName) }
 
 func lobbyAttr() fuse.Attr { return fuse.Attr{Ino: lobbyNode, Mode: unix.S_IFDIR | 0o111, Nlink: 1} }
 

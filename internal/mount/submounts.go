@@ -90,7 +90,7 @@ func (fs *filesystem) bears(places ...place) bool {
 
 func (fs *filesystem) pathTo(at place) string {
 	parent, _ := fs.nodes.path(at.parent)
-	return filepath.Join(fs.mountpoint, parent, at.name)
+	return filepath.Join(fs.wayTo(parent), at.name)
 }
 
 // touch has the kernel look up a path.

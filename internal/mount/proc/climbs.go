@@ -9,6 +9,9 @@ import (
 func (t Thread) MayClimb(call Call) bool {
 	return slices.ContainsFunc(call.Args[:5], func(address uint64) bool {
 		path, _ := t.readPath(address)
-		return strings.Contains("/"+path+"/", "/../")
+		return Climbs(path)
 	})
 }
+
+// Climbs reports whether the path has ".." in it.
+func Climbs(path string) bool { return strings.Contains("/"+path+"/", "/../") }

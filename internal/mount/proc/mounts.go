@@ -58,6 +58,32 @@ func (m *Mounts) covered(device uint64) (covered []string) {
 	return covered
 }
 
+// WayTo returns how this process gets to a path from the device's root, through a mount in any namespace.
+func (m *Mounts) WayTo(device uint64, target string) (way string, found bool) {
+	const number, root, mountpoint = 2, 3, 4
+	for _, table := range m.tables() {
+		text, _ := os.ReadFile(table) // its process may have ended
+		for line := range strings.Lines(string(text)) {
+			fields := strings.Split(line, " ")
+			if len(fields) <= mountpoint || fields[number] != deviceName(device) {
+				continue
+			}
+			top := path.Join(path.Dir(table), "root", unescape(fields[mountpoint]))
+			rest, beneath := strings.CutPrefix(target+"/", strings.TrimSuffix(unescape(fields[root]), "/")+"/")
+			if !beneath {
+				continue
+			}
+			if there, _, err := Identify(top); err == nil && there == device {
+				return path.Join(top, rest), true
+			}
+		}
+	}
+	return "", false
+}
+
+// WorkingDir returns a path that leads to the thread's working directory.
+func (t Thread) WorkingDir() string { return t.path("cwd") }
+
 // tables returns the path of one mount table for each namespace.
 func (m *Mounts) tables() (paths []string) {
 	m.mu.Lock()
