@@ -22,3 +22,5 @@ Throughput holds, and callers fall behind their schedule.
 
 A runaway node starves nobody, so there is no fair queue. It does about double the others' waits, and in one run of three that
 took them past 50 ms. `paddock top` names it.
+
+That held while the servers had processors to spare. Once they had none it did not, so there is now [a fair queue](bugs/bug-overload-stalled-every-caller.md), which a call meets only then.

@@ -76,12 +76,16 @@ func (c *change) send(ctx context.Context) error {
 		if expires := time.Now().Add(time.Duration(c.id.Transit) + api.ClockTolerance); expires.After(c.expires) {
 			c.expires = expires
 		}
+		sent := time.Now()
 		err := c.attempt(ctx, leader)
-		switch {
+		switch took, allowed := time.Since(sent), time.Duration(c.id.Transit); {
 		case errors.Is(err, paddock.ErrUnavailable):
 			c.id.Retry = true
 		case errors.Is(err, api.ErrLate):
-			l.transits.adjust(ctx, leader, time.Duration(c.id.Transit))
+			l.transits.allow(leader, 2*allowed)
+			l.transits.readClock(ctx, leader)
+		case err == nil && took > usualTransit/2:
+			l.transits.allow(leader, 2*min(took, allowed))
 		}
 		return err
 	}))

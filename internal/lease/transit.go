@@ -13,7 +13,7 @@ const (
 	// usualTransit is how long a change may take to reach its server and be decided there, unless one has lately taken longer.
 	usualTransit = 400 * time.Millisecond
 	maxTransit   = 30 * time.Second
-	// slowFor is how long a server is allowed more, after it has refused a change as late.
+	// slowFor is how long a server is allowed more, after it has been slow with a change, or has refused one as late.
 	slowFor = 10 * time.Second
 )
 
@@ -24,39 +24,56 @@ const (
 // agree. A wrong one costs a round trip, and only one that is set back during the delay can let a late change in.
 type transits struct {
 	mu       sync.Mutex
-	byServer map[*wire.Client]transit // of those that have ever refused a change as late
+	byServer map[*wire.Client]transit // of those that have ever been slow
 }
 
 type transit struct {
 	clock     reading
-	allowance time.Duration // until slowFor after the reading
+	allowance time.Duration // until slowFor after slowAt
+	slowAt    time.Time
+}
+
+func (t transit) allowed() time.Duration {
+	if time.Since(t.slowAt) > slowFor {
+		return usualTransit
+	}
+	return t.allowance
 }
 
 // stamp returns the fields SentAt and Transit of a CallID. A server's clock is taken to show usual, until it is read.
 func (ts *transits) stamp(server *wire.Client, usual time.Time) (sentAt, allowance int64) {
 	ts.mu.Lock()
-	t, known := ts.byServer[server]
+	t := ts.byServer[server]
 	ts.mu.Unlock()
-	if !known {
-		return usual.UnixNano(), int64(usualTransit)
+	if t.clock.heardAt.IsZero() {
+		return usual.UnixNano(), int64(t.allowed())
 	}
-	age := time.Since(t.clock.heardAt)
-	if age > slowFor {
-		t.allowance = usualTransit
-	}
-	return t.clock.nanoseconds + int64(age), int64(t.allowance)
+	return t.clock.nanoseconds + int64(time.Since(t.clock.heardAt)), int64(t.allowed())
 }
 
-// adjust follows a refusal. Either the link or the server is slower than was allowed or the clock was misjudged, and it mends both.
-func (ts *transits) adjust(ctx context.Context, server *wire.Client, allowed time.Duration) {
-	reply, err := api.Clock.Call(ctx, server, &wire.Empty{})
-	if err != nil {
-		return // the next refusal asks again
+// allow lowers no allowance that is recent, since calls that were sent before it was raised are still being answered.
+func (ts *transits) allow(server *wire.Client, allowance time.Duration) {
+	ts.change(server, func(t *transit) {
+		if allowance >= t.allowance || time.Since(t.slowAt) > slowFor/2 {
+			t.allowance, t.slowAt = min(allowance, maxTransit), time.Now()
+		}
+	})
+}
+
+// readClock follows a refusal, in case the clock was misjudged. If it fails, the next refusal asks again.
+func (ts *transits) readClock(ctx context.Context, server *wire.Client) {
+	if reply, err := api.Clock.Call(ctx, server, &wire.Empty{}); err == nil {
+		ts.change(server, func(t *transit) { t.clock = reading{reply.Time, time.Now()} })
 	}
+}
+
+func (ts *transits) change(server *wire.Client, change func(*transit)) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.byServer == nil {
 		ts.byServer = map[*wire.Client]transit{}
 	}
-	ts.byServer[server] = transit{reading{reply.Time, time.Now()}, min(2*allowed, maxTransit)}
+	t := ts.byServer[server]
+	change(&t)
+	ts.byServer[server] = t
 }

@@ -104,6 +104,9 @@ func Run(ctx context.Context, cfg Config) error {
 	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
+	// These are the bulk of a farm's load.
+	server.Ration(api.Lookup.ID, api.GetAttr.ID, api.Open.ID, api.Extents.ID, api.List.ID, api.GetXattr.ID, grant.Fetch.ID, grant.FetchShelf.ID,
+		api.Make.ID, api.Link.ID, api.Remove.ID, api.Rename.ID, api.SetAttr.ID, api.SetXattr.ID, api.Publish.ID)
 	if cfg.Opened != nil {
 		cfg.Opened(s)
 	}

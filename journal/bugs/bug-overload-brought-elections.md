@@ -7,7 +7,7 @@
 **Cause.** Reports wait for a processor among thousands of calls, and 400 ms of silence counted as a death.
 
 **Fix.** Each server measures how long its goroutines wait, and asks the others to bear sixteen times that, up to 4 s. Elections, a leader's check of its majority and the test for a stalled sync all go by that.
-Nothing bounds the calls that a server takes on, so under such a load they still wait for tens of seconds, and block servers are still called down for a moment.
+The calls themselves were [bounded later](bug-overload-stalled-every-caller.md).
 
 **Test.** `host`: `TestOnlyRepeatedWaitsAskForPatienceAndOnlyForAWhile`. Case: `overload-holds-no-election`.
 

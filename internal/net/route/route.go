@@ -18,6 +18,8 @@ const (
 	patience = 200 * time.Millisecond
 	// refreshPause is the least time between two rounds of asking for the map.
 	refreshPause = 40 * time.Millisecond
+	// busyPause takes its place for the calls of a leader that is heard from, and so is only slow. Questions would add to its load.
+	busyPause = 2 * time.Second
 	// A round asks this many servers, in rotation.
 	refreshFanout  = 3
 	refreshTimeout = 3 * time.Second
@@ -73,7 +75,7 @@ func (r *Router) DoHeld(ctx context.Context, p paddock.Partition, hold time.Dura
 		if addr == "" {
 			r.poll(ctx, changed, pause)
 		} else if err = r.try(ctx, p, addr, hold, attempt); paddock.Transient(err) {
-			r.refresh()
+			r.refresh(refreshPause)
 			awaitNews(ctx, changed, pause)
 		} else {
 			return err
@@ -87,6 +89,8 @@ func (r *Router) DoHeld(ctx context.Context, p paddock.Partition, hold time.Dura
 func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, hold time.Duration, attempt func(context.Context, *wire.Client) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	server := r.pool.To(addr)
+	received := server.Received()
 	watchdog := time.AfterFunc(patience, func() {
 		defer cancel()
 		for ctx.Err() == nil {
@@ -94,25 +98,32 @@ func (r *Router) try(ctx context.Context, p paddock.Partition, addr string, hold
 			if leader != addr {
 				return
 			}
-			if hold == 0 {
+			before := received
+			switch received = server.Received(); {
+			case hold != 0:
+				if !awaitNews(ctx, changed, max(hold, patience/2)) {
+					hold = 0
+				}
+			case received > before:
+				r.refresh(busyPause)
+				awaitNews(ctx, changed, 2*patience)
+			default:
 				r.poll(ctx, changed, patience/2)
-			} else if !awaitNews(ctx, changed, max(hold, patience/2)) {
-				hold = 0
 			}
 		}
 	})
 	defer watchdog.Stop()
-	return attempt(ctx, r.pool.To(addr))
+	return attempt(ctx, server)
 }
 
 // poll asks for the map, and waits for news or for its turn to ask again. If each of thousands of calls woke up
 // to ask, they would starve the goroutines that bring the answer.
 func (r *Router) poll(ctx context.Context, changed <-chan struct{}, pause time.Duration) {
-	r.refresh()
+	r.refresh(refreshPause)
 	select {
 	case r.polling <- struct{}{}:
 		defer func() { <-r.polling }()
-		r.refresh()
+		r.refresh(refreshPause)
 		awaitNews(ctx, changed, pause)
 	case <-changed:
 	case <-ctx.Done():
@@ -217,11 +228,11 @@ func (r *Router) leader(p paddock.Partition) (addr string, changed <-chan struct
 	return "", r.changed, paddock.ErrNotLeader
 }
 
-// refresh asks a few servers for their maps, in the background.
-func (r *Router) refresh() {
+// refresh asks a few servers for their maps, in the background, unless that was done less than pause ago.
+func (r *Router) refresh(pause time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if time.Since(r.refreshedAt) < refreshPause {
+	if time.Since(r.refreshedAt) < pause {
 		return
 	}
 	r.refreshedAt = time.Now()

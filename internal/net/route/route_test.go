@@ -31,6 +31,9 @@ type group struct {
 	lead    route.Lead
 	verdict error
 	calls   int
+	// maps counts the requests for the map, and slowness is how long the leader takes to answer.
+	maps     int
+	slowness time.Duration
 	// foreign is a server that belongs to another cluster, and leads there.
 	foreign string
 	// foreignSite has more addresses of that cluster.
@@ -57,12 +60,16 @@ func (g *group) serve(t *testing.T, addr string) {
 	route.GetMap.Handle(server, func(context.Context, *wire.Empty) (*route.Map, error) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if addr == g.foreign {
+		if g.maps++; addr == g.foreign {
 			return &route.Map{Servers: servers, Leads: []route.Lead{{Addr: addr, Term: 100}}, Site: append([]string{"elsewhere"}, g.foreignSite...)}, nil
 		}
 		return &route.Map{Servers: servers, Leads: []route.Lead{g.lead}, Site: []string{"here"}}, nil
 	})
 	whoLeads.Handle(server, func(context.Context, *wire.Empty) (*route.Lead, error) {
+		g.mu.Lock()
+		slowness := g.slowness
+		g.mu.Unlock()
+		time.Sleep(slowness)
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if g.calls++; g.lead.Addr != addr {
@@ -100,6 +107,19 @@ func TestACallWaitsForAnElection(t *testing.T) {
 	inGroup(t, servers, func(t *testing.T, g *group) {
 		time.AfterFunc(10*time.Second, func() { g.elect("b", nil) })
 		g.mustReach(t, "b")
+	})
+}
+
+func TestALeaderThatIsOnlySlowIsSeldomAskedAbout(t *testing.T) {
+	inGroup(t, servers, func(t *testing.T, g *group) {
+		g.slowness = 30 * time.Second
+		g.elect("a", nil)
+		g.mustReach(t, "a")
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.maps > 300 {
+			t.Errorf("the map was asked for %d times", g.maps)
+		}
 	})
 }
 

@@ -48,6 +48,7 @@ type Server struct {
 
 	registering sync.Mutex
 	methods     atomic.Pointer[map[uint16]method]
+	ration      *ration
 	work        chan func()
 	idleWorkers atomic.Int32
 	connections atomic.Uint32
@@ -56,7 +57,7 @@ type Server struct {
 
 // NewServer returns a server with no methods.
 func NewServer(network Network) *Server {
-	s := &Server{network: network, work: make(chan func())}
+	s := &Server{network: network, ration: newRation(), work: make(chan func())}
 	s.methods.Store(&map[uint16]method{})
 	return s
 }
@@ -163,6 +164,9 @@ func (s *Server) answer(ctx context.Context, l *link, calls *underWay, h header,
 			queueReply(l, h, nil, paddock.ErrBusy)
 			return
 		}
+	}
+	if s.ration.begin(l, PeerOf(ctx), h.method) {
+		defer s.ration.end()
 	}
 	message, err := s.run(ctx, PeerOf(ctx), h.method, body)
 	queueReply(l, h, message, err)
