@@ -1,6 +1,11 @@
 package block
 
-import "github.com/paddockfs/paddock"
+import (
+	"context"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
 
 const (
 	// MaxCreditBytes is twice what one file keeps on its way, so a stream does not run out between replies.
@@ -12,10 +17,11 @@ const (
 // A credit is room that is set aside for one tenure, so that its mount can accept bytes before it sends them.
 // No other writer, and no copy from another server, may take it. Like the tenure, it ends with a restart.
 //
-// The writer is told spent+left, which only grows, so replies may arrive in any order.
+// The writer is told spent+left, which only grows until it is waived, so replies may arrive in any order.
 type credit struct {
 	token       paddock.Token
 	spent, left uint64
+	waived      bool
 }
 
 // credits is guarded by the volume's lock.
@@ -43,6 +49,22 @@ func (v *volume) closeCredit(arena paddock.ArenaID, through paddock.Token) {
 	}
 }
 
+func (s *server) waive(ctx context.Context, waiver *Waiver) (*wire.Empty, error) {
+	door, err := s.gate.admit(&WriteRequest{Arena: waiver.Arena, Token: waiver.Token, Offset: ArenaBytes}, wire.PeerOf(ctx).Name)
+	if err != nil {
+		return nil, err
+	}
+	defer s.gate.leave(door)
+	v := s.volume
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if c := v.credits.byArena[waiver.Arena]; c != nil && c.token == waiver.Token {
+		c.waived = true
+		v.setCredit(c, min(c.left, waiver.KeptBytes-min(waiver.KeptBytes, c.spent)))
+	}
+	return nil, nil
+}
+
 // spendCredit reports whether the arena's credit pays for so many bytes. It needs the lock.
 func (v *volume) spendCredit(arena paddock.ArenaID, bytes uint64) bool {
 	c := v.credits.byArena[arena]
@@ -59,7 +81,7 @@ func (v *volume) topUpCredit(arena paddock.ArenaID) *Credit {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	c := v.credits.byArena[arena]
-	if c == nil {
+	if c == nil || c.waived {
 		return &Credit{}
 	}
 	budget := (v.freeBytes(v.reserveBytes()) + v.credits.setAsideBytes) / creditShare

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:2097152 maps:65536
-//msgp:vartuple WriteRequest Credit ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
+//msgp:vartuple WriteRequest Credit Waiver ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
 //msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
 //msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
 //msgp:tuple Range
@@ -24,6 +24,8 @@ var (
 	Write = wire.Method[WriteRequest, Credit]{ID: 200, Name: "block.Write", Roles: paddock.AnyRole}
 	// Read returns all the bytes asked for, or fails with ErrGone.
 	Read = wire.Method[ReadRequest, ReadReply]{ID: 201, Name: "block.Read", Roles: paddock.AnyRole}
+	// Waive gives back credit that the caller's tenure will not need. It never waits for the disk.
+	Waive = wire.Method[Waiver, wire.Empty]{ID: 202, Name: "block.Waive", Roles: paddock.AnyRole}
 )
 
 // The calls by which the cluster looks after its block servers. All are safe to repeat.
@@ -83,6 +85,13 @@ type WriteRequest struct {
 
 // A Credit is all the room that a server has set aside for a tenure so far, spent or not.
 type Credit struct{ Bytes uint64 }
+
+// A Waiver cuts a tenure's Credit to KeptBytes, for good.
+type Waiver struct {
+	Arena     paddock.ArenaID
+	Token     paddock.Token
+	KeptBytes uint64
+}
 
 // MaxReadBytes bounds one read.
 const MaxReadBytes = schema.MaxPieceBytes

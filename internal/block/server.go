@@ -144,6 +144,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	w := wire.NewServer(network)
 	Write.Handle(w, s.write)
 	Read.Handle(w, s.read)
+	Waive.Handle(w, s.waive)
 	Describe.Handle(w, s.describe)
 	Open.Handle(w, s.open)
 	Close.Handle(w, s.close)

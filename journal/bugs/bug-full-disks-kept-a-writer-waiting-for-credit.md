@@ -10,4 +10,4 @@
 
 **Test.** `TestAWriterWaitsForCreditOnlyWhileItMayReturn`. Cases: `long-call-on-full-disks-gets-enospc`, `full-disks-say-so-beside-a-stopped-partition`.
 
-**Cost.** Credit that cannot return is refused to writers, though `df` shows it as free. A mount whose patience is shorter than the wait still gives `EIO`. Giving credit back without a seal would end both.
+**Cost.** Credit that could not return was refused to writers, until it [no longer needed a seal](bug-enospc-took-a-lease-to-come.md).

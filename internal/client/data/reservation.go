@@ -79,6 +79,7 @@ func (w *Writer) Release(r Reservation) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.release(r)
+		w.waiveCredit(r.tenure)
 	}
 }
 

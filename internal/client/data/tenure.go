@@ -89,8 +89,47 @@ func (w *Writer) shortOfRoom() bool {
 }
 
 func (w *Writer) retire(t *tenure) {
+	if t.retired {
+		return
+	}
 	if t.retired = true; t.sealable() {
 		w.maySeal.Ring()
+	}
+	w.waiveCredit(t)
+}
+
+// waiveCredit gives back what a retired tenure has not reserved. Its seal would too, but that waits for
+// every partition, and for the end of each call that has a piece in it or in an earlier tenure.
+func (w *Writer) waiveCredit(t *tenure) {
+	if t == nil || !t.retired {
+		return
+	}
+	t.CreditBytes = t.spent + t.reserved
+	for _, addr := range t.Addrs {
+		block.Waive.Notify(w.pool.To(addr), &block.Waiver{Arena: t.Arena, Token: t.Token, KeptBytes: t.CreditBytes})
+	}
+}
+
+// retireOldTenures runs apart from sealTenures, which may wait for long.
+func (w *Writer) retireOldTenures() {
+	aging := time.NewTicker(maxTenureAge / 4)
+	defer aging.Stop()
+	for {
+		select {
+		case <-aging.C:
+		case <-w.lease.LowSpace():
+		case <-w.ctx.Done():
+			return
+		}
+		w.mu.Lock()
+		for _, t := range w.tenures {
+			hoards := w.lease.IsSpaceLow() && t.credit() > 0 && time.Since(t.usedAt) > idleCreditAge
+			if hoards || time.Since(t.taken) > maxTenureAge {
+				w.retire(t)
+			}
+		}
+		w.mu.Unlock()
+		w.maySeal.Ring() // the last seal may have failed
 	}
 }
 
@@ -145,8 +184,6 @@ func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
 
 // sealTenures gives back the oldest tenures once nothing more can come of them.
 func (w *Writer) sealTenures() {
-	aging := time.NewTicker(maxTenureAge / 4)
-	defer aging.Stop()
 	var sealed, wanted paddock.Token
 	crossed := false // the last request was for what is sealed already
 	for {
@@ -158,8 +195,6 @@ func (w *Writer) sealTenures() {
 				sealed = wanted - 1
 			}
 			crossed = wanted <= sealed
-		case <-aging.C:
-		case <-w.lease.LowSpace():
 		case <-w.ctx.Done():
 			return
 		}
@@ -179,15 +214,18 @@ func (w *Writer) sealTenures() {
 	}
 }
 
-// sealableThrough retires the tenures that are old or wanted, and returns the greatest token up to which all are sealable.
+// sealableThrough retires the tenures that are wanted, and returns the greatest token up to which all are sealable.
 // The wanted one may be one that this writer never heard of, because its taking failed halfway.
 func (w *Writer) sealableThrough(wanted paddock.Token) (through paddock.Token) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.forsworn = max(w.forsworn, wanted)
 	for _, t := range w.tenures {
-		hoards := w.lease.IsSpaceLow() && t.credit() > 0 && time.Since(t.usedAt) > idleCreditAge
-		t.retired = t.retired || hoards || time.Since(t.taken) > maxTenureAge || t.Token <= wanted
+		if t.Token <= wanted {
+			w.retire(t)
+		}
+	}
+	for _, t := range w.tenures {
 		if t.sealable() {
 			through = t.Token
 		} else if t.Token <= wanted {

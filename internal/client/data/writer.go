@@ -76,6 +76,7 @@ func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.
 	w.ctx, w.cancel = context.WithCancelCause(l.Context())
 	w.running.Go(w.takeArenas)
 	w.running.Go(w.sealTenures)
+	w.running.Go(w.retireOldTenures)
 	return w
 }
 
@@ -203,11 +204,12 @@ func (w *Writer) settle(t *tenure) {
 func (w *Writer) place(ctx context.Context, request *block.WriteRequest, room *Reservation) (t *tenure, patience time.Duration, err error) {
 	for {
 		w.mu.Lock()
-		t, *room = w.redeem(*room, len(request.Data)), Reservation{}
-		if t != nil {
+		if t = w.redeem(*room, len(request.Data)); t != nil {
 			t.place(request)
 			patience = max(minPatience, patienceFactor*w.usual)
 		}
+		w.waiveCredit(room.tenure)
+		*room = Reservation{}
 		if w.shortOfRoom() {
 			w.wantRoom.Ring()
 		}
@@ -235,7 +237,9 @@ func (w *Writer) confirm(t *tenure, length int, took timing, creditBytes uint64)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t.sending -= length
-	t.CreditBytes = max(t.CreditBytes, creditBytes)
+	if !t.retired {
+		t.CreditBytes = max(t.CreditBytes, creditBytes)
+	}
 	w.usual += (took.all - w.usual) / 16
 	if w.laggards.note(took) {
 		w.log.Info("a block server keeps answering late, so writes go elsewhere", "server", took.addr, "took", took.all, "others", took.others)

@@ -20,7 +20,7 @@ var forMounts = strings.Fields(`
 	Lookup GetAttr Open Extents List Beneath Make Link Remove Rename SetAttr Publish Allocate HasRoom SetIncomplete SetRunning
 	GetXattr ListXattrs SetXattr SetLock TestLock Clock Delegate Claim Recalls SetTrash ListTrash Restore
 	grant.Poll grant.Fetch grant.FetchShelf
-	block.Write block.Read`)
+	block.Write block.Read block.Waive`)
 
 func TestAMountIsRefusedRaftFencesRepairsAndEveryOtherServersMethod(t *testing.T) {
 	onFarm(t, func(f *farm) {

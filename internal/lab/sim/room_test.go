@@ -52,6 +52,24 @@ func TestAcceptedBytesKeepTheirRoomWhileOthersFillTheDisks(t *testing.T) {
 	}
 }
 
+func TestFullDisksRefuseAWriterWithinItsPatienceThoughAnotherCannotSeal(t *testing.T) {
+	shape := Usual()
+	shape.Block, shape.DeviceBytes, shape.Patience = 2, 112<<20, shape.Lease*3/4
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		h, err := a.Client().Create(c.ctx, client.Caller{}, paddock.Root, "cache", 0o644, os.O_WRONLY)
+		c.Must(err)
+		var returned atomic.Bool
+		body := make([]byte, schema.MaxPieceBytes)
+		c.Must(h.WritePart(c.ctx, client.Part{Data: body, Call: &client.Call{Thread: 7, Returned: returned.Load}}))
+		c.fillThrough(b)
+		time.Sleep(time.Second) // now the leader knows too
+		c.fillThrough(b)
+		returned.Store(true)
+		c.Must(h.Close(c.ctx))
+		c.expectBytes(b, "cache", body)
+	})
+}
+
 func TestAWriteToFullDisksFailsAndItsFileStaysUsable(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		f, err := a.Open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)

@@ -22,7 +22,7 @@ const (
 var errSetAside = fmt.Errorf("the room that is left is set aside for other writers, which are asked for it: %w", paddock.ErrBusy)
 
 // whyNoCredit has writers wait for a lease, in which each holder of credit either hears the recall or is fenced.
-// What is still out then counts as used: its seal may need a stopped partition, or the end of the very call that is waiting.
+// What is still out then counts as used, since it is kept for bytes that have been accepted.
 func (t *term) whyNoCredit(ctx context.Context) error {
 	t.shortSince.CompareAndSwap(nil, new(time.Now()))
 	err := t.recallCredit(ctx)
