@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -95,4 +96,39 @@ func TestCopiesOfCrashedServersOnNewMachinesNeitherServeNorGoBackUnasked(t *test
 	c.Must("restore", "--to", "latest")
 	c.Must("up", "--detach")
 	wantFile(t, frame, "later")
+}
+
+func TestASalvageOfACutOffServerRestoresNoBackupBesideMounts(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--mounts", "1", "--block", "2", "--partitions", "1")
+	c.AwaitHealth()
+	c.Must("backup", "begin")
+	c.Must("down") // a server that has run since the beginning would refuse by itself
+	c.Up()
+	c.AwaitHealth()
+	writeFile(t, c.Mount(1, "frame"), "later")
+	c.Kill("meta3")
+	manifests, _ := filepath.Glob(filepath.Join(c.Node("meta3").Data, "store", "state", "MANIFEST-*"))
+	for _, path := range manifests {
+		must(t, os.Remove(path))
+	}
+	nowhere, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer nowhere.Close()
+	go func() {
+		for conn, err := nowhere.Accept(); err == nil; conn, err = nowhere.Accept() {
+			conn.Close()
+		}
+	}()
+	var flags []string
+	for _, other := range []string{"meta1", "meta2", "block1", "block2"} {
+		flags = append(flags, "--connect-to", c.Node(other).Addr+"="+nowhere.Addr().String())
+	}
+	cutOff, err := c.Node("meta3").Start(flags...)
+	must(t, err)
+	must(t, cutOff.Ready(t.Context()))
+	if refused := c.Run("meta", "salvage", "--accept-loss", "meta3"); refused.Code == 0 || !strings.Contains(refused.Stderr, "is serving mount1") {
+		t.Errorf("the salvage gave %+v", refused)
+	}
+	wantFile(t, c.Mount(1, "frame"), "later")
 }

@@ -63,6 +63,7 @@ Do not use one whose files you need.`,
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "for about how long to inject faults")
 	flags.IntVar(&config.Rate, "rate", 200, "files a second for the main job that runs beside the recorded load")
 	flags.Var(&fenced, "on-fence", "whether a fenced mount rejoins at once, or waits for the torture to run \"paddock release\"")
+	flags.BoolVar(&config.Features, "features", false, "let the seed turn on some of the trash, \"paddock rm\", ACLs and a backup, which is restored at the end")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these `KINDS`: "+strings.Join(torture.Kinds(), ", "))
 	return command
 }
@@ -112,6 +113,9 @@ func describeTorture(w io.Writer, r *torture.Report) {
 	fmt.Fprintf(w, "It judged %d calls, of which %d had unknown outcomes, beside %d files of the main job.\n", r.Calls, r.Unknown, r.Files)
 	fmt.Fprintf(w, "Meanwhile the scrubber made %d passes by itself and %d on request, and compaction rewrote %d MB.\n",
 		r.Upkeep.ScrubberPasses, r.Scrubs, r.Upkeep.CompactedBytes/1e6)
+	if len(r.Features) > 0 {
+		fmt.Fprintf(w, "It judged %d shots, with these features: %s.\n", r.Shots, strings.Join(r.Features, ", "))
+	}
 	if r.Releases > 0 {
 		fmt.Fprintf(w, "It released a held mount %d times.\n", r.Releases)
 	}

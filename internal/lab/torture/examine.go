@@ -165,6 +165,11 @@ func (t *torture) examine(ctx context.Context) error {
 	if err := t.startAll(ctx, t.mounts()...); err != nil {
 		return err
 	}
+	if t.backup != nil {
+		if err := t.restoreBackup(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	return t.checkReclaimed(ctx)
 }
 

@@ -207,6 +207,7 @@ func (t *torture) handBack(wasRunning []cluster.Node) {
 		}
 		if n.Data != "" {
 			os.RemoveAll(n.olderDisk())
+			os.RemoveAll(n.backupDisk())
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)

@@ -57,6 +57,9 @@ func Kinds() (names []string) {
 // storm lets the load run in peace for a moment, and then injects a few faults that overlap.
 func (t *torture) storm(ctx context.Context, load *loadProcess, random *rand.Rand) {
 	drawn := t.deck.deal(random)
+	if t.uses(featureBackup) && t.backup == nil {
+		drawn = append(slices.DeleteFunc(drawn, isCostly), backupKind)
+	}
 	if slices.ContainsFunc(drawn, isCostly) {
 		t.awaitWhole(ctx)
 	}
@@ -67,6 +70,9 @@ func (t *torture) storm(ctx context.Context, load *loadProcess, random *rand.Ran
 		// Later faults tend to come about one lease in, when the first is being fenced.
 		offset := time.Duration(min(i, 1)) * between(random, 0, t.lease()*5/4)
 		raging.Go(func() {
+			if k.name != featureBackup { // whose own steps wait for the storm to pass
+				defer t.storming.begin()()
+			}
 			if wait.For(ctx, offset) {
 				k.inject(f)
 			}

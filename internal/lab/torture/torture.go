@@ -41,7 +41,9 @@ type Config struct {
 	// Faults names the kinds to draw from. None means all that the cluster allows.
 	Faults []string
 	// Hold keeps a fenced mount held until the torture releases it. Otherwise it resumes by itself.
-	Hold     bool
+	Hold bool
+	// Features has the seed turn on some of the trash, "paddock rm", ACLs and a backup.
+	Features bool
 	Progress io.Writer
 }
 
@@ -57,6 +59,9 @@ type Report struct {
 	Upkeep Upkeep `json:"upkeep"`
 	// Releases counts the held mounts that were let back in.
 	Releases int `json:"releases,omitempty"`
+	// Features were turned on, and Shots went through them.
+	Features []string `json:"features,omitempty"`
+	Shots    int      `json:"shots,omitempty"`
 	// Files were published by the main job.
 	Files int64 `json:"files"`
 	// Calls were judged. Of those, Unknown had no known outcome. Errors were excused by a fault, or are violations.
@@ -96,6 +101,9 @@ type torture struct {
 	draining map[string]*sync.Mutex
 	// These say when ENOSPC, and a bad copy, are to be expected.
 	fullDisks, rotten spells
+	storming          spells
+	// backup is nil until one has been taken.
+	backup *backup
 	// stop ends the run at the first violation.
 	stop context.CancelFunc
 
@@ -146,6 +154,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	t.fitDrives()
+	if t.Features {
+		t.chooseFeatures()
+	}
 	if err := os.MkdirAll(t.evidence, 0o755); err != nil {
 		return nil, err
 	}
@@ -210,7 +221,9 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 	}
 	var bystanders sync.WaitGroup
 	bystanders.Go(func() { t.renderBeside(ctx, length) })
+	stopShots := t.keepWorkingOnShots(ctx, rand.New(rand.NewPCG(seed, 1)))
 	t.weather(ctx, load, rand.New(rand.NewPCG(seed, 0)), length)
+	stopShots()
 	bystanders.Wait()
 	t.judge(ctx, load)
 	t.checkStores(ctx)

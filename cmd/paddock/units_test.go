@@ -1,0 +1,34 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// settingsOf returns the words of each of a unit's settings.
+func settingsOf(t *testing.T, unit string) map[string][]string {
+	t.Helper()
+	text, err := os.ReadFile("../../deploy/systemd/" + unit)
+	must(t, err)
+	settings := map[string][]string{}
+	for line := range strings.Lines(string(text)) {
+		if name, value, found := strings.Cut(line, "="); found {
+			settings[name] = append(settings[name], strings.Fields(value)...)
+		}
+	}
+	return settings
+}
+
+func TestTheMountsUnitHoldsUpNoLoginAndSparesTheGuard(t *testing.T) {
+	unit := settingsOf(t, "paddock-mount@.service")
+	for _, beforeLogins := range []string{"remote-fs.target", "remote-fs-pre.target", "systemd-user-sessions.service"} {
+		if slices.Contains(unit["Before"], beforeLogins) {
+			t.Errorf("the unit may wait for ever, and comes before %s", beforeLogins)
+		}
+	}
+	if mode := unit["KillMode"]; !slices.Equal(mode, []string{"mixed"}) {
+		t.Errorf("with the kill mode %v, a stop signals the guard together with the mount, or never", mode)
+	}
+}
