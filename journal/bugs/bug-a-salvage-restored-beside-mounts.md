@@ -8,6 +8,6 @@
 
 **Fix.** It is now in that step.
 
-**Test.** `restore-spares-a-filesystem-in-use` covers the shared step, and `salvage-takes-a-copy-from-a-backup` the way to it. No test fails without the change.
+**Test.** `restore-spares-a-filesystem-in-use` covers the shared step, and `salvage-takes-a-copy-from-a-backup` the way to it. `TestASalvageOfACutOffServerRestoresNoBackupBesideMounts` has both: a damaged server is cut off from two that serve a mount.
 
 **Cost.** Such a salvage waits a few seconds longer.

@@ -8,6 +8,6 @@
 
 **Fix.** That command line is taken for a remount. The unit is not ordered before the target, and has `KillMode=mixed`.
 
-**Test.** `unit-mount-can-be-remounted`. The unit has not been run under systemd.
+**Test.** `unit-mount-can-be-remounted`. `TestTheMountsUnitHoldsUpNoLoginAndSparesTheGuard` reads the settings. The unit has not been run under systemd.
 
 **Cost.** A service that relied on `After=remote-fs.target` must name the unit.

@@ -52,7 +52,22 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 		c.keepUntil(p.dir, expires)
 		p.dir.save(c.Tx)
 	}
+	if n.IsDir() && n.TrashState().Keep == 0 {
+		c.noteUnkept(n, expires)
+	}
 	c.trashed(p, n, cause, expires).put(c.Tx, n)
+}
+
+// noteUnkept marks a directory that goes into the trash without what was lately deleted from it. It is empty, so its last change was a delete.
+func (c *Call) noteUnkept(dir node, expires int64) {
+	if emptied := kv.Counter(c.Tx.Get(schema.ChangeTimeKey(dir.id))); emptied != 0 && c.Now-emptied < expires-c.Now {
+		dir.noteThinned(emptied, expires)
+	}
+}
+
+func (n node) noteThinned(through, missedUntil int64) {
+	state := n.trashState()
+	state.ThinnedThrough, state.ThinnedUntil = max(state.ThinnedThrough, through), max(state.ThinnedUntil, missedUntil+int64(expiryLag))
 }
 
 // expiry returns the end of a time that begins now. Home lies in the partition whose leader makes the call.
@@ -159,7 +174,7 @@ func noteThinning(tx kv.Tx, link schema.TrashLink, entry *schema.TrashEntry, now
 		state.ExpiredBeside = max(state.ExpiredBeside, state.ExpiredThrough+kept/2)
 		dir.save(tx)
 	} else if missedUntil > now {
-		state.ThinnedThrough, state.ThinnedUntil = max(state.ThinnedThrough, link.Deleted), max(state.ThinnedUntil, missedUntil+int64(expiryLag))
+		dir.noteThinned(link.Deleted, missedUntil)
 		dir.save(tx)
 	}
 }

@@ -82,32 +82,6 @@ func (n node) addGuard(g schema.Guard) {
 	}
 }
 
-func areAlike(a, b schema.Guard) bool {
-	return a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && a.ACL == b.ACL
-}
-
-// cheapestToJoin returns the oldest two that are alike, or else the oldest two.
-func cheapestToJoin(guards []schema.Guard) (i, j int) {
-	for j, later := range guards {
-		if i := slices.IndexFunc(guards[:j], func(g schema.Guard) bool { return areAlike(g, later) }); i >= 0 {
-			return i, j
-		}
-	}
-	return 0, 1
-}
-
-// joined admits, unless the guards are alike, only an owner whom both did.
-func joined(a, b schema.Guard) schema.Guard {
-	both := a
-	if !areAlike(a, b) {
-		if both = (schema.Guard{Mode: syscall.S_IFDIR, UID: a.UID}); a.UID == b.UID {
-			both.Mode |= a.Mode & b.Mode & 0o700
-		}
-	}
-	both.From, both.Until = min(a.From, b.From), max(a.Until, b.Until)
-	return both
-}
-
 // upwardsFrom yields dir and the directories above it, deleted or not. Each is read only when it is wanted.
 func (c *Call) upwardsFrom(dir node) iter.Seq[node] {
 	return func(yield func(node) bool) {
@@ -158,10 +132,14 @@ func (l *lookIn) couldReach(at int64) error {
 	}
 	for _, g := range l.guards {
 		if g.From <= at && at <= g.Until {
-			if err := access.Check(&api.Attr{Mode: g.Mode, UID: g.UID, GID: g.GID, ACL: g.ACL}, &l.Caller, access.Search); err != nil {
+			if err := mayPass(g, &l.Caller); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func mayPass(g schema.Guard, caller *api.Caller) error {
+	return access.Check(&api.Attr{Mode: g.Mode, UID: g.UID, GID: g.GID, ACL: g.ACL}, caller, access.Search)
 }

@@ -209,3 +209,19 @@ func TestAMoveUpwardsChangesNobodysViewOfTheTrash(t *testing.T) {
 		from = dir
 	}
 }
+
+func TestADirectoryThatKeptNothingIsMarkedAsThinned(t *testing.T) {
+	tr := newTree(t, "scratch/", "scratch/frame", "unused/")
+	tr.keep("", time.Hour)
+	tr.keep("scratch", 0)
+	tr.keep("unused", 0)
+	for _, path := range []string{"scratch/frame", "scratch/", "unused/"} {
+		tr.must(tr.remove(path))
+	}
+	for i, want := range []bool{true, false} {
+		request := api.ListTrashRequest{Dir: tr.resolve(""), Via: []api.TrashName{tr.trash("")[i].TrashName}}
+		if got := do(tr, (*Call).ListTrash, request); (got.ThinnedThrough != 0) != want {
+			t.Errorf("%v gives %+v", request.Via, got)
+		}
+	}
+}
