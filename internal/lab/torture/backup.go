@@ -57,16 +57,13 @@ func (t *torture) restoreBackup(ctx context.Context) error {
 	if _, err := t.tool(ctx, checkTimeout, &restored, "restore", "--to", "backup"); (err != nil || restored.Uneven) && ctx.Err() == nil {
 		t.broke(ruleFeatures, "the restore gave %+v, %v", restored, err)
 	}
-	t.awaitWhole(ctx)
-	if err := t.checkOffline(ctx); err != nil && ctx.Err() == nil {
-		t.broke(ruleRepairable, "after the restore, %v", err)
-	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	if err := t.startAll(ctx, t.mounts()...); err != nil {
 		return err
 	}
+	t.awaitWhole(ctx)
 	t.backup.kept.expect("in the backup", readAll, t.backup.kept.contents())
 	t.backup.later.expect("in the backup", readAll, "")
 	t.say("the backup is restored")

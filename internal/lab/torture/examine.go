@@ -147,8 +147,21 @@ func (t *torture) keepScrubbing(ctx context.Context) {
 	}
 }
 
-// examine ends the run: it crashes the mounts, checks the filesystem, and empties it.
+// examine ends the run: it crashes the mounts, checks the filesystem and any backup of it, and empties it.
 func (t *torture) examine(ctx context.Context) error {
+	steps := []func(context.Context) error{t.crashAndCheck}
+	if t.backup != nil {
+		steps = append(steps, t.restoreBackup, t.crashAndCheck)
+	}
+	for _, step := range append(steps, t.checkReclaimed) {
+		if err := step(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *torture) crashAndCheck(ctx context.Context) error {
 	for _, n := range t.mounts() {
 		n.kill()
 		if _, err := t.tool(ctx, healTimeout, nil, "fence", n.Name); err != nil {
@@ -162,15 +175,7 @@ func (t *torture) examine(ctx context.Context) error {
 		}
 		return nil
 	}
-	if err := t.startAll(ctx, t.mounts()...); err != nil {
-		return err
-	}
-	if t.backup != nil {
-		if err := t.restoreBackup(ctx); err != nil || ctx.Err() != nil {
-			return err
-		}
-	}
-	return t.checkReclaimed(ctx)
+	return t.startAll(ctx, t.mounts()...)
 }
 
 // checkOffline wants both passes clean. What a crash leaves behind is reclaimed in the ordinary way, and needs no repair.
