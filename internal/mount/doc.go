@@ -32,6 +32,7 @@
 //	moves.go     a directory keeps its node when another mount moves it, and no call fails for that
 //	guides.go    it is brought to its place before a process that works in it goes to ".."
 //	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
+//	covers.go    the same, for what is mounted on a file
 //	arrivals.go  the same, while it comes to a parent that has moved too
 //	pins.go      the same, while this mount renames the directory
 //	departures.go the checks of its old name that come too late for that

@@ -32,6 +32,10 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if v := fs.visitors.of(in); v != nil {
 		return fs.lookUpVisited(v, at, out)
 	}
+	if c := fs.submounts.covers.carriageOf(in); c != nil {
+		r := fs.begin(cancel, in)
+		return r.end(fs.lookUpCarried(&r, c, at, out))
+	}
 	if at.parent == lobbyNode || at == (place{fuse.FUSE_ROOT_ID, lobbyName}) {
 		return refuseLobby()
 	}
@@ -63,7 +67,7 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if how == hidden {
 		answer, err = client.Answer{}, syscall.ENOENT
 	}
-	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), err); err != nil {
+	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), fs.spareCovers(&r, at, answer.Inode, err), err); err != nil {
 		return r.end(err)
 	}
 	if !answer.IsDir() || !fs.fillMoved(&r, had, source, now, &answer.Attr, out) {
@@ -126,6 +130,9 @@ func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
 // fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
+	if !attr.IsDir() && at != (place{}) {
+		fs.submounts.covers.put(attr.Inode, at)
+	}
 	fs.holds.found(attr, r.ctx.began)
 	fs.acls.modes.note(out.NodeId, attr, 1)
 	fs.acls.note(attr, r.ctx.began)
@@ -139,7 +146,9 @@ func (fs *filesystem) Forget(node, replies uint64) {
 	if fs.nodes.inode(node) == 0 {
 		fs.dirLoans.forget(inode, node)
 	}
-	fs.acls.modes.forget(node, replies)
+	if fs.acls.modes.forget(node, replies); fs.acls.modes.of(node).lookups == 0 {
+		fs.submounts.covers.put(paddock.Inode(node), place{})
+	}
 	fs.admission.looped.Delete(node)
 }
 
@@ -207,6 +216,10 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 }
 
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	if c := fs.submounts.covers.carriageOf(&in.InHeader); c != nil {
+		fs.submounts.covers.arrive(c)
+		return fuse.OK
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}

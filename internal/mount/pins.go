@@ -125,6 +125,7 @@ func (fs *filesystem) rename(r *request, from, to place, request api.RenameReque
 		err := fs.client.Rename(r.ctx, r.caller, request)
 		if err == nil {
 			fs.nodes.renamed(from, to, request.Flags, wasFree)
+			fs.submounts.covers.renamed(from, to, request.Flags)
 		}
 		return err
 	}

@@ -53,6 +53,8 @@ type submounts struct {
 	fetching sync.Map
 	// parked has each node that may still be in the lobby.
 	parked sync.Map
+
+	covers covers
 }
 
 // keepsFailedNames reports whether the kernel is known to drop a name only for ENOENT and ESTALE. Older ones keep it only for EINTR and ENOMEM.
@@ -309,6 +311,7 @@ func (fs *filesystem) moveToLobby(dir alias, tried func()) {
 // No name would ever fetch them, so neither they nor the filesystem could be unmounted.
 func (fs *filesystem) sweepLobby(ctx context.Context) {
 	for wait.For(ctx, sweepEvery) {
+		fs.sweepCovers(ctx)
 		for node := range fs.submounts.parked.Range {
 			switch dir := fs.nodes.get(node.(uint64)); {
 			case dir.id == 0:

@@ -7,4 +7,3 @@
 | `write-lease-excludes` | The mount never hears of a lease. | A write lease gives `EAGAIN` beside any other open, so a read-only one by the mount would do, made before each open returns. That is left to try. A read lease is refused only beside a writer, which would keep programs from running. | To require `fs.leases-enable=0` would refuse every default host. |
 | `directory-lock-excludes` | The mount never hears of the lock. | A lock of its own on each open directory would have waiters hang, and not fail. A security module would have to be loaded into the host's kernel. | Every set-up has it. |
 | `new-owner-can-chmod-the-top-directory` | Each `chown` would wait until every mount that holds the inode has made a `stat`. Servers do not know those, and a recall comes before the change. That is left to try. | The fault is itself a false refusal. | Every set-up has it. |
-| `bound-file-outlasts-another-nodes-rename` | No look-up moves a file's name. A rename that the mount answers by itself would, from a mount namespace in which the file is not covered. That is left to try. | Servers would have to know what is mounted on each node, and the mount hears of no `mount(2)`. | Every set-up has it. |
