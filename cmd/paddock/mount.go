@@ -34,7 +34,7 @@ const (
 	minMountMemoryBytes = 128 << 20
 )
 
-var kernelOptions = []string{"ro", "suid", "nosuid", "dev", "nodev", "noexec", "allow_other"}
+var kernelOptions = []string{"ro", "suid", "nosuid", "dev", "nodev", "noexec", "nosymfollow", "allow_other"}
 
 type mounter struct {
 	node

@@ -33,8 +33,6 @@ type acls struct {
 	mu sync.Mutex
 	// recent has the newest attributes that the kernel was given for each file. They spare the check of an uncached file a call.
 	recent *lru.Cache[paddock.Inode, recentAttr]
-	// copied has the files that were made over NFS, and have had no chmod yet. See noteCreated.
-	copied *lru.Cache[paddock.Inode, struct{}]
 
 	modes modes
 }
@@ -46,8 +44,7 @@ type recentAttr struct {
 
 func newACLs() *acls {
 	recent, _ := lru.New[paddock.Inode, recentAttr](recentFiles) // fails only for a size below 1
-	copied, _ := lru.New[paddock.Inode, struct{}](recentFiles)
-	return &acls{recent: recent, copied: copied}
+	return &acls{recent: recent}
 }
 
 // note is for the attributes in a reply.

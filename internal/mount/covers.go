@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -30,8 +31,8 @@ type covers struct {
 
 	// carried has a *carriage under each of its two places, and under its porter's proc.Thread.
 	carried sync.Map
-	// parked has each file that may be in the lobby.
-	parked sync.Map
+	// delivered has each file that has been carried, and may still be covered.
+	delivered sync.Map
 }
 
 type carriage struct {
@@ -76,68 +77,97 @@ func (cs *covers) renamed(from, to place, flags uint32) {
 	}
 }
 
+// found is for a look-up's reply. A file that has been carried stays under its covered name.
+func (cs *covers) found(file paddock.Inode, at place) {
+	if _, known := cs.nameOf(file); !known || !cs.wasCarried(file) {
+		cs.put(file, at)
+	}
+}
+
+func (cs *covers) wasCarried(file paddock.Inode) bool {
+	_, was := cs.delivered.Load(file)
+	return was
+}
+
+func (cs *covers) isBusy(at place) bool {
+	_, busy := cs.carried.Load(at)
+	return busy
+}
+
 // spareCovers returns the failure that must take the place of a look-up's outcome, if any.
-func (fs *filesystem) spareCovers(r *request, at place, found paddock.Inode, err error) error {
-	if _, busy := fs.submounts.covers.carried.Load(at); busy {
+func (fs *filesystem) spareCovers(r *request, at place, attr *api.Attr, err error) error {
+	cs, found := &fs.submounts.covers, attr.Inode
+	had := cs.fileAt(at)
+	from, known := cs.nameOf(found)
+	switch {
+	case cs.isBusy(at):
 		return errTryAgain
-	}
-	had := fs.submounts.covers.fileAt(at)
-	if had == found || err != nil && !errors.Is(err, syscall.ENOENT) {
-		return nil
-	}
-	if had != 0 && fs.wasCovered(at) && fs.exists(r.ctx, alias{inode: had}) && fs.bears(at) {
+	case had == found || err != nil && !errors.Is(err, syscall.ENOENT):
+	case had != 0 && fs.wasCovered(had, at) && fs.exists(r.ctx, alias{inode: had}) && fs.bears(at):
 		return fs.carry(&carriage{had, at, place{lobbyNode, fmt.Sprint("file", uint64(had))}})
-	}
-	if from, known := fs.submounts.covers.nameOf(found); known && from != at && fs.hasLeftCover(r, found, from) {
+	case known && fs.hasLeftCover(r, attr, from):
 		return fs.carry(&carriage{found, from, at})
+	case known && (cs.isBusy(from) || fs.nodes.leftSince(from, r.ctx.began)), cs.isBusy(at):
+		return errTryAgain
 	}
 	return nil
 }
 
 // wasCovered goes by a recent look at the mount tables, since files are replaced too often for a new one.
-func (fs *filesystem) wasCovered(at place) bool {
+func (fs *filesystem) wasCovered(file paddock.Inode, at place) bool {
 	parent, known := fs.nodes.path(at.parent)
-	return known && slices.Contains(fs.submounts.mounts.Lately(fs.number), parent+"/"+at.name)
+	return fs.submounts.covers.wasCarried(file) || known && slices.Contains(fs.submounts.mounts.Lately(fs.number), parent+"/"+at.name)
 }
 
 // hasLeftCover asks a server only about a covered name. The names of a hard link may be used in turn, so a recent look must do for those.
-func (fs *filesystem) hasLeftCover(r *request, file paddock.Inode, from place) bool {
-	if last, _ := fs.acls.recent.Peek(file); last.Links > 1 && !fs.wasCovered(from) || !fs.bears(from) {
+func (fs *filesystem) hasLeftCover(r *request, file *api.Attr, from place) bool {
+	if file.Links > 1 && !fs.wasCovered(file.Inode, from) {
 		return false
 	}
-	if from.parent == lobbyNode {
+	if cs := &fs.submounts.covers; !fs.bears(from) {
+		if !cs.isBusy(from) && !fs.nodes.leftSince(from, r.ctx.began) {
+			cs.delivered.Delete(file.Inode)
+		}
+		return false
+	}
+	if from.parent == lobbyNode || file.Links == 1 {
 		return true
 	}
 	there, err := fs.client.Walk(r.ctx, r.caller, fs.nodes.inode(from.parent), from.name)
-	return err == nil && there.Inode != file || errors.Is(err, syscall.ENOENT)
+	return err == nil && there.Inode != file.Inode || errors.Is(err, syscall.ENOENT)
 }
 
 // carry returns errTryAgain once the porter is done, or waits for a lock. It returns nil if the file cannot be moved.
 func (fs *filesystem) carry(c *carriage) error {
-	if _, busy := fs.submounts.covers.carried.LoadOrStore(c.from, c); busy {
+	cs := &fs.submounts.covers
+	if _, busy := cs.carried.LoadOrStore(c.from, c); busy {
 		return errTryAgain
 	}
-	fs.submounts.covers.carried.Store(c.to, c)
+	cs.carried.Store(c.to, c)
 	end := sync.OnceFunc(func() {
-		fs.submounts.covers.carried.Delete(c.to)
-		time.AfterFunc(stragglerPause, func() { fs.submounts.covers.carried.CompareAndDelete(c.from, c) })
+		cs.carried.CompareAndDelete(c.to, c)
+		cs.carried.CompareAndDelete(c.from, c)
 	})
-	err := fs.attempt(lockedLooks, fs.echoing(func() error {
+	err := fs.attempt(asideLooks, fs.echoing(func() error {
 		defer end()
-		porter := proc.Self()
-		fs.submounts.covers.carried.Store(porter, c)
-		defer fs.submounts.covers.carried.Delete(porter)
-		err := fs.renameCovered(fs.pathTo(c.from), fs.pathTo(c.to))
-		if err != nil {
-			fs.log.Warn("a file was renamed, and what is mounted on it cannot follow", "inode", c.file, "error", err)
-			fs.submounts.covers.put(0, c.from)
+		if cs.fileAt(c.from) != c.file {
+			return nil // another look-up has seen to it
 		}
-		return err
-	}))
-	if err == errLocked {
-		time.Sleep(stragglerPause) // it may only be waiting for its unmount
-	} else if end(); err != nil {
+		porter := proc.Self()
+		cs.carried.Store(porter, c)
+		defer cs.carried.Delete(porter)
+		if err := fs.renameCovered(fs.pathTo(c.from), fs.pathTo(c.to)); err != nil {
+			fs.log.Warn("a file was renamed, and what is mounted on it cannot follow", "inode", c.file, "error", err)
+			cs.put(0, c.from)
+			return err
+		}
+		fs.nodes.left.Add(c.from, time.Now()) // for spareBearers, since a late check of that name would follow the file
 		return nil
+	}))
+	if err != errLocked {
+		if end(); err != nil {
+			return nil
+		}
 	}
 	return errTryAgain
 }
@@ -197,18 +227,17 @@ func (fs *filesystem) lookUpCarried(r *request, c *carriage, at place, out *fuse
 
 // arrive answers a porter's rename.
 func (cs *covers) arrive(c *carriage) {
-	if cs.put(c.file, c.to); c.to.parent == lobbyNode {
-		cs.parked.Store(c.file, true)
-	}
+	cs.delivered.Store(c.file, true)
+	cs.put(c.file, c.to)
 }
 
 // sweepCovers is sweepLobby's work for files.
 func (fs *filesystem) sweepCovers(ctx context.Context) {
-	for key := range fs.submounts.covers.parked.Range {
-		file := alias{inode: key.(paddock.Inode)}
-		file.place, _ = fs.submounts.covers.nameOf(file.inode)
-		if file.place.parent != lobbyNode || !fs.exists(ctx, file) && fs.evict(file) {
-			fs.submounts.covers.parked.Delete(key)
+	cs := &fs.submounts.covers
+	for key := range cs.delivered.Range {
+		at, known := cs.nameOf(key.(paddock.Inode))
+		if file := (alias{inode: key.(paddock.Inode), place: at}); !known || at.parent == lobbyNode && !fs.exists(ctx, file) && fs.evict(file) {
+			cs.delivered.Delete(key)
 		}
 	}
 }

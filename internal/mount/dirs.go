@@ -68,6 +68,7 @@ func (fs *filesystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	if len(given) > 0 {
 		dir.given, dir.givenFrom = given, number
 	}
+	fs.noteListed(&r, entries[:len(given)])
 	dir.Gave(number, len(given))
 	return r.end(err)
 }

@@ -32,6 +32,7 @@ type filesystem struct {
 	admission admission
 	listings  listings
 	permits   permits
+	gateway   gateway
 
 	// What the kernel believes of permissions.
 	acls     *acls
@@ -75,6 +76,7 @@ func newFilesystem(c *client.Client, log *slog.Logger) *filesystem {
 		threads:       proc.NewThreads(),
 		probes:        make(chan struct{}, maxProbes),
 		acls:          newACLs(),
+		gateway:       newGateway(),
 		nodes:         newNodes(),
 		trails:        newTrails(),
 		retries:       newRetries(),

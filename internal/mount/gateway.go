@@ -1,13 +1,18 @@
 package mount
 
 import (
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // NFS-Ganesha opens files as root, and judges its clients itself, by what stat(2) shows. Built without ACLs, as Debian's is,
@@ -15,6 +20,23 @@ import (
 //
 // Each of its stats reaches the mount, since the attributes of an inode that has an ACL are never lent.
 const nfsServer = "ganesha.nfsd"
+
+// nfsThreads is more than that server has by default.
+const nfsThreads = 512
+
+// A gateway remembers what that server is in the middle of.
+type gateway struct {
+	// copied has the files that it made, and that have had no chmod yet.
+	copied *lru.Cache[paddock.Inode, struct{}]
+	// listed has the entries that each thread of root's was last given.
+	listed *lru.Cache[proc.Thread, listedPart]
+}
+
+func newGateway() gateway {
+	copied, _ := lru.New[paddock.Inode, struct{}](recentFiles) // fails only for a size below 1
+	listed, _ := lru.New[proc.Thread, listedPart](nfsThreads)
+	return gateway{copied, listed}
+}
 
 // foldACL is for a reply to a request for attributes. One that names a handle is for a read or a seek.
 func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, out *fuse.Attr) {
@@ -34,7 +56,7 @@ const copyPause = 5 * time.Second
 // noteCreated lets a file that is copied over NFS be given its mode afterwards, as it could have been by the create.
 func (fs *filesystem) noteCreated(r *request, attr api.Attr) {
 	if shown, _ := access.Folded(&attr); shown != attr.Mode && r.thread().Program() == nfsServer {
-		fs.acls.copied.Add(attr.Inode, struct{}{})
+		fs.gateway.copied.Add(attr.Inode, struct{}{})
 	}
 }
 
@@ -50,7 +72,7 @@ func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
 		return nil
 	}
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
-	if err != nil || fs.acls.copied.Remove(r.inode) && time.Since(time.Unix(0, attr.Ctime)) < copyPause {
+	if err != nil || fs.gateway.copied.Remove(r.inode) && time.Since(time.Unix(0, attr.Ctime)) < copyPause {
 		return err
 	}
 	return access.ChmodFolded(&attr, change.Mode)
@@ -70,4 +92,29 @@ func (fs *filesystem) checkNFSLink(r *request, source paddock.Inode) error {
 		return err
 	}
 	return access.LinkFolded(&file, &dir)
+}
+
+// A listedPart is what one request for a directory's entries was given.
+type listedPart struct {
+	dir     paddock.Inode
+	entries []api.Listed
+}
+
+func (fs *filesystem) noteListed(r *request, entries []api.Listed) {
+	if r.caller.UID == 0 {
+		fs.gateway.listed.Add(r.thread(), listedPart{r.inode, slices.Clone(entries)})
+	}
+}
+
+// findListed is for a look-up that found nothing. The NFS server looks up each name that it lists, and fails the whole
+// listing if one has gone. So it is shown the file, which had that name during its client's call.
+func (fs *filesystem) findListed(r *request, name string) (client.Answer, error) {
+	part, _ := fs.gateway.listed.Peek(r.thread())
+	at := slices.IndexFunc(part.entries, func(e api.Listed) bool { return e.Name == name })
+	if at >= 0 && part.dir == r.inode && r.isNFSServers() && r.thread().LooksUpInListing() {
+		if attr, err := fs.client.GetAttr(r.ctx, part.entries[at].Inode); err == nil && !attr.IsDir() { // the kernel would move a directory back
+			return client.Answer{Attr: attr}, nil
+		}
+	}
+	return client.Answer{}, syscall.ENOENT
 }

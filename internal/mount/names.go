@@ -67,7 +67,7 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if how == hidden {
 		answer, err = client.Answer{}, syscall.ENOENT
 	}
-	if err = cmp.Or(fs.spareBearers(&r, at, had, answer.Inode, err), fs.spareCovers(&r, at, answer.Inode, err), err); err != nil {
+	if err = cmp.Or(fs.spareCovers(&r, at, &answer.Attr, err), fs.spareBearers(&r, at, had, answer.Inode, err), err); err != nil {
 		return r.end(err)
 	}
 	if !answer.IsDir() || !fs.fillMoved(&r, had, source, now, &answer.Attr, out) {
@@ -89,6 +89,7 @@ func (fs *filesystem) find(r *request, name string) (answer client.Answer, err e
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		fs.listings.missed(r.inode, name, r.ctx.began)
+		answer, err = fs.findListed(r, name)
 	}
 	if occupant := fs.retries.follow(r.thread(), link, answer.IsDir()); occupant != nil && errors.Is(err, syscall.ENOENT) {
 		return client.Answer{Attr: *occupant}, nil
@@ -131,7 +132,7 @@ func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
 	if !attr.IsDir() && at != (place{}) {
-		fs.submounts.covers.put(attr.Inode, at)
+		fs.submounts.covers.found(attr.Inode, at)
 	}
 	fs.holds.found(attr, r.ctx.began)
 	fs.acls.modes.note(out.NodeId, attr, 1)

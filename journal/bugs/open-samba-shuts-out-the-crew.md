@@ -12,4 +12,12 @@
 
 **Cost.** A new file takes its read and write bits from its directory.
 
-**Undone.** An independent test found that this setting let anybody change a file that was saved in a directory of mode 1777 (`samba-save-is-not-writable-by-all`), which is worse. `inherit acls` left the masks at `r--` and `r-x`. A wider `create mask` and `directory mask` were not tried: they would let the owning group write whatever is saved where there is no ACL.
+**Undone.** An independent test found that this setting let anybody change a file that was saved in a directory of mode 1777 (`samba-save-is-not-writable-by-all`), which is worse.
+
+**Also tried,** with Samba 4.17:
+
+| Setting | The crew can write | But |
+|---|---|---|
+| `inherit acls` | No | Samba logs `NT_STATUS_INVALID_OWNER`, and leaves the masks. |
+| That, with `create mask = 0664` and `directory mask = 0775` | Yes | The owning group can write whatever is saved where there is no ACL. |
+| That, with `force unknown acl user` | Yes | In a setgid directory, new files go to their maker's own group. |

@@ -24,6 +24,16 @@ func (t Thread) AccessTarget(call Call) (fd int, err error) {
 	return t.open(int32(call.Args[0]), path, flags)
 }
 
+// LooksUpInListing reports whether the thread asks about a name in a directory that it has open, and has read from.
+func (t Thread) LooksUpInListing() bool {
+	call, _ := t.AwaitBlocked()
+	if call.Number != unix.SYS_NEWFSTATAT && call.Number != unix.SYS_NAME_TO_HANDLE_AT {
+		return false
+	}
+	position := field(t.fdinfo(uint32(call.Args[0])), "pos")
+	return position != "" && position != "0"
+}
+
 // A Name is the last part of a path that a call was given.
 type Name struct {
 	Last string
