@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/disk"
 )
@@ -141,7 +142,30 @@ func TestNoLogIsKeptForAFollowerWhoseDiskHangs(t *testing.T) {
 	})
 }
 
-// logBytes returns the size of the rows in a stopped server's log.
+func TestANearlyFullServerTakesTheLogsThatItMissedALittleAtATime(t *testing.T) {
+	t.Parallel()
+	const partitions, missedBytes = 16, 32 << 10
+	simulate(t, 3, partitions, func(t *testing.T, c *cluster) {
+		c.boot()
+		behind := c.servers[2]
+		c.stop(behind)
+		for p := range paddock.Partition(partitions) {
+			fill(c, p, missedBytes)
+		}
+		behind.usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: partitions * missedBytes / 2})
+		c.start(behind)
+		for c.logBytes(behind) < missedBytes {
+			time.Sleep(50 * time.Millisecond)
+		}
+		time.Sleep(200 * time.Millisecond)
+		if bytes := c.logBytes(behind); bytes > partitions*missedBytes/2 {
+			t.Errorf("it took %d bytes at once, which is more than was free", bytes)
+		}
+		c.eventually("it has them all", func() bool { return c.logBytes(behind) >= partitions*missedBytes })
+	})
+}
+
+// logBytes returns the size of the rows in a server's log.
 func (c *cluster) logBytes(s *server) (bytes int) {
 	d, err := disk.Open(disk.Config{FS: s.copyDisk(), Dir: "data", MemoryBytes: minMemoryBytes, Log: slog.New(slog.DiscardHandler)})
 	c.must(err)

@@ -15,4 +15,4 @@ The old replica has less than that, so no confirmed change depends on it.
 **Cost.** The snapshot is sent twice. Until the second has arrived the server has no copy of that partition, not even a stale one. If one of the two others loses its disk just then, the partition needs a salvage from the third,
 where more room would have been enough before. A server that cannot regain its reserve by any one partition, or that is one of only two replicas, still needs more room.
 
-**Still open:** with 16 partitions the same steps can fill the disk to its last byte, with or without this fix (`cases/some-deletes-reach-a-full-server-of-many-partitions`). The cause has not been looked into.
+Two more causes were [found later](bug-a-full-metadata-server-stayed-full.md).

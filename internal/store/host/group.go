@@ -119,6 +119,9 @@ func (g *group) receive(m *message) {
 		if current {
 			g.heardLeader()
 		}
+		if g.node.putsOff(m) {
+			return
+		}
 	case pb.MsgHeartbeatResp:
 		g.asked = true
 	case pb.MsgVote, pb.MsgPreVote:

@@ -82,6 +82,8 @@ type node struct {
 	// spareBytes is the disk's room beyond twice its reserve. WantsRoom is rung while there is none.
 	spareBytes atomic.Int64
 	wantsRoom  wait.Bell
+	// catchUpBytes is how much more of committed entries the replicas may take for now.
+	catchUpBytes atomic.Int64
 	// wantedPatience is as in a report.
 	wantedPatience atomic.Int64
 
@@ -161,7 +163,7 @@ func (n *node) run(ctx context.Context) error {
 	n.workers.Go(n.watchStrain)
 	n.work(n.keepSeats)
 	n.work(n.watchSpace)
-	n.work(n.shrinkLog)
+	n.work(n.makeRoom)
 	n.work(func() error { return n.disk.Patrol(ctx) })
 	n.loop()
 	n.disk.Patient.Store(false)

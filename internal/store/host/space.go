@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -13,8 +14,11 @@ import (
 // A full disk's state is flushed every flushInterval. Deletes give no room back while they sit in memory.
 const flushInterval = 2 * time.Second
 
-// After a look at the log's size, the disk rests this many times as long as that took.
+// After a look for room to free, the disk rests this many times as long as that took.
 const shrinkRest = 3
+
+// While there is no room to spare, replicas that catch up take one part in catchUpShare of what is free, from one look at that to the next.
+const catchUpShare = 64
 
 // watchSpace notices a disk that is filling up, while there is still room for the
 // flushes and compactions that deletes need before they give any back. It also notices one that is gone.
@@ -38,19 +42,35 @@ func (n *node) watchSpace() error {
 		if total > 0 {
 			n.spareBytes.Store(free - 2*reserve)
 		}
-		pause := time.Second
+		pause, catchUpBytes := time.Second, int64(math.MaxInt64)
 		if free < 2*reserve {
-			pause /= 10
+			pause, catchUpBytes = pause/10, free/catchUpShare
 			n.wantsRoom.Ring()
 		}
+		n.catchUpBytes.Store(catchUpBytes)
 		if !wait.For(n.ctx, pause) {
 			return nil
 		}
 	}
 }
 
-// shrinkLog frees truncated entries while there is no room to spare. Pebble does so only as more are written, and on a full disk none are.
-func (n *node) shrinkLog() error {
+// putsOff reports whether to ignore entries that are committed already, which their leader will send again. All partitions
+// together could send more than there is room for, before any was truncated. And a disk that is quite full can free nothing.
+func (n *node) putsOff(m *message) bool {
+	if len(m.Entries) == 0 || m.Entries[len(m.Entries)-1].Index > m.Commit {
+		return false
+	}
+	if n.catchUpBytes.Load() < 0 {
+		return true
+	}
+	for _, e := range m.Entries {
+		n.catchUpBytes.Add(-int64(len(e.Data)))
+	}
+	return false
+}
+
+// makeRoom frees truncated entries and deleted rows while there is no room to spare. Pebble does so only as more are written, and on a full disk none are.
+func (n *node) makeRoom() error {
 	for {
 		if _, err := await(n.ctx, n, n.wantsRoom); err != nil {
 			return nil
@@ -58,6 +78,12 @@ func (n *node) shrinkLog() error {
 		began := time.Now()
 		if err := n.disk.Log.Shrink(n.ctx, uint64(2*n.logBytes*len(n.slots))); err != nil {
 			return err
+		}
+		// A purge only takes room while a snapshot of the host's filesystem keeps the old tables.
+		if total, free := n.disk.Usage(); free >= n.reserve(total)/4 {
+			if err := n.disk.State.Purge(n.ctx); err != nil {
+				return err
+			}
 		}
 		wait.For(n.ctx, shrinkRest*time.Since(began))
 	}
