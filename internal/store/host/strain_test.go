@@ -20,3 +20,18 @@ func TestOnlyRepeatedWaitsAskForPatienceAndOnlyForAWhile(t *testing.T) {
 		t.Errorf("a server that has calmed down asks for %d ticks", waits.patience())
 	}
 }
+
+func TestPausesAskForNoPatienceThoughWaitsAsLongDo(t *testing.T) {
+	const late = 300 * time.Millisecond
+	for busy, wanted := range map[time.Duration]bool{time.Millisecond: false, late: true} {
+		var waits strain
+		var sum time.Duration
+		pauses := pauseFilter{busyTime: func() time.Duration { sum += busy; return sum }}
+		for range 5 {
+			waits = waits.with(pauses.waited(late)).with(pauses.waited(0))
+		}
+		if got := waits.patience(); got > electionTimeout != wanted {
+			t.Errorf("busy for %v of each %v, it asks for %d ticks", busy, late, got)
+		}
+	}
+}
