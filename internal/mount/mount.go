@@ -55,8 +55,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	fs := newFilesystem(c, log)
 	defer fs.threads.Close()
 	defer func() { fs.census.Load().Close() }()
-	ahead := &unasked{filesystem: fs}
-	device, err := fusedev.Mount(config.Mountpoint, ahead, options(config, log))
+	device, err := fusedev.Mount(config.Mountpoint, fs, options(config, log))
 	if err != nil {
 		return fmt.Errorf("mounting %s: %w (is fuse3 installed, and may this user open /dev/fuse?)", config.Mountpoint, err)
 	}
@@ -72,7 +71,6 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		}
 	}
 	fs.attach(device, number, config)
-	c.OnRecall(ahead.takeBackLoan, fs.recallName)
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go fs.watch(watching)
