@@ -49,7 +49,7 @@ type Config struct {
 // it. It detaches the mount even if it is in use. The caller then closes the client.
 func Run(ctx context.Context, c *client.Client, config Config) error {
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	if err := Prepare(config.Mountpoint); err != nil {
+	if err := cmp.Or(Prepare(config.Mountpoint), checkSquashing(c)); err != nil {
 		return err
 	}
 	fs := newFilesystem(c, log)

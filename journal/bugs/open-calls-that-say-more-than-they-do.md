@@ -7,5 +7,4 @@ For each, a cure and a refusal were weighed by reading. None of them was built.
 - `offset-of-an-append-is-true`. The kernel takes the offset from its own size before it makes any request, and the reply has only a count.
   To keep that size fresh narrows the race and does not end it. To refuse an append at an old size would fail every shared log.
 - `lost-lock-bars-sendfile-after-a-rejoin`. To refuse the rejoin would keep a whole node read-only for one idle process. A cure needs a second inode in the kernel for new opens, with pages of its own.
-- `squashed-root-is-told-no-without-ptrace`. The requests of `access` are those of `stat`, so to refuse one refuses both. To refuse such a mount would lock out containers, for a wrong answer that the next call corrects.
 - `nfs-lost-lock-bars-no-other-workstation`. One process serves all workstations, and no request says which. To exempt it would let the one that lost its lock write on.
