@@ -33,6 +33,8 @@ type backupStatus struct {
 	// PinnedBytes is the file data that only the backup keeps, and MetadataBytes what it takes on the metadata servers.
 	PinnedBytes   uint64 `json:"pinned_bytes"`
 	MetadataBytes uint64 `json:"metadata_bytes"`
+	// MayLackFiles says that more are missing than the backup can do without.
+	MayLackFiles bool `json:"may_lack_files"`
 }
 
 func newBackupCommand() *cobra.Command {
@@ -87,7 +89,7 @@ func backupStatusOf(s *backup.Status, err error) (*backupStatus, error) {
 	if err != nil || s.Backup == 0 {
 		return nil, err
 	}
-	return &backupStatus{s.Backup, time.Unix(0, s.Time), s.Servers, append([]string{}, s.Missing...), s.PinnedBytes, s.MetadataBytes}, nil
+	return &backupStatus{s.Backup, time.Unix(0, s.Time), s.Servers, append([]string{}, s.Missing...), s.PinnedBytes, s.MetadataBytes, s.MayLackFiles}, nil
 }
 
 func (c *console) beginBackup(ctx context.Context, output output) error {
@@ -116,9 +118,13 @@ func (c *console) endBackup(ctx context.Context, output output) error {
 	if _, err := route.Call(ctx, c.router, paddock.Control, backup.End, &backup.EndRequest{Backup: open.ID}); err != nil {
 		return err
 	}
-	return output.print(open, func(w io.Writer) {
+	err = output.print(open, func(w io.Writer) {
 		fmt.Fprintln(w, strings.TrimSpace("The backup has ended. "+open.warning()))
 	})
+	if err == nil && open.MayLackFiles {
+		return errors.New("too many servers have gone missing since the backup began, so its copies may lack files; keep the last one, and take another")
+	}
+	return err
 }
 
 func (b *backupStatus) warning() string {

@@ -324,3 +324,17 @@ func TestARestoreRefusesWhileAddedServersHaveTheOnlyCopiesAndAreDown(t *testing.
 		}
 	})
 }
+
+func TestABackupSaysOnceItHasLostTooManyDisks(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		c.beginBackup()
+		for i, b := range copies {
+			defer b.Kill()()
+			if got := c.backupStatus(); got.MayLackFiles != (i == len(copies)-1) {
+				c.Errorf("without %d copies, the status is %+v", i+1, got)
+			}
+		}
+	})
+}

@@ -123,6 +123,18 @@ func (f *Fleet) reliedOn(record *schema.Arena) (names []string) {
 	return names
 }
 
+// MayNeed reports whether some arena may have had a copy on one of the missing servers, and none on those that are present.
+func (f *Fleet) MayNeed(missing []string, present map[string]bool) bool {
+	absent, isAnyMissing := 0, false
+	for name, m := range f.members {
+		isMissing := slices.Contains(missing, name)
+		if isMissing || !present[name] && m.record.State != schema.Abandoned {
+			absent, isAnyMissing = absent+1, isAnyMissing || isMissing
+		}
+	}
+	return isAnyMissing && absent >= f.term.Copies
+}
+
 // CheckUnchanged fails if a server that is not among Up may have been given data since.
 func (f *Fleet) CheckUnchanged() error {
 	for _, m := range f.term.fleet() {

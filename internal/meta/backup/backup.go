@@ -126,6 +126,7 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 		status.PinnedBytes += b.Bytes
 	}
 	status.Missing = slices.DeleteFunc(slices.Clone(r.Servers), func(name string) bool { return present[name] })
+	status.MayLackFiles = s.fleet.MayNeed(status.Missing, present) || slices.ContainsFunc(s.holders(), func(names []string) bool { return len(names) == 0 })
 	return status, nil
 }
 

@@ -35,4 +35,6 @@ type Status struct {
 	Servers, Missing []string
 	// PinnedBytes is the file data that only the backup keeps, and MetadataBytes the length of the saved partitions.
 	PinnedBytes, MetadataBytes uint64
+	// MayLackFiles says that the backup may not be able to do without those that are missing.
+	MayLackFiles bool
 }

@@ -102,8 +102,8 @@ func (z EndRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Backup)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
@@ -116,6 +116,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.PinnedBytes)
 	o = msgp.AppendUint64(o, z.MetadataBytes)
+	o = msgp.AppendBool(o, z.MayLackFiles)
 	return
 }
 
@@ -210,6 +211,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayLackFiles, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayLackFiles")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -232,6 +241,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0002 := range z.Missing {
 		s += msgp.StringPrefixSize + len(z.Missing[za0002])
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
