@@ -52,6 +52,8 @@ type DelegateRequest struct {
 	Maps bool
 	// LostStores says that stores to such pages have been dropped, under the delegation that it has had until now.
 	LostStores bool
+	// HasMap says that the caller has said Maps under an earlier delegation, and will not again.
+	HasMap bool
 }
 
 // A ClaimRequest has what is in the way recalled, once earlier claims are served.

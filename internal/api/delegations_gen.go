@@ -133,8 +133,8 @@ func (z *ClaimRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DelegateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -149,6 +149,7 @@ func (z *DelegateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Upgrade)
 	o = msgp.AppendBool(o, z.Maps)
 	o = msgp.AppendBool(o, z.LostStores)
+	o = msgp.AppendBool(o, z.HasMap)
 	return
 }
 
@@ -213,6 +214,14 @@ func (z *DelegateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasMap, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasMap")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -227,7 +236,7 @@ func (z *DelegateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DelegateRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

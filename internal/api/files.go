@@ -141,6 +141,8 @@ type Attr struct {
 	// Parent and Name say where a directory is. They are zero for the root, for one that has been removed, and for any other file.
 	Parent paddock.Inode
 	Name   string
+	// HandedOver is as in schema.Inode.
+	HandedOver bool
 }
 
 // IsDir reports whether the inode is a directory.

@@ -25,7 +25,20 @@ type SetLockRequest struct {
 	Unlock bool
 	// Joins marks a shared lock whose taker has just found the file locked, and so may take it to be in use.
 	Joins bool
+	// Handover counts only if the caller has the exclusive delegation.
+	Handover Handover
 }
+
+// A Handover says what has become of the caller's stores to maps of the file.
+type Handover uint8
+
+// Stores that are withheld may yet be published.
+const (
+	NoHandover Handover = iota
+	StoresPublished
+	StoresWithheld
+	StoresLost
+)
 
 // A TestLockRequest asks what is in the way of a lock.
 type TestLockRequest struct {

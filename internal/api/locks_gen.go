@@ -8,10 +8,38 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Handover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Handover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Handover(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Handover) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SetLockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -29,6 +57,7 @@ func (z *SetLockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Unlock)
 	o = msgp.AppendBool(o, z.Joins)
+	o = msgp.AppendUint8(o, uint8(z.Handover))
 	return
 }
 
@@ -81,6 +110,18 @@ func (z *SetLockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handover")
+				return
+			}
+			z.Handover = Handover(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -95,7 +136,7 @@ func (z *SetLockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetLockRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + z.Lock.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + z.Lock.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

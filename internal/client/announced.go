@@ -1,5 +1,7 @@
 package client
 
+import "slices"
+
 // A database writes to its log, and then says so in a map of its index. No other node may see that map before those writes.
 
 // noteWrite remembers a draft that is written under its delegation, as such a log is.
@@ -7,6 +9,7 @@ func (d *draft) noteWrite() {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	if len(d.pieces) > 0 && d.life.delegations.Guards(d.file.inode) {
+		d.ordered = true
 		d.file.client.ordered.Store(d, nil)
 	}
 }
@@ -40,4 +43,30 @@ func (d *draft) publishAnnounced() error {
 		}
 	}
 	return nil
+}
+
+// heedDroppedLogs does the same for writes that were dropped before anybody came to publish them for the map's sake.
+// A writer that has had the error tells of none.
+func (d *draft) heedDroppedLogs() {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.mapped && d.life.delegations.Guards(d.file.inode) && d.file.client.losses.anyOrderedUnheard(&d.heeded) {
+		d.life.delegations.LoseStores(d.file.inode)
+	}
+}
+
+// anyOrderedUnheard looks at the losses that are later than *through, which it moves on.
+func (ls *losses) anyOrderedUnheard(through *uint64) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	since := *through
+	if *through = ls.latestNumber(); since == *through {
+		return false
+	}
+	for _, its := range ls.byInode {
+		if slices.ContainsFunc(its, func(l *loss) bool { return l.number > since && l.ordered && !l.isTold() }) {
+			return true
+		}
+	}
+	return false
 }

@@ -141,7 +141,7 @@ func (c *Client) sendSetAttr(ctx context.Context, under *life, who Caller, reque
 	return c.seen(c.changeBytes(ctx, under, request.Inode, func() (attr *api.Attr, err error) {
 		request := request
 		var end func(delegation.Outcome)
-		if request.Acquire {
+		if request.Acquire = request.Acquire && !c.hasMap(request.Inode); request.Acquire { // only Delegate can tell of a map
 			end = under.delegations.BeginAcquiring(request.Inode)
 			request.Acquire = end != nil
 		}
@@ -201,6 +201,7 @@ type delegate struct {
 func (d delegate) Delegate(ctx context.Context, inode paddock.Inode, mode delegation.Mode, upgrade bool) (api.Attr, error) {
 	request := &api.DelegateRequest{Inode: inode, Mode: mode, Upgrade: upgrade}
 	request.LostStores = d.latest().delegations.HasLostStores(inode)
+	request.HasMap = d.hasMap(inode)
 	return d.seen(changeWithin(ctx, d.Client, d.lease, Caller{}, inode.Partition(), api.Delegate, request))
 }
 

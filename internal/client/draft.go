@@ -41,6 +41,8 @@ type draft struct {
 	hasStores bool   // some of them may be of a map
 	mapped    bool   // pages that a map could store to have been loaded while it was the file's
 	persisted bool   // a step has been tried again for the sake of stores, since the last publication
+	ordered   bool   // it has been written under its delegation; see announced.go
+	heeded    uint64 // of the mount's losses; see heedDroppedLogs
 	author    Caller
 	writtenAt int64
 	timer     *time.Timer // runs while there are pieces

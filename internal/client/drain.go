@@ -48,6 +48,9 @@ func (d *draft) drain() error {
 	if err := d.publishAnnounced(); err != nil {
 		return err
 	}
+	if d.file.isLocked() {
+		d.heedDroppedLogs()
+	}
 	d.file.mu.Lock()
 	owed := d.parts
 	if d.returnedParts != nil {

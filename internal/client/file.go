@@ -27,6 +27,8 @@ type file struct {
 	// reopened says that the latest open found the map that an earlier one had left.
 	reopened atomic.Bool
 	runs     runs
+	// storesInKernel says that the latest unlock could not take them all. See NoteStores.
+	storesInKernel atomic.Bool
 
 	mu        sync.Mutex
 	attr      api.Attr  // its Version never falls
@@ -38,8 +40,9 @@ type file struct {
 	// confirmed is a version that no lock of this mount was lost before: see confirmLocks.
 	confirmed uint64
 	// mappable are the open handles through which pages may be stored to.
-	mappable []*Handle
-	paged    bool // the kernel has loaded pages of it
+	mappable    []*Handle
+	paged       bool // the kernel has loaded pages of it
+	showsStores bool // a map may have some of them, and another node's map may store to the file
 	// heldUnder is the life whose reports have kept the file from being freed.
 	heldUnder *life
 }

@@ -21,7 +21,7 @@ func (d *draft) noteLoss() {
 	if d.pin != nil {
 		version = *d.pin // a later one is a successor's
 	}
-	d.loss = &loss{err: d.err, version: version, unheard: slices.Collect(maps.Keys(d.writers)),
+	d.loss = &loss{err: d.err, ordered: d.ordered, version: version, unheard: slices.Collect(maps.Keys(d.writers)),
 		mark: &mark{client: d.file.client, lease: d.life.lease, inode: d.file.inode, deserted: d.pin != nil}}
 	d.file.client.losses.add(&d.file.attr, d.file.inode, d.loss)
 }

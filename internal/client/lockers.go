@@ -34,6 +34,8 @@ type locker struct {
 	sureOf atomic.Uint64
 	// unlocked, if not nil, is closed once every unlock that was interrupted has ended.
 	unlocked atomic.Pointer[chan struct{}]
+	// withholds says that its latest publish left stores behind.
+	withholds atomic.Bool
 
 	// turn holds a value while a change is under way, and guards retired and failed.
 	turn    chan struct{}
@@ -67,7 +69,7 @@ var wholeFile = schema.Lock{Last: math.MaxInt64}
 // lock is given a version that the file had before the call.
 func (l *locker) lock(ctx context.Context, lock schema.Lock, version uint64) error {
 	// An exclusive lock may be about to become a shared one.
-	if err := l.file.flush(ctx); err != nil {
+	if err := l.publish(ctx, true); err != nil {
 		return err
 	}
 	if err := l.awaitGivenUp(ctx); err != nil {
@@ -106,6 +108,9 @@ func (l *locker) take(ctx context.Context, lock schema.Lock, version uint64) err
 	if err == nil {
 		l.sureOf.Store(version)
 		_, err = l.file.client.GetAttr(ctx, l.file.inode)
+	}
+	if err == nil {
+		err = l.refuseBesideTornMap(ctx, lock)
 	}
 	switch {
 	case err == nil:
@@ -149,7 +154,7 @@ func (l *locker) insistOnUnlocking(lock schema.Lock) {
 }
 
 func (l *locker) tryUnlock(ctx context.Context, lock schema.Lock) (unpublished, err error) {
-	unpublished = l.file.flush(ctx)
+	unpublished = l.publish(ctx, len(l.holding.without(lock)) > 0)
 	if ctx.Err() != nil {
 		return nil, gaveUp(ctx) // the publication goes on, and must not outlast the lock
 	}
@@ -220,8 +225,12 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 		return nil
 	}
 	request := &api.SetLockRequest{Inode: l.file.inode, Lock: l.own(lock), Unlock: unlock}
+	request.Handover = l.handover(unlock)
 	request.Joins = !unlock && l.handle.Load().metLock.Swap(false) && !lock.Exclusive
 	_, err := changeUnder(ctx, l.file.client, l.life, Caller{}, l.file.inode.Partition(), api.SetLock, request)
+	if err == nil && request.Handover == api.StoresLost {
+		l.life.delegations.ToldOfLostStores(l.file.inode)
+	}
 	// Under an ended epoch the call may fail in any way, and that tells the owner that the lock is gone.
 	if unlock && (err == nil || l.life.ended() != nil) {
 		l.hold(l.holding.without(lock))

@@ -35,6 +35,7 @@ type loss struct {
 	err     error
 	version uint64 // of the file, which lacks the writes
 	mark    *mark
+	ordered bool // a map may tell of the writes
 
 	// The rest is guarded by losses.mu.
 	unheard []writer // whose writes they were, and who have had no error

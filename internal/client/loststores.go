@@ -11,7 +11,8 @@ import (
 )
 
 // A map that has lost stores has gone back in time, and its users must not go on as if it had not. See namespace/maps.go.
-// Those who hold a lock of the file get no more pages. The others hear of it at their next sync or unlock.
+// If they take turns by locks, each has all that the last holder stored, and is stopped at its next lock (handover.go).
+// If they only keep a lock, no call of theirs can be refused, so they get no more pages. The others hear of it at their next sync or unlock.
 
 var errLostStores = fmt.Errorf("a node may have lost its stores to a map of the file: %w", syscall.EIO)
 
@@ -20,22 +21,36 @@ func (h *Handle) AdmitPages(ctx context.Context, mayBeForMap func() bool) (err e
 	f, c := h.file, h.file.client
 	f.mu.Lock()
 	attr, d := f.attr, f.draft
-	news := d != nil && f.isStorable() && !(d.mapped && attr.Mapped)
+	news, storable, shows := d != nil && !d.mapped, f.isStorable(), f.showsStores
 	f.mu.Unlock()
-	if err := f.refuseIfTorn(ctx, attr.Torn); err != nil || !news || c.Delegation(f.inode) != api.Exclusive || !mayBeForMap() {
+	if !shows && attr.Mapped && mayBeForMap() {
+		f.mu.Lock()
+		f.showsStores = true
+		f.mu.Unlock()
+	}
+	if err := f.refuseIfTorn(ctx, attr.Torn); err != nil || !news || c.Delegation(f.inode) != api.Exclusive || !attr.Mapped && !(storable && mayBeForMap()) {
 		return err
 	}
-	if !attr.Mapped {
-		request := &api.DelegateRequest{Inode: f.inode, Mode: api.Exclusive, Maps: true}
-		_, err = c.seen(changeUnder(ctx, c, d.life, Caller{}, f.inode.Partition(), api.Delegate, request))
-	}
+	_, err = f.noteMap(ctx, d.life)
 	if d.life.ended() != nil {
 		return nil // no store will be taken, and a fence must not kill a reader
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	d.mapped = d.mapped || err == nil
+	if err == nil && !d.mapped {
+		d.mapped, d.heeded, f.showsStores = true, c.losses.count(), true
+	}
 	return err
+}
+
+func (f *file) noteMap(ctx context.Context, under *life) (api.Attr, error) {
+	request := &api.DelegateRequest{Inode: f.inode, Mode: api.Exclusive, Maps: true}
+	return f.client.seen(changeUnder(ctx, f.client, under, Caller{}, f.inode.Partition(), api.Delegate, request))
+}
+
+func (c *Client) hasMap(inode paddock.Inode) bool {
+	f := c.files.find(inode)
+	return f != nil && f.mappedDraft() != nil
 }
 
 func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
@@ -46,14 +61,22 @@ func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
 	if !lostHere {
 		if attr, err := f.client.GetAttr(ctx, f.inode); err != nil || !attr.Torn { // a lock may just have ended that
 			return err
+		} else if attr.HandedOver && !f.hasFailedHolder() {
+			return nil
 		}
 	}
 	return errLostStores
 }
 
+// hasFailedHolder reports whether the holder of a lock may have lost stores of its own.
+func (f *file) hasFailedHolder() bool {
+	return slices.ContainsFunc(f.client.lockers.matching(f.inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() }),
+		func(l *locker) bool { return l.handle.Load().Err() != nil })
+}
+
 // heedLostStores fails the next sync of each handle that is open, if the file has been mapped here. It needs f.mu.
 func (f *file) heedLostStores(attr *api.Attr) {
-	if attr.LostStores <= f.attr.LostStores || f.draft == nil || !f.draft.mapped || !f.isStorable() {
+	if attr.LostStores <= f.attr.LostStores || !f.showsStores || attr.HandedOver {
 		return
 	}
 	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark)}) // no writer here has to hear of it

@@ -93,3 +93,76 @@ func TestAMapIsHandedOverOnlyAfterTheWritesThatItMayTellOf(t *testing.T) {
 		here.expectPublished("log", []byte("frame"))
 	})
 }
+
+var turnLock = schema.Lock{Owner: 1, Exclusive: true, First: 9, Last: 9}
+
+// takeTurn stores under a lock, while it keeps another.
+func (b bench) takeTurn(h *client.Handle, meanwhile func()) {
+	ctx := b.Context()
+	b.Must(errors.Join(h.TryLock(ctx, sharedLock), h.TryLock(ctx, turnLock), b.fault(h, true)))
+	meanwhile()
+	h.WriteBack(ctx, []byte("new"), 0)
+	b.Must(h.Unlock(ctx, turnLock))
+}
+
+func TestTheNextHolderFinishesItsTurnAndIsStoppedAtItsNextLock(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		ctx, base := here.Context(), here.create("base", os.O_RDWR)
+		there.takeTurn(theirs, func() {})
+		here.Must(errors.Join(ours.TryLock(ctx, sharedLock), ours.TryLock(ctx, turnLock), here.Fence(there.client.Epoch())))
+		time.Sleep(time.Second)
+		here.expectLostStores("a lock of another file", base.TryLock(ctx, soleLock))
+		here.Must(errors.Join(here.fault(ours, true), ours.Sync(ctx), ours.Unlock(ctx, turnLock)))
+		here.expectPublished("f", []byte("new"))
+		here.expectLostStores("the next turn", ours.TryLock(ctx, turnLock))
+		here.Must(errors.Join(ours.DropLocks(ctx, sharedLock.Owner), base.TryLock(ctx, soleLock)))
+	})
+}
+
+func TestNobodyGoesOnFromAMapThatTellsOfDroppedWrites(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+			ctx := here.Context()
+			there.takeTurn(theirs, func() {
+				log := there.acquire("log", os.O_RDWR, delegation.Exclusive)
+				here.Must(log.WriteAt(ctx, []byte("frame"), 0))
+				if _ = log.Abandon(syscall.ENOSPC); heard {
+					_ = log.Sync(ctx)
+				}
+			})
+			if err := ours.TryLock(ctx, turnLock); heard {
+				here.Must(err)
+			} else {
+				here.expectLostStores("the next turn", err)
+			}
+		})
+	}
+}
+
+func TestTheDeathOfAWriterWithoutAMapTearsNothing(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		ctx := here.Context()
+		here.Must(errors.Join(ours.TryLock(ctx, sharedLock), here.fault(ours, true)))
+		here.client.Return(ours.Inode())
+		here.Must(errors.Join(there.client.Acquire(ctx, theirs.Inode(), delegation.Exclusive), here.Fence(there.client.Epoch())))
+		here.Must(errors.Join(here.fault(ours, true), ours.TryLock(ctx, turnLock)))
+	})
+}
+
+func TestAReadOnlyMapHearsOfLostStores(t *testing.T) {
+	run(t, func(here bench) {
+		ctx, there := here.Context(), bench{here.Cluster, here.Mounts[1].Client()}
+		here.Must(here.Mounts[1].WriteFile("f", []byte("old")))
+		ours, theirs := here.create("f", os.O_RDONLY), there.create("f", os.O_RDWR)
+		look := func() {
+			here.Must(errors.Join(here.client.Acquire(ctx, ours.Inode(), delegation.Shared), ours.AdmitPages(ctx, func() bool { return true })))
+			here.client.Return(ours.Inode())
+		}
+		here.Must(there.fault(theirs, true))
+		there.client.Return(theirs.Inode())
+		look()
+		here.Must(errors.Join(there.fault(theirs, true), here.Fence(there.client.Epoch())))
+		look()
+		here.expectLostStores("a sync", ours.Sync(ctx))
+	})
+}

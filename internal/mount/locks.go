@@ -53,6 +53,9 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	f := fs.files.get(in.Fh)
 	f.record.Heard(in.Pid)
 	defer r.outsideWrites()
+	if in.Lk.Typ != syscall.F_WRLCK { // a shared lock may take the place of an exclusive one
+		f.NoteStores(f.record.TakeAllStores(r.ctx) == nil)
+	}
 	if in.Lk.Typ == syscall.F_UNLCK {
 		f.record.NoteUnlock()
 		return r.endChange(f.Unlock(r.ctx, lockOf(in)))

@@ -17,3 +17,10 @@ func (h *Holder) HasLostStores(file paddock.Inode) bool {
 	defer h.mu.Unlock()
 	return h.lostStores[file]
 }
+
+// ToldOfLostStores notes that the servers have heard by another call.
+func (h *Holder) ToldOfLostStores(file paddock.Inode) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.lostStores, file)
+}

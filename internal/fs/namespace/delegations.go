@@ -40,13 +40,16 @@ func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
 			c.Tx.Put(row, kv.CounterValue(max(c.Now, 1)))
 		}
 		c.Tx.Put(schema.ReaderKey(file.id, 0), kv.CounterValue(1))
-		file.setWriter(c.Tx, 0)
+		file.clearWriter(c.Tx)
 		return file.attr(), nil
 	}
 	for _, reader := range append(void, epoch, 0) {
 		c.Tx.Delete(schema.ReaderKey(file.id, reader))
 	}
-	file.setWriter(c.Tx, epoch)
+	if file.Writer != epoch || file.WriterUnmapped && r.HasMap {
+		file.Writer, file.WriterUnmapped = epoch, !r.HasMap
+		file.save(c.Tx)
+	}
 	return file.attr(), nil
 }
 
@@ -82,7 +85,7 @@ func release(tx kv.Tx, id paddock.Inode, holder paddock.Epoch, lostStores bool) 
 	if file.Writer == holder && lostStores {
 		file.forfeit(tx)
 	} else if file.Writer == holder {
-		file.setWriter(tx, 0)
+		file.clearWriter(tx)
 	}
 	return file.attr()
 }
@@ -99,10 +102,10 @@ func (c *Call) loadToDelegate(id paddock.Inode, mode api.Delegation) (node, erro
 	return file, err
 }
 
-// setWriter leaves the record alone if it can, since writing it recalls it from every cache.
-func (n node) setWriter(tx kv.Tx, epoch paddock.Epoch) {
-	if n.Writer != epoch {
-		n.Writer = epoch
+// clearWriter leaves the record alone if it can, since writing it recalls it from every cache.
+func (n node) clearWriter(tx kv.Tx) {
+	if n.Writer != 0 {
+		n.Writer = 0
 		n.save(tx)
 	}
 }

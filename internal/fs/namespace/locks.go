@@ -44,6 +44,7 @@ func (c *Call) SetLock(r *api.SetLockRequest) (*wire.Empty, error) {
 	if !r.Unlock || len(held) > maxLocks {
 		held = withoutVoid(c.Tx, r.Inode.Partition(), held)
 	}
+	noteHandover(c.Tx, r)
 	return &wire.Empty{}, saveLocks(c.Tx, r.Inode, held)
 }
 

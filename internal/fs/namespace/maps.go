@@ -16,14 +16,14 @@ import (
 
 var errTorn = fmt.Errorf("stores to a map of the file were lost, and it still has locks from before that: %w", syscall.EIO)
 
-// NoteMap records that the file's exclusive delegations may guard stores from now on.
+// NoteMap records that the caller's exclusive delegation may guard stores from now on. If a fenced epoch has that instead, its stores are lost.
 func (c *Call) NoteMap(r *api.DelegateRequest) (*api.Attr, error) {
 	file, err := loadFile(c.Tx, r.Inode)
 	if err != nil {
 		return nil, err
 	}
-	if !file.Mapped && file.Writer == r.ID.Epoch {
-		file.Mapped = true
+	if file.forfeitIfVoid(c.Tx); !file.guardsStores() && file.Writer == r.ID.Epoch {
+		file.Mapped, file.WriterUnmapped = true, false
 		file.save(c.Tx)
 	}
 	return file.attr(), nil
@@ -31,14 +31,39 @@ func (c *Call) NoteMap(r *api.DelegateRequest) (*api.Attr, error) {
 
 // forfeit ends an exclusive delegation whose holder may not have published everything.
 func (n node) forfeit(tx kv.Tx) {
-	if n.Mapped {
-		n.LostStores, n.Torn, n.Mapped = n.LostStores+1, true, false
+	if n.guardsStores() {
+		n.tear()
 	}
-	n.setWriter(tx, 0)
+	n.clearWriter(tx)
+}
+
+func (n node) guardsStores() bool { return n.Mapped && n.Writer != 0 && !n.WriterUnmapped }
+
+func (n node) tear() { n.LostStores, n.Torn = n.LostStores+1, true }
+
+// noteHandover comes with the change of a lock, so that its next holder cannot miss it.
+func noteHandover(tx kv.Tx, r *api.SetLockRequest) {
+	if r.Handover == api.NoHandover {
+		return
+	}
+	file, err := loadFile(tx, r.Inode)
+	switch {
+	case err != nil || file.Writer != r.ID.Epoch || !file.guardsStores():
+		return
+	case r.Handover == api.StoresLost:
+		file.tear()
+	case r.Handover == api.StoresWithheld && file.HandedOver:
+		file.HandedOver = false
+	case r.Handover == api.StoresPublished && !file.HandedOver && !file.Torn:
+		file.HandedOver = true
+	default:
+		return
+	}
+	file.save(tx)
 }
 
 func (n node) forfeitIfVoid(tx kv.Tx) {
-	if n.Mapped && n.Writer != 0 && StandingOf(tx, n.id.Partition(), n.Writer).Fenced {
+	if n.guardsStores() && StandingOf(tx, n.id.Partition(), n.Writer).Fenced {
 		n.forfeit(tx)
 	}
 }

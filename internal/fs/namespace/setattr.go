@@ -70,7 +70,7 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 		return err
 	}
 	if r.Acquire {
-		n.Writer = r.ID.Epoch
+		n.Writer, n.WriterUnmapped = r.ID.Epoch, n.WriterUnmapped || n.Writer != r.ID.Epoch
 		c.Tx.Delete(schema.ReaderKey(n.id, n.Writer))
 	}
 	if r.Size == 0 {

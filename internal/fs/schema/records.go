@@ -53,6 +53,10 @@ type Inode struct {
 	// Torn says that nobody has started afresh since the last.
 	Mapped, Torn bool
 	LostStores   uint32
+	// HandedOver says that the users of its maps take turns by locks, and that the last unlock left no store unpublished.
+	HandedOver bool
+	// WriterUnmapped says that the Writer has no map, though the file is Mapped.
+	WriterUnmapped bool
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

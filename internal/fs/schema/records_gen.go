@@ -817,8 +817,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -884,6 +884,8 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Mapped)
 	o = msgp.AppendBool(o, z.Torn)
 	o = msgp.AppendUint32(o, z.LostStores)
+	o = msgp.AppendBool(o, z.HandedOver)
+	o = msgp.AppendBool(o, z.WriterUnmapped)
 	return
 }
 
@@ -1188,6 +1190,22 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HandedOver, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HandedOver")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriterUnmapped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriterUnmapped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1223,7 +1241,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Incomplete.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

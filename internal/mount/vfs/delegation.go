@@ -125,7 +125,7 @@ func (t *Table) Recall(inode paddock.Inode) {
 	f.recall()
 }
 
-// NoteUnlock has the stores so far published soon, and their delegation given back. The death of a node that has
+// NoteUnlock has the delegation of a map given back soon. The death of a node that has
 // finished its transaction then costs those that share the map nothing.
 func (f *File) NoteUnlock() {
 	f.mu.Lock()

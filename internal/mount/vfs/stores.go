@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"hash/maphash"
+	"math"
 	"slices"
 	"time"
 
@@ -66,12 +67,40 @@ func (f *File) TakeStores(ctx context.Context, offset, end uint64) error {
 			return f.dropInOrder(ctx, s)
 		}
 		f.sleepUntil(ctx, time.Now().Add(pause))
-		done := false
-		f.spawn(func() { f.table.kernel.WriteBack(f.inode) }, func() { done = true })
-		if err := f.await(ctx, func() bool { return done }); err != nil {
+		if err := f.writeBack(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+func (f *File) writeBack(ctx context.Context) error {
+	done := false
+	f.spawn(func() { f.table.kernel.WriteBack(f.inode) }, func() { done = true })
+	return f.await(ctx, func() bool { return done })
+}
+
+// TakeAllStores is TakeStores for a request before which the kernel writes back nothing.
+func (f *File) TakeAllStores(ctx context.Context) (err error) {
+	f.mu.Lock()
+	storable := f.storable
+	if storable && (f.recalled || !f.hasEverySum()) { // a recall forgets pages whose write-backs are under way
+		if err = f.writeBack(ctx); err == nil {
+			f.unlocked(func() { err = f.table.kernel.AwaitWriteBacks(ctx, f.inode) })
+		}
+	}
+	if f.unlock(); err != nil || !storable {
+		return err
+	}
+	return f.TakeStores(ctx, 0, math.MaxInt64)
+}
+
+func (f *File) hasEverySum() bool {
+	for _, p := range f.pages {
+		if p.sum == 0 {
+			return false
+		}
+	}
+	return f.untracked == 0
 }
 
 // MayHaveStores reports whether TakeStores has anything to look at.

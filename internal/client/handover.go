@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// An unlock publishes the stores to a file's maps, as it does its writes. So whoever has the lock next
+// can finish its work though the last holder's node dies. See namespace/maps.go.
+
+// NoteStores must come before an unlock, and says whether the kernel has handed over all the stores to the file's maps.
+func (h *Handle) NoteStores(taken bool) { h.file.storesInKernel.Store(!taken) }
+
+// mappedDraft returns nil unless a map may have stored to the file's draft.
+func (f *file) mappedDraft() *draft {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.draft == nil || !f.draft.mapped {
+		return nil
+	}
+	return f.draft
+}
+
+// publish comes before the locker lets go of anything. If it keeps other locks, it goes on using its map,
+// so stores that find no room are neither dropped nor waited for.
+func (l *locker) publish(ctx context.Context, keepsLocks bool) error {
+	d := l.file.mappedDraft()
+	if l.withholds.Store(l.file.storesInKernel.Load()); d == nil {
+		return l.file.flush(ctx)
+	}
+	inOrder := func() error {
+		if err := d.publishAnnounced(); err != nil {
+			l.withholds.Store(true)
+			return err
+		}
+		if d.heedDroppedLogs(); !l.file.dirty() {
+			return nil
+		}
+		return d.publish()
+	}
+	if !keepsLocks {
+		return cmp.Or(d.await(ctx, inOrder), d.flush(ctx))
+	}
+	done := make(chan error, 1)
+	if !d.isStalled() {
+		l.file.client.spawn(func() { done <- inOrder() })
+	}
+	for !d.isStalled() {
+		select {
+		case err := <-done:
+			if err != nil {
+				d.awaitWithdrawal()
+			}
+			return err
+		case <-ctx.Done():
+			return gaveUp(ctx)
+		case <-time.After(maxCallPause):
+		}
+	}
+	if l.file.hasPiece(func(p *piece) bool { return !p.mapped }) {
+		return d.flush(ctx) // no write may outlast its lock
+	}
+	l.withholds.Store(true)
+	return nil
+}
+
+func (d *draft) isStalled() bool {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	return d.persisted
+}
+
+// handover says what a change of the locker's locks tells of the stores. It needs the turn.
+func (l *locker) handover(unlock bool) api.Handover {
+	switch {
+	case l.life.delegations.HasLostStores(l.file.inode):
+		return api.StoresLost
+	case l.file.mappedDraft() == nil:
+	case l.withholds.Load():
+		return api.StoresWithheld
+	case unlock && !l.retired && l.failed == nil: // the program itself has asked for it
+		return api.StoresPublished
+	}
+	return api.NoHandover
+}
+
+// refuseBesideTornMap fails an exclusive lock whose taker holds a lock of another file that is torn, and still gets its pages.
+// SQLite's last connection would go by its stale index, under a lock of the database alone, and delete the log.
+//
+// Ask once the lock is granted: by then its last holder is fenced everywhere, or has told of what it lost.
+func (l *locker) refuseBesideTornMap(ctx context.Context, lock schema.Lock) error {
+	if !lock.Exclusive {
+		return nil
+	}
+	for _, other := range l.file.client.lockers.heldBy(lock.PID, l.life) {
+		if other.file == l.file {
+			continue
+		}
+		if torn, err := other.isTorn(ctx); err != nil || torn {
+			return cmp.Or(err, errLostStores)
+		}
+	}
+	return nil
+}
+
+func (l *locker) isTorn(ctx context.Context) (bool, error) {
+	c, inode := l.file.client, l.file.inode
+	if l.life.delegations.HasLostStores(inode) {
+		return true, nil
+	}
+	if !l.handle.Load().LastAttr().Mapped {
+		return false, nil
+	}
+	attr, err := c.GetAttr(ctx, inode)
+	if err == nil && !attr.Torn && attr.Writer != 0 && attr.Writer != l.life.lease.Epoch() {
+		attr, err = l.file.noteMap(ctx, l.life) // which finds out whether that one is dead
+	}
+	return attr.Torn && attr.HandedOver, err
+}
+
+func (ls *lockers) heldBy(pid uint32, under *life) (found []*locker) {
+	ls.mu.Lock()
+	for _, list := range ls.byInode {
+		found = append(found, list...)
+	}
+	ls.mu.Unlock()
+	return slices.DeleteFunc(found, func(l *locker) bool {
+		_, taker := l.holding.takenBy()
+		return l.life != under || taker != pid || !l.holding.any()
+	})
+}
