@@ -97,18 +97,18 @@ func TestAMapIsHandedOverOnlyAfterTheWritesThatItMayTellOf(t *testing.T) {
 var turnLock = schema.Lock{Owner: 1, Exclusive: true, First: 9, Last: 9}
 
 // takeTurn stores under a lock, while it keeps another.
-func (b bench) takeTurn(h *client.Handle, meanwhile func()) {
+func (b bench) takeTurn(h *client.Handle, meanwhile func()) error {
 	ctx := b.Context()
 	b.Must(errors.Join(h.TryLock(ctx, sharedLock), h.TryLock(ctx, turnLock), b.fault(h, true)))
 	meanwhile()
 	h.WriteBack(ctx, []byte("new"), 0)
-	b.Must(h.Unlock(ctx, turnLock))
+	return h.Unlock(ctx, turnLock)
 }
 
 func TestTheNextHolderFinishesItsTurnAndIsStoppedAtItsNextLock(t *testing.T) {
 	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
 		ctx, base := here.Context(), here.create("base", os.O_RDWR)
-		there.takeTurn(theirs, func() {})
+		here.Must(there.takeTurn(theirs, func() {}))
 		here.Must(errors.Join(ours.TryLock(ctx, sharedLock), ours.TryLock(ctx, turnLock), here.Fence(there.client.Epoch())))
 		time.Sleep(time.Second)
 		here.expectLostStores("a lock of another file", base.TryLock(ctx, soleLock))
@@ -123,7 +123,7 @@ func TestNobodyGoesOnFromAMapThatTellsOfDroppedWrites(t *testing.T) {
 	for _, heard := range []bool{false, true} {
 		runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
 			ctx := here.Context()
-			there.takeTurn(theirs, func() {
+			unlock := there.takeTurn(theirs, func() {
 				log := there.acquire("log", os.O_RDWR, delegation.Exclusive)
 				here.Must(log.WriteAt(ctx, []byte("frame"), 0))
 				if _ = log.Abandon(syscall.ENOSPC); heard {
@@ -131,7 +131,7 @@ func TestNobodyGoesOnFromAMapThatTellsOfDroppedWrites(t *testing.T) {
 				}
 			})
 			if err := ours.TryLock(ctx, turnLock); heard {
-				here.Must(err)
+				here.Must(errors.Join(unlock, err))
 			} else {
 				here.expectLostStores("the next turn", err)
 			}
