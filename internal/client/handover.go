@@ -89,7 +89,7 @@ func (l *locker) handover(unlock bool) api.Handover {
 	return api.NoHandover
 }
 
-// refuseBesideTornMap fails an exclusive lock whose taker holds a lock of another file that is torn, and still gets its pages.
+// refuseBesideTornMap fails an exclusive lock if, under the locker's other locks, its taker has locked a file that is now torn.
 // SQLite's last connection would go by its stale index, under a lock of the database alone, and delete the log.
 //
 // Ask once the lock is granted: by then its last holder is fenced everywhere, or has told of what it lost.
@@ -98,7 +98,7 @@ func (l *locker) refuseBesideTornMap(ctx context.Context, lock schema.Lock) erro
 		return nil
 	}
 	for _, other := range l.file.client.lockers.heldBy(lock.PID, l.life) {
-		if other.file == l.file {
+		if other.file == l.file || other.since.Before(l.heldSince) {
 			continue
 		}
 		if torn, err := other.isTorn(ctx); err != nil || torn {
@@ -120,7 +120,7 @@ func (l *locker) isTorn(ctx context.Context) (bool, error) {
 	if err == nil && !attr.Torn && attr.Writer != 0 && attr.Writer != l.life.lease.Epoch() {
 		attr, err = l.file.noteMap(ctx, l.life) // which finds out whether that one is dead
 	}
-	return attr.Torn && attr.HandedOver, err
+	return attr.Torn, err
 }
 
 func (ls *lockers) heldBy(pid uint32, under *life) (found []*locker) {

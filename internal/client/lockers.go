@@ -36,12 +36,15 @@ type locker struct {
 	unlocked atomic.Pointer[chan struct{}]
 	// withholds says that its latest publish left stores behind.
 	withholds atomic.Bool
+	// betweenTurns says that its latest change was an unlock, which left it no exclusive lock.
+	betweenTurns atomic.Bool
 
-	// turn holds a value while a change is under way, and guards retired and failed.
-	turn    chan struct{}
-	retired bool
-	failed  *failedLock
-	holding holding
+	// turn holds a value while a change is under way, and guards retired, failed and heldSince.
+	turn      chan struct{}
+	retired   bool
+	failed    *failedLock
+	heldSince time.Time // it last held nothing
+	holding   holding
 }
 
 type lockerKey struct {
@@ -99,6 +102,7 @@ func (l *locker) lock(ctx context.Context, lock schema.Lock, version uint64) err
 func (l *locker) take(ctx context.Context, lock schema.Lock, version uint64) error {
 	held := l.holding.get()
 	if len(held) == 0 {
+		l.heldSince = time.Now()
 		l.desertions.Store(l.file.client.desertions.Load())
 	}
 	l.askedBy(lock.PID)
@@ -234,6 +238,9 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 	// Under an ended epoch the call may fail in any way, and that tells the owner that the lock is gone.
 	if unlock && (err == nil || l.life.ended() != nil) {
 		l.hold(l.holding.without(lock))
+	}
+	if err == nil {
+		l.betweenTurns.Store(unlock && !slices.ContainsFunc(l.holding.get(), func(r byteRange) bool { return r.exclusive }))
 	}
 	return err
 }

@@ -61,17 +61,19 @@ func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
 	if !lostHere {
 		if attr, err := f.client.GetAttr(ctx, f.inode); err != nil || !attr.Torn { // a lock may just have ended that
 			return err
-		} else if attr.HandedOver && !f.hasFailedHolder() {
+		} else if f.holdersMayGoOn(attr.HandedOver) {
 			return nil
 		}
 	}
 	return errLostStores
 }
 
-// hasFailedHolder reports whether the holder of a lock may have lost stores of its own.
-func (f *file) hasFailedHolder() bool {
-	return slices.ContainsFunc(f.client.lockers.matching(f.inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() }),
-		func(l *locker) bool { return l.handle.Load().Err() != nil })
+// holdersMayGoOn reports whether none can be in a turn that misses stores, its own or the last holder's.
+func (f *file) holdersMayGoOn(handedOver bool) bool {
+	holders := f.client.lockers.matching(f.inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() })
+	return !slices.ContainsFunc(holders, func(l *locker) bool {
+		return !l.betweenTurns.Load() && (!handedOver || l.handle.Load().Err() != nil)
+	})
 }
 
 // heedLostStores fails the next sync of each handle that is open, if the file has been mapped here. It needs f.mu.

@@ -109,9 +109,10 @@ func TestTheNextHolderFinishesItsTurnAndIsStoppedAtItsNextLock(t *testing.T) {
 	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
 		ctx, base := here.Context(), here.create("base", os.O_RDWR)
 		here.Must(there.takeTurn(theirs, func() {}))
-		here.Must(errors.Join(ours.TryLock(ctx, sharedLock), ours.TryLock(ctx, turnLock), here.Fence(there.client.Epoch())))
+		here.Must(errors.Join(base.TryLock(ctx, sharedLock), ours.TryLock(ctx, sharedLock), ours.TryLock(ctx, turnLock), here.Fence(there.client.Epoch())))
 		time.Sleep(time.Second)
 		here.expectLostStores("a lock of another file", base.TryLock(ctx, soleLock))
+		here.Must(here.create("unrelated", os.O_RDWR).TryLock(ctx, soleLock))
 		here.Must(errors.Join(here.fault(ours, true), ours.Sync(ctx), ours.Unlock(ctx, turnLock)))
 		here.expectPublished("f", []byte("new"))
 		here.expectLostStores("the next turn", ours.TryLock(ctx, turnLock))

@@ -7,11 +7,11 @@
 **Cause.** An unlock did not publish stores, so the next holder might be given an old page, and only a fault was left to refuse. The record did not say whether the delegation's holder had a map.
 
 **Fix.** An unlock publishes the stores, and first the writes that they may tell of. It notes in the record that it has. After a death the holders of such a file's locks get their pages, and finish their turns.
-They are still stopped at their next lock, since SQLite ignores a failed unlock, and has then confirmed a commit that its index lacks. Their exclusive locks of other files fail too, or the last connection would delete the log.
+They are still stopped at their next lock, since SQLite ignores a failed unlock, and has then confirmed a commit that its index lacks. Their exclusive locks of files that they have kept locked from before fail too, or the last connection would delete the log.
 Each exclusive delegation now says whether its holder has a map. That needs no order among answers: the mount goes only by what it has itself said. A read-only map's syncs now hear of a loss.
 
 To bar the holder's writes instead would not do: SQLite closes the index, which ends the bar, before it deletes the log.
-`SIGBUS` is left for LMDB, whose turns make no call, and for stores that an unlock could not publish.
+`SIGBUS` is left for LMDB, whose turns make no call, and for a turn that began after an unlock that could not publish.
 
 **Test.** `TestTheNextHolderFinishesItsTurnAndIsStoppedAtItsNextLock`, `TestTheDeathOfAWriterWithoutAMapTearsNothing`, `TestAReadOnlyMapHearsOfLostStores`, `once-mapped-file-can-be-locked-after-a-death`.
 
