@@ -229,6 +229,8 @@ type MakeRequest struct {
 	Acquire bool
 	// Umask is taken from Mode, unless the directory has a default ACL.
 	Umask uint32
+	// ToWrite says that a regular file is opened for writing as it is made. See LeaveEmpty.
+	ToWrite bool
 }
 
 // A MakeReply describes the node.

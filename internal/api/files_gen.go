@@ -1711,8 +1711,8 @@ func (z *MakeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MakeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -1737,6 +1737,7 @@ func (z *MakeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OrFind)
 	o = msgp.AppendBool(o, z.Acquire)
 	o = msgp.AppendUint32(o, z.Umask)
+	o = msgp.AppendBool(o, z.ToWrite)
 	return
 }
 
@@ -1847,6 +1848,14 @@ func (z *MakeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ToWrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ToWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1861,7 +1870,7 @@ func (z *MakeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MakeRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

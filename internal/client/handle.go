@@ -33,6 +33,8 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
+	// made is its file as it was made, if the handle did that, until leaveEmpty.
+	made atomic.Pointer[api.Attr]
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
 	writer  writer
@@ -129,7 +131,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	defer c.files.creating(dir.Partition())()
 	reply, err := c.sendCreate(ctx, under, who, &api.MakeRequest{
 		Dir: dir, Name: name, Mode: syscall.S_IFREG | permissions&0o7777, Umask: who.Umask,
-		OrFind: flags&syscall.O_EXCL == 0, Acquire: c.willAcquire(flags)})
+		OrFind: flags&syscall.O_EXCL == 0, Acquire: c.willAcquire(flags), ToWrite: Wants(flags)&access.Write != 0})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -143,7 +145,11 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	}
 	f := c.files.hold(c, reply.Attr.Inode)
 	f.see(&reply.Attr)
-	return newHandle(f, under, who, flags), 0, nil
+	made = newHandle(f, under, who, flags)
+	if made.draft != nil {
+		made.made.Store(&reply.Attr)
+	}
+	return made, 0, nil
 }
 
 func newHandle(f *file, under *life, who Caller, flags int) *Handle {
@@ -281,6 +287,7 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 		h.draft.desert()
 		h.told(ctx)
 	}
+	h.leaveEmpty()
 	counts := forAll
 	if h.wrote.Load() {
 		counts = forNobody
@@ -337,6 +344,7 @@ func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
 	h.releaseLocks()
+	h.leaveEmpty()
 	if h.flags&OpenToExecute != 0 {
 		h.file.endRun()
 	}

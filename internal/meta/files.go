@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -69,6 +70,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
 	api.SetIncomplete.Handle(server, f.setIncomplete)
+	api.LeaveEmpty.Handle(server, f.leaveEmpty)
 	api.SetRunning.Handle(server, f.setRunning)
 	api.Allocate.Handle(server, f.allocate)
 	api.Delegate.Handle(server, f.delegate)
@@ -136,7 +138,16 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 	if err := f.exists(r.ToDir.Partition()); err != nil {
 		return nil, err
 	}
-	return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Rename(r) })
+	for {
+		affected, err := alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Rename(r) })
+		file, unclosed := errors.AsType[namespace.UnclosedError](err)
+		if !unclosed {
+			return affected, err
+		}
+		if err := f.hearMaker(ctx, file); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (f *files) setAttr(ctx context.Context, r *api.SetAttrRequest) (*api.Attr, error) {

@@ -35,6 +35,9 @@ func (c *Call) Make(r *api.MakeRequest, fresh paddock.Inode) (*api.MakeReply, er
 	if r.Acquire && n.kind() == syscall.S_IFREG {
 		n.Writer = r.ID.Epoch
 	}
+	if r.ToWrite && n.kind() == syscall.S_IFREG {
+		n.Maker = r.ID.Epoch
+	}
 	c.attach(p, n)
 	c.saveNames(n)
 	c.stamp(p.dir)

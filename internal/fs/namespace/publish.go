@@ -124,6 +124,7 @@ func (c *Call) markWritten(file node) (err error) {
 		return c.pauseAt(file, c.Cursor)
 	}
 	file.Version++
+	file.Maker = 0
 	file.Mtime, file.Ctime = c.Now, c.Now
 	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)
 	return err

@@ -42,7 +42,7 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 	case r.Flags == unix.RENAME_EXCHANGE:
 		return c.exchange(from, to, source, target)
 	}
-	return c.replace(from, to, source, target, r.Believed)
+	return c.replace(from, to, source, target, r)
 }
 
 func (c *Call) findBoth(r *api.RenameRequest) (from, to place, err error) {
@@ -73,7 +73,7 @@ func (c *Call) move(from, to place, source node, believed paddock.Inode) (*api.A
 	return c.finishRename(from, to, source), nil
 }
 
-func (c *Call) replace(from, to place, source, target node, believed paddock.Inode) (*api.Affected, error) {
+func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest) (*api.Affected, error) {
 	if err := firstOf(
 		c.checkNoLoop(from, to, source),
 		c.mayVacate(from, source, source.IsDir()),
@@ -81,8 +81,11 @@ func (c *Call) replace(from, to place, source, target node, believed paddock.Ino
 		c.mayReparent(from, to, source),
 		c.checkEmpty(target),
 		c.checkComplete(source),
-		c.checkBelief(to, believed),
+		c.checkBelief(to, r.Believed),
 	); err != nil {
+		return nil, err
+	}
+	if err := c.checkClosed(source, target, r.ID.Epoch); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)

@@ -57,6 +57,8 @@ type Inode struct {
 	HandedOver bool
 	// WriterUnmapped says that the Writer has no map, though the file is Mapped.
 	WriterUnmapped bool
+	// Maker made the file in order to write it, and has neither done so nor closed it. Otherwise it is 0.
+	Maker paddock.Epoch
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

@@ -817,8 +817,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -886,6 +886,11 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.LostStores)
 	o = msgp.AppendBool(o, z.HandedOver)
 	o = msgp.AppendBool(o, z.WriterUnmapped)
+	o, err = z.Maker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Maker")
+		return
+	}
 	return
 }
 
@@ -1206,6 +1211,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Maker.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Maker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1241,7 +1254,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Incomplete.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Maker.Msgsize()
 	return
 }
 

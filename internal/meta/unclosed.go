@@ -1,0 +1,32 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+func (f *files) leaveEmpty(ctx context.Context, r *api.LeaveEmptyRequest) (*wire.Empty, error) {
+	return change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) {
+		namespace.ForgetMaker(c.Tx, r.Inode, r.ID.Epoch)
+		return &wire.Empty{}, nil
+	})
+}
+
+// hearMaker returns once the file's maker has answered a census, or has been fenced.
+func (f *files) hearMaker(ctx context.Context, file namespace.UnclosedError) error {
+	home := file.Inode.Partition()
+	question := &api.CensusRequest{Partition: home, Among: []paddock.Inode{file.Inode}}
+	if _, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, question); err != nil {
+		return err
+	}
+	return f.store.Update(ctx, home, func(tx kv.Tx) error {
+		namespace.ForgetMaker(tx, file.Inode, file.Maker)
+		return nil
+	})
+}
