@@ -6,7 +6,9 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -53,6 +55,27 @@ func Futexes(process Thread) (futexes []Futex, lives bool) {
 func (t Thread) Leader() Thread {
 	number, _ := strconv.ParseUint(field(t.read("status"), "Tgid"), 10, 32)
 	return Thread(number)
+}
+
+// Leaders returns the first thread of every process.
+func Leaders() (leaders []Thread) {
+	for _, name := range processes() {
+		if number, err := strconv.ParseUint(name, 10, 32); err == nil {
+			leaders = append(leaders, Thread(number))
+		}
+	}
+	return leaders
+}
+
+// ProgramPath returns the path of what it runs, or "" if that cannot be seen.
+func (t Thread) ProgramPath() string {
+	path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", t))
+	return strings.TrimSuffix(path, " (deleted)")
+}
+
+// SharesMapOn reports whether it has a shared map of a file on the device.
+func (t Thread) SharesMapOn(device uint64) bool {
+	return slices.ContainsFunc(t.sharedMaps(), func(m sharedMap) bool { return m.Device == device })
 }
 
 // Wake has the sleepers look at the word again. That takes a map of the file, which a mount must not make itself:
