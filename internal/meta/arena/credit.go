@@ -24,6 +24,9 @@ var errSetAside = fmt.Errorf("the room that is left is set aside for other write
 // whyNoCredit has writers wait for a lease, in which each holder of credit either hears the recall or is fenced.
 // What is still out then counts as used, since it is kept for bytes that have been accepted.
 func (t *term) whyNoCredit(ctx context.Context) error {
+	if last := t.recalledAt.Load(); last != nil && time.Since(*last) > t.Lease+recallSlack {
+		t.shortSince.Store(nil) // nobody has waited meanwhile, so what is out now may never have been asked for
+	}
 	t.shortSince.CompareAndSwap(nil, new(time.Now()))
 	err := t.recallCredit(ctx)
 	if since := t.shortSince.Load(); err == nil && since != nil && time.Since(*since) > t.Lease+recallSlack {
@@ -34,7 +37,7 @@ func (t *term) whyNoCredit(ctx context.Context) error {
 
 // recallCredit asks for every tenure back, and so for the room that is set aside for it. A dead writer's returns with its fence.
 func (t *term) recallCredit(ctx context.Context) error {
-	if last := t.recalledAt.Load(); t.AskToSeal == nil || last != nil && time.Since(*last) < recallPause || !t.recalledAt.CompareAndSwap(last, new(time.Now())) {
+	if last := t.recalledAt.Load(); last != nil && time.Since(*last) < recallPause || !t.recalledAt.CompareAndSwap(last, new(time.Now())) || t.AskToSeal == nil {
 		return nil
 	}
 	return t.scan(ctx, schema.Tenures, func(k kv.Key, _ []byte) {

@@ -31,11 +31,14 @@ func TestAWriterWaitsForCreditOnlyWhileItMayReturn(t *testing.T) {
 			f.setCapacities(diskBytes)
 			held := holder.take()
 			f.setCapacities(held.CreditBytes)
-			began := time.Now()
-			_, err := writer.tryTake()
-			f.expect(err, syscall.ENOSPC)
-			if time.Since(began) < time.Second {
-				f.Fatal("the holder had no time to give its credit back")
+			for _, pause := range []time.Duration{0, time.Minute} {
+				time.Sleep(pause)
+				began := time.Now()
+				_, err := writer.tryTake()
+				f.expect(err, syscall.ENOSPC)
+				if time.Since(began) < time.Second {
+					f.Fatal("the holder had no time to give its credit back")
+				}
 			}
 			holder.seal(held)
 			time.Sleep(time.Second)
