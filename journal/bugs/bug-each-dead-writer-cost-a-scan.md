@@ -11,3 +11,6 @@
 **Test.** `reclaim`: `TestTheOrphansOfManyDeadWritersShareTheirScans`.
 
 **Cost.** A lone scan takes longer, so a lone dead writer's room returns later. The request for a page names several arenas.
+
+**Still open** (`dead-writer-costs-the-same-at-any-size`). The scan is what keeps a damaged reverse map from freeing a file's bytes, so it cannot simply go. A count of each arena's extents in each partition could replace it.
+That was not built: every change of an extent would have to keep it, repairs and compaction too, and no migration of single rows can make it for older arenas.
