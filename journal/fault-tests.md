@@ -134,6 +134,8 @@ Run beside every other package, at load averages of 160 and more, three tests of
 These have yet to be run on a quiet machine: `read-of-many-extents-ends`, its `-beside-a-local-writer` (which failed at `7e310c6` too) and `read-beside-writers-ends`, which gave `EIO`; and `replaced-mount-overwrites-nothing`, `fsck-verifies-spinning-disks`, `fresh-checkout-is-clean`, `writer-returns-to-a-server-that-paused`, `many-open-files-fence-nobody`, `lost-locks-stall-no-other-task`, `unread-replies-are-bounded` and `disk-lacks-last-second`.
 
 An independent record of calls at `093ee53` failed four seeds of five. Three had only the `SIGBUS` and `EIO` with which the users of a map now hear of its lost stores. Seed 66103 had a torn untraced `writev`, a call of 20.5 s, and a follower that saw part of an untraced synced append.
+That seed was run once more at `6b2c207`, on three busy cores. Nothing took 20 s after the last fault. The longest, at 12 to 15 s, were a restore of a tree, a SQLite commit and a read of 228 files, each of which is many calls.
+The first run's cause is still unknown. The follower's find, the errors of maps and five `EIO` from `syncfs` showed in this one.
 
 Under emulated Linux 6.1, `render-load-gets-right-answers` did not end in its 300 s at `83bf6e8`. `7e310c6` held later, on a quieter machine, after 143 s of set-up.
 
