@@ -103,11 +103,7 @@ func TestASalvageOfACutOffServerRestoresNoBackupBesideMounts(t *testing.T) {
 	c := clustertest.Start(t, "--mounts", "1", "--block", "2", "--partitions", "1")
 	c.AwaitHealth()
 	c.Must("backup", "begin")
-	c.Must("down") // a server that has run since the beginning would refuse by itself
-	c.Up()
-	c.AwaitHealth()
-	writeFile(t, c.Mount(1, "frame"), "later")
-	c.Kill("meta3")
+	c.Kill("meta1", "meta2", "meta3") // one that has run since the beginning would refuse by itself
 	manifests, _ := filepath.Glob(filepath.Join(c.Node("meta3").Data, "store", "state", "MANIFEST-*"))
 	for _, path := range manifests {
 		must(t, os.Remove(path))
@@ -120,13 +116,21 @@ func TestASalvageOfACutOffServerRestoresNoBackupBesideMounts(t *testing.T) {
 			conn.Close()
 		}
 	}()
-	var flags []string
-	for _, other := range []string{"meta1", "meta2", "block1", "block2"} {
-		flags = append(flags, "--connect-to", c.Node(other).Addr+"="+nowhere.Addr().String())
+	// The cut goes both ways, since a server counts any that it hears from as up.
+	var started []*cluster.Process
+	for name, unreachable := range map[string][]string{"meta1": {"meta3"}, "meta2": {"meta3"}, "meta3": {"meta1", "meta2", "block1", "block2"}} {
+		var flags []string
+		for _, other := range unreachable {
+			flags = append(flags, "--connect-to", c.Node(other).Addr+"="+nowhere.Addr().String())
+		}
+		process, err := c.Node(name).Start(flags...)
+		must(t, err)
+		started = append(started, process)
 	}
-	cutOff, err := c.Node("meta3").Start(flags...)
-	must(t, err)
-	must(t, cutOff.Ready(t.Context()))
+	for _, process := range started {
+		must(t, process.Ready(t.Context()))
+	}
+	writeFile(t, c.Mount(1, "frame"), "later")
 	if refused := c.Run("meta", "salvage", "--accept-loss", "meta3"); refused.Code == 0 || !strings.Contains(refused.Stderr, "is serving mount1") {
 		t.Errorf("the salvage gave %+v", refused)
 	}
