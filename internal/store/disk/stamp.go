@@ -131,3 +131,11 @@ func SetAside(config Config) error {
 	}
 	return errors.Join(syncDir(files, aside), syncDir(files, config.Dir))
 }
+
+// Discard deletes both databases, and any that were set aside. Open never finds half of one.
+func Discard(config Config) error {
+	if err := SetAside(config); err != nil {
+		return err
+	}
+	return config.FS.RemoveAll(config.FS.PathJoin(config.Dir, damagedDir))
+}

@@ -113,14 +113,14 @@ func (n *node) removeRestored() error {
 	return disk.Backup{Config: n.Disk, ID: n.order.restore.Backup}.Remove()
 }
 
-// revertToBackup sets aside the server's databases, which must not be open, and makes new ones from its
-// part of the backup. Each partition's voters are then those that had saved it. If it is cut short, it must be repeated.
+// revertToBackup deletes the server's databases, which must not be open, and makes new ones from its
+// part of the backup, which has been checked. Each partition's voters are then those that had saved it. If it is cut short, it must be repeated.
 func (h *Host) revertToBackup(backup uint64) (err error) {
 	b, err := readManifest(disk.Backup{Config: h.Disk, ID: backup})
 	if err != nil {
 		return err
 	}
-	if err := disk.SetAside(h.Disk); err != nil {
+	if err := disk.Discard(h.Disk); err != nil {
 		return err
 	}
 	d, err := disk.Open(h.Disk)
