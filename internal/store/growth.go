@@ -12,28 +12,29 @@ func canAllTakeReplicas(status *Status) bool {
 	return !slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return !m.Draining && !m.Lost && (!m.Up || m.Full) })
 }
 
-// replicasOwed returns how many more each partition is about to be given.
-func (s *Store) replicasOwed(r *host.Roster, status *Status) int {
+// grown returns the next roster if partitions are due more replicas, and otherwise r. More must not fill a disk, nor make a failure domain vital.
+func (s *Store) grown(r *host.Roster, status *Status) *host.Roster {
 	isUnheard := func(server host.Server) bool {
 		return !server.Removed && !slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return m.Name == server.Name })
 	}
 	if !s.config.ReplicasGrow || !canAllTakeReplicas(status) || slices.ContainsFunc(r.Servers, isUnheard) {
-		return 0
+		return r
 	}
-	return r.Grown().Replicas() - r.Replicas()
+	for _, next := range r.Growths() {
+		next = s.separated(next)
+		if next.Fits(status) && (s.config.DomainOf == nil || !next.Endangers(s.separated(r), s.config.DomainOf)) {
+			return next
+		}
+	}
+	return r
 }
 
 // growReplicas runs at each roll call, and not when a server is added, since that may never answer. If it fails, the next roll call tries again.
 func (s *Store) growReplicas(ctx context.Context, status *Status) {
-	if present, err := s.host.Roster(ctx); err != nil || s.replicasOwed(present, status) == 0 {
+	if present, err := s.host.Roster(ctx); err != nil || s.grown(present, status) == present {
 		return
 	}
-	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) {
-		if s.replicasOwed(r, status) == 0 {
-			return r, nil
-		}
-		return s.separated(r.Grown()), nil
-	})
+	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return s.grown(r, status), nil })
 	if err == nil {
 		s.config.Log.Info("each partition will be given more replicas, so that any minority of the metadata servers may be lost")
 	}
@@ -47,7 +48,7 @@ func (s *Store) status(ctx context.Context) (*Status, error) {
 	}
 	status, err := s.host.Status(ctx)
 	if err == nil {
-		status.Moves += s.replicasOwed(roster, status) * len(status.Partitions)
+		status.Moves += (s.grown(roster, status).Replicas() - roster.Replicas()) * len(status.Partitions)
 	}
 	return status, err
 }

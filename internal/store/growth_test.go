@@ -1,8 +1,12 @@
 package store
 
 import (
+	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestAStoreThatHasGrownOutlastsAnyMinorityAndCanShrinkAgain(t *testing.T) {
@@ -54,5 +58,58 @@ func TestAServerThatNeverAnswersRaisesNoReplicas(t *testing.T) {
 		if roster, err := c.leader(0).store().Roster(t.Context()); err != nil || roster.Replicas() != 3 {
 			t.Errorf("the roster is %v, with %v", roster, err)
 		}
+	})
+}
+
+// add starts the servers, and puts them in service.
+func (c *cluster) add(servers ...*server) {
+	c.t.Helper()
+	c.start(servers...)
+	for _, s := range servers {
+		c.must(c.changeServers(AddServer, s))
+	}
+}
+
+func (c *cluster) expectToSettleAt(replicas int) {
+	c.t.Helper()
+	time.Sleep(10 * time.Second)
+	c.awaitReplicas()
+	if status, err := c.leader(0).store().status(c.t.Context()); err != nil || status.Moves != 0 || len(status.Partitions[0].Replicas) != replicas {
+		c.t.Fatalf("wanted %d replicas and no moves, and the status is %+v, with %v", replicas, status, err)
+	}
+}
+
+func TestReplicasGrowOnlyWhereTheyFit(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.config.ReplicasGrow = true
+		c.boot()
+		value := make([]byte, 1<<14)
+		for i := range 32 {
+			rand.Read(value)
+			c.put(key(0, fmt.Sprint(i)), string(value))
+		}
+		c.servers[0].usage.Store(&vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: 1}) // so that it flushes its state
+		time.Sleep(5 * time.Second)
+		c.servers[0].usage.Store(&vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: 15 << 20})
+		fourth, fifth := c.newServer(), c.newServer()
+		fifth.usage.Store(&vfs.DiskUsage{TotalBytes: 600 << 10, AvailBytes: 600 << 10})
+		c.add(fourth, fifth)
+		c.expectToSettleAt(3)
+		fifth.usage.Store(&vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: 16 << 20})
+		c.expectToSettleAt(5)
+	})
+}
+
+func TestGrowthGivesNoRackAMajority(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		racks := map[string]string{"meta1": "a", "meta2": "b", "meta3": "c", "meta4": "a", "meta5": "a", "meta6": "b"}
+		c.config.ReplicasGrow, c.config.DomainOf = true, func(name, _ string) string { return racks[name] }
+		c.boot()
+		c.add(c.newServer(), c.newServer())
+		c.expectToSettleAt(3)
+		c.add(c.newServer())
+		c.expectToSettleAt(5)
 	})
 }

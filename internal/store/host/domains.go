@@ -50,3 +50,24 @@ func moveApart(place, active []ServerID, domains map[ServerID]string, held map[S
 	place[slices.Index(place, from)] = to
 	return true
 }
+
+// Endangers reports whether the loss of some failure domain would stop a partition under r, and none under the earlier roster.
+// With fewer than three replicas no loss was outlasted anyway.
+func (r *Roster) Endangers(earlier *Roster, domainOf func(name, addr string) string) bool {
+	vital := earlier.vitalDomains(domainOf)
+	return earlier.Replicas() >= 3 && slices.ContainsFunc(r.vitalDomains(domainOf), func(domain string) bool { return !slices.Contains(vital, domain) })
+}
+
+// vitalDomains returns those without which some partition has no majority.
+func (r *Roster) vitalDomains(domainOf func(name, addr string) string) (vital []string) {
+	for _, place := range r.Placement {
+		inDomain := map[string]int{}
+		for _, id := range place {
+			domain := domainOf(r.Servers[id-1].Name, r.Servers[id-1].Addr)
+			if inDomain[domain]++; 2*inDomain[domain] >= len(place) && !slices.Contains(vital, domain) {
+				vital = append(vital, domain)
+			}
+		}
+	}
+	return vital
+}

@@ -118,6 +118,9 @@ type report struct {
 	Hung bool
 	// WantedPatience is how many ticks of silence the server's load could explain. See strain.go.
 	WantedPatience int64
+	// SpareBytes is what the disk has free beyond twice its reserve, and Sizes what each partition's state takes of it.
+	SpareBytes int64
+	Sizes      []int64
 }
 
 // A claim says that a replica leads its partition.

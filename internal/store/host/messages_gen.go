@@ -2387,8 +2387,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -2415,6 +2415,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.WantsAttestations)
 	o = msgp.AppendBool(o, z.Hung)
 	o = msgp.AppendInt64(o, z.WantedPatience)
+	o = msgp.AppendInt64(o, z.SpareBytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+	for za0004 := range z.Sizes {
+		o = msgp.AppendInt64(o, z.Sizes[za0004])
+	}
 	return
 }
 
@@ -2584,6 +2589,39 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SpareBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SpareBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes")
+			return
+		}
+		if zb0006 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Sizes) >= int(zb0006) {
+			z.Sizes = (z.Sizes)[:zb0006]
+		} else {
+			z.Sizes = make([]int64, zb0006)
+		}
+		for za0004 := range z.Sizes {
+			z.Sizes[za0004], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2602,7 +2640,7 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size))
 	return
 }
 

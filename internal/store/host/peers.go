@@ -239,6 +239,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 func (n *node) report() *report {
 	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell(), Hung: n.isHung()}
 	r.WantsAttestations, r.WantedPatience = n.now < n.askUntil, n.wantedPatience.Load()
+	r.SpareBytes, r.Sizes = n.spareBytes.Load(), n.replicaSizes()
 	if !n.started {
 		return r
 	}

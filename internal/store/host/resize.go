@@ -8,13 +8,16 @@ import (
 // Replicas returns how many servers each partition belongs on.
 func (r *Roster) Replicas() int { return len(r.Placement[0]) }
 
-// Grown returns r if its partitions outlast the loss of any minority of the active servers, and otherwise the next roster, in which they do.
-func (r *Roster) Grown() *Roster {
+// Growths returns each next roster that would outlast the loss of more servers than r. The first outlasts any minority of the active ones.
+func (r *Roster) Growths() (rosters []*Roster) {
 	active := r.active()
-	replicas := (len(active)-1)/2*2 + 1
-	if replicas <= r.Replicas() {
-		return r
+	for replicas := (len(active)-1)/2*2 + 1; replicas > r.Replicas(); replicas -= 2 {
+		rosters = append(rosters, r.grownTo(replicas, active))
 	}
+	return rosters
+}
+
+func (r *Roster) grownTo(replicas int, active []ServerID) *Roster {
 	next, held := &Roster{Version: r.Version + 1, Servers: r.Servers}, map[ServerID]int{}
 	for _, id := range slices.Concat(r.Placement...) {
 		held[id]++
@@ -30,6 +33,24 @@ func (r *Roster) Grown() *Roster {
 	}
 	next.rebalance()
 	return next
+}
+
+// Fits reports whether each server has room for the replicas that r gives it and it lacks. They count twice, since compactions need as much again.
+func (r *Roster) Fits(status *Status) bool {
+	needs := map[string]int64{}
+	for p, place := range r.Placement {
+		for _, id := range place {
+			if name := r.nameOf(id); !slices.Contains(status.Partitions[p].Replicas, name) {
+				needs[name] += 2 * status.sizes[p]
+			}
+		}
+	}
+	for name, bytes := range needs {
+		if status.spareBytes[name] <= bytes {
+			return false
+		}
+	}
+	return true
 }
 
 // Sparing returns r, unless no other server could take over the named one's replicas, and partitions have

@@ -12,6 +12,8 @@ import (
 
 // A slot is what a node knows and holds of one partition.
 type slot struct {
+	// stateBytes is what the state took of the disk when it was last measured.
+	stateBytes atomic.Int64
 	// seen is the latest term that the replica has heard of. It is set before any
 	// vote in that term can leave, and is nil while no group runs.
 	seen    atomic.Pointer[sighting]

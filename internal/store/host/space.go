@@ -27,6 +27,7 @@ func (n *node) watchSpace() error {
 		if err := n.disk.CheckPresent(); err != nil {
 			return err
 		}
+		n.measureReplicas()
 		total, free := n.disk.Usage()
 		reserve := n.reserve(total)
 		full := free < reserve

@@ -15,6 +15,10 @@ type Status struct {
 	Partitions []PartitionStatus
 	// Moves is how many replicas have yet to reach the server where they belong.
 	Moves int
+
+	// These are not sent. Sizes has the bytes of each partition's largest replica, and spareBytes is as in each server's report.
+	sizes      []int64
+	spareBytes map[string]int64
 }
 
 // A MemberStatus describes a metadata server.
@@ -54,7 +58,7 @@ type PartitionStatus struct {
 }
 
 func (n *node) status() *Status {
-	status, lacking := &Status{}, map[ServerID]bool{}
+	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}}, map[ServerID]bool{}
 	for i := range n.slots {
 		p := paddock.Partition(i)
 		last := n.lastKnown(p)
@@ -83,14 +87,23 @@ func (n *node) status() *Status {
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full, m.Hung = !n.started, n.full.Load(), n.isHung()
 			m.Awaits, m.StandingBy = n.awaitedWitnesses(), n.standingBy || n.parked != nil
+			status.noteSpace(m.Name, n.spareBytes.Load(), n.replicaSizes())
 		} else if m.Up {
 			m.Waiting, m.Full, m.Hung = len(peer.report.Held) == 0, peer.report.Full, peer.report.Hung
+			status.noteSpace(m.Name, peer.report.SpareBytes, peer.report.Sizes)
 		}
 		if !server.Removed {
 			status.Members = append(status.Members, m)
 		}
 	}
 	return status
+}
+
+func (s *Status) noteSpace(server string, spareBytes int64, sizes []int64) {
+	s.spareBytes[server] = spareBytes
+	for p := range min(len(sizes), len(s.sizes)) {
+		s.sizes[p] = max(s.sizes[p], sizes[p])
+	}
 }
 
 func (n *node) awaitedWitnesses() []string {
