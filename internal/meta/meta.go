@@ -88,7 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
 	lookout := reclaim.NewLookout(grantor)
 	s, err := store.Open(ctx, store.Config{
-		Name: cfg.Name, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas, ReplicasGrow: cfg.ReplicasGrow,
+		Name: cfg.Name, Addr: cfg.Addr, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas, ReplicasGrow: cfg.ReplicasGrow,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -35,4 +36,43 @@ func TestFoundersCanBeRenumberedAfterTheRosterHasChanged(t *testing.T) {
 		c.crash(c.servers[1])
 		c.expect(key(0, "k"), "v")
 	})
+}
+
+func TestAddedServersAreRenumberedWithTheFounders(t *testing.T) {
+	t.Parallel()
+	for _, founders := range []int{1, 3} {
+		simulate(t, founders, 4, func(t *testing.T, c *cluster) {
+			c.config.ReplicasGrow, c.config.Grace = founders == 1, 5*time.Second
+			c.boot()
+			c.putEverywhere("v")
+			for len(c.servers) < 5 {
+				c.add(c.newServer())
+			}
+			time.Sleep(5 * time.Second)
+			c.awaitReplicas()
+			for _, network := range []string{"new ", ""} {
+				for i, s := range c.servers {
+					c.stop(s)
+					if s.addr = network + s.name; i < founders {
+						c.config.Founders[i].Addr = s.addr
+					}
+				}
+				c.start(c.servers[:4]...)
+				c.expectEverywhere("v")
+				time.Sleep(2 * c.config.Grace) // the last may find that the roster has changed without it
+				c.start(c.servers[4])
+				c.eventually("each server hears every other, at its new address", func() bool {
+					for _, s := range c.servers {
+						for i, m := range c.status(s).Members {
+							if !m.Up || m.Lost || m.Addr != c.servers[i].addr {
+								return false
+							}
+						}
+					}
+					return true
+				})
+				c.awaitReplicas()
+			}
+		})
+	}
 }

@@ -19,6 +19,8 @@ type Member struct{ Name, Addr string }
 type Config struct {
 	// Name is this server's. If it is not among the Founders, the server waits to be added.
 	Name string
+	// Addr is where the others reach it. It counts only if the server was added, and the founders have moved.
+	Addr string
 	// Filesystem is stamped on the data directory, so that another's is never mistaken for ours.
 	Filesystem string
 	// Founders, Partitions and Replicas are the same on every server, for good.

@@ -222,7 +222,7 @@ func (c *cluster) tryStart(s *server) (err error) {
 	config := c.config
 	config.Name, config.FS, config.Metrics = s.name, sizedFS{errorfs.Wrap(s.fs, s), s}, l.metrics
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
-	config.NearBlockServers = s.near
+	config.Addr, config.NearBlockServers = cmp.Or(s.addr, s.name), s.near
 	if c.keepsNotes {
 		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater) {
 			time.Sleep(time.Duration(c.noteTime.Load()))

@@ -140,7 +140,7 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 func (c *ServerChange) apply(server host.Server, r *host.Roster, status *Status) (host.Server, error) {
 	switch c.Action {
 	case AddServer:
-		return host.Server{Name: c.Name, Addr: c.Addr}, mayAdd(c, r, status)
+		return host.Server{Name: c.Name, Addr: c.Addr, Renumbered: server.Renumbered}, mayAdd(c, r, status)
 	case DrainServer:
 		server.Draining = true
 		return server, mayDrain(c.Name, r.Replicas(), status)

@@ -69,7 +69,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	s.nonce.Store(xxhash.Sum64String(config.Name) << 32)
 	var err error
 	s.host, err = host.Open(ctx, host.Config{
-		Name: config.Name, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
+		Name: config.Name, Addr: config.Addr, Filesystem: config.Filesystem, Founding: s.founding, BlockServers: config.BlockServers,
 		SpreadBlockServers: config.SpreadBlockServers, NearBlockServers: config.NearBlockServers,
 		ReplicasGrow: config.ReplicasGrow, Peers: config.Peers, HighWater: config.HighWater, NoteHighWater: config.NoteHighWater,
 		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},

@@ -49,6 +49,8 @@ const ledgerFile = "witness"
 type Config struct {
 	Name       string
 	Filesystem string
+	// Addr is as in store.Config.
+	Addr string
 	// Founding is the roster that the filesystem was made with.
 	Founding *Roster
 	// ReplicasGrow is as in store.Config.

@@ -49,6 +49,8 @@ type Server struct {
 	Draining, Removed bool
 	// Lost is Draining that nobody asked for: the server has been down too long. It ends when the server is back.
 	Lost bool
+	// Renumbered counts the times that a server which was added has changed its own address. See addresses.go.
+	Renumbered uint32
 }
 
 // An envelope is all that one server has to say to another in one turn of its loop.
@@ -72,6 +74,8 @@ type envelope struct {
 	// View is that witness's. Its marks go with each report, and its lineages once a second, or to a server that has been silent.
 	View      witness.View
 	WholeView bool
+	// Renumbered goes with the whole view, and has the servers that have changed their own addresses.
+	Renumbered []Server
 }
 
 // A holding says where a replica's log ends.

@@ -243,13 +243,14 @@ func (z *Roster) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendBool(o, z.Draining)
 	o = msgp.AppendBool(o, z.Removed)
 	o = msgp.AppendBool(o, z.Lost)
+	o = msgp.AppendUint32(o, z.Renumbered)
 	return
 }
 
@@ -302,6 +303,14 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Renumbered, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renumbered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -316,7 +325,7 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Server) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Addr) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Addr) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -1359,8 +1368,8 @@ func (z *entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Founding)
 	o = msgp.AppendUint16(o, uint16(z.From))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
@@ -1412,6 +1421,14 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.WholeView)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Renumbered)))
+	for za0003 := range z.Renumbered {
+		o, err = z.Renumbered[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Renumbered", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -1588,6 +1605,31 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renumbered")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Renumbered) >= int(zb0005) {
+			z.Renumbered = (z.Renumbered)[:zb0005]
+		} else {
+			z.Renumbered = make([]Server, zb0005)
+		}
+		for za0003 := range z.Renumbered {
+			bts, err = z.Renumbered[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renumbered", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1620,7 +1662,10 @@ func (z *envelope) Msgsize() (s int) {
 	for za0002 := range z.Attested {
 		s += z.Attested[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + z.Seen.Msgsize() + z.View.Msgsize() + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + z.Seen.Msgsize() + z.View.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Renumbered {
+		s += z.Renumbered[za0003].Msgsize()
+	}
 	return
 }
 

@@ -136,6 +136,10 @@ func (n *node) adopt(roster *Roster) {
 	if roster.Version <= n.roster.Version || len(roster.Placement) != len(n.slots) {
 		return
 	}
+	n.keepRoster(roster.withAddresses(n.roster.Servers))
+}
+
+func (n *node) keepRoster(roster *Roster) {
 	n.useRoster(roster)
 	n.announce = true // a server that has just been added is up from now on
 	n.rosterChanged.Ring()
@@ -214,7 +218,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 	e.Incarnation, e.Seen = n.incarnation.Load(), view.Seen[to.name]
 	e.WholeView = !to.up || news != nil && n.now%second == 0
 	if e.WholeView {
-		e.View = view
+		e.View, e.Renumbered = view, n.roster.renumbered()
 	} else if news != nil {
 		e.View.Seen = view.Seen
 	}
@@ -272,6 +276,7 @@ func (n *node) receive(e *envelope) {
 		return
 	}
 	n.hearOfIncarnation(e)
+	n.hearOfAddresses(e.Renumbered)
 	if !n.sharesHistory(e) {
 		return
 	}

@@ -145,7 +145,11 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]s
 	if len(servers) == 0 {
 		return nil, err
 	}
-	added, _ := ask(slices.DeleteFunc(newestRoster(servers).addrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
+	roster := newestRoster(servers)
+	for _, s := range servers {
+		roster = roster.withAddresses(s.Roster.Servers)
+	}
+	added, _ := ask(slices.DeleteFunc(roster.addrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
 	// A trial of a backup names the servers that were added to its original, at the addresses where they still run.
 	for _, s := range added {
 		if slices.ContainsFunc(s.Site, func(addr string) bool { return slices.Contains(servers[0].Site, addr) }) {
