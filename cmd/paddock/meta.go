@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,10 @@ func newMetaCommand() *cobra.Command {
 			ctx := command.Context()
 			return s.run(ctx, cluster.RoleMeta, func(self cluster.Server, network wire.Network) error {
 				peers := newPeerFile(s.data)
-				s.network.Discover, s.network.Addr = peers.discover, self.Addr
+				s.network.Addr = self.Addr
+				s.network.Discover = func(ctx context.Context, other *wire.Client) ([]string, error) {
+					return peers.note(s.discover(ctx, other))
+				}
 				config := meta.Config{
 					Name: self.Name, Addr: self.Addr, Filesystem: s.config.Filesystem,
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, ReplicasGrow: s.config.ReplicasGrow, Copies: s.config.Copies, Lease: s.config.Lease.Duration,

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // A peerFile keeps the address of every metadata server that one has heard of, outside its store.
@@ -26,9 +24,8 @@ func (f *peerFile) read() []string {
 	return strings.Fields(string(text))
 }
 
-// discover is metaServersOf, and notes what is new. A note that cannot be written is tried again the next time.
-func (f *peerFile) discover(ctx context.Context, server *wire.Client) ([]string, error) {
-	addrs, err := metaServersOf(ctx, server)
+// note passes on what was discovered, and keeps what is new. A note that cannot be written is tried again the next time.
+func (f *peerFile) note(addrs []string, err error) ([]string, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	known := f.read()

@@ -74,9 +74,10 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	}
 	defer listener.Close()
 	s.loadRevocations(role)
-	s.network.Save, s.network.Discover = s.saveRevocations, metaServersOf
+	s.network.Save, s.network.Discover = s.saveRevocations, s.discover
 	// A metadata server must answer its peers and its operator whoever is down, and it can change no file without them.
-	s.network.Wary, s.network.OneWillDo, s.network.ReplicasGrow = role == cluster.RoleBlock, s.config.Replicas == 1, s.config.ReplicasGrow
+	s.network.Wary, s.network.OneWillDo = role == cluster.RoleBlock, s.config.Replicas == 1
+	s.network.Outgrown.Store(s.config.ReplicasGrow)
 	partners := s.config.MetaAddrs()
 	if role == cluster.RoleMeta && !slices.Contains(partners, self.Addr) {
 		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone
@@ -94,11 +95,14 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	return err
 }
 
-// metaServersOf asks a metadata server for the addresses of all, those that were added among them.
-func metaServersOf(ctx context.Context, server *wire.Client) ([]string, error) {
+// discover asks a metadata server for the addresses of all, those that were added among them.
+func (s *server) discover(ctx context.Context, server *wire.Client) ([]string, error) {
 	view, err := route.GetMap.Call(ctx, server, &wire.Empty{})
 	if err != nil {
 		return nil, err
+	}
+	if view.Replicas > 0 {
+		s.network.Outgrown.Store(view.Replicas >= 3)
 	}
 	return view.Servers, nil
 }

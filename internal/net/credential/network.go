@@ -38,8 +38,9 @@ type Network struct {
 	// Wary, if it is set before use, admits no caller until servers have said what is revoked. See noteInformant.
 	Wary bool
 	// OneWillDo says that the filesystem can work with a single metadata server, so a second may never answer.
-	// If ReplicasGrow, that holds only until it has three.
-	OneWillDo, ReplicasGrow bool
+	OneWillDo bool
+	// Outgrown overrules that, while the partitions may have been given three replicas or more.
+	Outgrown atomic.Bool
 
 	path       string
 	own        atomic.Pointer[Credential]

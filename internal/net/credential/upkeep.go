@@ -43,7 +43,7 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 			known = slices.Compact(slices.Sorted(slices.Values(slices.Concat(servers, named))))
 			unheard = answers < len(known)
 		}
-		if n.OneWillDo && (!n.ReplicasGrow || len(known) < 3) && (time.Since(began) > secondOpinionWait || len(known) == 1 && !unheard) {
+		if n.OneWillDo && !n.Outgrown.Load() && (time.Since(began) > secondOpinionWait || len(known) == 1 && !unheard) {
 			n.settleForOne()
 		}
 		n.hangUpOnLapsed()

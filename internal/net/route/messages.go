@@ -20,6 +20,8 @@ type Map struct {
 	Leads []Lead
 	// Site has addresses from the server's own description of the cluster. Servers of one cluster have some in common.
 	Site []string
+	// Replicas is how many of the servers each partition belongs on, or zero if that is not known.
+	Replicas int
 }
 
 // A Lead is the last known leader of a partition. Of two, the one with the greater term is newer.

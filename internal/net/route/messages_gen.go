@@ -67,8 +67,8 @@ func (z Lead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
 	for za0001 := range z.Servers {
 		o = msgp.AppendString(o, z.Servers[za0001])
@@ -84,6 +84,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Site {
 		o = msgp.AppendString(o, z.Site[za0003])
 	}
+	o = msgp.AppendInt(o, z.Replicas)
 	return
 }
 
@@ -197,6 +198,14 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Replicas, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -223,5 +232,6 @@ func (z *Map) Msgsize() (s int) {
 	for za0003 := range z.Site {
 		s += msgp.StringPrefixSize + len(z.Site[za0003])
 	}
+	s += msgp.IntSize
 	return
 }

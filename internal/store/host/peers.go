@@ -174,6 +174,9 @@ func (n *node) useRoster(roster *Roster) {
 func (n *node) publishRoutes() {
 	routes := &route.Map{Servers: n.roster.addrsExcept(""), Leads: make([]route.Lead, len(n.slots))}
 	routes.Site = slices.Concat(n.Founding.addrsExcept(""), n.BlockServers)
+	if len(n.roster.Placement) > 0 {
+		routes.Replicas = n.roster.Replicas()
+	}
 	for p := range n.slots {
 		claim := &n.slots[p].claim
 		if id := serverOf(claim.Leader); id != 0 && int(id) <= len(n.roster.Servers) {
