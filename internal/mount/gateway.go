@@ -106,15 +106,23 @@ func (fs *filesystem) noteListed(r *request, entries []api.Listed) {
 	}
 }
 
-// findListed is for a look-up that found nothing. The NFS server looks up each name that it lists, and fails the whole
-// listing if one has gone. So it is shown the file, which had that name during its client's call.
-func (fs *filesystem) findListed(r *request, name string) (client.Answer, error) {
+// fillListed is for a look-up that found nothing. The NFS server looks up each name that it lists, and fails the whole
+// listing if one has gone. So it is shown what had that name during its client's call.
+func (fs *filesystem) fillListed(r *request, name string, out *fuse.EntryOut) error {
 	part, _ := fs.gateway.listed.Peek(r.thread())
 	at := slices.IndexFunc(part.entries, func(e api.Listed) bool { return e.Name == name })
-	if at >= 0 && part.dir == r.inode && r.isNFSServers() && r.thread().LooksUpInListing() {
-		if attr, err := fs.client.GetAttr(r.ctx, part.entries[at].Inode); err == nil && !attr.IsDir() { // the kernel would move a directory back
-			return client.Answer{Attr: attr}, nil
-		}
+	if at < 0 || part.dir != r.inode || !r.isNFSServers() || !r.thread().LooksUpInListing() {
+		return syscall.ENOENT
 	}
-	return client.Answer{}, syscall.ENOENT
+	switch attr, err := fs.client.GetAttr(r.ctx, part.entries[at].Inode); {
+	case err != nil:
+		return syscall.ENOENT
+	case attr.IsDir():
+		out.NodeId = fs.nodes.standIn(&attr) // the kernel would move its own node back
+		fs.acls.modes.note(out.NodeId, &attr, 1)
+		fillAttr(&out.Attr, &attr)
+	default:
+		fs.fillFound(r, place{}, &client.Answer{Attr: attr}, false, out)
+	}
+	return nil
 }

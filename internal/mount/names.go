@@ -68,6 +68,9 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		answer, err = client.Answer{}, syscall.ENOENT
 	}
 	if err = cmp.Or(fs.spareCovers(&r, at, &answer.Attr, err), fs.spareBearers(&r, at, had, answer.Inode, err), err); err != nil {
+		if errors.Is(err, syscall.ENOENT) {
+			err = fs.fillListed(&r, name, out)
+		}
 		return r.end(err)
 	}
 	if !answer.IsDir() || !fs.fillMoved(&r, had, source, now, &answer.Attr, out) {
@@ -89,7 +92,6 @@ func (fs *filesystem) find(r *request, name string) (answer client.Answer, err e
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		fs.listings.missed(r.inode, name, r.ctx.began)
-		answer, err = fs.findListed(r, name)
 	}
 	if occupant := fs.retries.follow(r.thread(), link, answer.IsDir()); occupant != nil && errors.Is(err, syscall.ENOENT) {
 		return client.Answer{Attr: *occupant}, nil

@@ -480,6 +480,15 @@ func (n *nodes) twin(inode paddock.Inode) uint64 {
 	return a.id
 }
 
+// standIn is twin for a directory. The alias has no place, and no look-up finds it again.
+func (n *nodes) standIn(attr *api.Attr) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.add(attr.Inode, aliasBit|serialBit)
+	a.held, a.attr, a.vacated = 1, *attr, true
+	return a.id
+}
+
 // renamed follows a rename through this mount, in which the kernel moves its nodes itself.
 // wasFree says that the kernel is known to have found nothing at the target.
 func (n *nodes) renamed(from, to place, flags uint32, wasFree bool) {

@@ -6,8 +6,8 @@
 
 **Cause.** NFS-Ganesha looks up each name that it lists, and fails the listing if one has gone.
 
-**Fix.** Such a look-up, made through the descriptor that is being read, is shown the file that was listed.
+**Fix.** Such a look-up, made through the descriptor that is being read, is shown the file that was listed. A directory gets a node for that reply alone.
 
-**Test.** `nfs-listing-outlasts-a-rename`.
+**Test.** `nfs-listing-outlasts-a-rename`, `nfs-listing-outlasts-a-directorys-rename`.
 
-**Cost.** None. A subdirectory that goes just then still fails the listing.
+**Cost.** None.
