@@ -431,17 +431,12 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 
 - [A direct read from a disk into a map is lost now and then](bugs/open-a-direct-read-into-a-map-is-lost-now-and-then.md)
 - [A killed mapper makes no close](bugs/open-a-killed-mapper-makes-no-close.md)
-- [A map lags behind a read](bugs/open-a-map-lags-behind-a-read.md)
 - [A second look-up of one name outlasts SIGKILL](bugs/open-a-second-look-up-outlasts-sigkill.md)
-- [A short copy was seen in part](bugs/open-a-short-copy-was-seen-in-part.md)
-- [A server and all its witnesses go back to one moment](bugs/open-all-witnesses-go-back.md)
 - [Open: copies by unseen callers go in steps](bugs/open-copies-by-unseen-callers.md)
 - [Edges of restores, salvages and upgrades](bugs/open-edges-of-salvages-and-upgrades.md)
 - [Long calls are given up while they make progress](bugs/open-long-calls-are-given-up-while-they-move.md)
 - [Edges of moved directories, and of callers that cannot be seen](bugs/open-moved-directories-get-new-nodes.md)
 - [Overwritten bytes keep their room](bugs/open-overwritten-bytes-keep-their-room.md)
 - [Open: a read into a map is lost if its caller is not seen](bugs/open-reads-into-maps-by-unseen-callers.md)
-- [Stored zeros are lost beside an `O_DSYNC` descriptor](bugs/open-stored-zeros-are-lost-beside-a-synced-descriptor.md)
 - [False errors from a mount that cannot see its callers](bugs/open-truncations-and-locks-of-unseen-callers.md)
-- [Waits for the size of a growing file whose pages are in use](bugs/open-waits-for-a-growing-files-size.md)
 - [Open: a starved reader of pages may get zeros](bugs/open-zeros-for-a-starved-reader.md)

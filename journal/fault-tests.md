@@ -41,7 +41,7 @@ now. [The fuzzer's race](bugs/bug-fuzzing-failed-at-random.md) would fit it. Its
 | Seed 38 of the simulation's `rollbacks`, in CI at `551c6c7` | [Two moves refused each other in step.](bugs/bug-two-moves-refused-each-other-in-step.md) | Fixed. |
 | An independent record of calls, in 3 seeds of 9 at `551c6c7`, at a load of 400 and with the disk saturated | None lost data or answered wrongly. In one the checker did not excuse a slow rejoin. In two, calls took up to 34 s or outlasted a patience of 3 s, while servers logged stalled disks. We take that for the machine, and have not proved it. | Nothing. Three more seeds with the same options held on tmpfs. |
 | The case `tiny-pieces-stop-no-healing`, once, at a load of over 400 | A block server was still catching up after 45 s. Fifteen more cases ran out of time, or could not be set up, in that run. We take it for the machine, and have not proved that. | Nothing. It held on a quieter one. |
-| An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](bugs/open-a-short-copy-was-seen-in-part.md). | Nothing. |
+| An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](bugs/bug-a-short-copy-was-seen-in-part.md). | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
 | `TestARunawayNodeCostsOthersNoLeaseAndNoError` in CI at `8049d3f` | [The runaway filled the queue for a mutex](bugs/bug-a-runaway-filled-the-queue-for-a-mutex.md), and shared a process with its victims. | The first was fixed, and the test was replaced; see below. |
 | `TestALeaderIsCaughtInTheMiddleOfACommit` in CI at `8049d3f` | [The torture ended without a fault.](bugs/bug-the-torture-passed-without-a-fault.md) | Fixed; and see below. |

@@ -15,5 +15,5 @@ These were leads from reading the code at `f7c9a75`, or limits that its document
 | With one copy, a server on an old disk is called caught up | [Fixed](bugs/bug-caught-up-without-proof.md). Damage to its journal still loses what followed, and fsck names those files. |
 | Counters of epochs and tokens are not checked | [Fixed](bugs/bug-counters-were-not-checked.md). |
 | A late merge leaves bytes behind; a repack skips pieces | Fixed: [the first](bugs/bug-late-merge-outlived-a-drop.md), and [the second](bugs/bug-repack-skipped-pieces.md). |
-| A server and all its witnesses go back to one moment | Shown by `old-disks-of-all-witnesses-are-noticed`. [No fix is possible](bugs/open-all-witnesses-go-back.md): every disk is then as it would be after a pause, and mounts keep nothing. |
+| A server and all its witnesses go back to one moment | Shown by `old-disks-of-all-witnesses-are-noticed`. [No fix is possible](bugs/bug-all-witnesses-went-back.md): every disk is then as it would be after a pause, and mounts keep nothing. |
 | Every server starts with neither its disk nor its note | [Fixed in part](bugs/bug-late-disks-needed-a-note.md). The rest is shown by `late-disks-need-no-record`. Every host is then as at its first start. Only a separate order to found could tell the two apart, and servers must start without one. |

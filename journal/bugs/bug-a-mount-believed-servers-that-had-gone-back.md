@@ -1,6 +1,6 @@
 # A mount believed servers that had gone back
 
-**Found by** working on [the loss that no disk knows of](open-all-witnesses-go-back.md).
+**Found by** working on [the loss that no disk knows of](bug-all-witnesses-went-back.md).
 
 **How it showed.** Every server was put back to a snapshot while a mount ran on. The mount said that its confirmed files did not exist, and wrote under a lock that
 another node could take. Nothing was logged (`cases/running-mount-notices-old-disks`).

@@ -10,4 +10,4 @@
 
 **Test.** Only the case `second-synced-write-beside-a-map-spares-appends`, which then lost none of 101. We have no Go test that forces it.
 
-**Cost.** More pages are doubted, so [a program's zeros](open-stored-zeros-are-lost-beside-a-synced-descriptor.md) may be lost in more cases.
+**Cost.** More pages are doubted, so [a program's zeros](bug-stored-zeros-were-lost-beside-a-synced-descriptor.md) may be lost in more cases.

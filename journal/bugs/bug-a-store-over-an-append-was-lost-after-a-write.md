@@ -11,4 +11,4 @@ The kernel kept its old size, and its write-back stopped there.
 
 **Test.** Only the case `store-over-an-append-survives-after-a-write`, which then lost none of 2,773. We have no Go test that forces it.
 
-**Cost.** One more reading of `/proc` while a size is slow to rise. Beside another local writer, [a fault can now take half a second, and the store can still be lost](open-a-map-lags-behind-a-read.md). By the code the loss remains if the last writer is asleep in some other call, or the mount may not trace it.
+**Cost.** One more reading of `/proc` while a size is slow to rise. Beside another local writer, [a fault can now take half a second, and the store can still be lost](bug-a-map-lagged-behind-a-read.md). By the code the loss remains if the last writer is asleep in some other call, or the mount may not trace it.

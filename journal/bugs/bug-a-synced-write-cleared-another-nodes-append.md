@@ -14,4 +14,4 @@ a read of pages with bytes beyond the floor has a visitor take the lock. If that
 
 **Test.** `TestAWriterMayHaveFoundAnySizeSinceTheLockWasLastTaken` has the floor, and `cases/synced-write-beside-a-map-spares-appends` the kernel's part.
 
-**Cost.** Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.4 s at most unless the machine is overloaded. On a log that another node keeps lengthening, [the slowest calls take twice as long](open-waits-for-a-growing-files-size.md). [A program's zeros can be lost.](open-stored-zeros-are-lost-beside-a-synced-descriptor.md)
+**Cost.** Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.4 s at most unless the machine is overloaded. On a log that another node keeps lengthening, [the slowest calls take twice as long](bug-waits-for-a-growing-files-size.md). [A program's zeros can be lost.](bug-stored-zeros-were-lost-beside-a-synced-descriptor.md)

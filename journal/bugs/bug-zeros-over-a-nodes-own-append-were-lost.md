@@ -10,4 +10,4 @@
 
 **Test.** The case `stored-zeros-survive-a-stat-and-a-utime`, which then lost none of 3,368. `client`: `TestOnlyAMountsOwnBytesCountTowardsItsReach` checks the reach, but not the mount's use of it.
 
-**Cost.** None known. [Another node's bytes can still come back.](open-stored-zeros-are-lost-beside-a-synced-descriptor.md)
+**Cost.** None known. [Another node's bytes can still come back.](bug-stored-zeros-were-lost-beside-a-synced-descriptor.md)

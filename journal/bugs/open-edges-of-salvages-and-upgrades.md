@@ -20,3 +20,4 @@ A fix for [a lone survivor](bug-a-lone-survivor-left-block-servers-shut.md) was 
 **From reading the code, and not tried.**
 
 - A mount could hang up on its own cluster, if the only address that the old and the new `cluster.json` share is a retired founder's.
+  Its servers then say just what a trial of a backup at that address would. To believe those that the last map listed would admit a trial that also took over a server whose removal the mount has missed. So it was left: mounting again cures it.

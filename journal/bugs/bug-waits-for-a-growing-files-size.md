@@ -14,3 +14,5 @@ The first test saw that in about 0.6% of reads. The file is sound.
 
 By the code, no greater size may be told [until the reply to the `utime` has landed](bug-a-late-reply-took-back-a-size.md), and a read of pages waits only 0.1 s for that (`pagesPatience`), since the change may be waiting for those very pages.
 A longer wait would stall such changes and still have an end, so none was tried.
+
+**Since fixed.** The cases above hold now that pages are kept only under [delegations](../../docs/delegations.md). Which change cured each was not traced.

@@ -15,3 +15,5 @@ So the count is short, and covers two publications. `cases/synced-copy-beside-a-
 
 One other way is known only from the code. A read of pages that waits for an append ends a copy whose thread sleeps on a lock. If that verdict is acted on in the microseconds between `isOfEndedCopy` and `beginPart`
 of the next step, the step is taken though the earlier ones are cut. The loads with appends were aimed at that, and did not meet it.
+
+**Since fixed.** The cases above hold now that pages are kept only under [delegations](../../docs/delegations.md). Which change cured each was not traced.

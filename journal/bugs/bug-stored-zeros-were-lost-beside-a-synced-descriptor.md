@@ -10,3 +10,5 @@ and so does a `utime` that waits for the page. A zero in a marked byte is not pu
 
 **Tried.** Two narrower rules cured the forms with a slow `msync`, and [with the node's own bytes](bug-zeros-over-a-nodes-own-append-were-lost.md), but not this one. The fix that caused it is kept:
 without it, half of all tries turned another node's closed append to zeros, which is worse.
+
+**Since fixed.** The cases above hold now that pages are kept only under [delegations](../../docs/delegations.md). Which change cured each was not traced.

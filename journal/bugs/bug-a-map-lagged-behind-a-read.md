@@ -17,3 +17,5 @@ The first and the last are races, and hold in about half of their runs.
 **Tried.** That fix cured the loss where there is no second writer. Nothing was tried for the rest. Raising the size before a direct read of a mapped file returns might cure all three.
 
 **Seen beside it, and not followed.** Stores were also lost beside `O_DSYNC` appends, in 8 rounds of 31, probably for the same reason. Another node's record was once wrong, in 238 rounds at `cdb1095`; that did not repeat.
+
+**Since fixed.** The cases above hold now that pages are kept only under [delegations](../../docs/delegations.md). Which change cured each was not traced.

@@ -8,3 +8,5 @@
   The two differ only in what the operator meant.
 
 What a running mount reports is logged, but is not one of the problems in `status`: after a restore that was meant, whoever waits for "All is well" would wait on a node that they may not even reach.
+
+**Since fixed.** A restore is now [declared](../founding-and-restoring.md), so the mark in `joined/` can act, and the case holds. [Some old disks are still believed.](open-old-disks-that-are-still-believed.md)
