@@ -83,7 +83,6 @@ type readable interface {
 	NewBatch(...pebble.BatchOption) *pebble.Batch
 	NewIndexedBatch() *pebble.Batch
 	NewSnapshot() *pebble.Snapshot
-	EstimateDiskUsage(start, end []byte) (uint64, error)
 }
 
 // Open opens a directory that has been claimed. Damage is reported as paddock.ErrCorrupt.

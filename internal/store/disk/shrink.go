@@ -8,6 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// EstimateDiskUsage returns the room that a span takes in tables. Pebble's method of this name races with its compactions.
+func (db *Database) EstimateDiskUsage(start, end []byte) (bytes uint64, _ error) {
+	levels, err := db.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithApproximateSpanBytes())
+	for _, table := range slices.Concat(levels...) {
+		bytes += table.ApproximateSpanBytes
+	}
+	return bytes, err
+}
+
 // Shrink gives back the room of all that has been deleted, if the tables take more than that many bytes. Writes go on meanwhile.
 // The rows that are left are copied first, so it does nothing unless they are the lesser part, and fit with room to spare.
 func (db *Database) Shrink(ctx context.Context, aboveBytes uint64) error {
