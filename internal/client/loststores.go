@@ -84,6 +84,15 @@ func (f *file) heedLostStores(attr *api.Attr) {
 	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark)}) // no writer here has to hear of it
 }
 
+var errLostRead = fmt.Errorf("the pages of a map were recalled during a direct read into them: %w", syscall.EIO)
+
+// LoseRead fails the next sync of each handle that is open.
+func (c *Client) LoseRead(inode paddock.Inode) {
+	if attr, open := c.OpenAttr(inode); open {
+		c.losses.add(&attr, inode, &loss{err: errLostRead, version: attr.Version, mark: new(mark)})
+	}
+}
+
 // areOfStores reports whether the file has losses, and all are of that kind.
 func (ls *losses) areOfStores(inode paddock.Inode) bool {
 	ls.mu.Lock()

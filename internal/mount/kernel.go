@@ -27,7 +27,7 @@ const firstReaderPause, lastReaderPause = 50 * time.Microsecond, 2 * time.Millis
 // keepingVisit marks a visitor's open that is to leave the file's pages as they are. It means nothing else to a reader.
 const keepingVisit = unix.O_APPEND
 
-// kernel implements vfs.Kernel. Whatever may wait for one of our own answers is done by a visitor.
+// kernel implements vfs.Kernel, but for Evict. Whatever may wait for one of our own answers is done by a visitor.
 type kernel struct{ *filesystem }
 
 // holder implements vfs.Client.
@@ -38,7 +38,7 @@ func (fs *filesystem) newInodes() *vfs.Table {
 	if !fs.mapsDirectFiles {
 		slack = cache.Slack
 	}
-	inodes := vfs.NewTable(kernel{fs}, holder{fs.client}, slack)
+	inodes := vfs.NewTable(&evicter{kernel: kernel{fs}}, holder{fs.client}, slack)
 	fs.client.OnDelegationRecall(func(inode paddock.Inode, _ bool) { inodes.Recall(inode) })
 	return inodes
 }

@@ -27,6 +27,16 @@ type Read struct {
 
 // Read reports false if the call is not seen to be one, of that inode.
 func (t Thread) Read(call Call, inode uint64) (_ Read, seen bool) {
+	buffers := t.readBuffers(call)
+	if buffers == nil {
+		return Read{}, false
+	}
+	start, seen := t.readsFrom(call, inode)
+	return Read{start, buffers}, seen
+}
+
+// readBuffers returns nil if the call is not seen to be a read.
+func (t Thread) readBuffers(call Call) []struct{ Address, Length uint64 } {
 	const maxBuffers = 1024 // the kernel's own limit
 	buffers := []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}
 	switch call.Number {
@@ -35,14 +45,13 @@ func (t Thread) Read(call Call, inode uint64) (_ Read, seen bool) {
 		buffers = make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))
 		encoded := make([]byte, binary.Size(buffers))
 		if !t.readMemory(call.Args[1], encoded) {
-			return Read{}, false
+			return nil
 		}
 		binary.Decode(encoded, binary.NativeEndian, buffers) // fails only if it is given too few bytes
 	default:
-		return Read{}, false
+		return nil
 	}
-	start, seen := t.readsFrom(call, inode)
-	return Read{start, buffers}, seen
+	return buffers
 }
 
 // Length returns how many bytes it has asked for.

@@ -141,6 +141,11 @@ func (f *File) forgetMissing(s span) {
 	if len(indices) > 0 {
 		f.unlocked(func() { indices = f.table.kernel.Missing(f.inode, indices) })
 	}
+	f.forgetGone(indices, asked)
+}
+
+// forgetGone spares the pages that have been loaded since the kernel was asked.
+func (f *File) forgetGone(indices []uint64, asked uint64) {
 	for _, index := range indices {
 		if p, ok := f.pages[index]; ok && p.load <= asked {
 			f.forgetPage(index)

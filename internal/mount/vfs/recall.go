@@ -29,6 +29,7 @@ func (f *File) giveBack() {
 	slots := f.table.recalls[f.storable]
 	f.unlocked(func() { slots <- struct{}{} })
 	defer func() { <-slots }()
+	var evicted evictions
 	for ; ; f.closed = false {
 		f.sleepUntil(ctx, f.turnEnds)
 		f.awaitLock(lock)
@@ -42,6 +43,11 @@ func (f *File) giveBack() {
 		}
 		if !f.hasPages() {
 			break
+		}
+		if !f.evict(ctx, &evicted) || f.offers > 0 {
+			f.closed = false
+			f.sleepUntil(ctx, time.Now().Add(shortestTurn))
+			continue
 		}
 		if f.dropOrYield(ctx, everyPage) == nil {
 			if f.mayRise = time.Now().Add(f.table.slack); f.grows {

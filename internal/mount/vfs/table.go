@@ -61,6 +61,8 @@ type Kernel interface {
 	Offer(inode paddock.Inode, size uint64) uint64
 	// Invalidate writes back and drops every page, from the first to the last. It waits for each that is locked.
 	Invalidate(paddock.Inode)
+	// Evict writes back and reclaims those of the pages that nothing holds, if a program may read directly into a map of the file.
+	Evict(inode paddock.Inode, pages []uint64) Eviction
 	// Sweep is Invalidate for the pages of a range.
 	Sweep(inode paddock.Inode, offset, end uint64)
 	// WriteBack writes back the dirty pages, and leaves them.
@@ -98,6 +100,8 @@ type Client interface {
 	IsCopying(paddock.Inode) bool
 	Publish(context.Context, paddock.Inode)
 	Between(inode paddock.Inode, thread uint32)
+	// LoseRead fails the next sync, since a direct read into a map may not have reached the file.
+	LoseRead(paddock.Inode)
 	Patience() time.Duration
 }
 

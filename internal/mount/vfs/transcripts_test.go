@@ -345,3 +345,7 @@ func (w *world) IsDirty(paddock.Inode) bool             { return false }
 func (w *world) Publish(context.Context, paddock.Inode) { w.say("publish") }
 func (w *world) Between(paddock.Inode, uint32)          { w.say("end the call") }
 func (w *world) Patience() time.Duration                { return time.Minute }
+
+func (*world) Evict(paddock.Inode, []uint64) (none vfs.Eviction) { return none }
+
+func (*world) LoseRead(paddock.Inode) {}

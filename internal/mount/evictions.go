@@ -1,0 +1,73 @@
+package mount
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
+)
+
+// A search for direct readers that takes longer than slowSearch is good for four times as long as it took.
+const slowSearch = 5 * time.Millisecond
+
+// directReaders are the mappers that have been seen with an O_DIRECT descriptor.
+type directReaders struct {
+	mu        sync.Mutex
+	processes []proc.Thread
+	goodUntil time.Time
+}
+
+func (ds *directReaders) among(mappers *sync.Map) []proc.Thread {
+	asked := time.Now()
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if asked.Before(ds.goodUntil) {
+		return ds.processes
+	}
+	known, began := ds.processes, time.Now()
+	ds.processes, ds.goodUntil = nil, began
+	for key := range mappers.Range {
+		if process := key.(proc.Thread); slices.Contains(known, process) || process.MayReadDirectly() {
+			ds.processes = append(ds.processes, process)
+		}
+	}
+	if took := time.Since(began); took > slowSearch {
+		ds.goodUntil = time.Now().Add(4 * took)
+	}
+	return ds.processes
+}
+
+// An evicter completes vfs.Kernel.
+type evicter struct {
+	kernel
+	directReaders directReaders
+}
+
+func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
+	var all []proc.Maps
+	for _, process := range k.directReaders.among(&k.mappers) {
+		if maps, has := proc.MapsOf(process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
+			maps.PageOut()
+			all = append(all, maps)
+		}
+	}
+	if e.Needed = len(all) > 0; !e.Needed {
+		return e
+	}
+	_ = k.reopen(inode, keepingVisit, func(fd int) { // the pages show what has come of it
+		_ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+	})
+	if e.Gone = k.Missing(inode, pages); !k.mapsDirectFiles && !k.hidesUnfilled.Load() {
+		e.Gone = slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool {
+			return k.ReadCache(inode, index*uint64(unix.Getpagesize()), make([]byte, 1)) > 0
+		})
+	}
+	e.Reading = len(e.Gone) < len(pages) && slices.ContainsFunc(all, proc.Maps.AreReadInto)
+	return e
+}
