@@ -63,7 +63,9 @@ func play(ctx context.Context, transcript []string) []string {
 		if line[0] != '\t' {
 			w.with(func() { w.log = append(w.log, line) })
 			go w.do(ctx, append(strings.Fields(line), "", ""))
-			time.Sleep(step)
+			if time.Sleep(step); line == "later" {
+				time.Sleep(time.Minute)
+			}
 			synctest.Wait()
 		}
 	}
@@ -86,6 +88,7 @@ type world struct {
 	stalled    bool
 	starved    bool   // the reader waits for a processor
 	stored     bool   // to the first page
+	pinned     *bool  // by a direct read; nil if no program makes those
 	landing    func() // of the reply whose caller holds the inode's lock
 
 	size      uint64
@@ -153,6 +156,9 @@ func (w *world) do(ctx context.Context, words []string) {
 		w.with(func() { w.silent = words[0] == "silence" })
 	case "starve", "run":
 		w.with(func() { w.starved = words[0] == "starve" })
+	case "pin", "unpin":
+		w.with(func() { w.pinned = new(words[0] == "pin") })
+	case "later":
 	case "store":
 		w.with(func() { w.pages[0][0], w.stored = 's', true })
 	case "sync":
@@ -346,6 +352,14 @@ func (w *world) Publish(context.Context, paddock.Inode) { w.say("publish") }
 func (w *world) Between(paddock.Inode, uint32)          { w.say("end the call") }
 func (w *world) Patience() time.Duration                { return time.Minute }
 
-func (*world) Evict(paddock.Inode, []uint64) (none vfs.Eviction) { return none }
+func (w *world) Evict(_ paddock.Inode, pages []uint64) vfs.Eviction {
+	return locked(w, func() vfs.Eviction {
+		if w.pinned == nil || *w.pinned {
+			return vfs.Eviction{Needed: w.pinned != nil, Reading: w.pinned != nil}
+		}
+		clear(w.pages)
+		return vfs.Eviction{Needed: true, Gone: pages}
+	})
+}
 
-func (*world) LoseRead(paddock.Inode) {}
+func (w *world) LoseRead(paddock.Inode) { w.say("fail the next sync") }
