@@ -24,4 +24,13 @@ and each recall adds all that was dirtied. To give `EIO` at the bound would fail
 To publish the late bytes is no better: the program has already seen the map without them, and may have stored over them.
 
 **Nothing shows the pin.** Stealing a page from a pipe tests its references only while it is in a file, `POSIX_FADV_DONTNEED` counts mappings among them, and `/proc/kpagecount` counts only mappings.
-So both cases are in `cases/impossible`.
+
+**Fix, for recalls.** We had missed that pages can be unmapped without being dropped. If a mapper has an `O_DIRECT` descriptor, a recall unmaps them by `process_madvise(MADV_PAGEOUT)`, writes them back,
+and calls `POSIX_FADV_DONTNEED`, until none is left. That spares just the pinned ones. It serves faults meanwhile. After 10 s it drops them, and the next sync gives `EIO`.
+
+**Test.** `vfs/testdata/recall-in-a-direct-read.txt`, and both cases. The slow one gets the error, since its read waits for the other node's write.
+
+**Cost.** Each recall of a map that can be stored to reads the mappers' `fdinfo`. Other nodes wait for a direct read.
+
+**Still open.** The kernel pages out nothing that two processes have mapped, or for a mount without `CAP_SYS_NICE`. The recall then goes by the calls that it sees, and can miss one that is just beginning, or is asynchronous.
+A forked child that has made no request is not looked at. A local `mmap` or `write`, and an outage, still drop pages at once. `read-into-a-mapping-survives-without-ptrace` shows the first of those.
