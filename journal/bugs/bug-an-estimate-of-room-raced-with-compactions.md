@@ -10,4 +10,4 @@
 
 **Test.** `disk`: `TestDeletesGiveRoomBackThoughNothingMoreIsWritten`, with `-race`.
 
-**Cost.** Each estimate looks at every table's bounds. They are made only while room is short.
+**Cost.** Each estimate looks at every table's bounds.

@@ -49,14 +49,20 @@ func (m member) established() bool {
 }
 
 // isBare reports whether the server's file lies where its disk used to be mounted, and nothing is mounted there now.
-// A container or a unit binds that directory either way. It then shows by lying deeper in its filesystem than it did, or by being bound over itself.
+// A container or a unit binds that directory either way. So any other subdirectory counts, unless it lies beside the last and is not bound over itself.
 func (m member) isBare() bool {
 	if m.said.MountPoint == m.record.MountPoint {
 		was, now := m.record.MountRoot, m.said.MountRoot
 		isOtherSubdirectory := was != "" && now != was && len(now) > len("/")
-		return isOtherSubdirectory && (was == "/" || strings.HasSuffix(now, was) || strings.HasSuffix(m.said.MountPoint, now))
+		return isOtherSubdirectory && (!liesBeside(now, was) || strings.HasSuffix(m.said.MountPoint, now))
 	}
 	return strings.HasPrefix(m.said.Path, m.record.MountPoint+"/") && len(m.said.MountPoint) < len(m.record.MountPoint)
+}
+
+// liesBeside reports whether two directories are as deep below the same top one, as the volumes of containers are.
+func liesBeside(dir, other string) bool {
+	a, b := strings.Split(dir, "/"), strings.Split(other, "/")
+	return len(a) == len(b) && len(a) > 1 && a[1] == b[1]
 }
 
 // noteDisk brings a server's record up to date with the disk that it is on.
