@@ -60,7 +60,7 @@ func (ls *losses) anyOrderedUnheard(through *uint64) bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	since := *through
-	if *through = ls.latestNumber(); since == *through {
+	if *through = ls.numbered; since == *through {
 		return false
 	}
 	for _, its := range ls.byInode {

@@ -275,7 +275,7 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 //
 // It also fails, once, if such writes have been dropped since the handle was opened. So it does if they were
 // dropped before that with nobody to tell, unless the handle has written, and so started from what was published.
-func (h *Handle) Sync(ctx context.Context) error { return h.sync(ctx, h.flags&syscall.O_DSYNC != 0) }
+func (h *Handle) Sync(ctx context.Context) error { return h.sync(ctx, false) }
 
 // SyncWrite is Sync for a write that fails if this does. As after a Flush, it can then overwrite nothing later.
 // Under O_DSYNC every Sync is taken for one, since the kernel does not say which are.
@@ -283,13 +283,15 @@ func (h *Handle) SyncWrite(ctx context.Context) error { return h.sync(ctx, true)
 
 func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	err := h.Publish(ctx)
-	if err != nil && ofWrite && h.draft != nil {
+	if err != nil && (ofWrite || h.flags&syscall.O_DSYNC != 0) && h.draft != nil {
 		h.draft.desert()
 		h.told(ctx)
 	}
 	h.leaveEmpty()
 	counts := forAll
-	if h.wrote.Load() {
+	if ofWrite {
+		counts = forWrite
+	} else if h.wrote.Load() {
 		counts = forNobody
 	}
 	return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), &h.heard, counts))

@@ -17,8 +17,9 @@ import (
 // whether a file's writes are safe: a sync through any other handle, an unlock, or a sync of the whole mount.
 // Losses are numbered, and whoever may ask keeps the number up to which it has heard.
 type losses struct {
-	mu     sync.Mutex
-	latest *loss
+	mu       sync.Mutex
+	numbered uint64
+	latest   *loss // of the mount's own
 	// byInode has a file's losses, oldest first, for as long as the file is open, somebody has yet to hear, or it is incomplete.
 	byInode map[paddock.Inode][]*loss
 	writers atomic.Uint64 // numbers the handles
@@ -54,33 +55,32 @@ func (ls *losses) add(attr *api.Attr, inode paddock.Inode, l *loss) {
 	if ls.byInode == nil {
 		ls.byInode = map[paddock.Inode][]*loss{}
 	}
-	l.number = ls.latestNumber() + 1
-	l.share()
-	ls.latest, ls.byInode[inode] = l, append(slices.DeleteFunc(ls.byInode[inode], func(earlier *loss) bool {
-		return attr.EmptiedAt > earlier.version || earlier.isTold() && (!earlier.stands() || l.errno() == syscall.ENOSPC)
-	}), l)
-}
-
-func (ls *losses) latestNumber() uint64 {
-	if ls.latest == nil {
-		return 0
+	ls.numbered++
+	if l.number = ls.numbered; l.err != errLostStores {
+		ls.latest = l
 	}
-	return ls.latest.number
+	l.share()
+	ls.byInode[inode] = append(slices.DeleteFunc(ls.byInode[inode], func(earlier *loss) bool {
+		reachesAsMany := l.err != errLostStores || earlier.err == errLostStores
+		return attr.EmptiedAt > earlier.version || reachesAsMany && earlier.isTold() && (!earlier.stands() || l.errno() == syscall.ENOSPC)
+	}), l)
 }
 
 // count is where somebody starts who need not hear of the losses so far.
 func (ls *losses) count() uint64 {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	return ls.latestNumber()
+	return ls.numbered
 }
 
 // A hearing says whose losses a report counts for.
 type hearing int
 
 const (
+	// forWrite is that of one synced write. It has taken effect, so another node's lost stores must not fail it.
+	forWrite hearing = iota
 	// forNobody is a writer's. It may know of nothing but its own writes.
-	forNobody hearing = iota
+	forNobody
 	// forRecent is a lock holder's.
 	forRecent
 	// forAll also reports earlier losses that somebody has yet to hear of.
@@ -90,8 +90,11 @@ const (
 // report returns the error of the file's losses that are later than *through, which it moves on.
 func (ls *losses) report(ctx context.Context, inode paddock.Inode, through *uint64, counts hearing) (err error) {
 	ls.revise(ctx, inode, func(l *loss) {
+		if counts == forWrite && l.err == errLostStores {
+			return
+		}
 		if l.number > *through || counts == forAll && !l.isTold() {
-			if *through, err = max(*through, l.number), l.err; counts != forNobody {
+			if *through, err = max(*through, l.number), l.err; counts > forNobody {
 				l.unheard = nil
 			}
 		}
@@ -103,7 +106,7 @@ func (ls *losses) report(ctx context.Context, inode paddock.Inode, through *uint
 func (ls *losses) reportAny(through *uint64) error {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if ls.latestNumber() <= *through {
+	if ls.latest == nil || ls.latest.number <= *through {
 		return nil
 	}
 	*through = ls.latest.number

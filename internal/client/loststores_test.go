@@ -167,3 +167,14 @@ func TestAReadOnlyMapHearsOfLostStores(t *testing.T) {
 		here.expectLostStores("a sync", ours.Sync(ctx))
 	})
 }
+
+func TestAnotherNodesLostStoresFailNoSyncedWriteAndNoSyncOfTheMount(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		ctx := here.Context()
+		here.Must(here.fault(ours, true))
+		here.client.Return(ours.Inode())
+		here.Must(errors.Join(there.fault(theirs, true), here.Fence(there.client.Epoch()), here.fault(ours, true)))
+		here.Must(errors.Join(ours.WriteAt(ctx, []byte("new"), 0), ours.SyncWrite(ctx), here.client.Sync(ctx)))
+		here.expectLostStores("a sync of the file", ours.Sync(ctx))
+	})
+}
