@@ -33,8 +33,8 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
-	// made is its file as it was made, if the handle did that, until leaveEmpty.
-	made atomic.Pointer[api.Attr]
+	// made says, until leaveEmpty, that the handle made its file in order to write it.
+	made atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
 	writer  writer
@@ -146,9 +146,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	f := c.files.hold(c, reply.Attr.Inode)
 	f.see(&reply.Attr)
 	made = newHandle(f, under, who, flags)
-	if made.draft != nil {
-		made.made.Store(&reply.Attr)
-	}
+	made.made.Store(made.draft != nil)
 	return made, 0, nil
 }
 

@@ -6,16 +6,15 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 )
 
-// leaveEmpty tells the servers, in the background, if the handle made its file and nothing has been written to that.
+// leaveEmpty tells the servers, in the background, if the handle made its file and that is empty.
 // They would otherwise take it for one whose writes were lost, once the epoch has ended.
 func (h *Handle) leaveEmpty() {
-	made := h.made.Swap(nil)
-	if made == nil {
+	if !h.made.Swap(false) {
 		return
 	}
 	f, c := h.file, h.file.client
 	f.mu.Lock()
-	untouched := f.attr.Version == made.Version && len(h.draft.pieces) == 0 && h.draft.loss == nil
+	untouched := f.attr.Size == 0 && len(h.draft.pieces) == 0 && h.draft.loss == nil
 	f.mu.Unlock()
 	if !untouched {
 		return

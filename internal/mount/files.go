@@ -57,6 +57,9 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	fs.noteOpen(&r, in.Flags)
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
+		if handle.LastAttr().Mapped {
+			fs.noteMapper(r.thread())
+		}
 		err = fs.opened(&r, handle, in.Flags, out)
 	}
 	return r.end(err)

@@ -18,42 +18,38 @@ const (
 	wakePatience = 5 * time.Second
 )
 
-// noteMapper is for a thread that loads pages of a file which some node maps for storing.
+// noteMapper is for a thread that opens, or loads pages of, a file which some node maps for storing.
 func (fs *filesystem) noteMapper(thread proc.Thread) {
 	if _, known := fs.mappers.Load(thread); !known {
 		fs.mappers.Store(thread.Leader(), thread.ProgramPath())
 	}
 }
 
-// noteForks finds the processes that have inherited a map, since they may never load a page. Their parents may have ended.
-// It looks at each once, and returns those that it has looked at.
-func (fs *filesystem) noteForks(before map[proc.Thread]bool) (seen map[proc.Thread]bool) {
+// noteSharers finds the processes that have a map and may never load a page, since they inherited it or a neighbour comes first.
+// It looks only at those that run the same program as a known mapper.
+func (fs *filesystem) noteSharers() {
 	programs := map[string]bool{}
 	for _, program := range fs.mappers.Range {
 		programs[program.(string)] = true
 	}
 	if delete(programs, ""); len(programs) == 0 {
-		return nil
+		return
 	}
-	seen = map[proc.Thread]bool{}
 	for _, process := range proc.Leaders() {
-		if before[process] {
-			seen[process] = true
-		} else if program := process.ProgramPath(); programs[program] {
-			if seen[process] = true; process.SharesMapOn(fs.number) {
-				fs.mappers.Store(process, program)
-			}
+		if _, known := fs.mappers.Load(process); known {
+			continue
+		}
+		if program := process.ProgramPath(); programs[program] && process.SharesMapOn(fs.number) {
+			fs.mappers.Store(process, program)
 		}
 	}
-	return seen
 }
 
 // watchFutexes runs until ctx ends.
 func (fs *filesystem) watchFutexes(ctx context.Context) {
 	var woken map[proc.Futex]uint64 // with the version that the file had before
-	var seen map[proc.Thread]bool
 	for wait.For(ctx, futexPause) {
-		seen = fs.noteForks(seen)
+		fs.noteSharers()
 		before := woken
 		woken = map[proc.Futex]uint64{}
 		for process := range fs.mappers.Range {

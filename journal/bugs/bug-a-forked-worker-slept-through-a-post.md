@@ -6,8 +6,9 @@
 
 **Cause.** The mount watched only processes that had loaded a page. A child inherits the map, and finds the page in memory.
 
-**Fix.** While it has any mapper, the mount looks once at each process that runs the same program as one, and watches it too if it has a shared map here (`noteForks`). Following parents would miss a daemon, whose parent has ended.
+**Fix.** While it has any mapper, the mount looks at each process that runs the same program as one, and watches it too if it has a shared map here (`noteSharers`). So it does whoever opens a mapped file. Following parents would miss a daemon, whose parent has ended.
+Our first form looked at each process once, and an independent test had one map the file later. Another program is still missed if it opened the file before anybody mapped it, and never loads a page.
 
-**Test.** The case `forked-worker-wakes-on-a-semaphore`.
+**Test.** The cases `forked-worker-wakes-on-a-semaphore` and `late-mapper-is-woken-by-another-node`.
 
-**Cost.** While a shared map is in use, a listing of `/proc` and a `readlink` for each process, twice a second.
+**Cost.** While a shared map is in use, a listing of `/proc` and a `readlink` for each process, and the maps of those that run such a program, twice a second.

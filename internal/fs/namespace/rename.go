@@ -40,7 +40,7 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 		}
 		return affected(), nil
 	case r.Flags == unix.RENAME_EXCHANGE:
-		return c.exchange(from, to, source, target)
+		return c.exchange(from, to, source, target, r.ID.Epoch)
 	}
 	return c.replace(from, to, source, target, r)
 }
@@ -94,7 +94,7 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 	return c.finishRename(from, to, source, target), nil
 }
 
-func (c *Call) exchange(from, to place, source, target node) (*api.Affected, error) {
+func (c *Call) exchange(from, to place, source, target node, caller paddock.Epoch) (*api.Affected, error) {
 	if err := firstOf(
 		c.checkNoLoop(from, to, source),
 		c.checkNoLoop(to, from, target),
@@ -105,6 +105,9 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 		c.checkComplete(source),
 		c.checkComplete(target),
 	); err != nil {
+		return nil, err
+	}
+	if err := firstOf(c.checkClosed(source, target, caller), c.checkClosed(target, source, caller)); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)

@@ -75,6 +75,9 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	}
 	if r.Size == 0 {
 		n.EmptiedAt = n.Version
+		if old.Maker == r.ID.Epoch {
+			n.Maker = old.Maker // it has still to write
+		}
 		if kept := c.truncateIntoTrash(n, &old); kept {
 			return nil
 		}
