@@ -26,7 +26,9 @@ type file struct {
 	drops atomic.Uint64
 	// reopened says that the latest open found the map that an earlier one had left.
 	reopened atomic.Bool
-	runs     runs
+	// takesTurns says that a user here has done more than keep one shared lock. A record's HandedOver may be from earlier users.
+	takesTurns atomic.Bool
+	runs       runs
 	// storesInKernel says that the latest unlock could not take them all. See NoteStores.
 	storesInKernel atomic.Bool
 

@@ -240,6 +240,9 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 		l.hold(l.holding.without(lock))
 	}
 	if err == nil {
+		if unlock && !l.retired || !unlock && (lock.Exclusive || len(l.holding.without(lock)) > 0) {
+			l.file.takesTurns.Store(true)
+		}
 		l.betweenTurns.Store(unlock && !slices.ContainsFunc(l.holding.get(), func(r byteRange) bool { return r.exclusive }))
 	}
 	return err

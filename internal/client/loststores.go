@@ -61,12 +61,14 @@ func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
 	if !lostHere {
 		if attr, err := f.client.GetAttr(ctx, f.inode); err != nil || !attr.Torn { // a lock may just have ended that
 			return err
-		} else if f.holdersMayGoOn(attr.HandedOver) {
+		} else if f.holdersMayGoOn(f.isHandedOver(&attr)) {
 			return nil
 		}
 	}
 	return errLostStores
 }
+
+func (f *file) isHandedOver(attr *api.Attr) bool { return attr.HandedOver && f.takesTurns.Load() }
 
 // holdersMayGoOn reports whether none can be in a turn that misses stores, its own or the last holder's.
 func (f *file) holdersMayGoOn(handedOver bool) bool {
@@ -78,7 +80,7 @@ func (f *file) holdersMayGoOn(handedOver bool) bool {
 
 // heedLostStores fails the next sync of each handle that is open, if the file has been mapped here. It needs f.mu.
 func (f *file) heedLostStores(attr *api.Attr) {
-	if attr.LostStores <= f.attr.LostStores || !f.showsStores || attr.HandedOver {
+	if attr.LostStores <= f.attr.LostStores || !f.showsStores || f.isHandedOver(attr) {
 		return
 	}
 	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark)}) // no writer here has to hear of it
