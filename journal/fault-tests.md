@@ -128,10 +128,10 @@ Run beside every other package, at load averages of 160 and more, three tests of
 
 `TestARestoreOfStoppedServersChecksEvenThoseThatWereAdded` failed 64 runs of 292. In each of those its cut had left a copy of every piece, and the file read back whole, so the restore was right to succeed. It now writes one piece at a time. A second reader checked that.
 
-`backup-of-block-servers-in-turn-keeps-old-files` gives no verdict: it waits for compaction to move what a backup pins, which no longer happens. It has yet to be replaced.
+`backup-of-block-servers-in-turn-keeps-old-files` gives no verdict: it waits for compaction to move what a backup pins, which no longer happens. Its replacement forces the move by a repack.
 
 607 unlisted cases were run at `238b4c5`, at load averages of 80 to 140: 585 held, 5 failed and 17 gave no verdict. Seven of those held once the cases spoke protocol 3, `thinned-archive-heals` held in a second run, and `exited-locker-bars-nobody` was a bug, since fixed. `acls-cost-a-stranger-no-requests` is now listed.
-These have yet to be run on a quiet machine: `read-of-many-extents-ends`, its `-beside-a-local-writer` (which failed at `7e310c6` too) and `read-beside-writers-ends`, which gave `EIO`; and `replaced-mount-overwrites-nothing`, `fsck-verifies-spinning-disks`, `fresh-checkout-is-clean`, `writer-returns-to-a-server-that-paused`, `many-open-files-fence-nobody`, `lost-locks-stall-no-other-task`, `unread-replies-are-bounded` and `disk-lacks-last-second`.
+Twelve were run again at `c0b76f3`, on a quieter machine. Ten held. `writer-returns-to-a-server-that-paused` lacked room, and `many-open-files-fence-nobody` did not open its files in time.
 
 An independent record of calls at `093ee53` failed four seeds of five. Three had only the `SIGBUS` and `EIO` with which the users of a map now hear of its lost stores. Seed 66103 had a torn untraced `writev`, a call of 20.5 s, and a follower that saw part of an untraced synced append.
 That seed was run once more at `6b2c207`, on three busy cores. Nothing took 20 s after the last fault. The longest, at 12 to 15 s, were a restore of a tree, a SQLite commit and a read of 228 files, each of which is many calls.
