@@ -1,42 +1,55 @@
 # What the fixes since `7e310c6` cost
 
-The format and the protocol rise to 3.
+The format and the protocol rise to 4, by way of 3 at `c6f651d`.
 
 Timed in turn on one quiet machine with 32 cores, by `SYSTEMS=Paddock LOADS="render jobstart trees" ROUNDS=1 compare/run`, three times each:
 
-| | `7e310c6` | `73c7107` | Ratio of medians |
+| | `7e310c6` | `81a3e06` | Ratio of medians |
 |---|---|---|---|
-| Main job, files/s | 2,007, 2,157, 2,259 | 1,587, 1,649, 1,783 | 0.76 |
-| Job start, tasks/s | 368, 345, 395 | 137, 126, 156 | 0.37 |
-| Small trees, trees/s | 188, 179, 229 | 185, 192, 199 | 1.02 |
+| Main job, files/s | 1,712, 2,187, 2,274 | 1,296, 1,597, 1,647 | 0.73 |
+| Job start, tasks/s | 300, 329, 371 | 116, 114, 118 | 0.35 |
+| Small trees, trees/s | 170, 183, 181 | 127, 131, 139 | 0.72 |
 
-At `7a3e8f0` the ratios were already 0.75, 0.40 and 1.00. We take most of that to be the end of lent names. The fixes were not timed one by one.
+At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.76, 0.37 and 1.02. We take the first fall to be the end of lent names, and that of small trees to be the note that each commit now syncs. The fixes were not timed one by one.
 
 | Fix | Cost in speed, availability or format |
 |---|---|
-| [A late revocation took a later delegation](bugs/bug-a-late-revocation-took-a-later-grant.md) | A row of Readers holds the time of its grant, where it held 1; old rows need no change. A claim reads one more key for each holder. |
 | [A background job wrote on without its lock](bugs/bug-a-background-job-wrote-on-without-its-lock.md) | While a lock is lost, the first change of each process reads its descriptors in `/proc`. |
 | [A backup began on empty disks](bugs/bug-a-backup-began-on-empty-disks.md) | No backup begins between the finding of a loss by a proof and its repair. |
 | [A backup began on old disks that had yet to be checked](bugs/bug-a-backup-began-on-unchecked-disks.md) | After all block servers have restarted, no backup begins until they have caught up. |
+| [`backup end` exited with 0 though every copy of some data had gone missing](bugs/bug-a-backup-ended-well-without-its-disks.md) | It also exits with 1 if those disks had been copied in time. |
 | [A backup waited for a hung disk](bugs/bug-a-backup-waited-for-a-hung-disk.md) | None. |
 | [The room that a backup took emptied the trash](bugs/bug-a-backups-room-emptied-the-trash.md) | A backup needs that much more room on most replicas. While a server is full, each leader makes two more calls a second. |
+| [A mount that lived on by a bind could not follow a move](bugs/bug-a-bound-mount-could-not-follow-a-move.md) | Such a mount reads the mount tables for each of those walks. A directory that is moved out of every bind still gives `ESTALE`. |
 | [A whole backup of a busy farm of format 2 was refused](bugs/bug-a-busy-backup-of-format-2-was-refused.md) | None. |
+| [A chmod over NFS narrowed an ACL](bugs/bug-a-chmod-over-nfs-narrowed-an-acl.md) | Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a file that was written over NFS in the last 5 s is taken as part of a copy, and can still narrow what it inherited. |
+| [A create that a security module refuses could empty a file](bugs/bug-a-confined-create-could-empty-a-file.md) | In that race confined callers get `ESTALE` even if the open was allowed. A Landlock that root entered without `no_new_privs` cannot be seen. |
 | [A block server confirmed writes after a disk was mounted over it](bugs/bug-a-covered-block-server-confirmed-writes.md) | One `stat` for each sync. |
 | [A create acted before the kernel had checked it](bugs/bug-a-create-acted-before-it-was-checked.md) | Whoever loses a race to create makes up to four more calls to a server. |
+| [A create kept a moved directory in its old parent](bugs/bug-a-create-kept-a-moved-directory-in-its-old-parent.md) | None. |
+| [A dead mapper's stores failed unrelated calls](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md) | None. |
+| [A dead mount's empty file replaced a good one](bugs/bug-a-dead-mounts-empty-file-replaced-a-good-one.md) | A file that stays empty takes one more commit, in the background. Such a move waits for a census, which takes a lease if some mount has died. A new last field in the inode, and a new call. |
 | [A dead server kept an empty disk from being refilled from a third copy](bugs/bug-a-dead-server-held-up-a-refill.md) | Each pass of the healer compares those copies' ranges again until the dead server is back or removed. |
+| [A node's death killed the healthy users of a map](bugs/bug-a-death-killed-the-healthy-users-of-a-map.md) | An unlock or a shared lock of a mapped file compares its loaded pages, and publishes if there were stores. So SQLite publishes its log at each commit, whatever `synchronous` says. Two fields in the inode's record, and three in messages. Where a file's users take turns by locks, nobody else is told of an unsynced store that a dead node made under no lock. |
 | [A very deep tree stopped the trash's commands](bugs/bug-a-deep-tree-stopped-the-trash.md) | Paths of over 2,048 bytes need `/proc`. |
+| [A descriptor missed a file's first ACL](bugs/bug-a-descriptor-missed-a-first-acl.md) | A notice for each open of a directory and each check of another user's file. The next `stat` of it makes a request. |
 | [A rebuild that did not fit kept its server full for good](bugs/bug-a-failed-rebuild-kept-its-room.md) | Discards are tried on a lost server until its arenas are proved, and not only until they are rebuilt. |
 | [A fenced node's failed task blocked its rerun](bugs/bug-a-fenced-nodes-failed-task-blocked-its-rerun.md) | A failed close reads a few more files in `/proc`. A fenced writer that ignores the error of its own `close` is not reported, whatever its children do. |
 | [A file that fsck had given up stopped a restore](bugs/bug-a-file-given-up-stopped-a-restore.md) | One more call for each lost piece in the sample, and for each server that is blamed. With a backup of format 2, each reads a saved partition. |
 | [A file that had lost writes was renamed into place](bugs/bug-a-file-that-lost-writes-was-renamed-into-place.md) | The output of a task that was killed after its writes were dropped cannot be moved aside until it is synced, written again or removed. |
+| [A lost file in the trash stopped backups again after a restart](bugs/bug-a-file-that-was-given-up-stopped-backups-after-a-restart.md) | None. |
+| [A forked worker slept through another node's post](bugs/bug-a-forked-worker-slept-through-a-post.md) | While a shared map is in use, a listing of `/proc` and a `readlink` for each process, and the maps of those that run such a program, twice a second. |
 | [A freed file kept its shared delegations](bugs/bug-a-freed-file-kept-its-delegations.md) | One more read for each inode that is freed. |
 | [A full metadata disk failed only the close](bugs/bug-a-full-metadata-disk-failed-only-the-close.md) | A new last field in two replies, and one new call, which is made only while a disk is full. |
+| [A nearly full metadata server stayed full though files were deleted](bugs/bug-a-full-metadata-server-stayed-full.md) | A nearly full server catches up more slowly, and compacts more. |
 | [A lost metadata server that returned on a full disk was given a share](bugs/bug-a-full-spare-server-was-given-a-share.md) | None. |
 | [A futex in a map was never woken](bugs/bug-a-futex-in-a-map-was-never-woken.md) | A look in `/proc` at each thread of those processes. Each waking takes the file's delegation for a moment. |
 | [A hung block disk passed for well while no mount wrote to it](bugs/bug-a-hung-disk-passed-for-well.md) | The volume's lock is taken twice more for each write and each commit. |
 | [A hung metadata disk filled the sound ones](bugs/bug-a-hung-metadata-disk-filled-the-others.md) | A follower that was unwell for longer than the log lasts needs a snapshot, and so does one that falls as far behind a leader with little room. |
 | [A metadata server whose disk hung kept its leads and its replicas](bugs/bug-a-hung-metadata-disk-passed-for-well.md) | A lock is taken twice for each read of a table that misses the cache. One new field in two messages. |
 | [A killed write left its offset behind, and a refused one dropped others](bugs/bug-a-killed-write-left-its-offset-behind.md) | One pass over all descriptors after such a kill. |
+| [A late discard could destroy a piece that fsck had given back](bugs/bug-a-late-discard-undid-a-repair.md) | One more scan for each such batch of dead pieces. |
+| [A late revocation took a later delegation](bugs/bug-a-late-revocation-took-a-later-grant.md) | A row of Readers holds the time of its grant, where it held 1; old rows need no change. A claim reads one more key for each holder. |
 | [A long write was left in part](bugs/bug-a-long-write-was-left-in-part.md) | Writes of about 1 MiB and more are copied twice more. |
 | [A loss counted as heard too soon](bugs/bug-a-loss-counted-as-heard-too-soon.md) | One more scan in a directory's rename. If a program's output was lost and its shell kept the descriptor, that file needs `sync FILE` before it can be moved aside. |
 | [A minority of seven metadata servers could take a partition's majority](bugs/bug-a-minority-of-seven-servers-could-take-a-partition.md) | With seven servers or more and the defaults, every change goes to nearly all of them, so more servers add no speed. |
@@ -49,13 +62,19 @@ At `7a3e8f0` the ratios were already 0.75, 0.40 and 1.00. We take most of that t
 | [A reader's new size hid what an unseen call meant](bugs/bug-a-readers-size-hid-what-a-call-meant.md) | An unseen write over bytes that another node has just added can give `ESTALE` once, if another thread has read them. |
 | [A short write that found no room dropped the writes before it](bugs/bug-a-refused-short-write-dropped-earlier-ones.md) | None. |
 | [A rejoin blamed idle and new tasks](bugs/bug-a-rejoin-blamed-idle-and-new-tasks.md) | Ten looks a second at the other mounts, until they have answered. |
+| [`block remove` left files on bare mount points alone](bugs/bug-a-removal-left-files-on-mount-points.md) | Such a removal waits until one of the disks is mounted, or for `--force`. |
 | [A directory's rename waited for an unrelated partition](bugs/bug-a-rename-waited-for-an-unrelated-partition.md) | Such a rename takes a second, and a listing of its tree. A tree that never stops changing still waits. |
+| [A renamed file lost what was mounted on it](bugs/bug-a-renamed-file-lost-what-was-mounted-on-it.md) | The look-up that meets such a file gives `EINTR`. The mount remembers a name for each file that the kernel holds, and reads the mount tables when it finds one under a new name. It needs `CAP_SYS_ADMIN` and a writable mount. It can miss a bind that was made a moment ago, or whose file was last used by another hard link. |
 | [The repair after an accepted loss named nothing](bugs/bug-a-repair-after-an-accepted-loss-named-nothing.md) | That repair reads all the data. |
 | [A restore brought back a revoked credential](bugs/bug-a-restore-brought-back-a-revoked-credential.md) | One more small file for each metadata server. |
 | [A restore expired the backup's trash](bugs/bug-a-restore-expired-the-trash.md) | After a restore, entries stay up to twice as long. A directory's record has one more field. |
+| [A restore filled the metadata disks](bugs/bug-a-restore-filled-the-metadata-disks.md) | A restore to a backup leaves no trace of the metadata that the disks had after it began. |
 | [A restore freed files that had moved on later disks](bugs/bug-a-restore-freed-files-that-had-moved-on-later-disks.md) | One stored counter for each block server, and one more transaction for each server in a sweep. |
+| [`trash restore` exited with 0 for a tree whose scratch directory came back empty](bugs/bug-a-restore-kept-quiet-about-scratch.md) | A directory without a policy is named even if all that it had was directories with their own. |
 | [`trash restore` kept quiet about two kinds of gap](bugs/bug-a-restore-kept-quiet-about-two-gaps.md) | Expiries write a directory's record up to 16 times in each length of its policy. Where files are deleted all the time, a restore without `--since` exits with 1. |
 | [A restore of crashed servers went back unasked](bugs/bug-a-restore-of-crashed-servers-went-back-unasked.md) | Some copies of running servers now need `--to backup`. |
+| [A restore on new machines forgot later revocations, in silence](bugs/bug-a-restore-on-new-machines-forgot-revocations.md) | Such a restore can no longer be run just anywhere. |
+| [A restore exited with 0 without having seen every file](bugs/bug-a-restore-read-only-a-sample.md) | A restore reads one copy of all data before anything is served, which takes hours on full disks. Block servers hold a second index in memory meanwhile. `backup begin` reads no data any more. |
 | [A restore took an earlier night's metadata](bugs/bug-a-restore-took-an-earlier-nights-metadata.md) | The manifest and the protocol grew. A restore reads the saved partitions twice, and needs block servers. `begin` scans the arenas twice, and each block server reads its journal and 64 MiB. |
 | [A restore of stopped servers took empty or older block disks](bugs/bug-a-restore-took-empty-block-disks.md) | One new call. Such a restore reads some hundreds of pieces, and a million extents of each partition at most; for format 2 it reads each saved partition once more. A file that was lost before the backup, and that fsck has not given up, may make it need `--accept-loss`. |
 | [`trash restore` exited with 0 for part of a tree, or the wrong one](bugs/bug-a-restore-was-partial-in-silence.md) | New last fields in a directory's record and in a listing. Eviction, and the expiry of a deleted tree, write the directory's record. |
@@ -74,42 +93,62 @@ At `7a3e8f0` the ratios were already 0.75, 0.40 and 1.00. We take most of that t
 | [A stalled leader went on renewing leases, and its successor fenced every mount](bugs/bug-a-stalled-leader-went-on-renewing.md) | Mounts repeat their renewals while the store takes over a tenth of a lease to answer. No silence counts meanwhile. |
 | [A stalled log output had every mount fenced](bugs/bug-a-stalled-log-fenced-every-mount.md) | A stalled log drops what comes after 4,096 lines, and says how many. |
 | [A stat waited for a reader's page](bugs/bug-a-stat-waited-for-a-readers-page.md) | One notice for each such reply. |
+| [A directory that was twice private hid what was deleted in between](bugs/bug-a-twice-private-directory-hid-its-trash.md) | Such a directory's record is larger, within the same bound. |
 | [A witness went back together with the disk that it answered for](bugs/bug-a-witness-went-back-with-its-server.md) | Where metadata and block servers share three failure domains, one that boots while another is down waits for it, or for `paddock meta vouch`. Nothing that is up can tell that from the run above. Two new fields in an exchange of marks. An abandoned history takes room until it is deleted. |
 | [Absent servers, pinned room and a repack emptied the trash](bugs/bug-absent-servers-emptied-the-trash.md) | The trash gives way 3 s later for block servers, and 10 s later for metadata servers. One new call, and one new field in a block server's description. |
 | [A filesystem that had grown did not outlast every minority](bugs/bug-added-servers-brought-no-replicas.md) | With the defaults, added servers bring safety, and neither speed nor room. One new field in `cluster.json`. |
+| [Added metadata servers could not be renumbered](bugs/bug-added-servers-could-not-be-renumbered.md) | One more field in the stored roster, and one in the messages between servers. |
 | [An earlier pass cleared a loss that had been found](bugs/bug-an-earlier-pass-cleared-a-found-loss.md) | Two stored fields, and one in a message. |
 | [An election left full devices uncompacted until the daily scrub](bugs/bug-an-election-stopped-compaction-of-full-devices.md) | One more question to each block server every 20 s, and one listing for each term in which it is cramped. |
 | [An empty server spread a later roster after a restore](bugs/bug-an-empty-server-spread-a-later-roster.md) | None. |
+| [An estimate of room raced with compactions](bugs/bug-an-estimate-of-room-raced-with-compactions.md) | Each estimate looks at every table's bounds. |
 | [An exec waited for its own close](bugs/bug-an-exec-waited-for-its-own-close.md) | One more reading of `/proc` for a close that fails, or may have stores to fetch. |
+| [An index told of a dropped log](bugs/bug-an-index-told-of-a-dropped-log.md) | The mount cannot know which map tells of which file. Such a loss makes the users of every database that is being used on that node open it again. |
+| [An NFS listing failed beside a rename](bugs/bug-an-nfs-listing-failed-beside-a-rename.md) | None. |
+| [An NFS lock was reclaimed after another node had held it](bugs/bug-an-nfs-lock-was-reclaimed-after-another-holder.md) | No lock outlasts a restart of the NFS server. |
+| [The kernel judged by an old mode on a mount without handles](bugs/bug-an-old-mode-bound-a-mount-without-handles.md) | One more thread after another node's `chmod`, on such mounts. A directory that the mount's user can reach in neither way is still exposed. |
+| [An old wait for credit cut the next one short](bugs/bug-an-old-wait-for-credit-cut-the-next-short.md) | While credit cannot return, each write that follows such a lull waits again. |
+| [An older filesystem kept too few replicas as servers were added](bugs/bug-an-older-filesystem-kept-too-few-replicas.md) | An older filesystem with more metadata servers than replicas may be given more after its upgrade, so that each server holds all of the metadata. `"replicas_grow": false` prevents that. |
 | [A directory that was opened showed the trash below it](bugs/bug-an-opened-directory-showed-its-old-trash.md) | A private directory's record grows by a few dozen bytes with each new mode or owner, 16 times at most. |
 | [A copy that had nowhere to go held up the rebuild of another](bugs/bug-an-unmovable-copy-held-up-another.md) | None. |
 | [A revocation that was not saved was confirmed](bugs/bug-an-unsaved-revocation-was-confirmed.md) | None. |
+| [A mount that may not trace misled a squashed root](bugs/bug-an-untracing-mount-misled-a-squashed-root.md) | Such containers need the capability. A mount that another user makes with `allow_other` is not refused, and still misleads root. |
 | [An upgrade from format 1 revived an abandoned history](bugs/bug-an-upgrade-revived-an-abandoned-history.md) | One new last field in each boot of a lineage. |
 | [Another mount renamed a file that had lost writes](bugs/bug-another-mount-renamed-a-file-that-lost-writes.md) | One byte in each inode, in a new last field, and one new call. |
 | [Another node overwrote a running program](bugs/bug-another-node-overwrote-a-running-program.md) | A commit when a node starts a program that it is not running yet, and one after the last has ended. One more scan for each open for writing. A dead node's programs cannot be overwritten for a lease. |
+| [Anybody could link any file over NFS](bugs/bug-anybody-could-link-a-file-over-nfs.md) | Over NFS, an owner gets `EPERM` for a link in a shared directory to a file that its other writers may not write. |
+| [Block servers that restarted waited for metadata servers that were drained](bugs/bug-block-servers-waited-for-drained-servers.md) | One new last field in the map. |
+| [Bare mount points passed for disks in a container](bugs/bug-bound-mount-points-passed-for-disks.md) | Whoever replaces a disk by a differently named subdirectory of another must give it another path. One new last field in a block server's record, and one in its description. |
 | [Calls waited without bound for lent names](bugs/bug-calls-waited-for-lent-names.md) | Each directory along a path is a request to the mount again, which answers from its cache. |
+| [Twenty changes of a show's ACL hid its trash from the crew](bugs/bug-changes-of-an-acl-hid-the-trash.md) | A `chmod` of such a directory compares its 16 guards. |
 | [Copies served before a restore](bugs/bug-copies-served-before-a-restore.md) | The note has a third line. If most metadata servers lose their notes and restart during a backup, they wait for `restore --to latest`. |
 | [Room that was set aside for dead mounts refused a write](bugs/bug-dead-mounts-credit-refused-a-write.md) | On disks that are about to fill, a write may wait for a renewal, or for a dead mount's lease, before it gets `ENOSPC`. |
 | [Each dead writer cost a scan of every extent](bugs/bug-each-dead-writer-cost-a-scan.md) | A lone scan takes longer, so a lone dead writer's room returns later. The request for a page names several arenas. |
 | [Each try to rejoin began its wait again](bugs/bug-each-rejoin-began-its-wait-again.md) | None. Such a mount still needs more than one try. |
 | [The bytes of an emptied file missed the trash](bugs/bug-emptied-bytes-missed-the-trash.md) | A row for each name, up to 1,024. |
+| [On full disks `ENOSPC` took a lease to come](bugs/bug-enospc-took-a-lease-to-come.md) | One new notice for each copy of a tenure. The last write still waits for the others' next renewal, or for the fence of a mount that has just died. |
 | [fsck made lost+found without a trash, and gave deleted files no path](bugs/bug-fsck-ignored-the-trash.md) | None. |
-| [On full disks a writer waited for credit that could not return](bugs/bug-full-disks-kept-a-writer-waiting-for-credit.md) | Credit that cannot return is refused to writers, though `df` shows it as free. A mount whose patience is shorter than the wait still gives `EIO`. Giving credit back without a seal would end both. |
+| [On full disks a writer waited for credit that could not return](bugs/bug-full-disks-kept-a-writer-waiting-for-credit.md) | Credit that could not return was refused to writers, until it [no longer needed a seal](bugs/bug-enospc-took-a-lease-to-come.md). |
 | [Two guesses for untraced callers showed](bugs/bug-guesses-for-untraced-callers-showed.md) | An untraced write through the kernel's pages takes the file's delegation if it is the first since a `stat`. |
 | [Holes that were exact to the byte made ordinary tools zero or miscopy data](bugs/bug-holes-finer-than-a-block-misled-tools.md) | A sparse copy carries up to 128 KiB of zeros at each edge of a hole. |
 | [A block server whose reads hung passed for well](bugs/bug-hung-block-reads-passed-for-well.md) | A lock is taken twice more for each read. A disk whose queue is 10 s long counts as hung. |
 | [Lost locks slowed every other task](bugs/bug-lost-locks-slowed-every-other-task.md) | None. |
 | [A million open files stopped all freeing](bugs/bug-many-open-files-stopped-all-freeing.md) | One more field in a message. |
+| [More replicas filled the disks, and could crowd a rack](bugs/bug-more-replicas-filled-disks-and-crowded-a-rack.md) | A few bytes for each partition in each report. Until there is room, or another rack, the filesystem does not outlast every minority of its servers. |
 | [New files had every copy on disks that were only mount points](bugs/bug-new-files-went-to-bare-mount-points.md) | If every block disk is lost at once, writes wait until `fsck --repair` has recorded the loss, or the damaged files are deleted. Three new last fields in a block server's record, and one in its status. |
 | [The NFS export believed any user](bugs/bug-nfs-believed-any-user.md) | The operator must name the workstations. macOS needs the mount option `resvport`. |
 | [NFS confirmed writes that a fence had dropped](bugs/bug-nfs-confirmed-lost-writes.md) | Each NFS write waits for a publication. |
 | [NFS let in those whom an ACL kept out](bugs/bug-nfs-ignored-acls.md) | Each use of an inode that has an ACL makes requests of the mount, and root's read /proc twice. Over NFS only one of an ACL's groups has its rights. |
 | [NFS listings skipped and repeated files that nobody had touched](bugs/bug-nfs-listings-skipped-and-repeated.md) | A SHA-256 for each listed name, and 10 to 25 MB a mount. Offsets need 64 bits, as inode numbers do. |
-| [Disks that all went back by a few seconds were believed](bugs/bug-notes-were-five-seconds-behind.md) | Up to a hundred small unsynced writes a second. A disk that lacks only its last second is now known to be old, and is refilled. If most of a partition's disks do, it waits for a restore or a salvage. |
+| [The option nosymfollow was refused](bugs/bug-nosymfollow-was-refused.md) | None. |
+| [Disks that all went back by a few seconds were believed](bugs/bug-notes-were-five-seconds-behind.md) | Each commit waits for a second sync, of one sector. A disk that lacks only its last write is known to be old, and is refilled. If most of a partition's disks do, it waits for a restore or a salvage. |
 | [Old copies of block disks took the only copies of new files](bugs/bug-old-block-disks-took-the-only-copies.md) | A new kind of record in a block server's journal, of 17 bytes a sync, and a sync a minute on an idle disk. One transaction a second while anything is written. New last fields in a server's record and description. |
 | [One fast clock expired the trash](bugs/bug-one-fast-clock-expired-the-trash.md) | One call to each metadata server in a pass that finds something expired, and a second's wait if one is silent. |
 | [One slow clock expired the trash](bugs/bug-one-slow-clock-expired-the-trash.md) | A delete under a policy reads one more key. Each leader asks each metadata server for its time once a minute. |
+| [One unlock excused a map for good](bugs/bug-one-unlock-excused-a-map-for-good.md) | A node's very first turn, under one shared lock, is taken for a lock that is only kept. It gets `SIGBUS` if stores are lost meanwhile. |
 | [Healthy servers held elections under load](bugs/bug-overload-brought-elections.md) | A leader that dies while a server is overloaded is replaced after up to 4 s, and not 0.4. One new last field in a report. |
+| [Overload stalled every caller, however little it asked](bugs/bug-overload-stalled-every-caller.md) | An overloaded server batches less, and did about a quarter fewer files. The writers that overload it still wait, for 10 s a file at the median. A leader that falls silent just after another reply is left up to 0.4 s later. |
+| [Two pauses of a follower made the next failover take 4 s](bugs/bug-pauses-passed-for-overload.md) | For 5 s after a late timer, a server reads a file of `/proc` for each thread ten times a second. Pauses of a busy server still count in part. |
 | [An open backup filled the disks, and raised no alert](bugs/bug-pinned-room-was-not-counted.md) | One more call to each copy of an arena that is compacted, and a new last field in its reply. |
 | [Readers got bytes that were not the file's](bugs/bug-readers-got-bytes-that-were-not-the-files.md) | A change waits for a held mount that maps the file, 4 s at most, and for an aborted one 2.5 s. A long read that meets a change is made twice, in a buffer of its length. A mount that maps a file which was once mapped for storing asks a server at each read. |
 | [Recalls and the kernel waited for each other](bugs/bug-recalls-and-the-kernel-waited-for-each-other.md) | Not timed by itself. |
@@ -121,8 +160,10 @@ At `7a3e8f0` the ratios were already 0.75, 0.40 and 1.00. We take most of that t
 | [The kernel judged by an old ACL or mode](bugs/bug-the-kernel-judged-by-old-rights.md) | Each check against an ACL makes two requests and a notice. The first use of a node after another mount's `chmod` or `chown` starts a thread, and may ask a server once more. |
 | [".." did not follow another node's move](bugs/bug-the-parent-did-not-follow-a-move.md) | Two more fields in the protocol's attributes. The first call in a moved directory waits for two questions about each directory above it. `getcwd` makes no request, so it shows the old path until some call has used the directory. |
 | [The scrubber took a huge directory in one slice](bugs/bug-the-scrubber-took-a-directory-whole.md) | One more field in the cursor, and in a slice and its reply. |
+| [The trash expired on a stopped farm, and early after a clock was set back](bugs/bug-the-trash-expired-while-nobody-could-use-it.md) | One small write every 5 s in each such partition. On a farm that is stopped more often than the trash's time, entries go only when room is short. |
 | [The trash gave users files that they could never reach](bugs/bug-the-trash-opened-private-files.md) | Up to 16 guards in a directory's record. Moving a directory under a policy, and listing or restoring another user's file, read the directories above, and so need their partitions. Moves before the upgrade left no guards. |
 | [The trash gave up too much, or nothing](bugs/bug-the-trash-was-weighed-wrongly.md) | A pass sorts its entries. Each deleted hard link across partitions costs it a read, and 2 ms more of rest. |
+| [`trash restore` did not follow a link to what was deleted](bugs/bug-trash-restore-stopped-at-a-symbolic-link.md) | None. |
 | [`trash set` did not return on a busy farm](bugs/bug-trash-set-never-returned.md) | Setting an unchanged policy walks the tree. One new call between servers. It still waits for other `set`s that are under way. |
 | [Two more ways showed a private trash](bugs/bug-two-more-ways-showed-a-private-trash.md) | Moving a directory with subdirectories to another parent reads, and waits for, the partitions above its old place, even with no trash. |
 | [Two quick renames detached mounts](bugs/bug-two-quick-renames-detached-mounts.md) | Those directories count as having mounts for 5 s, even after an unmount. The wait is bounded, so a look-up that is kept off its processor for a second can still detach them. |
@@ -269,7 +310,7 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [After a salvage, fsck gave two files the same bytes](bugs/bug-a-salvage-gave-two-files-the-same-bytes.md) | Such a piece takes new room during the repair. |
 | [After a salvage, half-written files stood under their final names, and fsck named none](bugs/bug-a-salvage-left-half-written-files-unnamed.md) | Such a file is listed even if it was whole before its rename, since nothing that is left can tell. |
 | [After a salvage, catching up ended too soon, or never](bugs/bug-a-salvage-took-block-servers-for-whole.md) | All data is read once after a salvage, before fsck can begin. |
-| [A thread's second synced write cleared another node's append](bugs/bug-a-second-synced-write-cleared-an-append.md) | More pages are doubted, so [a program's zeros](bugs/open-stored-zeros-are-lost-beside-a-synced-descriptor.md) may be lost in more cases. |
+| [A thread's second synced write cleared another node's append](bugs/bug-a-second-synced-write-cleared-an-append.md) | More pages are doubted, so [a program's zeros](bugs/bug-stored-zeros-were-lost-beside-a-synced-descriptor.md) may be lost in more cases. |
 | [An open gave ESTALE on a mount in its own PID namespace](bugs/bug-a-second-try-met-a-twin.md) | In that second, such a caller's rename onto that name can again succeed beside another node's. To serve the open of a twin instead would give the file pages that no recall reaches. |
 | [A seek kept the end from before a truncation](bugs/bug-a-seek-kept-the-old-end.md) | The first seek after a truncation takes a visit. |
 | [A metadata server that was left out of a restore replaced what was confirmed since](bugs/bug-a-server-left-out-of-a-restore-took-over.md) | One more sync at each start, under a new key of the log database. The witnesses' message and ledger have one more field, of a few kilobytes at most, which older programs pass over. |
@@ -291,13 +332,13 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [A store that followed a write was lost](bugs/bug-a-store-after-a-write-was-lost.md) | Images of up to 1,024 pages (4 MiB) for each file that is open for writing and read through the kernel's pages. |
 | [A read or an msync missed a store that was made beside another thread's fault](bugs/bug-a-store-beside-a-fault-was-missed.md) | Only for a file that is open `O_RDWR` and has had pages loaded on that node. A direct read copies the loaded pages of its range once more, and a sync or close all of them, up to 256 MiB. On a very busy machine an `msync` of one page went from 4 to 5 ms with 1 MiB loaded, and from 3 to 250 ms with 200 MiB. A page that differs and never becomes dirty holds up one call for six seconds, and the mount logs that. No load has shown one. An independent test found that each child's `exec` pays that too: 550 ms with 200 MiB, against 2. A handled `SIGTERM` in that time gives `EIO` (`sync-of-a-large-map-outlasts-a-signal`). We kept the fix, since the old bug lost a synced store and said nothing. |
 | [A store into a page of a synced write was lost](bugs/bug-a-store-into-a-synced-page-was-lost.md) | Up to 4 MiB more for each file that is mapped and written, and one more copy of each write-back. |
-| [A store over another node's append was lost after a write](bugs/bug-a-store-over-an-append-was-lost-after-a-write.md) | One more reading of `/proc` while a size is slow to rise. Beside another local writer, [a fault can now take half a second, and the store can still be lost](bugs/open-a-map-lags-behind-a-read.md). By the code the loss remains if the last writer is asleep in some other call, or the mount may not trace it. |
+| [A store over another node's append was lost after a write](bugs/bug-a-store-over-an-append-was-lost-after-a-write.md) | One more reading of `/proc` while a size is slow to rise. Beside another local writer, [a fault can now take half a second, and the store can still be lost](bugs/bug-a-map-lagged-behind-a-read.md). By the code the loss remains if the last writer is asleep in some other call, or the mount may not trace it. |
 | [A store that undid a synced write was lost](bugs/bug-a-store-that-undid-a-synced-write-was-lost.md) | One visit for each read of pages of a file that is open `O_RDWR` and also written through its pages: under `O_SYNC`, or before Linux 6.6. |
 | [A stray notice of a truncation never expired](bugs/bug-a-stray-notice-never-expired.md) | An unseen `ftruncate` that waits behind such a write or allocation can give `ESTALE`, as [one that follows it](bugs/open-truncations-and-locks-of-unseen-callers.md) can. So can one that waits for over a second behind more than eight other calls. |
 | [A sweep after a salvage destroyed moved pieces](bugs/bug-a-sweep-after-a-salvage-destroyed-moved-pieces.md) | Between a salvage and its repair, empty arenas stay, and so do dead pieces on a copy that missed their discard. One optional field in a call between metadata servers. |
 | [A synced append was also published over another node's](bugs/bug-a-synced-append-replaced-another-nodes.md) | Stores that are published with such an append take a publication of their own. |
 | [A synced copy beside a reader went in steps](bugs/bug-a-synced-copy-beside-a-reader-went-in-steps.md) | Such a copy returns a short count after 64 KiB, as it does with no reader, and drops the file's pages twice. |
-| [A synced write further on cleared another node's append](bugs/bug-a-synced-write-cleared-another-nodes-append.md) | Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.4 s at most unless the machine is overloaded. On a log that another node keeps lengthening, [the slowest calls take twice as long](bugs/open-waits-for-a-growing-files-size.md). [A program's zeros can be lost.](bugs/open-stored-zeros-are-lost-beside-a-synced-descriptor.md) |
+| [A synced write further on cleared another node's append](bugs/bug-a-synced-write-cleared-another-nodes-append.md) | Only for a file that is open both `O_RDWR` and with `O_DSYNC`: a read of pages that another node has added waits for the file's lock, for 0.4 s at most unless the machine is overloaded. On a log that another node keeps lengthening, [the slowest calls take twice as long](bugs/bug-waits-for-a-growing-files-size.md). [A program's zeros can be lost.](bugs/bug-stored-zeros-were-lost-beside-a-synced-descriptor.md) |
 | [A synced write into another node's append cleared the rest of it](bugs/bug-a-synced-write-cleared-the-rest-of-an-append.md) | None beyond that fix's. |
 | [A synced write returned before it was published](bugs/bug-a-synced-write-returned-unpublished.md) | Where the mount cannot see the caller's buffers, a long synced write is always published in parts, one transaction each. |
 | [A task ended with status 0 before its output was published](bugs/bug-a-task-ended-well-before-its-output-was-saved.md) | During an outage, such a process takes up to the mount's patience to end, as one with a single thread always did. So does one that crashes in another thread. |
@@ -443,4 +484,4 @@ The wire's protocol number is unchanged. A filesystem of `f7c9a75` can be upgrad
 | [Thousands of waiting calls starved the router that they waited for](bugs/bug-waiting-calls-starved-their-own-router.md) | None known. |
 | [Witnessing overloaded the disks that had made it necessary](bugs/bug-witnessing-overloaded-slow-disks.md) | Format: a metadata server's directory has two more files, `witness.0` and `witness.1`. An older release ignores them, and so remembers the others' marks only as of the newer one's last start. |
 | [Writes at a file's end beside a map cleared another writer's record](bugs/bug-writes-at-the-end-beside-a-map-cleared-a-record.md) | The file's pages are dropped once more after such a write-back. The case's rate changed by less than it varies. |
-| [Zeros over a node's own append were lost](bugs/bug-zeros-over-a-nodes-own-append-were-lost.md) | None known. [Another node's bytes can still come back.](bugs/open-stored-zeros-are-lost-beside-a-synced-descriptor.md) |
+| [Zeros over a node's own append were lost](bugs/bug-zeros-over-a-nodes-own-append-were-lost.md) | None known. [Another node's bytes can still come back.](bugs/bug-stored-zeros-were-lost-beside-a-synced-descriptor.md) |
