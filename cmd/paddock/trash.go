@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -96,7 +97,7 @@ func newTrashListCommand() *cobra.Command {
 		Example: `  paddock trash list /mnt/farm/shows/lantern`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			path, keep, err := findTrash(args[0])
+			path, keep, err := findTrash(command.Context(), args[0])
 			if err != nil {
 				return err
 			}
@@ -159,7 +160,7 @@ It exits with 1 unless all of that is back, and says what is not. If it is inter
 			} else if options.Since, err = parseMoment("since", since); err != nil {
 				return err
 			}
-			path, _, err := findTrash(args[0])
+			path, _, err := findTrash(command.Context(), args[0])
 			if err != nil {
 				return err
 			}
@@ -205,7 +206,7 @@ func parseMoment(flag, text string) (int64, error) {
 }
 
 // findTrash returns a path in the form that package trash needs, and the policy of the nearest directory that exists.
-func findTrash(given string) (path string, keep time.Duration, err error) {
+func findTrash(ctx context.Context, given string) (path string, keep time.Duration, err error) {
 	if path = given; !filepath.IsAbs(given) {
 		working, err := syscall.Getwd()
 		if err != nil {
@@ -216,7 +217,7 @@ func findTrash(given string) (path string, keep time.Duration, err error) {
 		}
 		path = working + "/" + given
 	}
-	path, err = followLinks(path)
+	path, err = followLinks(ctx, path)
 	for dir := path; err == nil; dir = filepath.Dir(dir) {
 		isDir, absence := mount.Trash{}.IsDir(dir)
 		if !errors.Is(absence, syscall.ENOENT) && !errors.Is(absence, syscall.ENOTDIR) {
@@ -237,13 +238,19 @@ const maxLinks = 40
 
 // followLinks resolves an absolute path, even through links to what has been deleted.
 // A link at its very end is not followed if the trash has something of that name, which may be what is wanted.
-func followLinks(path string) (resolved string, _ error) {
+func followLinks(ctx context.Context, path string) (resolved string, _ error) {
 	resolved = "/"
 	for names, links := strings.Split(path, "/"), 0; len(names) > 0; {
-		name, next := names[0], filepath.Join(resolved, names[0])
+		next := filepath.Join(resolved, names[0])
 		names = names[1:]
 		target, err := os.Readlink(next)
-		if err != nil || len(names) == 0 && hasDeleted(resolved, name) {
+		stays := err != nil
+		if !stays && len(names) == 0 {
+			if stays, err = trash.Has(ctx, mount.Trash{}, next); err != nil {
+				return "", err
+			}
+		}
+		if stays {
 			resolved = next
 			continue
 		}
@@ -256,9 +263,4 @@ func followLinks(path string) (resolved string, _ error) {
 		names = append(strings.Split(target, "/"), names...)
 	}
 	return resolved, nil
-}
-
-func hasDeleted(dir, name string) bool {
-	page, err := mount.Trash{}.List(dir, api.ListTrashRequest{Only: name})
-	return err == nil && len(page.Entries) > 0
 }

@@ -59,6 +59,12 @@ func List(ctx context.Context, fs Filesystem, at string, visit func(Entry)) erro
 	return cmp.Or(err, w.omission)
 }
 
+// Has reports whether the user may restore anything that had just this path.
+func Has(ctx context.Context, fs Filesystem, at string) (bool, error) {
+	versions, err := walk{ctx, fs}.versions(at)
+	return len(versions) > 0, err
+}
+
 // A tour is the walk of one List.
 type tour struct {
 	walk
