@@ -238,6 +238,9 @@ func TestARestoreOfStoppedServersChecksEvenThoseThatWereAdded(t *testing.T) {
 				})
 				if flaw == "down" {
 					defer Together(copies, (*Node).Kill)()
+					if _, err := c.restoreTo("", false, Names(copies)...); err == nil || !strings.Contains(err.Error(), copies[1].Name) {
+						c.Fatalf("with no loss accepted, the restore gave %v", err)
+					}
 					if restored, err := c.restoreTo("", true, Names(copies)...); err != nil || len(restored.Awaited) != len(copies) {
 						c.Errorf("the restore gave %+v, %v", restored, err)
 					}
