@@ -60,8 +60,19 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 
 // noteUnkept marks a directory that goes into the trash without what was lately deleted from it. It is empty, so its last change was a delete.
 func (c *Call) noteUnkept(dir node, expires int64) {
-	if emptied := kv.Counter(c.Tx.Get(schema.ChangeTimeKey(dir.id))); emptied != 0 && c.Now-emptied < expires-c.Now {
+	emptied := max(kv.Counter(c.Tx.Get(schema.ChangeTimeKey(dir.id))), dir.TrashState().UnkeptChangeAt)
+	if emptied != 0 && c.Now-emptied < expires-c.Now {
 		dir.noteThinned(emptied, expires)
+	}
+}
+
+// rememberUnkept keeps for noteUnkept what setting a directory's mtime is about to erase.
+func (c *Call) rememberUnkept(dir node) {
+	if dir.TrashState().Keep > 0 {
+		return
+	}
+	if changed := kv.Peek(c.Tx, schema.ChangeTimeKey(dir.id)); kv.IsCounter(changed) {
+		dir.trashState().UnkeptChangeAt = kv.Counter(changed)
 	}
 }
 

@@ -225,3 +225,21 @@ func TestADirectoryThatKeptNothingIsMarkedAsThinned(t *testing.T) {
 		}
 	}
 }
+
+func TestSettingAnMtimeHidesNoEmptyingWithTheTrashOff(t *testing.T) {
+	tr := newTree(t, "scratch/", "scratch/frame", "unused/")
+	tr.keep("", time.Hour)
+	tr.keep("scratch", 0)
+	tr.keep("unused", 0)
+	tr.must(tr.remove("scratch/frame"))
+	for i, dir := range []string{"scratch", "unused"} {
+		for range 2 {
+			do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: tr.resolve(dir), Set: api.SetMtime, Mtime: 1})
+		}
+		tr.must(tr.remove(dir + "/"))
+		request := api.ListTrashRequest{Dir: tr.resolve(""), Via: []api.TrashName{tr.trash("")[i].TrashName}}
+		if got := do(tr, (*Call).ListTrash, request); (got.ThinnedThrough != 0) != (dir == "scratch") {
+			t.Errorf("%s gives %+v", dir, got)
+		}
+	}
+}

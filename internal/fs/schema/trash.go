@@ -38,6 +38,8 @@ type TrashState struct {
 	ExpiredThrough, ExpiredBeside int64
 	// MovedAt is when a directory came under those above it. Its own Guards speak for all the time before.
 	MovedAt int64
+	// UnkeptChangeAt is when a directory's entries last changed with its trash off, if its mtime has been set since.
+	UnkeptChangeAt int64
 }
 
 // A Guard is the permissions that a directory, or one above it, had from one time until another.
@@ -157,7 +159,8 @@ const (
 	TrashServedEvery         = 5 * time.Second
 )
 
-// TrashRenewedAt is when a partition last came back from an outage, a restore or a salvage. It is Undated until most of the servers have told the time.
+// TrashRenewedAt is when a partition last came back from an outage, a restore or a salvage, or knows another to have.
+// It is Undated until most of the servers have told the time.
 const (
 	TrashRenewedAt Counter = "trash renewed at"
 	Undated                = math.MaxInt64
