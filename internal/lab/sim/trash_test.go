@@ -267,3 +267,18 @@ func TestSettingAPolicyWaitsForNoMove(t *testing.T) {
 		c.Must(tasks.Wait())
 	})
 }
+
+func TestOnePartitionsRenewalKeepsTheTrashOfAll(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		const keep = 2 * time.Minute
+		c.setTrash(a, ".", keep)
+		files, last := c.publishEverywhere(a, "shot"), paddock.Partition(c.Shape.Partitions-1)
+		c.Must(a.RemoveAll("."))
+		time.Sleep(keep * 3 / 4)
+		c.Tamper(last, func(tx kv.Tx) { schema.TrashRenewedAt.Set(tx, last, schema.Undated) })
+		time.Sleep(keep / 2)
+		c.expectOutOfTrash(a, files[1:]...)
+		c.Await("the rest has expired", keep, func() bool { return len(c.trashed(a)) == 0 })
+	})
+}

@@ -118,12 +118,9 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition, evic
 		})
 	}
 	agreed := sync.OnceValue(func() int64 {
-		agreed, err := r.agreedTime(ctx)
+		agreed, err := r.expiryTime(ctx, view, p, now)
 		if err != nil {
 			r.trouble(ctx, "expire the trash", err)
-		}
-		if hasBeenOut(view, p, min(agreed, now)) {
-			return 0
 		}
 		return agreed
 	})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -22,6 +24,7 @@ import (
 //
 //   - An entry expires by a time that most of the metadata servers have reached, and is dated by that too.
 //   - Its time begins anew after an outage, or once the clock that dated it has been set back.
+//     A deleted tree lies in many partitions and its restore needs them all, so the outage of one counts for every one.
 //   - It goes early only for a shortage that has lasted, and that dropping it would ease.
 //     Room that is pinned, on an absent server, or on its way back from compaction is no shortage.
 
@@ -143,6 +146,45 @@ func latest(figures []uint64, count int) []uint64 { return figures[max(len(figur
 func hasBeenOut(tx kv.Tx, p paddock.Partition, agreed int64) bool {
 	served := lastServed(tx, p)
 	return served != 0 && agreed-served > int64(outageAfter)
+}
+
+// expiryTime returns the time by which the entries in a view of p, taken at now, may expire. It is zero while a renewal is due.
+func (r *reclaimer) expiryTime(ctx context.Context, view kv.Tx, p paddock.Partition, now int64) (int64, error) {
+	agreed, err := r.agreedTime(ctx)
+	if err != nil {
+		return 0, err
+	}
+	renewed, err := r.latestRenewal(ctx, min(agreed, now))
+	if err != nil || renewed == schema.Undated {
+		return 0, err
+	}
+	if renewed <= schema.TrashRenewedAt.Read(view, p) {
+		return agreed, nil
+	}
+	return 0, r.store.Update(ctx, p, func(tx kv.Tx) error {
+		schema.TrashRenewedAt.Set(tx, p, max(renewed, schema.TrashRenewedAt.Read(tx, p)))
+		return nil
+	})
+}
+
+// latestRenewal reads every partition. It returns Undated if one has yet to date its own.
+func (r *reclaimer) latestRenewal(ctx context.Context, agreed int64) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, trashRest)
+	defer cancel()
+	var reading errgroup.Group
+	renewals := make([]int64, r.store.Partitions())
+	for p := range paddock.Partition(len(renewals)) {
+		reading.Go(func() error {
+			return r.store.View(ctx, p, func(tx kv.Tx) error {
+				if renewals[p] = schema.TrashRenewedAt.Read(tx, p); hasBeenOut(tx, p, agreed) {
+					renewals[p] = schema.Undated
+				}
+				return nil
+			})
+		})
+	}
+	err := reading.Wait()
+	return slices.Max(renewals), err
 }
 
 // lastServed returns zero for a partition that has had no trash.
