@@ -143,6 +143,8 @@ type Attr struct {
 	Name   string
 	// HandedOver is as in schema.Inode.
 	HandedOver bool
+	// WasLinked is as in schema.Inode.
+	WasLinked bool
 }
 
 // IsDir reports whether the inode is a directory.

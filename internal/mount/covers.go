@@ -103,7 +103,7 @@ func (fs *filesystem) spareCovers(r *request, at place, attr *api.Attr, err erro
 	case cs.isBusy(at):
 		return errTryAgain
 	case had == found || err != nil && !errors.Is(err, syscall.ENOENT):
-	case had != 0 && fs.wasCovered(had, at) && fs.exists(r.ctx, alias{inode: had}) && fs.bears(at):
+	case had != 0 && fs.wasCovered(had, at) && fs.canFollow(r.ctx, had) && fs.bears(at):
 		return fs.carry(&carriage{had, at, place{lobbyNode, fmt.Sprint("file", uint64(had))}})
 	case known && fs.hasLeftCover(r, attr, from):
 		return fs.carry(&carriage{found, from, at})
@@ -119,9 +119,21 @@ func (fs *filesystem) wasCovered(file paddock.Inode, at place) bool {
 	return fs.submounts.covers.wasCarried(file) || known && slices.Contains(fs.submounts.mounts.Lately(fs.number), parent+"/"+at.name)
 }
 
-// hasLeftCover asks a server only about a covered name. The names of a hard link may be used in turn, so a recent look must do for those.
+// hasSoleName reports whether only a rename can have changed the file's name. A mount must never go to another hard link.
+func hasSoleName(file *api.Attr) bool { return file.Links == 1 && !file.WasLinked }
+
+// canFollow reports whether a look-up may yet fetch the file from the lobby. In doubt it may.
+func (fs *filesystem) canFollow(ctx context.Context, file paddock.Inode) bool {
+	attr, err := fs.client.GetAttr(ctx, file)
+	if err != nil {
+		return !errors.Is(err, syscall.ESTALE)
+	}
+	return hasSoleName(&attr)
+}
+
+// hasLeftCover is for a file that has been found under another name than from.
 func (fs *filesystem) hasLeftCover(r *request, file *api.Attr, from place) bool {
-	if file.Links > 1 && !fs.wasCovered(file.Inode, from) {
+	if !hasSoleName(file) {
 		return false
 	}
 	if cs := &fs.submounts.covers; !fs.bears(from) {
@@ -130,11 +142,7 @@ func (fs *filesystem) hasLeftCover(r *request, file *api.Attr, from place) bool 
 		}
 		return false
 	}
-	if from.parent == lobbyNode || file.Links == 1 {
-		return true
-	}
-	there, err := fs.client.Walk(r.ctx, r.caller, fs.nodes.inode(from.parent), from.name)
-	return err == nil && there.Inode != file.Inode || errors.Is(err, syscall.ENOENT)
+	return true
 }
 
 // carry returns errTryAgain once the porter is done, or waits for a lock. It returns nil if the file cannot be moved.
@@ -236,7 +244,7 @@ func (fs *filesystem) sweepCovers(ctx context.Context) {
 	cs := &fs.submounts.covers
 	for key := range cs.delivered.Range {
 		at, known := cs.nameOf(key.(paddock.Inode))
-		if file := (alias{inode: key.(paddock.Inode), place: at}); !known || at.parent == lobbyNode && !fs.exists(ctx, file) && fs.evict(file) {
+		if file := (alias{inode: key.(paddock.Inode), place: at}); !known || at.parent == lobbyNode && !fs.canFollow(ctx, file.inode) && fs.evict(file) {
 			cs.delivered.Delete(key)
 		}
 	}

@@ -18,6 +18,8 @@ func TestWhatIsMountedOnAFileFollowsAnotherMountsRename(t *testing.T) {
 		"in its directory":        `mv "$there/key" "$there/spare"; reads spare cover; reads key "No such"; reads spare cover; reads "$there/spare" secret`,
 		"to another":              `mv "$there/key" "$there/old"; reads old/key cover`,
 		"but not to a hard link":  `ln "$there/key" "$there/spare"; reads spare secret; reads key cover`,
+		"nor to one that is left": `ln "$there/key" "$there/spare"; reads key cover; rm "$there/key"; reads spare secret; reads key "No such"`,
+		"nor to a backup":         `ln "$there/key" "$there/spare"; sed -i s/secret/new/ "$there/key"; reads spare secret; reads key new`,
 		"and goes with that file": `rm "$there/key"; reads key "No such"`,
 	} {
 		t.Run(name, func(t *testing.T) {

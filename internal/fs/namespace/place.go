@@ -98,6 +98,7 @@ func (c *Call) attach(p place, n node) {
 func (c *Call) detach(p place, n node) {
 	c.Tx.Delete(schema.EntryKey(p.dir.id, p.name))
 	n.Links = slices.DeleteFunc(n.Links, func(l schema.Link) bool { return l == schema.Link{Dir: p.dir.id, Name: p.name} })
+	n.WasLinked = n.WasLinked || len(n.Links) > 0
 	if n.IsDir() {
 		c.Tx.Add(schema.SubdirectoriesKey(p.dir.id), -1)
 	}

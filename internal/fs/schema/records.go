@@ -59,6 +59,8 @@ type Inode struct {
 	WriterUnmapped bool
 	// Maker made the file in order to write it, and has neither done so nor closed it. Otherwise it is 0.
 	Maker paddock.Epoch
+	// WasLinked says that it has lost one name while it had another, so a new name need not be an old one renamed.
+	WasLinked bool
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
