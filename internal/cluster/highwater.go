@@ -13,7 +13,7 @@ import (
 type HighWater struct {
 	Founding, Incarnation, Mark uint64
 	Backup                      uint64
-	Removed, Unbroken           bool
+	Removed, Unbroken, Late     bool
 }
 
 // HighWaterPath is outside the server's data, because the note must outlast that disk's being put back, or failing to mount.
@@ -24,7 +24,7 @@ func (c *Config) HighWater(name string) HighWater {
 	text, err := os.ReadFile(c.HighWaterPath(name))
 	var filesystem string
 	var note HighWater
-	fields, _ := fmt.Sscan(string(text), &filesystem, &note.Founding, &note.Incarnation, &note.Mark, &note.Backup, &note.Removed, &note.Unbroken)
+	fields, _ := fmt.Sscan(string(text), &filesystem, &note.Founding, &note.Incarnation, &note.Mark, &note.Backup, &note.Removed, &note.Unbroken, &note.Late)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || filesystem != "" && filesystem != c.Filesystem:
 		return HighWater{}
@@ -37,7 +37,7 @@ func (c *Config) HighWater(name string) HighWater {
 // NoteHighWater replaces the named server's note, and syncs it.
 func (c *Config) NoteHighWater(name string, note HighWater) error {
 	path := c.HighWaterPath(name)
-	text := fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken)
+	text := fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t %t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken, note.Late)
 	if overwrite(path, text) {
 		return nil
 	}

@@ -37,6 +37,11 @@ func (n *node) fillNote(w *HighWater) {
 	w.Founding, w.Incarnation, w.Mark = uint64(n.Origin()), n.incarnation.Load(), n.mark.Load()
 }
 
+// noteLateness comes before a start's first mark, after which a new machine's note would look like an old one's.
+func (n *node) noteLateness(hasHistory bool) {
+	n.changeNote(func(w *HighWater) { w.Late = (w.Late || w.Mark == 0 && hasHistory) && n.order.restore == nil })
+}
+
 func (h *Host) changeNote(change func(*HighWater)) {
 	h.noting.Lock()
 	defer h.noting.Unlock()

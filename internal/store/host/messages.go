@@ -194,6 +194,8 @@ type HighWater struct {
 	Removed bool
 	// Unbroken says that the server ran from the backup's beginning to its end, or that an operator has gone back to it.
 	Unbroken bool
+	// Late says that the note was begun after the filesystem, and has seen no restore. What else is kept beside it may have come from old disks.
+	Late bool
 }
 
 type foundRequest struct{ Founding uint64 }
