@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/client/trash"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 func (c *Cluster) expectOutOfTrash(m *Mount, names ...string) {
@@ -116,6 +117,38 @@ func TestTheTrashOutlastsAStoppedFarmAndThenExpires(t *testing.T) {
 			time.Sleep(keep / 3)
 			c.expectOutOfTrash(a, files[1:]...)
 			c.Await("the rest has expired", keep, func() bool { return len(c.trashed(a)) == 0 })
+		})
+	}
+}
+
+func TestADeleteGivesUpNoServerThatHasTheOnlyCopyOfATrashedFile(t *testing.T) {
+	t.Parallel()
+	for _, isForced := range []bool{false, true} {
+		scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+			c.setTrash(a, ".", time.Hour)
+			c.publish(a, "first")
+			copies := c.copiesOf(a, "first")
+			putBack := copies[1].BackUp()
+			c.publish(a, "frame")
+			c.Must(a.Unmount())
+			time.Sleep(5 * time.Second) // for the arena to be taken back
+			bringBack := copies[0].Kill()
+			restart := copies[1].Kill()
+			putBack()
+			restart()
+			c.Must(c.setState(copies[0].Name, schema.Removing))
+			time.Sleep(30 * time.Second)
+			c.Must(b.Unlink("frame"))
+			copies[1].Kill()() // so that it is proved for its own sake too
+			time.Sleep(30 * time.Second)
+			c.expectStillNeeded(copies[0])
+			if isForced {
+				c.Must(c.setState(copies[0].Name, schema.Abandoned))
+				c.awaitForgotten(copies[0], time.Minute)
+			} else {
+				bringBack()
+				c.expectOutOfTrash(b, "frame")
+			}
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Proof struct {
 	Stray string
 	// Away says that a server which cannot be asked is about to be done without.
 	Away bool
+	// Awaited, if set, names a server that is down, and may have what the listed copies lack.
+	Awaited string
 	// Undisturbed says that the arena's tenure began on the present run of every listed copy, so that
 	// what is yet to be published needs no proof, and its writer can be left alone.
 	Undisturbed bool
@@ -67,6 +70,11 @@ func (p *pass) prove(id paddock.ArenaID, record *schema.Arena, proof Proof) erro
 	}
 	if len(names) == 0 {
 		return errors.New("none of its listed copies can be read")
+	}
+	for _, name := range record.Missed {
+		if m := p.member(name); !m.up && m.record.State != schema.Abandoned {
+			proof.Awaited = cmp.Or(proof.Awaited, m.name)
+		}
 	}
 	proof.Arena, proof.Record = id, record
 	outcome := p.askPieces(proof)

@@ -156,7 +156,8 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 		excused = true // likewise, once its whole arena was dropped; fsck will name the file
 	}
 	// To delete a file as advised is to give it up, since the trash cannot be emptied by hand.
-	isGivenUp := s.deleted && r.calledLost.Contains(s.owner.Inode)
+	// But any user can delete, and restore, so that gives up no server which may have the file.
+	isGivenUp := s.deleted && r.calledLost.Contains(s.owner.Inode) && proof.Awaited == ""
 	excused = excused || isGivenUp
 	for _, f := range flaws {
 		// The piece may have been given up over a read error, on the server that is now away.
@@ -180,6 +181,9 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	}
 	if s.owner.Origins != "" {
 		return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or run "paddock fsck --repair", which looks where it was before compaction`, s.path, arena.ErrUnmendable)
+	}
+	if s.deleted && proof.Awaited != "" {
+		return fmt.Errorf(`%q, in the trash: %w without %s; bring that back, or give it up with "paddock block remove --force"`, s.path, arena.ErrUnmendable, proof.Awaited)
 	}
 	if s.deleted {
 		return fmt.Errorf(`%q, in the trash: %w, since no server that is up has a sound one; bring back the disk that does, or give it up with "paddock fsck --repair --verify-data"`, s.path, arena.ErrUnmendable)
