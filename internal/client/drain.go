@@ -66,7 +66,12 @@ func (d *draft) publishThrough(owed uint64) error {
 		if parts := d.partsSoFar(); parts != seen {
 			seen, since = parts, time.Now()
 		}
-		return time.Since(since) > publishAfter && d.life.delegations.IsWaiting() && d.cutBefore(open)
+		if time.Since(since) <= publishAfter || !d.life.delegations.IsWaiting() {
+			return false
+		}
+		d.writing <- struct{}{}
+		defer func() { <-d.writing }()
+		return d.cutBefore(open)
 	})
 	if err != nil {
 		return err
@@ -74,11 +79,9 @@ func (d *draft) publishThrough(owed uint64) error {
 	return d.publishCut()
 }
 
-// cutBefore puts the open call's bytes last, and makes a cut before them. It reports whether it could.
+// cutBefore puts the open call's bytes last, and makes a cut before them. It reports whether it could. It needs d.writing.
 func (d *draft) cutBefore(call *Call) bool {
 	f := d.file
-	d.writing <- struct{}{}
-	defer func() { <-d.writing }()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if d.call != call || d.err != nil {

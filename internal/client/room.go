@@ -25,7 +25,7 @@ type admission struct {
 func (d *draft) accept(ctx context.Context, part Part) error {
 	admitted, err := d.admit(ctx, &part)
 	if err != nil {
-		return d.refuse(&part, err)
+		return d.refuse(ctx, &part, err)
 	}
 	if err := d.beginPart(&part); err != nil {
 		d.life.writer.Release(admitted.room)
@@ -79,16 +79,20 @@ func (d *draft) checkPartition(ctx context.Context) error {
 }
 
 // refuse leaves the calls that came before the part in the draft, unless some of its own call has taken effect.
-func (d *draft) refuse(part *Part, cause error) error {
+// Then the draft fails, but on full disks those calls are published first.
+func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
 	cause = cmp.Or(d.life.ended(), cause)
 	d.file.mu.Lock()
 	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
 	continues := open != nil && !cutShort && !(part.Counted && errors.Is(cause, syscall.ENOSPC)) && !open.Returned()
-	if continues || part.Exposed {
-		return d.abandon(cause)
+	if !continues && !part.Exposed {
+		return cause
 	}
-	return cause
+	if continues && errors.Is(cause, syscall.ENOSPC) && d.cutBefore(open) {
+		_ = d.await(ctx, d.publishCut) // if that fails, they are lost with the rest
+	}
+	return d.abandon(cause)
 }
 
 // adopt gives the draft what its part was admitted with.

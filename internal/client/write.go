@@ -19,6 +19,8 @@ const (
 	// No write(2) is long enough to bring a draft to overfullPieces. It gets there
 	// only if the ends of its calls cannot be told, and is then published regardless.
 	overfullPieces = api.MaxWrites - 2
+	// A call that begins with longPartBytes shares no piece with earlier ones, so that they can be published without it.
+	longPartBytes = 1000 << 10
 )
 
 // A Part is some or all of the bytes of one write(2). The kernel hands over a
@@ -190,6 +192,9 @@ func (d *draft) beginPart(part *Part) error {
 	}
 	if d.call == nil {
 		d.callBytes = 0
+		if part.Call != nil && len(part.Data) >= longPartBytes {
+			d.send(d.closeTail())
+		}
 	}
 	d.callBytes += len(part.Data)
 	d.parts++
