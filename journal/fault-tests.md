@@ -142,3 +142,19 @@ Under emulated Linux 6.1, `render-load-gets-right-answers` did not end in its 30
 ## A false "delegated twice"
 
 Seed 520801877991062 failed 8 runs of 64. A mount that had given up its epoch was lent a shared delegation which rests on its cache, and of which the servers know nothing. They still listed the epoch as live, so the check took it for a grant. The check now leaves out the shared delegations of a held mount, and the seed passed 160 runs of 160. What such a mount reads is judged as before.
+A second reader found the new check slightly looser, for that reason alone.
+
+## Tests that changed with format 4
+
+A second reader checked each of these, but for the last.
+
+| Test | Change, and verdict |
+|---|---|
+| `backup-of-block-servers-in-turn-keeps-old-files` | Replaced. As strict: it fails without `backup begin`. |
+| `TestTheTrashOutlastsTheRoomThatASlowBackupTakes` | It plants the backup's part, since the call that it held up is gone. **Narrower:** neither it nor its case now has a slow `begin`. |
+| Two cases and a test that restore while the only copies are down | They pass `--accept-loss`, since the restore now refuses. The reader missed a check of that refusal, which was added. |
+| `TestASalvageOfACutOffServer…` | New. Its cut was one-way, and it failed twice in CI on another refusal. The same assertions, with a cut both ways. |
+| `squashed-root-is-told-no-without-ptrace` | It accepts that the mount is refused, and so no longer checks `access`. |
+| Two NFS cases, and the transcripts of `vfs` | The former no longer end Ganesha's grace, which the recipe now does. The latter have three more events. |
+
+An independent record at `113656f` failed both of its seeds, 77101 and 77102, and 66103 failed at `6b2c207`. The first two had only `EIO` on healthy mounts, after the death of a node that held a map. [Some of those are gone](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md); the rest are how a map's users hear of it. 66103 also had `SIGBUS`, and a follower that saw part of a write.
