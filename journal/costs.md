@@ -20,6 +20,7 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [`backup end` exited with 0 though every copy of some data had gone missing](bugs/bug-a-backup-ended-well-without-its-disks.md) | It also exits with 1 if those disks had been copied in time. |
 | [A backup waited for a hung disk](bugs/bug-a-backup-waited-for-a-hung-disk.md) | None. |
 | [The room that a backup took emptied the trash](bugs/bug-a-backups-room-emptied-the-trash.md) | A backup needs that much more room on most replicas. While a server is full, each leader makes two more calls a second. |
+| [A bind mount jumped to another hard link](bugs/bug-a-bind-mount-jumped-to-another-hard-link.md) | One byte in each inode's record and attributes. What is mounted on a file that has ever had two names is detached when another node renames it. |
 | [A mount that lived on by a bind could not follow a move](bugs/bug-a-bound-mount-could-not-follow-a-move.md) | Such a mount reads the mount tables for each of those walks. A directory that is moved out of every bind still gives `ESTALE`. |
 | [A whole backup of a busy farm of format 2 was refused](bugs/bug-a-busy-backup-of-format-2-was-refused.md) | None. |
 | [A chmod over NFS narrowed an ACL](bugs/bug-a-chmod-over-nfs-narrowed-an-acl.md) | Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a file that was written over NFS in the last 5 s is taken as part of a copy, and can still narrow what it inherited. |
@@ -32,6 +33,8 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [A dead server kept an empty disk from being refilled from a third copy](bugs/bug-a-dead-server-held-up-a-refill.md) | Each pass of the healer compares those copies' ranges again until the dead server is back or removed. |
 | [A node's death killed the healthy users of a map](bugs/bug-a-death-killed-the-healthy-users-of-a-map.md) | An unlock or a shared lock of a mapped file compares its loaded pages, and publishes if there were stores. So SQLite publishes its log at each commit, whatever `synchronous` says. Two fields in the inode's record, and three in messages. Where a file's users take turns by locks, nobody else is told of an unsynced store that a dead node made under no lock. |
 | [A very deep tree stopped the trash's commands](bugs/bug-a-deep-tree-stopped-the-trash.md) | Paths of over 2,048 bytes need `/proc`. |
+| [A delete into the trash gave up the server that had the only copy](bugs/bug-a-delete-gave-up-a-lost-server.md) | The removal, and backups, wait for the server, for `--force`, or for the trash to expire. |
+| [A deleted shot expired while one of its partitions was down](bugs/bug-a-deleted-shot-expired-in-one-partitions-outage.md) | Nothing expires while any partition is down, and one outage renews the whole trash. It still gives way for room. A pass that finds something due makes one read in each partition. `list` shows an entry's old expiry until then. A partition that has never had trash notes no outage, so it holds the expiry only while it is down. |
 | [A descriptor missed a file's first ACL](bugs/bug-a-descriptor-missed-a-first-acl.md) | A notice for each open of a directory and each check of another user's file. The next `stat` of it makes a request. |
 | [A rebuild that did not fit kept its server full for good](bugs/bug-a-failed-rebuild-kept-its-room.md) | Discards are tried on a lost server until its arenas are proved, and not only until they are rebuilt. |
 | [A fenced node's failed task blocked its rerun](bugs/bug-a-fenced-nodes-failed-task-blocked-its-rerun.md) | A failed close reads a few more files in `/proc`. A fenced writer that ignores the error of its own `close` is not reported, whatever its children do. |
@@ -60,6 +63,7 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [A read from another mount missed its map](bugs/bug-a-read-from-another-mount-missed-its-map.md) | One `fcntl` for each read. While any mount of a machine has such a map, each read on the others looks in `/proc`. |
 | [A reader's close kept its lock](bugs/bug-a-readers-close-kept-its-lock.md) | One more request to the mount, and none to a server, for each close of a read-only file. So while the mount itself is paused, a reader's close, exit or exec waits for it, as a writer's does. |
 | [A reader's new size hid what an unseen call meant](bugs/bug-a-readers-size-hid-what-a-call-meant.md) | An unseen write over bytes that another node has just added can give `ESTALE` once, if another thread has read them. |
+| [A refused long write dropped earlier ones](bugs/bug-a-refused-long-write-dropped-earlier-ones.md) | Up to one more extent for each write of 1 MiB or more. |
 | [A short write that found no room dropped the writes before it](bugs/bug-a-refused-short-write-dropped-earlier-ones.md) | None. |
 | [A rejoin blamed idle and new tasks](bugs/bug-a-rejoin-blamed-idle-and-new-tasks.md) | Ten looks a second at the other mounts, until they have answered. |
 | [`block remove` left files on bare mount points alone](bugs/bug-a-removal-left-files-on-mount-points.md) | Such a removal waits until one of the disks is mounted, or for `--force`. |
@@ -69,10 +73,12 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [A restore brought back a revoked credential](bugs/bug-a-restore-brought-back-a-revoked-credential.md) | One more small file for each metadata server. |
 | [A restore expired the backup's trash](bugs/bug-a-restore-expired-the-trash.md) | After a restore, entries stay up to twice as long. A directory's record has one more field. |
 | [A restore filled the metadata disks](bugs/bug-a-restore-filled-the-metadata-disks.md) | A restore to a backup leaves no trace of the metadata that the disks had after it began. |
+| [`trash restore` followed a link that had taken a deleted directory's name](bugs/bug-a-restore-followed-a-link-that-took-a-deleted-name.md) | A path that ends in a link takes one more request for each directory above it. |
 | [A restore freed files that had moved on later disks](bugs/bug-a-restore-freed-files-that-had-moved-on-later-disks.md) | One stored counter for each block server, and one more transaction for each server in a sweep. |
 | [`trash restore` exited with 0 for a tree whose scratch directory came back empty](bugs/bug-a-restore-kept-quiet-about-scratch.md) | A directory without a policy is named even if all that it had was directories with their own. |
 | [`trash restore` kept quiet about two kinds of gap](bugs/bug-a-restore-kept-quiet-about-two-gaps.md) | Expiries write a directory's record up to 16 times in each length of its policy. Where files are deleted all the time, a restore without `--since` exits with 1. |
 | [A restore of crashed servers went back unasked](bugs/bug-a-restore-of-crashed-servers-went-back-unasked.md) | Some copies of running servers now need `--to backup`. |
+| [A restore of stopped servers' copies on new machines forgot revocations](bugs/bug-a-restore-of-stopped-copies-on-new-machines-forgot-revocations.md) | Once every metadata server's machine has been replaced, the next restore needs the authority, even if its backup is later. |
 | [A restore on new machines forgot later revocations, in silence](bugs/bug-a-restore-on-new-machines-forgot-revocations.md) | Such a restore can no longer be run just anywhere. |
 | [A restore exited with 0 without having seen every file](bugs/bug-a-restore-read-only-a-sample.md) | A restore reads one copy of all data before anything is served, which takes hours on full disks. Block servers hold a second index in memory meanwhile. `backup begin` reads no data any more. |
 | [A restore took an earlier night's metadata](bugs/bug-a-restore-took-an-earlier-nights-metadata.md) | The manifest and the protocol grew. A restore reads the saved partitions twice, and needs block servers. `begin` scans the arenas twice, and each block server reads its journal and 64 MiB. |
@@ -104,6 +110,7 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [An estimate of room raced with compactions](bugs/bug-an-estimate-of-room-raced-with-compactions.md) | Each estimate looks at every table's bounds. |
 | [An exec waited for its own close](bugs/bug-an-exec-waited-for-its-own-close.md) | One more reading of `/proc` for a close that fails, or may have stores to fetch. |
 | [An index told of a dropped log](bugs/bug-an-index-told-of-a-dropped-log.md) | The mount cannot know which map tells of which file. Such a loss makes the users of every database that is being used on that node open it again. |
+| [`trash restore` kept quiet about a scratch directory that `rsync` had emptied](bugs/bug-an-mtime-hid-that-scratch-was-emptied.md) | The record of such a directory grows by some 30 bytes. |
 | [An NFS listing failed beside a rename](bugs/bug-an-nfs-listing-failed-beside-a-rename.md) | None. |
 | [An NFS lock was reclaimed after another node had held it](bugs/bug-an-nfs-lock-was-reclaimed-after-another-holder.md) | No lock outlasts a restart of the NFS server. |
 | [The kernel judged by an old mode on a mount without handles](bugs/bug-an-old-mode-bound-a-mount-without-handles.md) | One more thread after another node's `chmod`, on such mounts. A directory that the mount's user can reach in neither way is still exposed. |
