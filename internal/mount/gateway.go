@@ -26,14 +26,14 @@ const nfsThreads = 512
 
 // A gateway remembers what that server is in the middle of.
 type gateway struct {
-	// copied has the files that it made, and that have had no chmod yet.
-	copied *lru.Cache[paddock.Inode, struct{}]
+	// copied has the files that it made, and that have had no chmod yet, with when it last wrote each.
+	copied *lru.Cache[paddock.Inode, time.Time]
 	// listed has the entries that each thread of root's was last given.
 	listed *lru.Cache[proc.Thread, listedPart]
 }
 
 func newGateway() gateway {
-	copied, _ := lru.New[paddock.Inode, struct{}](recentFiles) // fails only for a size below 1
+	copied, _ := lru.New[paddock.Inode, time.Time](recentFiles) // fails only for a size below 1
 	listed, _ := lru.New[proc.Thread, listedPart](nfsThreads)
 	return gateway{copied, listed}
 }
@@ -50,13 +50,25 @@ func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, ou
 // isNFSServers reports whether that server asks as root, for a user whom it does not name.
 func (r *request) isNFSServers() bool { return r.caller.UID == 0 && r.thread().Program() == nfsServer }
 
-// copyPause is how long after a new file's last write a chmod still counts as part of making it.
+// copyPause is the longest gap between that server's calls while it makes one file.
 const copyPause = 5 * time.Second
 
 // noteCreated lets a file that is copied over NFS be given its mode afterwards, as it could have been by the create.
 func (fs *filesystem) noteCreated(r *request, attr api.Attr) {
 	if shown, _ := access.Folded(&attr); shown != attr.Mode && r.thread().Program() == nfsServer {
-		fs.gateway.copied.Add(attr.Inode, struct{}{})
+		fs.gateway.copied.Add(attr.Inode, time.Now())
+	}
+}
+
+// isCopying reports whether that server was still making the request's file when the request came.
+func (g gateway) isCopying(r *request) bool {
+	last, made := g.copied.Peek(r.inode)
+	return made && r.ctx.began.Sub(last) < copyPause
+}
+
+func (g gateway) noteWritten(r *request) {
+	if g.isCopying(r) && r.thread().Program() == nfsServer {
+		g.copied.Add(r.inode, time.Now())
 	}
 }
 
@@ -72,10 +84,11 @@ func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
 		return nil
 	}
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
-	if err != nil || fs.gateway.copied.Remove(r.inode) && time.Since(time.Unix(0, attr.Ctime)) < copyPause {
+	if err != nil {
 		return err
 	}
-	return access.ChmodFolded(&attr, change.Mode)
+	defer fs.gateway.copied.Remove(r.inode)
+	return access.ChmodFolded(&attr, change.Mode, fs.gateway.isCopying(r))
 }
 
 // checkNFSLink stands in for the servers' check, which root passes.

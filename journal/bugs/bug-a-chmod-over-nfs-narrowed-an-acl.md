@@ -10,4 +10,4 @@
 
 **Test.** `nfs-chmod-spares-the-acl`, `nfs-chmod-shuts-out-a-named-user`, `TestAModeThatIsSentBackDropsNoRightUnseen`.
 
-**Cost.** Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a file that was written over NFS in the last 5 s is taken as part of a copy, and can still narrow what it inherited.
+**Cost.** Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a new file [can still narrow what it inherited](bug-a-chmod-over-nfs-was-taken-for-a-copy.md).

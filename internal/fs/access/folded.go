@@ -33,10 +33,27 @@ func Folded(a *api.Attr) (mode, gid uint32) {
 }
 
 // ChmodFolded refuses a mode that would take away rights which its sender was not shown, unless it plainly shuts out all but the owner.
-func ChmodFolded(a *api.Attr, permissions uint32) error {
-	const shared = syscall.S_IRWXG | syscall.S_IRWXO
-	shown, _ := Folded(a)
+// One that ends the copy of a new file may do so too, unless it could be "chmod +x" of the mode that was shown.
+func ChmodFolded(a *api.Attr, permissions uint32, endsCopy bool) error {
+	const shared, execute = syscall.S_IRWXG | syscall.S_IRWXO, 0o111
+	shown, gid := Folded(a)
+	if mayGrantGroup(a, permissions, gid) {
+		return syscall.EPERM
+	}
+	changed := (shown ^ permissions) & 0o777
+	if addsExecute := changed != 0 && changed == changed&permissions&execute; endsCopy && !addsExecute {
+		return nil
+	}
 	return allow(a.Mode&^shown&^permissions == 0 || permissions&shared == 0 && shown&shared != 0, syscall.EPERM)
+}
+
+// mayGrantGroup reports whether the server has let a setgid bit pass for a member of another group than the inode's own.
+// A file's old bit counts too, since it takes effect only once the group may execute.
+func mayGrantGroup(a *api.Attr, permissions, shownGID uint32) bool {
+	if a.IsDir() {
+		permissions &^= a.Mode
+	}
+	return permissions&syscall.S_ISGID != 0 && shownGID != a.GID && shownGID != NoID && a.UID != root
 }
 
 // LinkFolded is Link for each user whom the server may have let add a name to dir.

@@ -24,8 +24,8 @@ func TestAModeThatIsSentBackDropsNoRightUnseen(t *testing.T) {
 		{beside, 0o660, 0o640, 0o600, nil},
 	} {
 		a := &api.Attr{Mode: c.mode, UID: 2000, GID: 100, ACL: c.list}
-		if shown, _ := Folded(a); shown != c.shown || ChmodFolded(a, c.sent) != c.want {
-			t.Errorf("%o shows as %o, and chmod %o gives %v", c.mode, shown, c.sent, ChmodFolded(a, c.sent))
+		if shown, _ := Folded(a); shown != c.shown || ChmodFolded(a, c.sent, false) != c.want {
+			t.Errorf("%o shows as %o, and chmod %o gives %v", c.mode, shown, c.sent, ChmodFolded(a, c.sent, false))
 		}
 	}
 }
@@ -44,6 +44,36 @@ func TestALinkForAnUnknownUserNeedsTheRightOfEachWriter(t *testing.T) {
 		file := &api.Attr{Mode: syscall.S_IFREG | c.file, UID: 2000, GID: 100}
 		if err := LinkFolded(file, &api.Attr{Mode: syscall.S_IFDIR | c.dir, UID: c.dirOwner, GID: 100}); err != c.want {
 			t.Errorf("%o into %o of user %d gives %v", c.file, c.dir, c.dirOwner, err)
+		}
+	}
+}
+
+func TestACopyMayNarrowTheMaskUnlessItOnlyAddsExecuteBits(t *testing.T) {
+	a := &api.Attr{Mode: 0o660, UID: 2000, GID: 100, ACL: acl.Encode(entry(acl.User, 2001, 6), entry(acl.OwningGroup, 0, 4))}
+	for sent, want := range map[uint32]error{0o640: nil, 0o644: nil, 0o440: nil, 0o770: nil, 0o740: syscall.EPERM, 0o751: syscall.EPERM} {
+		if err := ChmodFolded(a, sent, true); err != want {
+			t.Errorf("chmod %o gives %v", sent, err)
+		}
+	}
+}
+
+func TestAMemberOfTheShownGroupCannotGrantTheRealOne(t *testing.T) {
+	const file, dir = syscall.S_IFREG, syscall.S_IFDIR
+	list := acl.Encode(entry(acl.OwningGroup, 0, 0), entry(acl.Group, 300, 7))
+	for _, c := range []struct {
+		mode, gid uint32
+		want      error
+	}{
+		{file | 0o770, 400, syscall.EPERM},
+		{file | 0o2660, 400, syscall.EPERM},
+		{dir | 0o770, 400, syscall.EPERM},
+		{dir | 0o2770, 400, nil},
+		{file | 0o770, 300, nil},
+	} {
+		for _, endsCopy := range []bool{false, true} {
+			if err := ChmodFolded(&api.Attr{Mode: c.mode, UID: 2000, GID: c.gid, ACL: list}, 0o2770, endsCopy); err != c.want {
+				t.Errorf("chmod 2770 of %o in group %d gives %v", c.mode, c.gid, err)
+			}
 		}
 	}
 }
