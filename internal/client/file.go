@@ -26,8 +26,8 @@ type file struct {
 	drops atomic.Uint64
 	// reopened says that the latest open found the map that an earlier one had left.
 	reopened atomic.Bool
-	// takesTurns says that a user here has done more than keep one shared lock. A record's HandedOver may be from earlier users.
-	takesTurns atomic.Bool
+	// turnTakers counts the lockers that take turns. A record's HandedOver may be from earlier ones.
+	turnTakers atomic.Int32
 	runs       runs
 	// storesInKernel says that the latest unlock could not take them all. See NoteStores.
 	storesInKernel atomic.Bool

@@ -38,6 +38,8 @@ type locker struct {
 	withholds atomic.Bool
 	// betweenTurns says that its latest change was an unlock, which left it no exclusive lock.
 	betweenTurns atomic.Bool
+	// takesTurns says that it has done more than keep one shared lock, since it last held none.
+	takesTurns atomic.Bool
 
 	// turn holds a value while a change is under way, and guards retired, failed and heldSince.
 	turn      chan struct{}
@@ -240,8 +242,8 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 		l.hold(l.holding.without(lock))
 	}
 	if err == nil {
-		if unlock && !l.retired || !unlock && (lock.Exclusive || len(l.holding.without(lock)) > 0) {
-			l.file.takesTurns.Store(true)
+		if (!unlock && lock.Exclusive || len(l.holding.without(lock)) > 0) && !l.takesTurns.Swap(true) {
+			l.file.turnTakers.Add(1)
 		}
 		l.betweenTurns.Store(unlock && !slices.ContainsFunc(l.holding.get(), func(r byteRange) bool { return r.exclusive }))
 	}

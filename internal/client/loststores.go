@@ -68,7 +68,7 @@ func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
 	return errLostStores
 }
 
-func (f *file) isHandedOver(attr *api.Attr) bool { return attr.HandedOver && f.takesTurns.Load() }
+func (f *file) isHandedOver(attr *api.Attr) bool { return attr.HandedOver && f.turnTakers.Load() > 0 }
 
 // holdersMayGoOn reports whether none can be in a turn that misses stores, its own or the last holder's.
 func (f *file) holdersMayGoOn(handedOver bool) bool {

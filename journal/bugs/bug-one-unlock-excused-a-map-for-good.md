@@ -6,8 +6,9 @@
 
 **Cause.** The file's record says that its users take turns, and nothing took that back when they had gone.
 
-**Fix.** A mount believes it only if a user of its own has, since the file was opened there, unlocked it, locked it exclusively, or taken a second lock.
+**Fix.** A mount believes it only while a user of its own holds locks, and has had an exclusive or a second one among them.
+Our first form remembered any unlock until the file was closed. A second independent test had the program that set the map up stay on.
 
-**Test.** The case `once-unlocked-map-tells-of-lost-stores`.
+**Test.** The cases `once-unlocked-map-tells-of-lost-stores` and `maker-of-a-map-hears-of-lost-stores`.
 
-**Cost.** A node's very first turn, under one shared lock, is taken for a lock that is only kept. It gets `SIGBUS` if stores are lost meanwhile.
+**Cost.** A turn under one shared lock is taken for a lock that is only kept. It gets `SIGBUS` if stores are lost meanwhile.

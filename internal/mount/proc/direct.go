@@ -52,14 +52,22 @@ func (ms Maps) PageOut() {
 }
 
 // AreReadInto reports whether a thread is seen to sleep in a direct read into one of them.
+// One from the map's own mount does not count: that stores it through the map, and may itself be waiting for a recall.
 func (ms Maps) AreReadInto() bool {
 	for _, t := range threadsOf(strconv.Itoa(int(ms.process))) {
 		call, _, _ := t.BlockedIn()
 		for _, b := range t.readBuffers(call) {
-			if slices.ContainsFunc(ms.ranges, func(m sharedMap) bool { return b.Address < m.to && m.from < b.Address+b.Length }) && t.readsDirectly(uint32(call.Args[0])) {
+			if slices.ContainsFunc(ms.ranges, func(m sharedMap) bool { return b.Address < m.to && m.from < b.Address+b.Length }) &&
+				t.readsDirectly(uint32(call.Args[0])) && !ms.shareDeviceWith(call.Args[0]) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (ms Maps) shareDeviceWith(descriptor uint64) bool {
+	return slices.ContainsFunc(Find(uint32(ms.process)).Descriptors(), func(d Descriptor) bool {
+		return uint64(d.number) == descriptor && d.Device == ms.ranges[0].Device
+	})
 }
