@@ -18,8 +18,6 @@ import (
 // exitGrace is how long a refused writer tries again. A mount hears of a program's end only after its parent has.
 const exitGrace = time.Second
 
-var errEndRefused = errors.New("the servers still take the program to be running")
-
 // runs are the handles through which a file is being run.
 type runs struct {
 	count atomic.Int32
@@ -50,12 +48,11 @@ func (f *file) reportRunsLater() {
 	held := c.files.hold(c, f.inode)
 	c.spawn(func() {
 		defer c.files.release(held)
-		for errors.Is(held.reportRuns(c.ctx), errEndRefused) && wait.For(c.ctx, exitGrace) {
-		}
+		_ = held.reportRuns(c.ctx) // which tries until the mount ends
 	})
 }
 
-// reportRuns brings the servers up to date. It fails only if they give no answer, or refuse to hear of the end.
+// reportRuns brings the servers up to date. It fails only if they give no answer.
 func (f *file) reportRuns(ctx context.Context) error {
 	r := &f.runs
 	r.once.Do(func() { r.turn = make(chan struct{}, 1) })
@@ -69,17 +66,12 @@ func (f *file) reportRuns(ctx context.Context) error {
 	if known := r.told == under; under.ended() != nil || running && known && r.sure || !running && !known {
 		return nil
 	}
-	wasSure := r.told == under && r.sure
 	_, err := changeWithin(ctx, f.client, under.lease, Caller{}, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, Running: running})
 	if r.told, r.sure = under, running && err == nil; !running && err == nil {
 		r.told = nil
 	}
 	if paddock.Transient(err) && under.ended() == nil {
 		return err
-	}
-	if err != nil && !running && wasSure {
-		r.sure = true // a refusal has changed nothing
-		return errEndRefused
 	}
 	return nil
 }
