@@ -23,7 +23,8 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [A bind mount jumped to another hard link](bugs/bug-a-bind-mount-jumped-to-another-hard-link.md) | One byte in each inode's record and attributes. What is mounted on a file that has ever had two names is detached when another node renames it. |
 | [A mount that lived on by a bind could not follow a move](bugs/bug-a-bound-mount-could-not-follow-a-move.md) | Such a mount reads the mount tables for each of those walks. A directory that is moved out of every bind still gives `ESTALE`. |
 | [A whole backup of a busy farm of format 2 was refused](bugs/bug-a-busy-backup-of-format-2-was-refused.md) | None. |
-| [A chmod over NFS narrowed an ACL](bugs/bug-a-chmod-over-nfs-narrowed-an-acl.md) | Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a file that was written over NFS in the last 5 s is taken as part of a copy, and can still narrow what it inherited. |
+| [A chmod over NFS narrowed an ACL](bugs/bug-a-chmod-over-nfs-narrowed-an-acl.md) | Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a new file [can still narrow what it inherited](bugs/bug-a-chmod-over-nfs-was-taken-for-a-copy.md). |
+| [A chmod over NFS was taken for the end of a copy](bugs/bug-a-chmod-over-nfs-was-taken-for-a-copy.md) | Where the mode hides rights, the `chmod` that ends the copy of a program, or a copy that stalled, can give `EPERM`. Other changes straight after a save are the same request as a copy's, and still narrow the mask: `nfs-write-protecting-spares-a-new-files-acl`. To refuse those would fail ordinary copies. |
 | [A create that a security module refuses could empty a file](bugs/bug-a-confined-create-could-empty-a-file.md) | In that race confined callers get `ESTALE` even if the open was allowed. A Landlock that root entered without `no_new_privs` cannot be seen. |
 | [A block server confirmed writes after a disk was mounted over it](bugs/bug-a-covered-block-server-confirmed-writes.md) | One `stat` for each sync. |
 | [A create acted before the kernel had checked it](bugs/bug-a-create-acted-before-it-was-checked.md) | Whoever loses a race to create makes up to four more calls to a server. |
@@ -129,6 +130,7 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [Calls waited without bound for lent names](bugs/bug-calls-waited-for-lent-names.md) | Each directory along a path is a request to the mount again, which answers from its cache. |
 | [Twenty changes of a show's ACL hid its trash from the crew](bugs/bug-changes-of-an-acl-hid-the-trash.md) | A `chmod` of such a directory compares its 16 guards. |
 | [Copies served before a restore](bugs/bug-copies-served-before-a-restore.md) | The note has a third line. If most metadata servers lose their notes and restart during a backup, they wait for `restore --to latest`. |
+| [Crossed direct reads waited for each other](bugs/bug-crossed-direct-reads-waited-for-each-other.md) | None. |
 | [Room that was set aside for dead mounts refused a write](bugs/bug-dead-mounts-credit-refused-a-write.md) | On disks that are about to fill, a write may wait for a renewal, or for a dead mount's lease, before it gets `ENOSPC`. |
 | [Each dead writer cost a scan of every extent](bugs/bug-each-dead-writer-cost-a-scan.md) | A lone scan takes longer, so a lone dead writer's room returns later. The request for a page names several arenas. |
 | [Each try to rejoin began its wait again](bugs/bug-each-rejoin-began-its-wait-again.md) | None. Such a mount still needs more than one try. |
@@ -146,13 +148,14 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [The NFS export believed any user](bugs/bug-nfs-believed-any-user.md) | The operator must name the workstations. macOS needs the mount option `resvport`. |
 | [NFS confirmed writes that a fence had dropped](bugs/bug-nfs-confirmed-lost-writes.md) | Each NFS write waits for a publication. |
 | [NFS let in those whom an ACL kept out](bugs/bug-nfs-ignored-acls.md) | Each use of an inode that has an ACL makes requests of the mount, and root's read /proc twice. Over NFS only one of an ACL's groups has its rights. |
+| [NFS let an outsider make a setgid program](bugs/bug-nfs-let-an-outsider-make-a-setgid-program.md) | A member of both groups is refused too, since the server does not say who asks. |
 | [NFS listings skipped and repeated files that nobody had touched](bugs/bug-nfs-listings-skipped-and-repeated.md) | A SHA-256 for each listed name, and 10 to 25 MB a mount. Offsets need 64 bits, as inode numbers do. |
 | [The option nosymfollow was refused](bugs/bug-nosymfollow-was-refused.md) | None. |
 | [Disks that all went back by a few seconds were believed](bugs/bug-notes-were-five-seconds-behind.md) | Each commit waits for a second sync, of one sector. A disk that lacks only its last write is known to be old, and is refilled. If most of a partition's disks do, it waits for a restore or a salvage. |
 | [Old copies of block disks took the only copies of new files](bugs/bug-old-block-disks-took-the-only-copies.md) | A new kind of record in a block server's journal, of 17 bytes a sync, and a sync a minute on an idle disk. One transaction a second while anything is written. New last fields in a server's record and description. |
 | [One fast clock expired the trash](bugs/bug-one-fast-clock-expired-the-trash.md) | One call to each metadata server in a pass that finds something expired, and a second's wait if one is silent. |
 | [One slow clock expired the trash](bugs/bug-one-slow-clock-expired-the-trash.md) | A delete under a policy reads one more key. Each leader asks each metadata server for its time once a minute. |
-| [One unlock excused a map for good](bugs/bug-one-unlock-excused-a-map-for-good.md) | A node's very first turn, under one shared lock, is taken for a lock that is only kept. It gets `SIGBUS` if stores are lost meanwhile. |
+| [One unlock excused a map for good](bugs/bug-one-unlock-excused-a-map-for-good.md) | A turn under one shared lock is taken for a lock that is only kept. It gets `SIGBUS` if stores are lost meanwhile. |
 | [Healthy servers held elections under load](bugs/bug-overload-brought-elections.md) | A leader that dies while a server is overloaded is replaced after up to 4 s, and not 0.4. One new last field in a report. |
 | [Overload stalled every caller, however little it asked](bugs/bug-overload-stalled-every-caller.md) | An overloaded server batches less, and did about a quarter fewer files. The writers that overload it still wait, for 10 s a file at the median. A leader that falls silent just after another reply is left up to 0.4 s later. |
 | [Two pauses of a follower made the next failover take 4 s](bugs/bug-pauses-passed-for-overload.md) | For 5 s after a late timer, a server reads a file of `/proc` for each thread ten times a second. Pauses of a busy server still count in part. |
