@@ -21,6 +21,7 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [A backup waited for a hung disk](bugs/bug-a-backup-waited-for-a-hung-disk.md) | None. |
 | [The room that a backup took emptied the trash](bugs/bug-a-backups-room-emptied-the-trash.md) | A backup needs that much more room on most replicas. While a server is full, each leader makes two more calls a second. |
 | [A bind mount jumped to another hard link](bugs/bug-a-bind-mount-jumped-to-another-hard-link.md) | One byte in each inode's record and attributes. What is mounted on a file that has ever had two names is detached when another node renames it. |
+| [A bind moved onto a restored file](bugs/bug-a-bind-moved-onto-a-restored-file.md) | A bind on a restored file is detached when another node renames that. |
 | [A mount that lived on by a bind could not follow a move](bugs/bug-a-bound-mount-could-not-follow-a-move.md) | Such a mount reads the mount tables for each of those walks. A directory that is moved out of every bind still gives `ESTALE`. |
 | [A whole backup of a busy farm of format 2 was refused](bugs/bug-a-busy-backup-of-format-2-was-refused.md) | None. |
 | [A chmod over NFS narrowed an ACL](bugs/bug-a-chmod-over-nfs-narrowed-an-acl.md) | Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a new file [can still narrow what it inherited](bugs/bug-a-chmod-over-nfs-was-taken-for-a-copy.md). |

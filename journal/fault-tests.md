@@ -160,3 +160,5 @@ A second reader checked each of these, but for the last.
 An independent record at `113656f` failed both of its seeds, 77101 and 77102, and 66103 failed at `6b2c207`. The first two had only `EIO` on healthy mounts, after the death of a node that held a map. [Some of those are gone](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md); the rest are how a map's users hear of it. 66103 also had `SIGBUS`, and a follower that saw part of a write.
 
 The first 610 of 713 slower cases were run at `81a3e06`, at load averages of up to 100. Three failed, all of them new cases for known bugs. `many-maps-outlast-a-short-outage` held in its one run alone, with 8,000 maps.
+
+Seed 77103 of the record failed at `f52cf66`, at a load average of 140. It had 12 such `EIO`s, and 57 calls that waited over 20 s after the last fault. All of those ended together, 34 s after a lossy link of one mount had healed. Until then that mount logged that its writes to two block servers got no answer. The cause is unknown; a connection that TCP has backed off is our guess.

@@ -17,13 +17,14 @@ import (
 var errTorn = fmt.Errorf("stores to a map of the file were lost, and it still has locks from before that: %w", syscall.EIO)
 
 // NoteMap records that the caller's exclusive delegation may guard stores from now on. If a fenced epoch has that instead, its stores are lost.
+// A new user has yet to show that it takes turns. Once stores are lost, HandedOver tells of those, and stays.
 func (c *Call) NoteMap(r *api.DelegateRequest) (*api.Attr, error) {
 	file, err := loadFile(c.Tx, r.Inode)
 	if err != nil {
 		return nil, err
 	}
-	if file.forfeitIfVoid(c.Tx); !file.guardsStores() && file.Writer == r.ID.Epoch {
-		file.Mapped, file.WriterUnmapped = true, false
+	if file.forfeitIfVoid(c.Tx); file.Writer == r.ID.Epoch && (!file.guardsStores() || file.HandedOver && !file.Torn) {
+		file.Mapped, file.WriterUnmapped, file.HandedOver = true, false, file.HandedOver && file.Torn
 		file.save(c.Tx)
 	}
 	return file.attr(), nil

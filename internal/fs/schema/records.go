@@ -59,7 +59,7 @@ type Inode struct {
 	WriterUnmapped bool
 	// Maker made the file in order to write it, and has neither done so nor closed it. Otherwise it is 0.
 	Maker paddock.Epoch
-	// WasLinked says that it has lost one name while it had another, so a new name need not be an old one renamed.
+	// WasLinked says that it has lost one name while it had another, or is back from the trash, so a new name need not be an old one renamed.
 	WasLinked bool
 }
 
