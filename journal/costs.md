@@ -38,6 +38,7 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, and at `73c7107` they were 0.7
 | [A delete into the trash gave up the server that had the only copy](bugs/bug-a-delete-gave-up-a-lost-server.md) | The removal, and backups, wait for the server, for `--force`, or for the trash to expire. |
 | [A deleted shot expired while one of its partitions was down](bugs/bug-a-deleted-shot-expired-in-one-partitions-outage.md) | Nothing expires while any partition is down, and one outage renews the whole trash. It still gives way for room. A pass that finds something due makes one read in each partition. `list` shows an entry's old expiry until then. A partition that has never had trash notes no outage, so it holds the expiry only while it is down. |
 | [A descriptor missed a file's first ACL](bugs/bug-a-descriptor-missed-a-first-acl.md) | A notice for each open of a directory and each check of another user's file. The next `stat` of it makes a request. |
+| [A failed draft kept its reservation](bugs/bug-a-failed-draft-kept-its-reservation.md) | None. |
 | [A rebuild that did not fit kept its server full for good](bugs/bug-a-failed-rebuild-kept-its-room.md) | Discards are tried on a lost server until its arenas are proved, and not only until they are rebuilt. |
 | [A fenced node's failed task blocked its rerun](bugs/bug-a-fenced-nodes-failed-task-blocked-its-rerun.md) | A failed close reads a few more files in `/proc`. A fenced writer that ignores the error of its own `close` is not reported, whatever its children do. |
 | [A file that fsck had given up stopped a restore](bugs/bug-a-file-given-up-stopped-a-restore.md) | One more call for each lost piece in the sample, and for each server that is blamed. With a backup of format 2, each reads a saved partition. |

@@ -159,6 +159,9 @@ A second reader checked each of these, but for the last.
 
 An independent record at `113656f` failed both of its seeds, 77101 and 77102, and 66103 failed at `6b2c207`. The first two had only `EIO` on healthy mounts, after the death of a node that held a map. [Some of those are gone](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md); the rest are how a map's users hear of it. 66103 also had `SIGBUS`, and a follower that saw part of a write.
 
-The first 610 of 713 slower cases were run at `81a3e06`, at load averages of up to 100. Three failed, all of them new cases for known bugs. `many-maps-outlast-a-short-outage` held in its one run alone, with 8,000 maps.
+713 slower cases were run at `81a3e06`, at load averages of up to 140, and 707 held. Three new cases for known bugs failed. So did `slow-disks-keep-leaders`, which then held twice on a quieter machine; each commit now has a second sync, so it has less slack. Two gave no verdict, and held later. `many-maps-outlast-a-short-outage` held in its one run alone, with 8,000 maps.
 
 Seed 77103 of the record failed at `f52cf66`, at a load average of 140. It had 12 such `EIO`s, and 57 calls that waited over 20 s after the last fault. All of those ended together, 34 s after a lossy link of one mount had healed. Until then that mount logged that its writes to two block servers got no answer. The cause is unknown; a connection that TCP has backed off is our guess.
+Seed 77104 had three such `EIO`s, two `SIGBUS`es of SQLite on healthy mounts, and a follower that read its own mount's append in the wrong place, after a `close` on the hasty mount had failed. Seed 77105 had ten `EIO`s and one `SIGBUS`.
+
+At `f52cf66` the five cases of upgrades held. Under emulated Linux 6.1 on a busy machine, two cases held, and `render-load-gets-right-answers` and `sqlite-commits-outlast-their-node` ran out of time.

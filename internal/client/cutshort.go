@@ -133,6 +133,7 @@ func (d *draft) endDrop(dropped []*piece, head *piece) error {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.call, d.copying = nil, false
+	d.trimRoom()
 	if d.err != nil {
 		if head != nil {
 			d.life.writer.Settle(*head.write)

@@ -98,6 +98,7 @@ func (d *draft) cutBefore(call *Call) bool {
 	halves, err := d.halve(shared, ownBytes)
 	f.mu.Lock()
 	d.copying = false
+	d.trimRoom()
 	if len(halves) == 2 {
 		before[slices.Index(before, shared)], own = halves[0], slices.Insert(own, 0, halves[1])
 	}
