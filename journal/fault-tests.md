@@ -146,7 +146,7 @@ A second reader found the new check slightly looser, for that reason alone.
 
 ## Tests that changed with format 4
 
-A second reader checked each of these, but for the last.
+A second reader checked each of these, but for the last two.
 
 | Test | Change, and verdict |
 |---|---|
@@ -156,6 +156,7 @@ A second reader checked each of these, but for the last.
 | `TestASalvageOfACutOffServer…` | New. Its cut was one-way, and it failed twice in CI on another refusal. The same assertions, with a cut both ways. |
 | `squashed-root-is-told-no-without-ptrace` | It accepts that the mount is refused, and so no longer checks `access`. |
 | Two NFS cases, and the transcripts of `vfs` | The former no longer end Ganesha's grace, which the recipe now does. The latter have three more events. |
+| `TestATreeComesBackWholeThoughEachStepMeetsAFault` | It failed in CI once a restore set `WasLinked`, which no program sees. It now leaves that out, and compares all that it did before the field was added. |
 
 An independent record at `113656f` failed both of its seeds, 77101 and 77102, and 66103 failed at `6b2c207`. The first two had only `EIO` on healthy mounts, after the death of a node that held a map. [Some of those are gone](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md); the rest are how a map's users hear of it. 66103 also had `SIGBUS`, and a follower that saw part of a write.
 
