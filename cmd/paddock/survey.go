@@ -100,6 +100,8 @@ type serverStatus struct {
 	Lost bool `json:"lost,omitempty"`
 	// Hung is true of a metadata server that answers, though its disk does not.
 	Hung bool `json:"hung,omitempty"`
+	// NoteHung is the same for the storage of its note.
+	NoteHung bool `json:"note_hung,omitempty"`
 	// Awaits names the witnesses that keep a metadata server's start, or its changes, waiting.
 	Awaits     []string `json:"awaits,omitempty"`
 	standingBy bool
@@ -259,7 +261,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: !m.Lost && !drained, Draining: m.Draining, Lost: m.Lost}
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
-			server.Up, server.CatchingUp, server.Full = true, m.CatchingUp || own.CatchingUp, own.Full
+			server.Up, server.CatchingUp, server.Full, server.NoteHung = true, m.CatchingUp || own.CatchingUp, own.Full, own.NoteHung
 			server.Awaits, server.standingBy, server.Hung = c.namesAt(own.Awaits), own.StandingBy, own.Hung && !own.Full // a full one waits for room
 		}
 		s.Servers = append(s.Servers, server)
@@ -370,6 +372,8 @@ func (c *console) diagnose(s *status, leaderErr error) {
 			report("%s does not answer at %s. Start it, or look at its log and its network.", server.Name, server.Addr)
 		case server.Hung:
 			report("The disk of %s hangs. Look at its kernel's log, and replace the disk if it has failed.", server.Name)
+		case server.NoteHung:
+			report("The storage of %s's note in joined/ hangs, so it has no part in backups. Mend that storage.", server.Name)
 		case server.Full:
 			report("%s is nearly out of disk. Give it more room, or delete files.", server.Name)
 		case len(server.Awaits) > 0:

@@ -61,18 +61,64 @@ func TestAddedServersAreRenumberedWithTheFounders(t *testing.T) {
 				c.expectEverywhere("v")
 				time.Sleep(2 * c.config.Grace) // the last may find that the roster has changed without it
 				c.start(c.servers[4])
-				c.eventually("each server hears every other, at its new address", func() bool {
-					for _, s := range c.servers {
-						for i, m := range c.status(s).Members {
-							if !m.Up || m.Lost || m.Addr != c.servers[i].addr {
-								return false
-							}
-						}
-					}
-					return true
-				})
+				c.awaitAddresses()
 				c.awaitReplicas()
 			}
 		})
 	}
+}
+
+func (c *cluster) awaitAddresses() {
+	c.t.Helper()
+	c.eventually("each server hears every other, at its new address", func() bool {
+		for _, s := range c.servers {
+			for i, m := range c.status(s).Members {
+				if !m.Up || m.Lost || m.Addr != c.servers[i].addr {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+// growAndRenumber leaves five stopped servers, of which two were added, with those addresses.
+func (c *cluster) growAndRenumber(addrs ...string) {
+	c.boot()
+	c.putEverywhere("v")
+	c.add(c.newServer(), c.newServer())
+	time.Sleep(5 * time.Second)
+	c.awaitReplicas()
+	for i, s := range c.servers {
+		c.stop(s)
+		if s.addr = addrs[i]; i < len(c.config.Founders) {
+			c.config.Founders[i].Addr = s.addr
+		}
+	}
+}
+
+func TestFoundersMayTakeTheOldAddressesOfAddedServers(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 4, func(t *testing.T, c *cluster) {
+		c.growAndRenumber("meta3", "meta4", "meta5", "meta6", "meta7")
+		c.start(c.servers...)
+		c.awaitAddresses()
+		c.awaitReplicas()
+		c.expectEverywhere("v")
+	})
+}
+
+func TestAnAddedServerThatMissedARestoreStillTellsOfItsNewAddress(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 4, func(t *testing.T, c *cluster) {
+		c.config.ReplicasGrow = true
+		c.growAndRenumber("new1", "new2", "new3", "new4", "new5")
+		c.start(c.servers[:3]...)
+		c.mustRestore()
+		c.expectEverywhere("v")
+		c.start(c.servers[3:]...)
+		c.awaitAddresses()
+		c.awaitReplicas()
+		c.expectEverywhere("v")
+	})
 }

@@ -29,6 +29,20 @@ func (s *Store) grown(r *host.Roster, status *Status) *host.Roster {
 	return r
 }
 
+// sparing is the roster that a drain starts from. Of an even number of replicas one failure domain may have half, and then fewer are safer.
+func (s *Store) sparing(r *host.Roster, name string) *host.Roster {
+	spared := r.Sparing(name, s.config.Replicas)
+	if spared == r || s.config.DomainOf == nil {
+		return spared
+	}
+	for sized := spared; sized.Replicas() >= max(s.config.Replicas, 3); sized = sized.Thinned() {
+		if next, err := s.rosterWith(sized, host.Server{Name: name, Draining: true}); err == nil && !next.Endangers(r, s.config.DomainOf) {
+			return sized
+		}
+	}
+	return spared
+}
+
 // growReplicas runs at each roll call, and not when a server is added, since that may never answer. If it fails, the next roll call tries again.
 func (s *Store) growReplicas(ctx context.Context, status *Status) {
 	if present, err := s.host.Roster(ctx); err != nil || s.grown(present, status) == present {

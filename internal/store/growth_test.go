@@ -113,3 +113,19 @@ func TestGrowthGivesNoRackAMajority(t *testing.T) {
 		c.expectToSettleAt(5)
 	})
 }
+
+func TestADrainLeavesNoRackWithHalfOfTheReplicas(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 4, func(t *testing.T, c *cluster) {
+		racks := map[string]string{"meta1": "a", "meta2": "b", "meta3": "c", "meta4": "a", "meta5": "b"}
+		c.config.ReplicasGrow, c.config.DomainOf = true, func(name, _ string) string { return racks[name] }
+		c.boot()
+		c.putEverywhere("v")
+		c.add(c.newServer(), c.newServer())
+		c.expectToSettleAt(5)
+		c.must(c.changeServers(DrainServer, c.servers[3]))
+		c.expectToSettleAt(3)
+		c.crash(c.servers[1], c.servers[4])
+		c.expectEverywhere("v")
+	})
+}

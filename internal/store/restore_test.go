@@ -124,6 +124,11 @@ func TestNotesThatHangStopNoChange(t *testing.T) {
 		if took := time.Since(began); took > 2*time.Second {
 			t.Errorf("the changes took %v of virtual time", took)
 		}
+		time.Sleep(hang / 2)
+		s := c.servers[0]
+		if _, err := host.DescribeBackup.Call(t.Context(), c.admin.To(s.addr), &host.BackupRequest{}); err == nil || !c.status(s).Members[0].NoteHung {
+			t.Errorf("a backup is told %v, and the status is %+v", err, c.status(s).Members[0])
+		}
 		c.noteTime.Store(0)
 		time.Sleep(hang)
 	})

@@ -126,7 +126,7 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 		}
 		sized := r
 		if c.Action == DrainServer {
-			sized = r.Sparing(c.Name, l.store.config.Replicas)
+			sized = l.store.sparing(r, c.Name)
 		}
 		server, err := c.apply(was, sized, status)
 		if err != nil || server == was {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // A saved roster has the founders' addresses, and so has the description that a server is started with. If they
@@ -12,6 +14,10 @@ import (
 //
 // No description lists a server that was added. When it finds that founders have moved, it takes the address that it was started with.
 // No partition need have a leader until the others know that, so they pass it on among themselves, whatever their rosters' versions.
+// So does a founder that has been given another server's old address. A restore or a refill may take a server's roster
+// before anybody has heard, so it also keeps its own entry in a file, and goes on telling the founders while it has no roster.
+
+const renumberedFile = "renumbered"
 
 // loadRoster returns the saved roster with the servers that have since moved, or the founding one if none was saved.
 func (n *node) loadRoster() (*Roster, error) {
@@ -43,11 +49,47 @@ func (n *node) loadRoster() (*Roster, error) {
 		isShared := func(other Server) bool {
 			return other.Name != server.Name && other.Addr == server.Addr && !other.Removed
 		}
-		if !slices.ContainsFunc(moved, isShared) {
-			saved.Servers[i] = server
+		if slices.ContainsFunc(moved, isShared) {
+			if server.Name != n.Name || server.Addr != n.Addr || server == saved.Servers[i] {
+				continue
+			}
+			server.Renumbered = saved.Servers[i].Renumbered + 1
 		}
+		if server.Renumbered != saved.Servers[i].Renumbered {
+			n.ownEntry = []Server{server}
+			if err := n.ownEntryFile().Save(encode(&Roster{Servers: n.ownEntry})); err != nil {
+				return nil, err
+			}
+		}
+		saved.Servers[i] = server
 	}
 	return &saved, n.saveRoster(&saved, pebble.NoSync)
+}
+
+func (h *Host) ownEntryFile() disk.File {
+	return disk.File{FS: h.Disk.FS, Path: h.Disk.FS.PathJoin(h.Disk.Dir, renumberedFile)}
+}
+
+// loadOwnEntry ignores a file that is damaged, or was copied from a server at another address.
+func (n *node) loadOwnEntry() error {
+	var own Roster
+	data, err := n.ownEntryFile().Load()
+	if err == nil && decode(data, &own) == nil {
+		n.ownEntry = slices.DeleteFunc(own.Servers, func(s Server) bool { return s.Name != n.Name || s.Addr != n.Addr })
+	}
+	return err
+}
+
+// tellOwnAddress runs at each tick. A server that is in its own roster tells with its reports.
+func (n *node) tellOwnAddress() {
+	if n.self != 0 || len(n.ownEntry) == 0 || n.now%second != 0 {
+		return
+	}
+	for _, peer := range *n.peers.Load() {
+		if peer != nil {
+			deliver.Notify(peer.client, &envelope{Founding: n.fingerprint, Origin: uint64(n.Origin()), Renumbered: n.ownEntry})
+		}
+	}
 }
 
 func (r *Roster) renumbered() (servers []Server) {
@@ -72,7 +114,14 @@ func (r *Roster) withAddresses(servers []Server) *Roster {
 	return r
 }
 
+// hearOfAddresses also remembers servers that the roster lacks, since a restore must find them.
 func (n *node) hearOfAddresses(servers []Server) {
+	for _, s := range servers {
+		if n.heardOf.idOf(s.Name) == 0 {
+			n.heardOf = &Roster{Servers: append(slices.Clip(n.heardOf.Servers), s)}
+		}
+	}
+	n.heardOf = n.heardOf.withAddresses(servers)
 	if roster := n.roster.withAddresses(servers); roster != n.roster {
 		n.keepRoster(roster)
 	}

@@ -128,7 +128,11 @@ func (h *Host) handleBackups() {
 	checkBackup.Handle(h.Server, func(_ context.Context, r *BackupRequest) (*wire.Empty, error) { return nil, h.checkPart(r.Backup) })
 }
 
+// describeBackup fails while the server could note neither a seal nor a removal, so that backups do without it, as if it were down.
 func (h *Host) describeBackup(_ context.Context, request *BackupRequest) (*BackupPart, error) {
+	if h.isNoteHung() {
+		return nil, fmt.Errorf("the storage of %s's note hangs", h.Name)
+	}
 	n, part := h.node.Load(), &BackupPart{}
 	n.saves.describe(request.Backup, part) // first, so that a file which is just being finished shows one way or the other
 	all, err := disk.Backups(h.Disk)

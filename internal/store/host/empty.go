@@ -156,8 +156,8 @@ func (h *Host) confront(ctx context.Context, seen *witness.Sighting) (*witness.V
 // replaceRoster takes up a roster whatever its version.
 func (n *node) replaceRoster(roster *Roster) error {
 	saved, err := ask(n.ctx, n, func() error {
-		n.useRoster(roster)
-		return n.saveRoster(roster, pebble.Sync)
+		n.useRoster(roster.withAddresses(n.ownEntry))
+		return n.saveRoster(n.roster, pebble.Sync)
 	})
 	return cmp.Or(err, saved)
 }

@@ -48,8 +48,16 @@ func (h *Host) changeNote(change func(*HighWater)) {
 	now := *h.highWater.Load()
 	change(&now)
 	if last := h.highWater.Swap(&now); *last != now && h.NoteHighWater != nil {
+		began := time.Now()
+		h.notingSince.Store(&began)
+		defer h.notingSince.Store(nil)
 		h.NoteHighWater(now)
 	}
+}
+
+func (h *Host) isNoteHung() bool {
+	began := h.notingSince.Load()
+	return began != nil && time.Since(*began) > hangTime
 }
 
 // keepHighWater has the note follow the log.

@@ -31,6 +31,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -112,6 +113,8 @@ type Host struct {
 	pending   atomic.Pointer[order]
 	highWater atomic.Pointer[HighWater]
 	noting    sync.Mutex
+	// notingSince is when the write of the note began, if one is under way.
+	notingSince atomic.Pointer[time.Time]
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.

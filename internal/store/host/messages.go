@@ -49,7 +49,7 @@ type Server struct {
 	Draining, Removed bool
 	// Lost is Draining that nobody asked for: the server has been down too long. It ends when the server is back.
 	Lost bool
-	// Renumbered counts the times that a server which was added has changed its own address. See addresses.go.
+	// Renumbered counts the times that a server has changed its own address. See addresses.go.
 	Renumbered uint32
 }
 
@@ -184,6 +184,8 @@ type endings struct {
 	SeemsWhole bool
 	// Unchanged says that its logs show that no user has changed anything since that backup.
 	Unchanged bool
+	// Renumbered has the servers that have told this one of their new addresses, whether or not its roster has them.
+	Renumbered []Server
 }
 
 // A HighWater says how far a server has got. It is zero for one that has never run. See highwater.go.

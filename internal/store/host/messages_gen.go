@@ -777,8 +777,8 @@ func (z digestRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
 		// array header, size 2
@@ -856,6 +856,14 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.SealedHere)
 	o = msgp.AppendBool(o, z.SeemsWhole)
 	o = msgp.AppendBool(o, z.Unchanged)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Renumbered)))
+	for za0009 := range z.Renumbered {
+		o, err = z.Renumbered[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Renumbered", za0009)
+			return
+		}
+	}
 	return
 }
 
@@ -1240,6 +1248,31 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renumbered")
+			return
+		}
+		if zb0011 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Renumbered) >= int(zb0011) {
+			z.Renumbered = (z.Renumbered)[:zb0011]
+		} else {
+			z.Renumbered = make([]Server, zb0011)
+		}
+		for za0009 := range z.Renumbered {
+			bts, err = z.Renumbered[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renumbered", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1284,7 +1317,10 @@ func (z *endings) Msgsize() (s int) {
 	} else {
 		s += z.Backup.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0009 := range z.Renumbered {
+		s += z.Renumbered[za0009].Msgsize()
+	}
 	return
 }
 

@@ -116,6 +116,9 @@ type node struct {
 	handedOverAt tick
 	// announce asks for a report at the end of this turn.
 	announce bool
+	// ownEntry has this server, if it has changed its own address, and heardOf the others that have said so.
+	ownEntry []Server
+	heardOf  *Roster
 	attestation
 }
 
@@ -139,6 +142,10 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	n.logBytes = int(budget) / partitions
 	for p := range n.slots {
 		n.slots[p].claimedAt, n.slots[p].receiving = longAgo, make(chan struct{}, 1)
+	}
+	n.heardOf = &Roster{}
+	if err := n.loadOwnEntry(); err != nil {
+		return nil, err
 	}
 	roster, err := n.loadRoster()
 	if err != nil {
@@ -257,6 +264,7 @@ func (n *node) tick() {
 	n.choosePatience()
 	n.judgePeers()
 	n.heedOrders()
+	n.tellOwnAddress()
 	n.heedWitness()
 	n.considerReplacing()
 	n.repeatAttestations()

@@ -67,6 +67,15 @@ func (r *Roster) Sparing(name string, fewest int) *Roster {
 	return next
 }
 
+// Thinned returns a roster of the same version in which each partition has one replica fewer.
+func (r *Roster) Thinned() *Roster {
+	next := &Roster{Version: r.Version, Servers: r.Servers}
+	for _, place := range r.Placement {
+		next.Placement = append(next.Placement, place[:len(place)-1])
+	}
+	return next
+}
+
 // mayHaveOtherReplicas is for a server whose disk cannot say.
 func (h *Host) mayHaveOtherReplicas(others []string) bool {
 	return h.Founding.Replicas() > 1 || h.ReplicasGrow && len(others) > 0

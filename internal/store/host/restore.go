@@ -147,7 +147,7 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]s
 	}
 	roster := newestRoster(servers)
 	for _, s := range servers {
-		roster = roster.withAddresses(s.Roster.Servers)
+		roster = roster.withAddresses(slices.Concat(s.Roster.Servers, s.Renumbered))
 	}
 	added, _ := ask(slices.DeleteFunc(roster.addrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
 	// A trial of a backup names the servers that were added to its original, at the addresses where they still run.

@@ -41,6 +41,8 @@ type MemberStatus struct {
 	Full bool
 	// Hung means that it is up, and that its disk has left a read or a sync unanswered.
 	Hung bool
+	// NoteHung means the same of the storage of its note. Only the server itself knows it.
+	NoteHung bool
 }
 
 // Works reports whether the server can keep a replica.
@@ -86,7 +88,7 @@ func (n *node) status() *Status {
 		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining, Lost: server.Lost}
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full, m.Hung = !n.started, n.full.Load(), n.isHung()
-			m.Awaits, m.StandingBy = n.awaitedWitnesses(), n.standingBy || n.parked != nil
+			m.Awaits, m.StandingBy, m.NoteHung = n.awaitedWitnesses(), n.standingBy || n.parked != nil, n.isNoteHung()
 			status.noteSpace(m.Name, n.spareBytes.Load(), n.replicaSizes())
 		} else if m.Up {
 			m.Waiting, m.Full, m.Hung = len(peer.report.Held) == 0, peer.report.Full, peer.report.Hung
