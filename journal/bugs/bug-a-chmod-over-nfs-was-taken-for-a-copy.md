@@ -8,6 +8,6 @@
 
 **Fix.** Only the NFS server's own writes keep a copy going, and a gap of 5 s ends it for good. A mode that only adds execute bits to the shown one never counts.
 
-**Test.** `nfs-chmod-after-an-edit-spares-the-acl`, `nfs-chmod-spares-a-new-files-acl`, `TestACopyMayNarrowTheMaskUnlessItOnlyAddsExecuteBits`.
+**Test.** `nfs-chmod-after-an-edit-spares-the-acl`, `nfs-chmod-spares-a-new-files-acl`, `TestACopyMayNarrowTheMaskUnlessItLooksLikeAnEdit`.
 
 **Cost.** Where the mode hides rights, the `chmod` that ends the copy of a program, or a copy that stalled, can give `EPERM`. Other changes straight after a save are the same request as a copy's, and still narrow the mask: `nfs-write-protecting-spares-a-new-files-acl`. To refuse those would fail ordinary copies.

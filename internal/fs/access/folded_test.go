@@ -48,9 +48,9 @@ func TestALinkForAnUnknownUserNeedsTheRightOfEachWriter(t *testing.T) {
 	}
 }
 
-func TestACopyMayNarrowTheMaskUnlessItOnlyAddsExecuteBits(t *testing.T) {
+func TestACopyMayNarrowTheMaskUnlessItLooksLikeAnEdit(t *testing.T) {
 	a := &api.Attr{Mode: 0o660, UID: 2000, GID: 100, ACL: acl.Encode(entry(acl.User, 2001, 6), entry(acl.OwningGroup, 0, 4))}
-	for sent, want := range map[uint32]error{0o640: nil, 0o644: nil, 0o440: nil, 0o770: nil, 0o740: syscall.EPERM, 0o751: syscall.EPERM} {
+	for sent, want := range map[uint32]error{0o640: nil, 0o644: nil, 0o444: nil, 0o770: nil, 0o440: syscall.EPERM, 0o740: syscall.EPERM, 0o751: syscall.EPERM} {
 		if err := ChmodFolded(a, sent, true); err != want {
 			t.Errorf("chmod %o gives %v", sent, err)
 		}
