@@ -32,6 +32,8 @@ type Caller struct {
 	Thread uint32
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
 	Within func(pid uint32) bool
+	// OnlyAdds says that the call makes a new name or fails, and so overwrites nobody's work. It is for Takers.
+	OnlyAdds bool
 }
 
 func (who Caller) keepsSetuid() bool {

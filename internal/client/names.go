@@ -63,6 +63,7 @@ func (c *Client) May(who Caller, attr *api.Attr, want uint32) error {
 // Make is mkdir(2), mknod(2) or symlink(2), by the type in the request's mode.
 func (c *Client) Make(ctx context.Context, who Caller, request api.MakeRequest) (api.Attr, error) {
 	request.Umask = who.Umask
+	who.OnlyAdds = true
 	reply, err := change(ctx, c, who, request.Dir.Partition(), api.Make, &request)
 	if err != nil {
 		return api.Attr{}, err

@@ -17,8 +17,10 @@ import (
 
 // create makes a file. It opens one that has the name already only if the kernel may have no try left.
 func (fs *filesystem) create(r *request, name string, mode uint32, flags int, first bool) (*client.Handle, error) {
+	maker := r.caller
+	maker.OnlyAdds = true
 	for {
-		handle, err := fs.client.Create(r.ctx, r.caller, r.inode, name, mode, flags|syscall.O_EXCL)
+		handle, err := fs.client.Create(r.ctx, maker, r.inode, name, mode, flags|syscall.O_EXCL)
 		if err == nil {
 			fs.noteCreated(r, handle.LastAttr())
 		}

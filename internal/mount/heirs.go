@@ -57,8 +57,9 @@ func (h *heirs) remove(t *taker) {
 }
 
 // include reports whether the thread's process, or an ancestor of it, has the open file of a lost lock.
-// An ancestor does not count if it handed the file to the lock's taker, and has now closed that number and kept a copy, as a shell does for "{ ...; } 9>&-".
-func (h *heirs) include(caller proc.Thread) bool {
+// For a call that only adds a name, an ancestor does not count if it handed the file to the lock's taker,
+// and has now closed that number and kept a copy, as a shell does for "{ ...; } 9>&-".
+func (h *heirs) include(caller proc.Thread, onlyAdds bool) bool {
 	blameless := h.beginInquiry()
 	if blameless == nil {
 		return false
@@ -71,7 +72,7 @@ func (h *heirs) include(caller proc.Thread) bool {
 		}
 		isLost := func(d proc.Descriptor) bool {
 			return h.isLost(d, func(t *taker) bool {
-				spares := len(line) > 0 && d.IsSetAside(t.handedDown)
+				spares := onlyAdds && len(line) > 0 && d.IsSetAside(t.handedDown)
 				withheld = withheld || spares
 				return spares
 			})

@@ -173,7 +173,7 @@ func (ts *takers) Bars(who client.Caller) bool {
 		}
 	}
 	ts.drop(func(t *taker) bool { return over[t] })
-	return ts.heirs.include(proc.Thread(who.Thread))
+	return ts.heirs.include(proc.Thread(who.Thread), who.OnlyAdds)
 }
 
 func (ts *takers) drop(chosen func(*taker) bool) {
