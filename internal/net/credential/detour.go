@@ -76,7 +76,7 @@ func (n *Network) PassOn(ctx context.Context, accepted net.Conn) bool {
 }
 
 func (n *Network) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(n.ConnectTo[addr], addr))
+	return (&net.Dialer{Control: shunBBR}).DialContext(ctx, "tcp", cmp.Or(n.ConnectTo[addr], addr))
 }
 
 func (n *Network) isConnectedTo(addr string) bool {

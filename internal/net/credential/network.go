@@ -126,7 +126,7 @@ func (n *Network) greet(ctx context.Context, transport net.Conn, addr string, pr
 
 // Listen implements wire.Network.
 func (n *Network) Listen(addr string) (net.Listener, error) {
-	tcp, err := net.Listen("tcp", addr)
+	tcp, err := (&net.ListenConfig{Control: shunBBR}).Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
