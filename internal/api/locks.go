@@ -25,7 +25,7 @@ type SetLockRequest struct {
 	Unlock bool
 	// Joins marks a shared lock whose taker has just found the file locked, and so may take it to be in use.
 	Joins bool
-	// Handover counts only if the caller has the exclusive delegation.
+	// Handover counts only if the caller has the exclusive delegation, or if it is StoresPublished and nobody has.
 	Handover Handover
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
@@ -15,6 +16,25 @@ import (
 
 // NoteStores must come before an unlock, and says whether the kernel has handed over all the stores to the file's maps.
 func (h *Handle) NoteStores(taken bool) { h.file.storesInKernel.Store(!taken) }
+
+// SharesMap reports whether the file has a map here that can be stored to, and another mount has lately wanted it too.
+func (c *Client) SharesMap(inode paddock.Inode) bool {
+	return c.latest().delegations.IsContested(inode) && c.hasMap(inode)
+}
+
+// MayBeInTurn reports whether the file has a lock here whose holder is not known to be between turns.
+func (c *Client) MayBeInTurn(inode paddock.Inode) bool {
+	return len(c.lockers.inTurn(inode)) > 0
+}
+
+func (ls *lockers) inTurn(inode paddock.Inode) []*locker {
+	return ls.matching(inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() && !l.betweenTurns.Load() })
+}
+
+// AwaitRelease gives the servers a moment to take back a delegation that has been returned.
+func (c *Client) AwaitRelease(ctx context.Context, inode paddock.Inode) {
+	c.latest().delegations.AwaitRelease(ctx, inode)
+}
 
 // mappedDraft returns nil unless a map may have stored to the file's draft.
 func (f *file) mappedDraft() *draft {

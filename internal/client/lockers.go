@@ -39,7 +39,8 @@ type locker struct {
 	// betweenTurns says that its latest change was an unlock, which left it no exclusive lock.
 	betweenTurns atomic.Bool
 	// takesTurns says that it has done more than keep one shared lock, since it last held none.
-	takesTurns atomic.Bool
+	takesTurns  atomic.Bool
+	hasUnlocked atomic.Bool
 
 	// turn holds a value while a change is under way, and guards retired, failed and heldSince.
 	turn      chan struct{}
@@ -135,6 +136,9 @@ func (l *locker) take(ctx context.Context, lock schema.Lock, version uint64) err
 
 // unlock goes on if ctx ends, since few programs would try again.
 func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
+	if l.holding.any() {
+		l.hasUnlocked.Store(true)
+	}
 	unpublished, err := l.tryUnlock(ctx, lock)
 	if err == nil || ctx.Err() == nil {
 		return cmp.Or(err, unpublished)

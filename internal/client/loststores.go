@@ -61,7 +61,7 @@ func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
 	if !lostHere {
 		if attr, err := f.client.GetAttr(ctx, f.inode); err != nil || !attr.Torn { // a lock may just have ended that
 			return err
-		} else if f.holdersMayGoOn(f.isHandedOver(&attr)) {
+		} else if f.holdersMayGoOn(&attr) {
 			return nil
 		}
 	}
@@ -71,10 +71,10 @@ func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
 func (f *file) isHandedOver(attr *api.Attr) bool { return attr.HandedOver && f.turnTakers.Load() > 0 }
 
 // holdersMayGoOn reports whether none can be in a turn that misses stores, its own or the last holder's.
-func (f *file) holdersMayGoOn(handedOver bool) bool {
-	holders := f.client.lockers.matching(f.inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() })
-	return !slices.ContainsFunc(holders, func(l *locker) bool {
-		return !l.betweenTurns.Load() && (!handedOver || l.handle.Load().Err() != nil)
+// One shared lock is a turn if its holder has unlocked before. That is only a guess, so its sync or unlock still fails.
+func (f *file) holdersMayGoOn(attr *api.Attr) bool {
+	return !slices.ContainsFunc(f.client.lockers.inTurn(f.inode), func(l *locker) bool {
+		return !f.isHandedOver(attr) && !(attr.HandedOver && l.hasUnlocked.Load()) || l.handle.Load().Err() != nil
 	})
 }
 

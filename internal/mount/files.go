@@ -287,6 +287,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	}
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f.record.Locked()
+	fs.handBack(&r, f, true)
 	publish := f.Sync
 	if fs.device.NoSyncs != nil && !f.direct {
 		publish = f.SyncWrite // since this may be the end of one

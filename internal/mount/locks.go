@@ -57,6 +57,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 		f.NoteStores(f.record.TakeAllStores(r.ctx) == nil)
 	}
 	if in.Lk.Typ == syscall.F_UNLCK {
+		fs.handBack(&r, f, false)
 		f.record.NoteUnlock()
 		return r.endChange(f.Unlock(r.ctx, lockOf(in)))
 	}

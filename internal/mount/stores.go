@@ -24,6 +24,14 @@ func (fs *filesystem) takeStores(r *request) error {
 	return file.Drop(r.ctx)
 }
 
+// handBack comes before a sync or an unlock. Once that has returned, this node's death fails no other user of a small map.
+func (fs *filesystem) handBack(r *request, f *openFile, locked bool) {
+	if fs.client.SharesMap(r.inode) {
+		f.record.HandBack(r.ctx, locked)
+		fs.client.AwaitRelease(r.ctx, r.inode)
+	}
+}
+
 // takeAllStores is takeStores for a mount that is about to detach, which makes the kernel discard its dirty pages.
 func (fs *filesystem) takeAllStores() {
 	ctx, cancel := context.WithTimeout(context.Background(), lastStoresPatience)

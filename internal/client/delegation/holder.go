@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -61,6 +63,7 @@ type Holder struct {
 	creates map[*create]struct{}
 	// lostStores outlasts a record, since a release can fail.
 	lostStores map[paddock.Inode]bool
+	contested  *simplelru.LRU[paddock.Inode, time.Time]
 	// ended says that the watches have gone. Only unleased is used from then on, and that is nil after Close.
 	ended           bool
 	unleased        map[paddock.Inode]*unleased
@@ -71,7 +74,7 @@ type Holder struct {
 func NewHolder(epoch context.Context, client Client, lease, patience time.Duration) *Holder {
 	return &Holder{client: client, epoch: epoch, patience: patience, longestWait: patience + 3*lease, goodFor: api.DelegationsGoodFor(lease),
 		watches: map[paddock.Partition]*watch{}, creates: map[*create]struct{}{}, unleased: map[paddock.Inode]*unleased{},
-		lostStores: map[paddock.Inode]bool{}}
+		lostStores: map[paddock.Inode]bool{}, contested: newContested()}
 }
 
 // Acquire returns once the mount has at least that delegation, which may have been recalled already.

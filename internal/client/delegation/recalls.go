@@ -83,6 +83,7 @@ func (h *Holder) poll(p paddock.Partition, w *watch, deadline time.Time) {
 	}
 	for _, file := range reply.Inodes {
 		h.update(file, func(r *record) {
+			h.contested.Add(file, time.Now())
 			r.recall()
 			if r.recalled && r.revocable.IsZero() {
 				r.revocable = w.lapses // the recall began after the last poll that lacked it

@@ -202,6 +202,7 @@ func (h *Holder) delegated(r *record, mode Mode, version uint64, err error) {
 		r.held.version = version
 		r.recalled = r.recalled || r.wanted() < mode
 	case errors.Is(err, api.ErrDelegated):
+		h.contested.Add(r.file, time.Now())
 		if r.held == nil {
 			r.forgetRecall()
 		}

@@ -48,8 +48,12 @@ func noteHandover(tx kv.Tx, r *api.SetLockRequest) {
 		return
 	}
 	file, err := loadFile(tx, r.Inode)
+	if err != nil {
+		return
+	}
+	handedBack := r.Handover == api.StoresPublished && file.Mapped && file.Writer == 0
 	switch {
-	case err != nil || file.Writer != r.ID.Epoch || !file.guardsStores():
+	case !handedBack && (file.Writer != r.ID.Epoch || !file.guardsStores()):
 		return
 	case r.Handover == api.StoresLost:
 		file.tear()

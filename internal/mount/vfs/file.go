@@ -42,6 +42,11 @@ type File struct {
 	turnEnds    time.Time
 	mayAsk      time.Time // so that the writer of a file that grows does not wait out the slack too
 
+	// See handback.go.
+	grants           uint64 // counts the delegations
+	stay             time.Duration
+	leftAt, wantedAt time.Time // when a delegation was last returned, and asked for
+
 	// See keeping.go.
 	keepers        int
 	keptUntil      time.Time
