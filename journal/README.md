@@ -34,6 +34,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [caching.md](caching.md) | A cache that is never stale, and what the kernel may keep |
 | [delegations.md](delegations.md) | Why delegations are stored, who must hold one, and when one is taken away |
 | [older-kernels.md](older-kernels.md) | What goes wrong where reads and writes use the kernel's pages |
+| [deaths-that-a-map-must-hear-of.md](deaths-that-a-map-must-hear-of.md) | Why a node's death can fail the healthy users of a shared map |
 | [one-record-for-each-file.md](one-record-for-each-file.md) | How the mount keeps a kernel's pages and sizes to their delegation |
 | [shelves.md](shelves.md) | Filling a cold cache, many names at a time |
 | [mount.md](mount.md) | What a file costs in the kernel |
