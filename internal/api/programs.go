@@ -11,9 +11,20 @@ import (
 // SetRunning goes to the leader of the inode's partition.
 var SetRunning = fileMethod[SetRunningRequest, wire.Empty](437, "SetRunning")
 
-// A SetRunningRequest says whether the mount runs the file as a program. Meanwhile no mount may open it for writing, or truncate it by name.
+// A ProgramUse is what a mount does with a file that can be executed. It is stored.
+type ProgramUse uint8
+
+// Each of these bits gives ETXTBSY to other mounts that ask for the other.
+const (
+	// Running also keeps them from changing the file's bytes, and from opening it for writing.
+	Running ProgramUse = 1 << iota
+	// Writing says that the mount may have bytes to publish.
+	Writing
+)
+
+// A SetRunningRequest replaces the mount's use of the file.
 type SetRunningRequest struct {
 	Change
-	Inode   paddock.Inode
-	Running bool
+	Inode paddock.Inode
+	Use   ProgramUse
 }

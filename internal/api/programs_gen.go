@@ -7,6 +7,34 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z ProgramUse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProgramUse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ProgramUse(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ProgramUse) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SetRunningRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -21,7 +49,7 @@ func (z *SetRunningRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
-	o = msgp.AppendBool(o, z.Running)
+	o = msgp.AppendUint8(o, uint8(z.Use))
 	return
 }
 
@@ -50,10 +78,14 @@ func (z *SetRunningRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Running, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Running")
-			return
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Use")
+				return
+			}
+			z.Use = ProgramUse(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -72,6 +104,6 @@ func (z *SetRunningRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetRunningRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint8Size
 	return
 }

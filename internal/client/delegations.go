@@ -96,11 +96,11 @@ func (c *Client) noteVersion(attr *api.Attr) {
 }
 
 // changeBytes makes a change to a file's bytes or size. If other mounts' delegations are in the way, it has them recalled.
-func (c *Client) changeBytes(ctx context.Context, under *life, inode paddock.Inode, change func() (*api.Attr, error)) (*api.Attr, error) {
-	attr, err := change()
-	if !errors.Is(err, api.ErrDelegated) {
-		return attr, err
-	}
+func (c *Client) changeBytes(ctx context.Context, under *life, inode paddock.Inode, change func() (*api.Attr, error)) (attr *api.Attr, err error) {
+	err = outlastExit(ctx, func() error {
+		attr, err = change()
+		return err
+	})
 	for errors.Is(err, api.ErrDelegated) {
 		if err := under.delegations.Borrow(ctx, inode, func() { attr, err = change() }); err != nil {
 			return nil, err

@@ -139,6 +139,7 @@ func (d *draft) forget(n int) {
 	d.pieces, d.cutPieces = d.pieces[n:], max(d.cutPieces-n, 0)
 	if len(d.pieces) == 0 {
 		d.file.client.ordered.Delete(d)
+		d.file.mayHaveEndedWrites()
 	}
 	d.forgetDeserted(n)
 	d.layOut()

@@ -68,7 +68,11 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 	f.checked(asked)
 	h := newHandle(f, under, who, flags)
 	if flags&OpenToExecute != 0 {
-		if err := f.beginRun(ctx); err != nil {
+		err := f.beginRun(ctx)
+		if err == nil {
+			err = f.open(ctx, under, who, Wants(flags)) // a writer may have ended meanwhile
+		}
+		if err != nil {
 			h.Release()
 			return nil, err
 		}
@@ -234,7 +238,7 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 	if !part.Mapped {
 		part.writer = h.writer
 	}
-	err = h.draft.write(ctx, part)
+	err = h.draft.writeUnlessRun(ctx, part)
 	if err != nil {
 		h.draft.awaitWithdrawal()
 	}
@@ -355,6 +359,7 @@ func (h *Handle) Release() {
 		h.draft.life.delegations.ReturnUnlent(h.Inode())
 	}
 	h.file.unmap(h)
+	h.file.mayHaveEndedWrites()
 	if h.draft == nil || !h.draft.dropHandle() {
 		c.files.release(h.file)
 		return

@@ -31,6 +31,8 @@ func (h *Handle) AdmitPages(ctx context.Context, mayBeForMap func() bool) (err e
 	if err := f.refuseIfTorn(ctx, attr.Torn); err != nil || !news || c.Delegation(f.inode) != api.Exclusive || !attr.Mapped && !(storable && mayBeForMap()) {
 		return err
 	}
+	end, _ := f.beginWrite(ctx) // a map of a running program may still be read
+	defer end()
 	_, err = f.noteMap(ctx, d.life)
 	if d.life.ended() != nil {
 		return nil // no store will be taken, and a fence must not kill a reader

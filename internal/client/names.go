@@ -107,12 +107,7 @@ func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	if err = cmp.Or(err, c.mayChange(who)); err != nil {
 		return api.Attr{}, err
 	}
-	var attr api.Attr
-	err = outlastExit(ctx, func() (err error) {
-		attr, err = c.sendSetAttr(ctx, under, who, request)
-		return err
-	})
-	return attr, err
+	return c.sendSetAttr(ctx, under, who, request)
 }
 
 // Publish publishes what this mount has written to the inode, if it can before ctx ends. A failure is for the file's writers.

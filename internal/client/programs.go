@@ -13,47 +13,118 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// A kernel gives ETXTBSY only to its own writers of a running program. So a mount tells the servers which files it runs, and they refuse the others.
+// A kernel keeps only its own processes from writing and running a file at once. So a mount tells the servers which files it runs,
+// and to which executable ones it is about to accept writes. Whoever comes second gets ETXTBSY.
+//
+// A file that is merely open for writing does not count, since a gateway keeps files open long after they were saved.
 
-// exitGrace is how long a refused writer tries again. A mount hears of a program's end only after its parent has.
+// exitGrace is how long a refused call tries again. A mount hears of a program's end only after its parent has.
 const exitGrace = time.Second
 
-// runs are the handles through which a file is being run.
+// runs is how a file is used as a program.
 type runs struct {
-	count atomic.Int32
+	count  atomic.Int32 // of the handles through which it is run
+	writes atomic.Int32 // that are under way
+	// written says that it has been written while it was executable.
+	written atomic.Bool
+	// due says that a report is yet to begin in the background.
+	due atomic.Bool
 
 	once sync.Once
 	turn chan struct{} // holds a value while the servers are being told, and guards the rest
-	// told is the life under which they may have heard that it runs, and sure says that they have.
-	told *life
-	sure bool
+	// Under the life told, they have stored all of sure, and no more than maybe.
+	told        *life
+	sure, maybe api.ProgramUse
 }
 
 // beginRun counts a run even if it fails. A held mount runs its programs unprotected.
 func (f *file) beginRun(ctx context.Context) error {
 	f.runs.count.Add(1)
-	ctx, cancel := f.client.patiently(ctx)
-	defer cancel()
-	return f.reportRuns(ctx)
+	return f.beginUse(ctx)
 }
 
 func (f *file) endRun() {
 	if f.runs.count.Add(-1) == 0 {
-		f.reportRunsLater()
+		f.reportUseLater()
 	}
 }
 
-func (f *file) reportRunsLater() {
+// beginWrite must come before the draft is given bytes or a map. Call end afterwards, even if it fails.
+func (f *file) beginWrite(ctx context.Context) (end func(), err error) {
+	f.mu.Lock()
+	executable := f.attr.Mode&0o111 != 0
+	f.mu.Unlock()
+	if !executable {
+		return func() {}, nil
+	}
+	f.runs.written.Store(true)
+	f.runs.writes.Add(1)
+	return func() {
+		if f.runs.writes.Add(-1); f.use()&api.Writing == 0 {
+			f.mayHaveEndedWrites()
+		}
+	}, f.beginUse(ctx)
+}
+
+func (d *draft) writeUnlessRun(ctx context.Context, part Part) error {
+	if part.Mapped { // the store has succeeded already, so only its publication can be refused
+		return d.write(ctx, part)
+	}
+	end, err := d.file.beginWrite(ctx)
+	defer end()
+	if err != nil {
+		return d.refuse(ctx, &part, err)
+	}
+	return d.write(ctx, part)
+}
+
+// mayHaveEndedWrites may be called with f.mu.
+func (f *file) mayHaveEndedWrites() {
+	if f.runs.written.Load() {
+		f.reportUseLater()
+	}
+}
+
+// beginUse goes on unprotected if the servers answer that they cannot store the use, as when they are full.
+func (f *file) beginUse(ctx context.Context) error {
+	ctx, cancel := f.client.patiently(ctx)
+	defer cancel()
+	if err := outlastExit(ctx, func() error { return f.reportUse(ctx) }); paddock.Transient(err) || errors.Is(err, syscall.ETXTBSY) {
+		return err
+	}
+	return nil
+}
+
+func (f *file) use() (use api.ProgramUse) {
+	if f.runs.count.Load() > 0 {
+		use = api.Running
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := f.draft; f.runs.writes.Load() > 0 || f.runs.written.Load() && d != nil && (len(d.pieces) > 0 || d.mapped && f.isStorable()) {
+		use |= api.Writing
+	}
+	return use
+}
+
+// reportUseLater tries until the servers agree, or the life has ended.
+func (f *file) reportUseLater() {
 	c := f.client
+	if f.runs.due.Swap(true) {
+		return
+	}
 	held := c.files.hold(c, f.inode)
 	c.spawn(func() {
 		defer c.files.release(held)
-		_ = held.reportRuns(c.ctx) // which tries until the mount ends
+		for again := true; again; {
+			f.runs.due.Store(false)
+			again = held.reportUse(c.ctx) != nil && !f.runs.due.Swap(true) && wait.For(c.ctx, exitGrace)
+		}
 	})
 }
 
-// reportRuns brings the servers up to date. It fails only if they give no answer.
-func (f *file) reportRuns(ctx context.Context) error {
+// reportUse brings the servers up to date.
+func (f *file) reportUse(ctx context.Context) error {
 	r := &f.runs
 	r.once.Do(func() { r.turn = make(chan struct{}, 1) })
 	select {
@@ -62,30 +133,35 @@ func (f *file) reportRuns(ctx context.Context) error {
 	case <-ctx.Done():
 		return gaveUp(ctx)
 	}
-	under, running := f.client.latest(), r.count.Load() > 0
-	if known := r.told == under; under.ended() != nil || running && known && r.sure || !running && !known {
+	under, use := f.client.latest(), f.use()
+	if r.told != under {
+		r.told, r.sure, r.maybe = under, 0, 0
+	}
+	if under.ended() != nil || use == r.sure && use == r.maybe {
 		return nil
 	}
-	_, err := changeWithin(ctx, f.client, under.lease, Caller{}, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, Running: running})
-	if r.told, r.sure = under, running && err == nil; !running && err == nil {
-		r.told = nil
+	_, err := changeWithin(ctx, f.client, under.lease, Caller{}, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, Use: use})
+	switch {
+	case err == nil:
+		r.sure, r.maybe = use, use
+	case under.ended() != nil:
+		return nil
+	case paddock.Transient(err):
+		r.sure, r.maybe = r.sure&use, r.maybe|use
 	}
-	if paddock.Transient(err) && under.ended() == nil {
-		return err
-	}
-	return nil
+	return err
 }
 
 // reportPrograms is for a new life.
 func (c *Client) reportPrograms() {
 	for _, f := range c.files.all() {
 		if f.runs.count.Load() > 0 {
-			f.reportRunsLater()
+			f.reportUseLater()
 		}
 	}
 }
 
-// outlastExit makes a call that a running program would refuse.
+// outlastExit makes a call that another mount's use of a program would refuse.
 func outlastExit(ctx context.Context, call func() error) error {
 	err := call()
 	for began := time.Now(); errors.Is(err, syscall.ETXTBSY) && time.Since(began) < exitGrace && wait.For(ctx, exitGrace/20); {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
@@ -40,5 +42,36 @@ func TestNoMountMayOverwriteAProgramWhileAnotherRunsIt(t *testing.T) {
 		defer b.Net.Isolate("mount1")()
 		time.Sleep(3 * b.Shape.Lease)
 		b.Must(other.WriteFile("program", []byte("three")))
+	})
+}
+
+func TestAProgramThatIsOpenForWritingIsNeverRunAndWrittenAtOnce(t *testing.T) {
+	run(t, func(b bench) {
+		ctx := b.Context()
+		writer, err := b.client.Create(ctx, root, paddock.Root, "program", 0o755, os.O_WRONLY)
+		b.Must(err)
+		start := func() (*client.Handle, error) {
+			return b.Mounts[1].Client().Open(ctx, root, writer.Inode(), client.OpenToExecute)
+		}
+		b.Must(writer.WriteAt(ctx, []byte("one"), 0))
+		_, err = start()
+		b.expectErrno("a start beside unpublished bytes", err, syscall.ETXTBSY)
+
+		b.Must(writer.Sync(ctx))
+		running, err := start()
+		b.Must(err)
+		b.expectErrno("a write", writer.WriteAt(ctx, []byte("two"), 0), syscall.ETXTBSY)
+		_, err = writer.Truncate(ctx, 0)
+		b.expectErrno("a truncation", err, syscall.ETXTBSY)
+		b.expectErrno("zeroing", writer.Allocate(ctx, root, unix.FALLOC_FL_ZERO_RANGE, 0, 1), syscall.ETXTBSY)
+		b.Must(writer.Sync(ctx))
+		b.expectPublished("program", []byte("one"))
+
+		running.Release()
+		b.Must(errors.Join(writer.WriteAt(ctx, []byte("two"), 0), writer.Close(ctx)))
+		running, err = start()
+		b.Must(err)
+		running.Release()
+		b.expectPublished("program", []byte("two"))
 	})
 }

@@ -203,6 +203,9 @@ func (f *files) reportLoss(ctx context.Context, r *api.SetIncompleteRequest) err
 }
 
 func (f *files) setRunning(ctx context.Context, r *api.SetRunningRequest) (*wire.Empty, error) {
+	if r.Use&api.Writing != 0 && wire.PeerOf(ctx).ReadOnly {
+		return nil, syscall.EROFS
+	}
 	return change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetRunning(r) })
 }
 

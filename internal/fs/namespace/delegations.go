@@ -130,7 +130,11 @@ func (n node) conflicts(tx kv.Tx, epoch paddock.Epoch, wanted api.Delegation) (l
 }
 
 // mayChangeBytes refuses an epoch that could not have the exclusive delegation at this moment. It need not have asked for it.
+// Nor may it change a program that another runs.
 func (n node) mayChangeBytes(tx kv.Tx, epoch paddock.Epoch) error {
+	if n.isUsedBeside(tx, epoch, api.Running) {
+		return syscall.ETXTBSY
+	}
 	if live, _ := n.conflicts(tx, epoch, api.Exclusive); len(live) > 0 {
 		return api.ErrDelegated
 	}

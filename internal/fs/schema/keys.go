@@ -174,7 +174,7 @@ func ReaderKey(i paddock.Inode, e paddock.Epoch) kv.Key {
 	return Readers.key(i.Partition(), "", uint64(i), uint64(e))
 }
 
-// RunnerKey names the row which says that the epoch runs the file.
+// RunnerKey names the row which says that the epoch runs the file, or writes it while it is executable.
 func RunnerKey(i paddock.Inode, e paddock.Epoch) kv.Key {
 	return Runners.key(i.Partition(), "", uint64(i), uint64(e))
 }

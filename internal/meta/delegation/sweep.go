@@ -52,7 +52,7 @@ func sweepRange(ctx context.Context, db kv.DB, p paddock.Partition, rest kv.Rang
 func isVoid(tx kv.Tx, row kv.Key) bool {
 	file, epoch := schema.Number[paddock.Inode](row, 0), schema.Number[paddock.Epoch](row, 1)
 	if epoch == 0 {
-		return len(tx.Scan(schema.Readers.Of(file).After(row), 1)) == 0
+		return len(tx.Scan(schema.TableOf(row).Of(file).After(row), 1)) == 0
 	}
 	return namespace.StandingOf(tx, row.Partition(), epoch).Fenced
 }
