@@ -129,3 +129,21 @@ func TestADrainLeavesNoRackWithHalfOfTheReplicas(t *testing.T) {
 		c.expectEverywhere("v")
 	})
 }
+
+func TestTwoDeadServersOfFiveAreReplacedOneAtATime(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 8, func(t *testing.T, c *cluster) {
+		c.config.ReplicasGrow, c.config.Grace = true, 5*time.Second
+		c.boot()
+		c.add(c.newServer(), c.newServer())
+		c.expectToSettleAt(5)
+		c.crash(c.servers[3:]...)
+		for _, value := range []string{"sixth", "seventh"} {
+			c.add(c.newServer())
+			time.Sleep(4 * c.config.Grace)
+			c.putEverywhere(value)
+		}
+		c.crash(c.servers[1:3]...)
+		c.expectEverywhere("seventh")
+	})
+}
