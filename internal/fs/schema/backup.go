@@ -19,6 +19,8 @@ type Backup struct {
 	Time int64
 	// Servers each hold a part of it.
 	Servers []string
+	// Short is the most whole copies that any arena lacked at the cut.
+	Short int
 }
 
 // BackupKey names the Backup.

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Backup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendInt64(o, z.Nonce)
 	o = msgp.AppendInt64(o, z.Time)
@@ -23,6 +23,7 @@ func (z *Backup) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Servers {
 		o = msgp.AppendString(o, z.Servers[za0001])
 	}
+	o = msgp.AppendInt(o, z.Short)
 	return
 }
 
@@ -84,6 +85,14 @@ func (z *Backup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Short, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Short")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -102,5 +111,6 @@ func (z *Backup) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += msgp.StringPrefixSize + len(z.Servers[za0001])
 	}
+	s += msgp.IntSize
 	return
 }

@@ -60,7 +60,9 @@ type Running struct {
 
 // A Fleet is the block servers as the leader saw them at one moment.
 type Fleet struct {
-	Up      []Running
+	Up []Running
+	// Short is the most whole copies that any arena lacks. CheckHasAll sets it.
+	Short   int
 	term    *term
 	members map[string]member
 }
@@ -94,6 +96,7 @@ func (f *Fleet) CheckHasAll(ctx context.Context) error {
 		if len(record.Unproved) > 0 && len(withoutAll(filled(record), record.Unproved)) == 0 {
 			lacking = fmt.Errorf(`no copy of arena %d, on %s, has been found whole; mount the right disks, or do as "paddock status" says`, id, strings.Join(record.Copies, " or "))
 		}
+		f.Short = max(f.Short, f.term.Copies-len(f.wholeCopies(record)))
 		for _, name := range f.reliedOn(record) {
 			if m := f.members[name]; !m.up {
 				lacking = fmt.Errorf("%s is down, and no other server is known to have all of arena %d", m.name, id)
@@ -107,12 +110,15 @@ func (f *Fleet) CheckHasAll(ctx context.Context) error {
 	return errors.Join(err, lacking)
 }
 
-// reliedOn returns the servers that the arena needs. Any copy that is known to be whole will do. If none is, each may have what the others lack.
-func (f *Fleet) reliedOn(record *schema.Arena) (names []string) {
-	whole := slices.DeleteFunc(slices.Sorted(slices.Values(filled(record))), func(name string) bool {
+func (f *Fleet) wholeCopies(record *schema.Arena) []string {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(filled(record))), func(name string) bool {
 		return !f.members[name].whole() || slices.Contains(record.Unproved, name)
 	})
-	if len(whole) > 0 {
+}
+
+// reliedOn returns the servers that the arena needs. Any copy that is known to be whole will do. If none is, each may have what the others lack.
+func (f *Fleet) reliedOn(record *schema.Arena) (names []string) {
+	if whole := f.wholeCopies(record); len(whole) > 0 {
 		return whole[:1]
 	}
 	for _, name := range slices.Concat(record.Copies, record.Missed) {
@@ -124,15 +130,15 @@ func (f *Fleet) reliedOn(record *schema.Arena) (names []string) {
 }
 
 // MayNeed reports whether some arena may have had a copy on one of the missing servers, and none on those that are present.
-func (f *Fleet) MayNeed(missing []string, present map[string]bool) bool {
-	absent, isAnyMissing := 0, false
+// Short is what the Fleet had when the backup began.
+func (f *Fleet) MayNeed(missing []string, present map[string]bool, short int) bool {
+	leftOut := 0
 	for name, m := range f.members {
-		isMissing := slices.Contains(missing, name)
-		if isMissing || !present[name] && m.record.State != schema.Abandoned {
-			absent, isAnyMissing = absent+1, isAnyMissing || isMissing
+		if !slices.Contains(missing, name) && !present[name] && m.record.State != schema.Abandoned {
+			leftOut++
 		}
 	}
-	return isAnyMissing && absent >= f.term.Copies
+	return len(missing) > 0 && len(missing)+max(leftOut, short) >= f.term.Copies
 }
 
 // CheckUnchanged fails if a server that is not among Up may have been given data since.

@@ -126,7 +126,8 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 		status.PinnedBytes += b.Bytes
 	}
 	status.Missing = slices.DeleteFunc(slices.Clone(r.Servers), func(name string) bool { return present[name] })
-	status.MayLackFiles = s.fleet.MayNeed(status.Missing, present) || slices.ContainsFunc(s.holders(), func(names []string) bool { return len(names) == 0 })
+	missingBlocks := slices.DeleteFunc(slices.Clone(status.Missing), s.isMetaServer)
+	status.MayLackFiles = s.fleet.MayNeed(missingBlocks, present, r.Short) || slices.ContainsFunc(s.holders(), func(names []string) bool { return len(names) == 0 })
 	return status, nil
 }
 

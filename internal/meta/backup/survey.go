@@ -44,6 +44,10 @@ type blockServer struct {
 func (m metaServer) String() string  { return m.name }
 func (b blockServer) String() string { return b.Name }
 
+func (s *survey) isMetaServer(name string) bool {
+	return slices.ContainsFunc(s.roster.Servers, func(server host.Server) bool { return server.Name == name })
+}
+
 // each calls fn with every server at once, and returns the first failure.
 func each[Server any](servers []Server, fn func(*Server) error) error {
 	var calls errgroup.Group

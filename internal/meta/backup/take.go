@@ -64,6 +64,7 @@ func (t *term) attempt(ctx context.Context, nonce int64, pause time.Duration) er
 	if err != nil {
 		return err
 	}
+	r.Short = before.fleet.Short
 	err = t.Store.Cut(ctx, r.ID, pause, func(ctx context.Context) error {
 		r.Time = time.Now().UnixNano()
 		if err := before.fleet.CheckUnchanged(); err != nil {

@@ -152,13 +152,13 @@ func (f *File) extend(ctx context.Context, known uint64) (size uint64, err error
 	return size, err
 }
 
-// raise sends a notice, which may sleep on the page of a reader's load, even one that has yet to arrive. It needs busy.
+// raise sends a notice, which may sleep on a page that a write holds, or a reader's load, even one that has yet to arrive. It needs busy.
 func (f *File) raise(size uint64) {
 	if f.least >= size {
 		return
 	}
 	f.mayHave(size)
-	raised, maySleep := false, f.paged || f.readers > f.opening
+	raised, maySleep := false, f.paged || f.copiedTo || f.readers > f.opening
 	r := f.unlanded
 	f.unlocked(func() { raised = f.table.kernel.Raise(f.inode, size, maySleep) })
 	if raised {
