@@ -341,3 +341,19 @@ func TestABackupSaysOnceItHasLostTooManyDisks(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupRemembersTheCopiesThatItLackedAtItsBeginning(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		copies := c.copiesOf(a, "frame")
+		copies[0].Kill()
+		time.Sleep(5 * time.Second)
+		c.beginBackup()
+		c.Must(c.setState(copies[0].Name, schema.Abandoned))
+		time.Sleep(time.Minute)
+		defer copies[1].Kill()()
+		if got := c.backupStatus(); !got.MayLackFiles {
+			c.Errorf("without the only copy that was pinned, the status is %+v", got)
+		}
+	})
+}

@@ -72,7 +72,7 @@ func (f *File) land() {
 	case r.overtaken:
 		f.mayHave(r.size)
 	default:
-		f.least, f.most = r.size, r.size
+		f.least, f.most, f.copierFinds = r.size, r.size, r.size // no write began while it had the lock
 	}
 	f.unlanded = nil
 }
