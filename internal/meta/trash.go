@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // settledTimeout is short, because the caller's kernel has the directory locked meanwhile.
@@ -24,7 +25,12 @@ func (f *files) setTrash(ctx context.Context, r *api.SetTrashRequest) (*api.SetT
 	// The work moves from partition to partition, so one look at each could miss it.
 	first, wasIdle := f.thoroughPolicies(ctx)
 	second, isIdle := f.thoroughPolicies(ctx)
-	return &api.SetTrashReply{Settled: wasIdle && isIdle && first == second}, nil
+	settled := wasIdle && isIdle && first == second
+	if settled && r.Keep > 0 {
+		// If this fails, the first expiry does it, and the first entries are kept for their time again.
+		route.Call(ctx, f.store.Router(), paddock.Control, reclaim.NoteOutages, &wire.Empty{})
+	}
+	return &api.SetTrashReply{Settled: settled}, nil
 }
 
 // thoroughPolicies returns how many such requests there have ever been, and whether it has seen that none is left.

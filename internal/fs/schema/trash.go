@@ -153,7 +153,7 @@ const (
 const TrashClockLag Counter = "trash clock lag"
 
 // TrashServedAt is when a partition was last known to serve, by most of the servers' clocks.
-// Once it has had any trash, its leader notes that every TrashServedEvery.
+// Once the filesystem has had a trash, its leader notes that every TrashServedEvery.
 const (
 	TrashServedAt    Counter = "trash served at"
 	TrashServedEvery         = 5 * time.Second

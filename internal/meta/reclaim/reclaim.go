@@ -87,6 +87,8 @@ func Start(config Config) {
 	relocate.Handle(config.Server, r.relocate)
 	askTrash.Handle(config.Server, r.answerTrash)
 	AskPolicies.Handle(config.Server, r.answerPolicies)
+	askRenewal.Handle(config.Server, r.answerRenewal)
+	NoteOutages.Handle(config.Server, r.noteOutages)
 	Sweep.Handle(config.Server, r.sweepNow)
 	r.store.WhileLeading(func(term context.Context, p paddock.Partition) {
 		var duties sync.WaitGroup

@@ -37,9 +37,9 @@ const (
 	outageAfter = 3 * schema.TrashServedEvery
 )
 
-// agreedTime returns a time that the clocks of a majority of the metadata servers have reached.
+// agreedTime returns a time that the clocks of a majority of the metadata servers have reached. It waits long only for a majority.
 func (r *reclaimer) agreedTime(ctx context.Context) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, trashRest)
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
 	defer cancel()
 	roster, err := r.store.Roster(ctx)
 	if err != nil {
@@ -59,11 +59,18 @@ func (r *reclaimer) agreedTime(ctx context.Context) (int64, error) {
 			}
 		}()
 	}
-	times := make([]int64, asked)
-	for i := range times {
-		times[i] = <-answers
+	times, late := make([]int64, asked), time.After(trashRest)
+	for answered := 0; ; {
+		if agreed, err := reachedByMost(slices.Clone(times)); answered == asked || err == nil && late == nil {
+			return agreed, err
+		}
+		select {
+		case times[answered] = <-answers:
+			answered++
+		case <-late:
+			late = nil
+		}
 	}
-	return reachedByMost(times)
 }
 
 // reachedByMost is given zero for each clock that could not be read.
@@ -142,7 +149,7 @@ func (s *shortage) note(account *arena.Account, movedBytes uint64) (wanted uint6
 
 func latest(figures []uint64, count int) []uint64 { return figures[max(len(figures)-count, 0):] }
 
-// hasBeenOut reports whether a partition with a trash has gone unserved, and has yet to renew that.
+// hasBeenOut reports whether a partition has gone unserved, and has yet to renew that.
 func hasBeenOut(tx kv.Tx, p paddock.Partition, agreed int64) bool {
 	served := lastServed(tx, p)
 	return served != 0 && agreed-served > int64(outageAfter)
@@ -162,32 +169,65 @@ func (r *reclaimer) expiryTime(ctx context.Context, view kv.Tx, p paddock.Partit
 		return agreed, nil
 	}
 	return 0, r.store.Update(ctx, p, func(tx kv.Tx) error {
-		schema.TrashRenewedAt.Set(tx, p, max(renewed, schema.TrashRenewedAt.Read(tx, p)))
+		renew(tx, p, renewed)
 		return nil
 	})
 }
 
-// latestRenewal reads every partition. It returns Undated if one has yet to date its own.
+func renew(tx kv.Tx, p paddock.Partition, at int64) (latest int64) {
+	latest = max(at, schema.TrashRenewedAt.Read(tx, p))
+	schema.TrashRenewedAt.Set(tx, p, latest)
+	return latest
+}
+
+func (r *reclaimer) noteOutages(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) {
+	agreed, err := r.agreedTime(ctx)
+	if err == nil {
+		_, err = r.latestRenewal(ctx, agreed)
+	}
+	return &wire.Empty{}, err
+}
+
+// latestRenewal asks every partition. It returns Undated if one has yet to date its own.
 func (r *reclaimer) latestRenewal(ctx context.Context, agreed int64) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, trashRest)
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
 	defer cancel()
-	var reading errgroup.Group
+	var asking errgroup.Group
 	renewals := make([]int64, r.store.Partitions())
 	for p := range paddock.Partition(len(renewals)) {
-		reading.Go(func() error {
-			return r.store.View(ctx, p, func(tx kv.Tx) error {
-				if renewals[p] = schema.TrashRenewedAt.Read(tx, p); hasBeenOut(tx, p, agreed) {
-					renewals[p] = schema.Undated
-				}
-				return nil
-			})
+		asking.Go(func() error {
+			reply, err := route.Call(ctx, r.store.Router(), p, askRenewal, &renewalRequest{Partition: p, Agreed: agreed})
+			if err == nil {
+				renewals[p] = reply.At
+			}
+			return err
 		})
 	}
-	err := reading.Wait()
+	err := asking.Wait()
 	return slices.Max(renewals), err
 }
 
-// lastServed returns zero for a partition that has had no trash.
+// answerRenewal also has the partition note when it serves, if it does not yet. That is a renewal, since it may have been out until now.
+func (r *reclaimer) answerRenewal(ctx context.Context, request *renewalRequest) (*renewalReply, error) {
+	p, reply := request.Partition, &renewalReply{}
+	if !r.store.Leads(p) {
+		return nil, paddock.ErrNotLeader
+	}
+	return reply, r.store.Update(ctx, p, func(tx kv.Tx) error {
+		switch {
+		case lastServed(tx, p) == 0:
+			reply.At = renew(tx, p, request.Agreed)
+			schema.TrashServedAt.Set(tx, p, request.Agreed)
+		case hasBeenOut(tx, p, request.Agreed):
+			reply.At = schema.Undated
+		default:
+			reply.At = schema.TrashRenewedAt.Read(tx, p)
+		}
+		return nil
+	})
+}
+
+// lastServed returns zero for a partition that does not note it.
 func lastServed(tx kv.Tx, p paddock.Partition) int64 {
 	served := schema.TrashServedAt.Read(tx, p)
 	if served == 0 {
