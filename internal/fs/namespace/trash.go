@@ -52,21 +52,29 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 		c.keepUntil(p.dir, expires)
 		p.dir.save(c.Tx)
 	}
-	if n.IsDir() && n.TrashState().Keep == 0 {
+	if n.IsDir() {
 		c.noteUnkept(n, expires)
 	}
 	c.trashed(p, n, cause, expires).put(c.Tx, n)
 }
 
-// noteUnkept marks a directory that goes into the trash without what was lately deleted from it. It is empty, so its last change was a delete.
+// noteUnkept marks a directory that goes into the trash without what was lately deleted from it.
 func (c *Call) noteUnkept(dir node, expires int64) {
-	emptied := max(kv.Counter(c.Tx.Get(schema.ChangeTimeKey(dir.id))), dir.TrashState().UnkeptChangeAt)
-	if emptied != 0 && c.Now-emptied < expires-c.Now {
+	if emptied := c.emptiedUnkept(dir); emptied != 0 && c.Now-emptied < expires-c.Now {
 		dir.noteThinned(emptied, expires)
 	}
 }
 
-// rememberUnkept keeps for noteUnkept what setting a directory's mtime is about to erase.
+// emptiedUnkept returns when a directory is last known to have been emptied with its trash off. An empty one's last change was a delete.
+func (c *Call) emptiedUnkept(dir node) int64 {
+	state := dir.TrashState()
+	if state.Keep > 0 || dir.hasEntries(c.Tx) {
+		return state.UnkeptEmptiedAt
+	}
+	return max(kv.Counter(c.Tx.Get(schema.ChangeTimeKey(dir.id))), state.UnkeptChangeAt, state.UnkeptEmptiedAt)
+}
+
+// rememberUnkept keeps for emptiedUnkept what setting a directory's mtime is about to erase.
 func (c *Call) rememberUnkept(dir node) {
 	if dir.TrashState().Keep > 0 {
 		return

@@ -243,3 +243,25 @@ func TestSettingAnMtimeHidesNoEmptyingWithTheTrashOff(t *testing.T) {
 		}
 	}
 }
+
+func TestTurningTheTrashOnHidesNoEmptyingWithItOff(t *testing.T) {
+	tr := newTree(t, "a-emptied/", "a-emptied/frame", "b-touched/", "b-touched/frame", "c-whole/", "c-whole/frame", "d-unused/")
+	tr.must(tr.remove("a-emptied/frame"))
+	tr.must(tr.remove("b-touched/frame"))
+	dirs := []string{"a-emptied", "b-touched", "c-whole", "d-unused"}
+	for _, dir := range dirs[1:] {
+		do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: tr.resolve(dir), Set: api.SetMtime, Mtime: 1})
+	}
+	tr.keep("", time.Hour)
+	for _, dir := range dirs {
+		tr.keep(dir, time.Hour)
+	}
+	tr.must(tr.remove("c-whole/frame"))
+	for i, dir := range dirs {
+		tr.must(tr.remove(dir + "/"))
+		request := api.ListTrashRequest{Dir: tr.resolve(""), Via: []api.TrashName{tr.trash("")[i].TrashName}}
+		if got := do(tr, (*Call).ListTrash, request); (got.ThinnedThrough != 0) != (i < 2) {
+			t.Errorf("%s gives %+v", dir, got)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type TrashState struct {
 	MovedAt int64
 	// UnkeptChangeAt is when a directory's entries last changed with its trash off, if its mtime has been set since.
 	UnkeptChangeAt int64
+	// UnkeptEmptiedAt is when a directory was last emptied with its trash off, if that has been turned on since.
+	UnkeptEmptiedAt int64
 }
 
 // A Guard is the permissions that a directory, or one above it, had from one time until another.

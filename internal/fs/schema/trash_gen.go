@@ -416,8 +416,8 @@ func (z *TrashLink) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendDuration(o, z.Keep)
 	o = msgp.AppendBool(o, z.IsOwn)
 	o = msgp.AppendInt64(o, z.KeptUntil)
@@ -458,6 +458,7 @@ func (z *TrashState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ExpiredBeside)
 	o = msgp.AppendInt64(o, z.MovedAt)
 	o = msgp.AppendInt64(o, z.UnkeptChangeAt)
+	o = msgp.AppendInt64(o, z.UnkeptEmptiedAt)
 	return
 }
 
@@ -684,6 +685,14 @@ func (z *TrashState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnkeptEmptiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnkeptEmptiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -706,6 +715,6 @@ func (z *TrashState) Msgsize() (s int) {
 	for za0002 := range z.Guards {
 		s += z.Guards[za0002].Msgsize()
 	}
-	s += msgp.Int64Size + 1 + z.RestoredFrom.Dir.Msgsize() + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + 1 + z.RestoredFrom.Dir.Msgsize() + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
