@@ -245,8 +245,7 @@ func (q *inquiry) piece(finding *Finding) {
 	}
 	q.faults = append(q.faults, &fault{Finding: *finding, risky: len(finding.Rivals) > 0, mend: func() {
 		if finding.Kind == LostData {
-			h.owner.Lost = true
-			schema.Put(q.tx, k, &h.owner)
+			giveUp(q.tx, k, &h.owner)
 			return
 		}
 		q.repoint(h)

@@ -218,8 +218,12 @@ func (r *Rescuer) holdingsUnder(ctx context.Context, owners []kv.Key) (holdings 
 // noteLost stores whether the piece under k is given up.
 func (r *Rescuer) noteLost(ctx context.Context, k kv.Key, isLost bool) error {
 	return r.store.Update(ctx, k.Partition(), func(tx kv.Tx) error {
-		if owner := schema.Decoded[schema.Owner](tx.Get(k)); owner != nil && owner.Lost != isLost {
-			owner.Lost = isLost
+		switch owner := schema.Decoded[schema.Owner](tx.Get(k)); {
+		case owner == nil || owner.Lost == isLost:
+		case isLost:
+			giveUp(tx, k, owner)
+		default:
+			owner.Lost = false
 			schema.Put(tx, k, owner)
 		}
 		return nil

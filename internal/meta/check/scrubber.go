@@ -68,13 +68,10 @@ func newScrubber(config Config) *scrubber {
 	}
 }
 
-// change alters the stored state, and returns it. State that does not decode is begun afresh.
+// change alters the stored state, and returns it.
 func (s *scrubber) change(ctx context.Context, alter func(kv.Tx, *schema.Scrub)) (state *schema.Scrub, err error) {
 	err = s.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
-		stored := tx.Get(schema.ScrubKey())
-		if state = schema.Decoded[schema.Scrub](stored); state == nil {
-			state = &schema.Scrub{}
-		}
+		state = readScrub(tx)
 		before := schema.Encode(state)
 		if alter(tx, state); !slices.Equal(before, schema.Encode(state)) {
 			schema.Put(tx, schema.ScrubKey(), state)
@@ -82,6 +79,21 @@ func (s *scrubber) change(ctx context.Context, alter func(kv.Tx, *schema.Scrub))
 		return nil
 	})
 	return state, err
+}
+
+// readScrub begins afresh if the state does not decode.
+func readScrub(tx kv.Tx) *schema.Scrub {
+	return cmp.Or(schema.Decoded[schema.Scrub](tx.Get(schema.ScrubKey())), &schema.Scrub{})
+}
+
+// giveUp marks the piece under k as lost. No proof fails over it after that, so this leaves word for "paddock status".
+func giveUp(tx kv.Tx, k kv.Key, owner *schema.Owner) {
+	owner.Lost = true
+	schema.Put(tx, k, owner)
+	if state := readScrub(tx); !state.FoundLoss {
+		noteVerdict(state, true, 0)
+		schema.Put(tx, schema.ScrubKey(), state)
+	}
 }
 
 func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.Scrub, error) {
