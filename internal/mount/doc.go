@@ -59,6 +59,7 @@
 //	attempts.go  how such a thread is given up on, if it needs a lock that the request's caller holds
 //	futexes.go   waking those who wait in a shared map
 //	longreads.go one state for a read of many requests
+//	splices.go   a descriptor that has lost its lock is kept from the pages that others load
 //	followed.go  the sizes of files that are open for reading and have no delegation
 //	stores.go    what has been stored to maps is fetched before a rename, a syncfs or a stop
 //	targets.go   a read into a memory map is not lost when that map's pages are dropped

@@ -124,6 +124,7 @@ func (fs *filesystem) drain(ctx context.Context) error {
 	_ = fs.device.Drain(draining, isDir) // fails only if it is cut short
 	census.Suspect(others)
 	fs.takers.noteFence()
+	fs.divertSplices()
 	return ctx.Err()
 }
 

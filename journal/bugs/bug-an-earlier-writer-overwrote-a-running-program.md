@@ -12,4 +12,4 @@ To refuse `exec` beside any open for writing, as a local disk does, would cost e
 
 **Test.** `client`: `TestAProgramThatIsOpenForWritingIsNeverRunAndWrittenAtOnce`. Case: `running-program-survives-an-earlier-writer`. No test has the servers refuse an end: their rule never does.
 
-**Cost.** Up to two more commits for each publication of an executable file, the first of which its `write` waits for. One more scan for each publication of any file.
+**Cost.** Up to two more commits for each publication of an executable file, the first of which its `write` waits for.
