@@ -87,6 +87,8 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A cluster on one loopback address was never called well](bugs/bug-a-cluster-on-one-machine-was-never-well.md)
 - [A copy was published in steps](bugs/bug-a-copy-was-published-in-steps.md)
 - [A crash loop spoiled the restore that followed it](bugs/bug-a-crash-loop-spoiled-a-restore.md)
+- [A long synced write that the mount could not read was published in parts](bugs/bug-a-long-synced-write-was-published-in-parts.md)
+- [An untraced `sendfile` was published in steps](bugs/bug-an-untraced-sendfile-went-in-steps.md)
 - [A killed `writev` left part of its record](bugs/bug-a-killed-writev-was-torn.md)
 - [A server in a crash loop was never rebuilt](bugs/bug-a-crash-loop-was-never-rebuilt.md)
 - [A shorter lease fenced mounts that had joined before an upgrade](bugs/bug-a-cut-fenced-leases-from-the-last-release.md)
@@ -433,7 +435,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A direct read from a disk into a map is lost now and then](bugs/open-a-direct-read-into-a-map-is-lost-now-and-then.md)
 - [A killed mapper makes no close](bugs/open-a-killed-mapper-makes-no-close.md)
 - [A second look-up of one name outlasts SIGKILL](bugs/open-a-second-look-up-outlasts-sigkill.md)
-- [Open: copies by unseen callers go in steps](bugs/open-copies-by-unseen-callers.md)
+- [Open: long writes whose call the mount cannot read](bugs/open-long-writes-by-unseen-callers.md)
 - [Edges of restores, salvages and upgrades](bugs/open-edges-of-salvages-and-upgrades.md)
 - [Long calls are given up while they make progress](bugs/open-long-calls-are-given-up-while-they-move.md)
 - [Edges of moved directories, and of callers that cannot be seen](bugs/open-moved-directories-get-new-nodes.md)

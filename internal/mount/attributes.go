@@ -225,6 +225,10 @@ func fields(valid uint32) (set api.Field) {
 }
 
 func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	if fs.visitors.of(in) != nil { // for a watch, which needs none of the numbers
+		*out = fuse.StatfsOut{}
+		return fuse.OK
+	}
 	r := fs.begin(cancel, in)
 	space, err := fs.client.Space(r.ctx)
 	if err == nil {

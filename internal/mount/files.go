@@ -39,6 +39,8 @@ type openFile struct {
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool
 	unreachable atomic.Bool // to the last probe
+	watching    sync.Once
+	watched     bool // see returns.go
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -207,6 +209,9 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 			}
 		}()
 	}
+	if call.Number < 0 {
+		fs.followUntraced(r, f, in, &part)
+	}
 	synced = synced && f.direct
 	switch {
 	case err != nil:
@@ -335,6 +340,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 }
 
 func (fs *filesystem) release(f *openFile) {
+	fs.returns.forget(f)
 	if f.LeavesStalePages() {
 		_ = f.record.Drop(context.Background()) // the recall after the fence goes on trying
 	}

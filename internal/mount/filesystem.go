@@ -31,6 +31,7 @@ type filesystem struct {
 
 	admission admission
 	listings  listings
+	returns   returns
 	permits   permits
 	gateway   gateway
 

@@ -19,7 +19,7 @@ Such a mount publishes each `write` before it returns (`standsInForSyncfs` in `m
 ## What is left
 
 Stores to a map, and calls whose end cannot be seen: copies, asynchronous writes, and those of 256 bytes or more by a caller that `/proc` does not show.
-To sync those would publish them in parts, since [nothing marks their last](open-copies-by-unseen-callers.md).
+To sync those would publish them in parts, since [nothing marks their last](bug-an-untraced-sendfile-went-in-steps.md).
 
 ## Test
 
