@@ -231,7 +231,7 @@ type MakeRequest struct {
 	Acquire bool
 	// Umask is taken from Mode, unless the directory has a default ACL.
 	Umask uint32
-	// ToWrite says that a regular file is opened for writing as it is made. See LeaveEmpty.
+	// ToWrite says that a regular file is opened for writing as it is made. See SetUnclosed.
 	ToWrite bool
 }
 
@@ -321,6 +321,8 @@ type PublishRequest struct {
 	OrIfNotEmptied bool
 	// Release gives back the exclusive delegation with the writes.
 	Release bool
+	// Unclosed says that their writer has not finished. See SetUnclosed.
+	Unclosed bool
 }
 
 // NoExtents, alone in OrIfExtents, stands for a hole. A server that does not know that goes by IfVersion.

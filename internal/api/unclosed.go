@@ -6,13 +6,14 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple LeaveEmptyRequest
+//msgp:vartuple SetUnclosedRequest
 
-// LeaveEmpty goes to the leader of the inode's partition.
-var LeaveEmpty = fileMethod[LeaveEmptyRequest, wire.Empty](439, "LeaveEmpty")
+// SetUnclosed goes to the leader of the inode's partition.
+var SetUnclosed = fileMethod[SetUnclosedRequest, wire.Empty](439, "SetUnclosed")
 
-// A LeaveEmptyRequest says that a file which the epoch made in order to write it is meant to be empty.
-type LeaveEmptyRequest struct {
+// A SetUnclosedRequest says that the epoch is about to write a file, or that it has finished.
+type SetUnclosedRequest struct {
 	Change
-	Inode paddock.Inode
+	Inode    paddock.Inode
+	Unclosed bool
 }

@@ -7,10 +7,10 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *LeaveEmptyRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SetUnclosedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -21,11 +21,12 @@ func (z *LeaveEmptyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unclosed)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *LeaveEmptyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *SetUnclosedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -49,6 +50,14 @@ func (z *LeaveEmptyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unclosed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unclosed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -62,7 +71,7 @@ func (z *LeaveEmptyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *LeaveEmptyRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize()
+func (z *SetUnclosedRequest) Msgsize() (s int) {
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.BoolSize
 	return
 }

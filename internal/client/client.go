@@ -84,12 +84,12 @@ type Client struct {
 
 	// deserted has each *draft with deserted pieces, and the number of its latest desertion.
 	deserted sync.Map
-	// leavingEmpty has a channel for each LeaveEmpty that is under way.
-	leavingEmpty sync.Map
-	ordered      sync.Map // by *draft; see announced.go
-	desertions   atomic.Uint64
-	losses       losses
-	heard        uint64 // of losses, by Sync
+	// closings has a channel, with its inode, for each endSaving that is under way.
+	closings   sync.Map
+	ordered    sync.Map // by *draft; see announced.go
+	desertions atomic.Uint64
+	losses     losses
+	heard      uint64 // of losses, by Sync
 
 	// listedEntries is how many the open directories keep.
 	listedEntries atomic.Int64
@@ -190,7 +190,7 @@ func (c *Client) Close(ctx context.Context) error {
 		err = fmt.Errorf("%w: %w", ErrUnpublished, err)
 	}
 	c.latest().delegations.AwaitReleases(ctx)
-	c.awaitLeftEmpty(ctx)
+	c.awaitClosings(ctx, 0)
 	c.stop()
 	defer c.pool.Close()
 	c.cache.Close(ctx)

@@ -29,6 +29,7 @@ type commit struct {
 	withdraw context.CancelFunc
 	// returned closes once the call has its answer, or has been withdrawn for lease.Change's grace.
 	returned chan struct{}
+	unclosed bool // as in its request
 }
 
 // commit makes the call, and makes it again under a condition if the draft is deserted meanwhile.
@@ -50,7 +51,7 @@ func (d *draft) commit(author Caller, request *api.PublishRequest) error {
 func (d *draft) commitOnce(author Caller, request api.PublishRequest) (*api.Attr, error) {
 	ctx, withdraw := context.WithCancel(d.life.lease.Context())
 	defer withdraw()
-	current := &commit{withdraw, make(chan struct{})}
+	current := &commit{withdraw: withdraw, returned: make(chan struct{})}
 	if err := d.beginCommit(current, &request); err != nil {
 		return nil, err
 	}
@@ -90,6 +91,8 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 		return errOvertaken
 	}
 	d.lastCommit = current
+	request.Unclosed = d.midway && d.handles > 0 && d.pin == nil && !d.hasStores
+	current.unclosed = request.Unclosed
 	if d.pin != nil && !request.IsConditional() {
 		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
 		request.OrIfNotEmptied = d.handles > 0 && !slices.ContainsFunc(d.pieces[:d.desertedPieces], (*piece).overwrites)
@@ -102,6 +105,9 @@ func (d *draft) committed(attr *api.Attr) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.file.learn(attr)
+	if d.saving = notSaving; d.lastCommit.unclosed {
+		d.saving = savedInPart
+	}
 	if d.sent.version+1 == attr.Version {
 		d.sent.version++
 	}
@@ -128,6 +134,7 @@ func (d *draft) desert() {
 
 // dropHandle notes that one of the draft's handles has been released, and reports whether any pieces are left.
 func (d *draft) dropHandle() (dirty bool) {
+	defer d.endSaving(func() bool { return d.handles == 0 })
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	if d.handles--; d.handles == 0 && d.pin != nil {

@@ -63,6 +63,10 @@ type draft struct {
 
 	room data.Reservation // for the tail, and for the part that is being copied; see room.go
 
+	// See unclosed.go for these.
+	saving saving
+	midway bool
+
 	sent *publication // nil unless one is under way
 
 	// See commit.go for these.

@@ -33,8 +33,6 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
-	// made says, until leaveEmpty, that the handle made its file in order to write it.
-	made atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
 	writer  writer
@@ -76,6 +74,10 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 			h.Release()
 			return nil, err
 		}
+	}
+	if err := h.beginSaving(ctx); err != nil {
+		h.Release()
+		return nil, err
 	}
 	if flags&syscall.O_TRUNC != 0 {
 		if _, err := h.Truncate(ctx, 0); err != nil {
@@ -150,7 +152,9 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	f := c.files.hold(c, reply.Attr.Inode)
 	f.see(&reply.Attr)
 	made = newHandle(f, under, who, flags)
-	made.made.Store(made.draft != nil)
+	if made.draft != nil {
+		made.draft.noteSaving()
+	}
 	return made, 0, nil
 }
 
@@ -289,7 +293,9 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 		h.draft.desert()
 		h.told(ctx)
 	}
-	h.leaveEmpty()
+	if err == nil && h.draft != nil {
+		h.draft.confirmSaved(ctx, savingBegun)
+	}
 	counts := forAll
 	if ofWrite {
 		counts = forWrite
@@ -328,6 +334,7 @@ func (h *Handle) FlushFor(ctx context.Context, closer func() Closer) error {
 	}
 	err := h.draft.flush(ctx)
 	if err == nil {
+		h.draft.confirmSaved(ctx, savedInPart) // a shell closes a copy of its descriptor before it writes
 		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
 	}
@@ -348,7 +355,6 @@ func (h *Handle) Release() {
 	c := h.file.client
 	h.ahead.stop(c)
 	h.releaseLocks()
-	h.leaveEmpty()
 	if h.flags&OpenToExecute != 0 {
 		h.file.endRun()
 	}

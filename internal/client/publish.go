@@ -23,6 +23,7 @@ const (
 func (d *draft) flush(ctx context.Context) error {
 	d.file.mu.Lock()
 	clean, err := len(d.pieces) == 0, d.failure()
+	d.midway = false
 	d.file.mu.Unlock()
 	if !clean && err == nil {
 		err = d.await(ctx, d.publish)
@@ -52,6 +53,7 @@ func (d *draft) publishLate() { d.file.client.spawn(d.publishUnasked) }
 
 // publishUnasked publishes with nobody to tell of a failure, and sets the timer for whatever is left.
 func (d *draft) publishUnasked() {
+	d.goesOn()
 	_ = d.publish() // the draft remembers a failure, for its handles
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()

@@ -70,7 +70,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.SetAttr.Handle(server, f.setAttr)
 	api.Publish.Handle(server, f.publish)
 	api.SetIncomplete.Handle(server, f.setIncomplete)
-	api.LeaveEmpty.Handle(server, f.leaveEmpty)
+	api.SetUnclosed.Handle(server, f.setUnclosed)
 	api.SetRunning.Handle(server, f.setRunning)
 	api.Allocate.Handle(server, f.allocate)
 	api.Delegate.Handle(server, f.delegate)

@@ -11,9 +11,9 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
-func (f *files) leaveEmpty(ctx context.Context, r *api.LeaveEmptyRequest) (*wire.Empty, error) {
+func (f *files) setUnclosed(ctx context.Context, r *api.SetUnclosedRequest) (*wire.Empty, error) {
 	return change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) {
-		namespace.ForgetMaker(c.Tx, r.Inode, r.ID.Epoch)
+		c.SetUnclosed(r)
 		return &wire.Empty{}, nil
 	})
 }

@@ -10,8 +10,8 @@
 When another epoch moves such a file over one that has bytes, the server first takes a census. If the maker answers, the move goes ahead. If it has been fenced, the move gets `EIO`, once.
 
 The servers cannot tell a task that died with its node from one that went on regardless. So they refuse only the move that is harmful after both. Refusing more would stop the rotation of a dead node's logs, and moving a failed task's directory aside.
-A file of which a part was published, or one that was emptied and not made, can therefore still be moved. Its writer's `close` failed.
+A file of which a part was published, or one that was emptied and not made, could therefore still be moved, [until a later fix](bug-a-dead-mounts-half-file-replaced-a-good-one.md).
 
-**Test.** `client`: `TestAnEmptyFileReplacesAnotherOnlyIfItsMakerMeantItSo`. The cases `killed-mounts-empty-file-replaces-nothing` and `-by-other-ways`: an independent test of the first form got past it by an exchange, and by an `ftruncate` to nothing.
+**Test.** `client`: `TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives`. The cases `killed-mounts-empty-file-replaces-nothing` and `-by-other-ways`: an independent test of the first form got past it by an exchange, and by an `ftruncate` to nothing.
 
 **Cost.** A file that stays empty takes one more commit, in the background. Such a move waits for a census, which takes a lease if some mount has died. A new last field in the inode, and a new call.

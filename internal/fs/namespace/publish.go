@@ -32,7 +32,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if !c.meetsCondition(file, r) {
 		return nil, api.ErrChanged
 	}
-	if err := c.markWritten(file); err != nil {
+	if err := c.markWritten(file, r.ID.Epoch); err != nil {
 		return nil, err
 	}
 	budget := extentsPerPublication
@@ -40,6 +40,11 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 		if err := c.write(file, &r.Writes[i], &budget); err != nil {
 			return nil, err
 		}
+	}
+	if r.Unclosed {
+		file.Maker = r.ID.Epoch
+	} else if len(r.Writes) > 0 {
+		file.Maker = 0
 	}
 	if r.Release {
 		file.Writer = 0
@@ -113,7 +118,7 @@ func (c *Call) checkPiece(w *api.Write) error {
 
 // markWritten does to a file's record what every change to its bytes does, unless the caller's credential forbids the change.
 // If an earlier change has left a Cut, it takes a step of that instead, and returns ErrUnfinished.
-func (c *Call) markWritten(file node) (err error) {
+func (c *Call) markWritten(file node, by paddock.Epoch) (err error) {
 	if c.Squashed {
 		if err := access.WriteSquashed(file.attr()); err != nil {
 			return err
@@ -124,7 +129,9 @@ func (c *Call) markWritten(file node) (err error) {
 		return c.pauseAt(file, c.Cursor)
 	}
 	file.Version++
-	file.Maker = 0
+	if file.Maker != by {
+		file.Maker = 0
+	}
 	file.Mtime, file.Ctime = c.Now, c.Now
 	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)
 	return err

@@ -66,7 +66,7 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 		return err
 	}
 	old := *n.Inode
-	if err := c.markWritten(n); err != nil {
+	if err := c.markWritten(n, r.ID.Epoch); err != nil {
 		return err
 	}
 	if r.Acquire {
@@ -75,9 +75,6 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	}
 	if r.Size == 0 {
 		n.EmptiedAt = n.Version
-		if old.Maker == r.ID.Epoch {
-			n.Maker = old.Maker // it has still to write
-		}
 		if kept := c.truncateIntoTrash(n, &old); kept {
 			return nil
 		}

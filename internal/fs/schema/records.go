@@ -57,7 +57,7 @@ type Inode struct {
 	HandedOver bool
 	// WriterUnmapped says that the Writer has no map, though the file is Mapped.
 	WriterUnmapped bool
-	// Maker made the file in order to write it, and has neither done so nor closed it. Otherwise it is 0.
+	// Maker was the last to begin writing the file, and has neither closed nor synced it. Otherwise it is 0.
 	Maker paddock.Epoch
 	// WasLinked says that it has lost one name while it had another, or is back from the trash, so a new name need not be an old one renamed.
 	WasLinked bool
