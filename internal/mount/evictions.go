@@ -49,12 +49,10 @@ type evicter struct {
 }
 
 func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
-	var all []proc.Maps
-	for _, process := range k.directReaders.among(&k.mappers) {
-		if maps, has := proc.MapsOf(process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
-			maps.PageOut()
-			all = append(all, maps)
-		}
+	file := proc.File{Device: k.number, Inode: uint64(inode)}
+	all := k.mapsOfDirectReaders(file)
+	for _, maps := range all {
+		maps.PageOut()
 	}
 	if e.Needed = len(all) > 0; !e.Needed {
 		return e
@@ -64,10 +62,39 @@ func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
 	})
 	if e.Gone = k.Missing(inode, pages); !k.mapsDirectFiles && !k.hidesUnfilled.Load() {
-		e.Gone = slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool {
-			return k.ReadCache(inode, index*uint64(unix.Getpagesize()), make([]byte, 1)) > 0
-		})
+		e.Gone = slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool { return k.hasPage(inode, index) })
 	}
-	e.Reading = len(e.Gone) < len(pages) && slices.ContainsFunc(all, proc.Maps.AreReadInto)
+	left := slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool {
+		_, gone := slices.BinarySearch(e.Gone, index)
+		return gone
+	})
+	e.Reading = len(left) > 0 && (slices.ContainsFunc(all, proc.Maps.AreReadInto) || slices.ContainsFunc(all, proc.Maps.MayBeReadIntoUnseen) && k.anyPinned(file, left))
 	return e
+}
+
+// anyPinned reports whether any of the pages, which the kernel would not reclaim, is in no mapper's page tables. Then something else holds it.
+func (k *evicter) anyPinned(file proc.File, pages []uint64) bool {
+	for process := range k.mappers.Range {
+		if maps, has := proc.MapsOf(process.(proc.Thread), file); has {
+			pages = maps.Absent(pages)
+		}
+	}
+	return slices.ContainsFunc(pages, func(index uint64) bool { return k.hasPage(paddock.Inode(file.Inode), index) })
+}
+
+func (k *evicter) hasPage(inode paddock.Inode, index uint64) bool {
+	return k.ReadCache(inode, index*uint64(unix.Getpagesize()), make([]byte, 1)) > 0
+}
+
+func (k *evicter) IsReadInto(inode paddock.Inode) bool {
+	return slices.ContainsFunc(k.mapsOfDirectReaders(proc.File{Device: k.number, Inode: uint64(inode)}), proc.Maps.AreReadInto)
+}
+
+func (k *evicter) mapsOfDirectReaders(file proc.File) (all []proc.Maps) {
+	for _, process := range k.directReaders.among(&k.mappers) {
+		if maps, has := proc.MapsOf(process, file); has {
+			all = append(all, maps)
+		}
+	}
+	return all
 }

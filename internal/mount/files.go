@@ -29,6 +29,7 @@ type openFile struct {
 	syncs  bool // it has O_DSYNC
 
 	openedAt  time.Time
+	opener    proc.Thread // until noteOpeners has seen to it
 	lockCalls lockCalls
 	caughtUp  atomic.Uint64 // the file's version as of its open, or of catchUpWith
 
@@ -137,7 +138,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if f.reads {
 		fs.follow(f.record)
 	}
-	f.openedAt = time.Now()
+	f.openedAt, f.opener = time.Now(), r.thread()
 	out.Fh = fs.files.add(f)
 	return nil
 }

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -128,6 +130,12 @@ func (t *table[T]) get(number uint64) T {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.handles[number]
+}
+
+func (t *table[T]) all() []T {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Collect(maps.Values(t.handles))
 }
 
 func (t *table[T]) remove(number uint64) T {

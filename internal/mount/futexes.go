@@ -25,6 +25,16 @@ func (fs *filesystem) noteMapper(thread proc.Thread) {
 	}
 }
 
+// noteOpeners finds those who opened such a file before it was first mapped. Another process may load all their pages.
+func (fs *filesystem) noteOpeners() {
+	for _, f := range fs.files.all() {
+		if f.opener != 0 && f.reads && f.LastAttr().Mapped {
+			fs.noteMapper(f.opener)
+			f.opener = 0
+		}
+	}
+}
+
 // noteSharers finds the processes that have a map and may never load a page, since they inherited it or a neighbour comes first.
 // It looks only at those that run the same program as a known mapper.
 func (fs *filesystem) noteSharers() {
@@ -49,6 +59,7 @@ func (fs *filesystem) noteSharers() {
 func (fs *filesystem) watchFutexes(ctx context.Context) {
 	var woken map[proc.Futex]uint64 // with the version that the file had before
 	for wait.For(ctx, futexPause) {
+		fs.noteOpeners()
 		fs.noteSharers()
 		before := woken
 		woken = map[proc.Futex]uint64{}

@@ -33,4 +33,4 @@ and calls `POSIX_FADV_DONTNEED`, until none is left. That spares just the pinned
 **Cost.** Each recall of a map that can be stored to reads the mappers' `fdinfo`. Other nodes wait for a direct read.
 
 **Still open.** The kernel pages out nothing that two processes have mapped, or for a mount without `CAP_SYS_NICE`. The recall then goes by the calls that it sees, and can miss one that is just beginning, or is asynchronous.
-A forked child that has made no request is not looked at. A local `mmap` or `write`, and an outage, still drop pages at once. `read-into-a-mapping-survives-without-ptrace` shows the first of those.
+A forked child that has made no request is not looked at. A local `mmap`, or a `write` to the same page, still drops pages with no request, as `read-into-a-mapping-survives-without-ptrace` shows. Other local calls and an outage [tell only of a blocking read](bug-a-recall-lost-an-asynchronous-read-into-a-map.md).

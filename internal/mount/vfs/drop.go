@@ -123,7 +123,11 @@ func (f *File) letThrough(l *load) {
 func (f *File) invalidate() {
 	serial := f.serial
 	f.invalidating = true
-	f.spawn(func() { f.table.kernel.Invalidate(f.inode) }, func() {
+	call := func() { f.table.kernel.Invalidate(f.inode) }
+	if evicted := f.closed && !f.isLost(); f.storable && !evicted {
+		call = f.tellingOfLostReads(call)
+	}
+	f.spawn(call, func() {
 		f.invalidating = false
 		f.forgetPages(serial)
 	})

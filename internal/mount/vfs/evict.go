@@ -52,6 +52,20 @@ func (f *File) evict(ctx context.Context, es *evictions) bool {
 	return late
 }
 
+// tellingOfLostReads wraps a drop that cannot wait for a read, as for a write or in an outage. It does not need mu.
+func (f *File) tellingOfLostReads(drop func()) func() {
+	return func() {
+		tell := func() {
+			if f.table.kernel.IsReadInto(f.inode) {
+				f.table.client.LoseRead(f.inode)
+			}
+		}
+		tell()
+		drop()
+		tell() // of one that began meanwhile
+	}
+}
+
 func (f *File) beginEviction(es *evictions) {
 	var e Eviction
 	asked, indices := f.serial, f.pagesIn(everyPage)

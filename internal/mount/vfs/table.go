@@ -63,6 +63,8 @@ type Kernel interface {
 	Invalidate(paddock.Inode)
 	// Evict writes back and reclaims those of the pages that nothing holds, if a program may read directly into a map of the file.
 	Evict(inode paddock.Inode, pages []uint64) Eviction
+	// IsReadInto reports whether a thread is seen to wait in such a read.
+	IsReadInto(paddock.Inode) bool
 	// Sweep is Invalidate for the pages of a range.
 	Sweep(inode paddock.Inode, offset, end uint64)
 	// WriteBack writes back the dirty pages, and leaves them.
