@@ -3,7 +3,9 @@ package vfs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -154,8 +156,27 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 	f.unlocked(func() { err = take() })
 	if f.readers > 0 {
 		f.wroteThrough(w, err == nil && inPlace && !kept && !cleared)
+		if errors.Is(err, syscall.ENOSPC) {
+			f.noteRefused(w.pages())
+		}
 	}
 	return err
+}
+
+func (f *File) noteRefused(s span) {
+	if f.refused != (span{}) {
+		s = span{min(s.from, f.refused.from), max(s.to, f.refused.to)}
+	}
+	if f.miscopied {
+		f.refused = s
+	}
+}
+
+// MayHaveSpread reports whether a write-back may have carried some of the write through the pages that is being taken.
+func (f *File) MayHaveSpread() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.wroteBack > f.copiedAfter
 }
 
 // mayHaveCleared reports whether pages may have lost another node's bytes. A write clears them from the size that it found up to its own start, before it asks.

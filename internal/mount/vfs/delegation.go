@@ -92,6 +92,9 @@ func (f *File) acquire(ctx context.Context, mode delegation.Mode) (err error) {
 	overtaken := f.recalled
 	f.acquiring, f.recalled = false, false
 	if err != nil {
+		if !f.hasPages() {
+			f.refused = span{}
+		}
 		if f.miscopied = false; overtaken {
 			f.recall() // of pages that a write has left
 		}
@@ -187,6 +190,6 @@ func (f *File) needsLock() bool {
 func (f *File) release() {
 	f.table.client.Return(f.inode)
 	f.leftAt = time.Now()
-	f.unfinished, f.handedOver, f.miscopied = false, false, false
+	f.unfinished, f.handedOver, f.miscopied, f.refused = false, false, false, span{}
 	f.held, f.recalled, f.closed, f.sharesPages, f.standsIn = delegation.None, false, false, false, false
 }

@@ -83,6 +83,7 @@ type File struct {
 	copying           sync.RWMutex // keeps write-backs out while the client takes a copy; taken before mu
 	copiedTo, probing bool
 	miscopied         bool // pages have bytes that the file has not, until their recall ends
+	refused           span // those pages, if the write found no room; their write-back would publish it
 	quirks            Quirks
 	wroteBack         uint64 // the serial of the latest
 	copiedAfter       uint64 // the latest load that surely came before the kernel's next write through its pages

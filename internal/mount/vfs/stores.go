@@ -26,14 +26,14 @@ func sumOf(data []byte, n uint64) uint64 {
 	return maphash.Bytes(seed, bytes.TrimRight(data[min(n*pageBytes, length):min((n+1)*pageBytes, length)], "\x00")) | 1
 }
 
-// WriteBack runs take, which hands pages to the client, or abandon if they would undo a write. The kernel takes refused ones for clean, so they must go.
+// WriteBack runs take, which hands pages to the client, or abandon if they would undo a write, or publish one that found no room. The kernel takes refused ones for clean, so they must go.
 func (f *File) WriteBack(offset uint64, data []byte, take func() bool, abandon func()) {
 	f.copying.RLock()
 	defer f.copying.RUnlock()
 	f.mu.Lock()
 	defer f.unlock()
 	s, taken := pagesOf(offset, offset+uint64(len(data))), false
-	if slices.ContainsFunc(f.pagesIn(s), func(index uint64) bool { return f.pages[index].stale }) {
+	if s.from < f.refused.to && f.refused.from < s.to || slices.ContainsFunc(f.pagesIn(s), func(index uint64) bool { return f.pages[index].stale }) {
 		f.unlocked(abandon)
 	} else {
 		f.unlocked(func() { taken = take() })

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,6 +196,9 @@ func (w *world) do(ctx context.Context, words []string) {
 		}
 		data := []byte("w")
 		err = w.file.Write(ctx, vfs.Write{Thread: thread, Offset: n, Data: data, Appends: words[2] == "append", Cached: true, Abandon: abandon}, func() error {
+			if words[2] == "full" {
+				return syscall.ENOSPC
+			}
 			w.say("written", strings.TrimPrefix(string(data), "w"))
 			return nil
 		})
