@@ -35,8 +35,9 @@ type Part struct {
 	Call *Call
 	// Mapped marks pages of a memory map. They belong to no call, and may come in the middle of one.
 	Mapped bool
-	// Exposed marks a part that the kernel has put in pages which a map may share. It cannot simply be refused.
-	Exposed bool
+	// Exposed marks a part that the kernel has put in pages which a map may share. It cannot simply be refused, unless for want of room.
+	// Spread marks one that cannot even then, since a write-back of those pages may have brought some of it already.
+	Exposed, Spread bool
 	// Counted marks a part before which its call may end if there is no room, since the caller is then given a short count that is true.
 	Counted bool
 

@@ -248,7 +248,10 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 	if cached && !r.fs.sparesGaps.Load() && (f.stores || f.OthersMayStore()) {
 		w.Abandon = f.AbandonPages
 	}
-	take := func() error { return f.WritePart(r.ctx, part) }
+	take := func() error {
+		part.Spread = part.Exposed && f.record.MayHaveSpread()
+		return f.WritePart(r.ctx, part)
+	}
 	if r.hidesFlags && !part.Append {
 		return f.ownError(f.takeUnlessAmbiguous(r, w, take))
 	}
