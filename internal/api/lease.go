@@ -122,6 +122,8 @@ type RenewReply struct {
 	Lease   time.Duration
 	Room    Room
 	Cramped []paddock.Partition // as in JoinReply
+	// OwnerRoll is the last roll that this leader raised for a new owner of the root, or zero.
+	OwnerRoll uint64
 }
 
 // A HeldRequest has the mount's name, since the record of its epoch is not kept for long.
@@ -204,6 +206,8 @@ type CensusRequest struct {
 	Partition paddock.Partition
 	// Among, unless it is empty, limits the question to these. A farm may have more open than fit in a reply.
 	Among []paddock.Inode
+	// NewOwner has each mount tell its kernel who owns the root, before it answers.
+	NewOwner bool
 }
 
 // A CensusReply lists those that are open.

@@ -86,8 +86,8 @@ func (z *CensusReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -101,6 +101,7 @@ func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.NewOwner)
 	return
 }
 
@@ -146,6 +147,14 @@ func (z *CensusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NewOwner, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewOwner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -164,6 +173,7 @@ func (z *CensusRequest) Msgsize() (s int) {
 	for za0001 := range z.Among {
 		s += z.Among[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1240,8 +1250,8 @@ func (z *RenewForRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Roll)
 	o = msgp.AppendInt64(o, z.Time)
 	o, err = z.SealThrough.MarshalMsg(o)
@@ -1260,6 +1270,7 @@ func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.OwnerRoll)
 	return
 }
 
@@ -1349,6 +1360,14 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OwnerRoll, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnerRoll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1367,6 +1386,7 @@ func (z *RenewReply) Msgsize() (s int) {
 	for za0001 := range z.Cramped {
 		s += z.Cramped[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

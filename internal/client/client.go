@@ -97,6 +97,8 @@ type Client struct {
 	writeBuffers *buffers
 	squashRoot   atomic.Bool
 	oldCalls     atomic.Pointer[oldCalls]
+	// newOwner is what OnNewOwner was given.
+	newOwner atomic.Pointer[func()]
 	// recallDelegation is what OnDelegationRecall was given.
 	recallDelegation atomic.Pointer[func(paddock.Inode, bool)]
 

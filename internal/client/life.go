@@ -76,7 +76,7 @@ func (c *Client) join(ctx context.Context, follows *lease.Lease, fence api.Fence
 	holders := new(atomic.Int64)
 	l, err := lease.Take(ctx, c.router, lease.Request{
 		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Unsure: c.files.unsure, HoldsLocks: func() bool { return holders.Load() > 0 },
-		Log: c.config.Log, Follows: follows, Fence: fence})
+		LearnOwner: c.learnOwner, Log: c.config.Log, Follows: follows, Fence: fence})
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,9 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 		return nil, ctx.Err()
 	}
 	t.mu.Lock()
-	t.roll++
+	if t.roll++; request.NewOwner {
+		t.ownerRoll = t.roll
+	}
 	roll, newest := t.roll, t.newest
 	t.mu.Unlock()
 	for heldUntil := time.Now().Add(heldSilence); ; {

@@ -49,6 +49,8 @@ type Request struct {
 	Open func(asOf time.Time) (open []paddock.Inode, complete bool)
 	// Unsure, if not nil, names the only partitions in which a later list may be incomplete as of that time.
 	Unsure func(asOf time.Time) []paddock.Partition
+	// LearnOwner, if not nil, is called when the root has a new owner. The chown waits for it.
+	LearnOwner func()
 	// HoldsLocks, if not nil, reports whether others may be waiting for the holder's unlock.
 	HoldsLocks func() bool
 	Log        *slog.Logger
@@ -259,6 +261,7 @@ func (l *Lease) keepAlive() {
 	var roll uint64
 	var rolledAt time.Time
 	var soon <-chan time.Time
+	var owner ownerNews
 	for {
 		regular := false
 		select {
@@ -282,6 +285,9 @@ func (l *Lease) keepAlive() {
 		l.noteSpace(reply.Room, reply.Cramped)
 		if reply.SealThrough != 0 && len(l.seals) == 0 {
 			l.seals <- reply.SealThrough
+		}
+		if !owner.isLearnt(l, reply.OwnerRoll) {
+			continue
 		}
 		if roll, rolledAt = reply.Roll, time.Now(); regular && roll != request.Roll {
 			soon = time.After(reportPause)

@@ -44,6 +44,8 @@ type term struct {
 	ticked   chan struct{}             // closed, and replaced, at each tick
 	closed   bool
 	fences   sync.WaitGroup
+
+	ownerRoll uint64 // as in api.RenewReply
 }
 
 // A tenant is an epoch whose fence is not yet recorded.
@@ -230,7 +232,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	if max(tenant.partial.roll, 1) <= request.PartRoll && request.PartRoll <= t.roll {
 		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
-	reply := &api.RenewReply{Roll: t.roll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room, Cramped: cramped}
+	reply := &api.RenewReply{Roll: t.roll, OwnerRoll: t.ownerRoll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room, Cramped: cramped}
 	tenant.sealThrough = 0
 	return reply, nil
 }

@@ -67,7 +67,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Link.Handle(server, f.link)
 	api.Remove.Handle(server, f.remove)
 	api.Rename.Handle(server, f.rename)
-	api.SetAttr.Handle(server, f.setAttr)
+	api.SetAttr.Handle(server, f.setAttrAndTell)
 	api.Publish.Handle(server, f.publish)
 	api.SetIncomplete.Handle(server, f.setIncomplete)
 	api.SetUnclosed.Handle(server, f.setUnclosed)

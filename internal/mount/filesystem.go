@@ -104,6 +104,7 @@ func (fs *filesystem) attach(device *fusedev.Device, number uint64, config Confi
 	fs.client.SetTakers(fs.takers)
 	fs.client.OnRejoin(fs.drain, fs.inOldCall)
 	fs.dirLoans.notify = device.ForgetAttributes
+	fs.client.OnNewOwner(fs.showRootOwner)
 	fs.client.OnRecall(fs.takeBackLoan, fs.recallName)
 }
 

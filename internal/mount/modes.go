@@ -168,3 +168,10 @@ func (fs *filesystem) offerMode(r *request, node uint64) error {
 		return syscall.ESTALE
 	})
 }
+
+// showRootOwner has the kernel ask who owns the root. It would not before it judges a chmod of that, since the path needs no look-up.
+func (fs *filesystem) showRootOwner() {
+	_ = fs.device.AsOutsider(func() error { // any later stat does the same
+		return unix.Statx(unix.AT_FDCWD, fs.wayTo(""), unix.AT_STATX_FORCE_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+	})
+}
