@@ -143,8 +143,9 @@ type Attr struct {
 	Name   string
 	// HandedOver is as in schema.Inode.
 	HandedOver bool
-	// WasLinked is as in schema.Inode.
+	// WasLinked and Restores are as in schema.Inode.
 	WasLinked bool
+	Restores  uint32
 }
 
 // IsDir reports whether the inode is a directory.

@@ -28,6 +28,8 @@ type covers struct {
 	// names has where each file that the kernel holds was last found. files is its inverse.
 	names map[paddock.Inode]place
 	files map[place]paddock.Inode
+	// restores has each of those files' api.Attr.Restores, as of then.
+	restores map[paddock.Inode]uint32
 
 	// carried has a *carriage under each of its two places, and under its porter's proc.Thread.
 	carried sync.Map
@@ -45,14 +47,17 @@ func (cs *covers) put(file paddock.Inode, at place) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.names == nil {
-		cs.names, cs.files = map[paddock.Inode]place{}, map[place]paddock.Inode{}
+		cs.names, cs.files, cs.restores = map[paddock.Inode]place{}, map[place]paddock.Inode{}, map[paddock.Inode]uint32{}
 	}
+	restores := cs.restores[file]
+	delete(cs.restores, file)
+	delete(cs.restores, cs.files[at])
 	delete(cs.files, cs.names[file])
 	delete(cs.names, cs.files[at])
 	delete(cs.files, at)
 	delete(cs.names, file)
 	if file != 0 && at != (place{}) {
-		cs.names[file], cs.files[at] = at, file
+		cs.names[file], cs.files[at], cs.restores[file] = at, file, restores
 	}
 }
 
@@ -78,10 +83,22 @@ func (cs *covers) renamed(from, to place, flags uint32) {
 }
 
 // found is for a look-up's reply. A file that has been carried stays under its covered name.
-func (cs *covers) found(file paddock.Inode, at place) {
-	if _, known := cs.nameOf(file); !known || !cs.wasCarried(file) {
-		cs.put(file, at)
+func (cs *covers) found(file *api.Attr, at place) {
+	if _, known := cs.nameOf(file.Inode); !known || !cs.wasCarried(file.Inode) || cs.wasRestored(file) {
+		cs.put(file.Inode, at)
 	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.files[at] == file.Inode {
+		cs.restores[file.Inode] = file.Restores
+	}
+}
+
+// wasRestored reports whether the file has been in the trash since it was last found.
+func (cs *covers) wasRestored(file *api.Attr) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return file.Restores > cs.restores[file.Inode]
 }
 
 func (cs *covers) wasCarried(file paddock.Inode) bool {
@@ -120,7 +137,9 @@ func (fs *filesystem) wasCovered(file paddock.Inode, at place) bool {
 }
 
 // hasSoleName reports whether only a rename can have changed the file's name. A mount must never go to another hard link.
-func hasSoleName(file *api.Attr) bool { return file.Links == 1 && !file.WasLinked }
+func (cs *covers) hasSoleName(file *api.Attr) bool {
+	return file.Links == 1 && !file.WasLinked && !cs.wasRestored(file)
+}
 
 // canFollow reports whether a look-up may yet fetch the file from the lobby. In doubt it may.
 func (fs *filesystem) canFollow(ctx context.Context, file paddock.Inode) bool {
@@ -128,12 +147,12 @@ func (fs *filesystem) canFollow(ctx context.Context, file paddock.Inode) bool {
 	if err != nil {
 		return !errors.Is(err, syscall.ESTALE)
 	}
-	return hasSoleName(&attr)
+	return fs.submounts.covers.hasSoleName(&attr)
 }
 
 // hasLeftCover is for a file that has been found under another name than from.
 func (fs *filesystem) hasLeftCover(r *request, file *api.Attr, from place) bool {
-	if !hasSoleName(file) {
+	if !fs.submounts.covers.hasSoleName(file) {
 		return false
 	}
 	if cs := &fs.submounts.covers; !fs.bears(from) {

@@ -134,7 +134,7 @@ func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
 	out.NodeId = fs.nodes.found(attr, at)
 	if !attr.IsDir() && at != (place{}) {
-		fs.submounts.covers.found(attr.Inode, at)
+		fs.submounts.covers.found(attr, at)
 	}
 	fs.holds.found(attr, r.ctx.began)
 	fs.acls.modes.note(out.NodeId, attr, 1)

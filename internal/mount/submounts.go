@@ -181,6 +181,8 @@ func (fs *filesystem) pickedAfter(r *request, at place) time.Time {
 func (fs *filesystem) spareFound(r *request, at place, found paddock.Inode) error {
 	switch dir := fs.nodes.elsewhere(found, at); {
 	case dir.id == 0:
+	case !fs.isParking(dir) && !fs.exists(r.ctx, dir) && fs.isBearer(dir) && !fs.isLivingBearer(r.ctx, dir):
+		fs.nodes.disown(dir) // it is back from the trash, and its mounts went with its old name
 	case fs.isParking(dir) || fs.isBearer(dir):
 		fs.park(dir)
 		fs.awaitParking(dir, at.parent)
@@ -248,10 +250,10 @@ func (fs *filesystem) isLivingBearer(ctx context.Context, dir alias) bool {
 		slices.ContainsFunc(fs.nodes.children(dir.id), func(child alias) bool { return fs.isLivingBearer(ctx, child) })
 }
 
-// exists is true in doubt.
+// exists is true in doubt, and false of a directory that has been in the trash since it was last found.
 func (fs *filesystem) exists(ctx context.Context, dir alias) bool {
 	attr, err := fs.client.GetAttr(ctx, dir.inode)
-	return err == nil && attr.Links > 0 || err != nil && !errors.Is(err, syscall.ESTALE)
+	return err == nil && attr.Links > 0 && attr.Restores <= dir.attr.Restores || err != nil && !errors.Is(err, syscall.ESTALE)
 }
 
 func (fs *filesystem) isParking(dir alias) bool {

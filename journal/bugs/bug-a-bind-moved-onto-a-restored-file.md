@@ -6,8 +6,9 @@
 
 **Cause.** The inode had one name before and one after, which passed for a rename.
 
-**Fix.** A restore marks the inode as one whose new name need not be its old one.
+**Fix.** An inode counts its returns from the trash, and a bind follows no file or directory whose count has risen since the mount last found it.
+The first fix marked a restored file for good, and no directory. A second independent test showed both gaps.
 
-**Test.** The case `bind-stays-off-a-restored-file`.
+**Test.** The cases `bind-stays-off-a-restored-file`, `bind-stays-off-a-restored-directory` and `bind-follows-a-restored-files-rename`.
 
-**Cost.** A bind on a restored file is detached when another node renames that.
+**Cost.** Format and protocol: a field in each inode.

@@ -59,8 +59,10 @@ type Inode struct {
 	WriterUnmapped bool
 	// Maker was the last to begin writing the file, and has neither closed nor synced it. Otherwise it is 0.
 	Maker paddock.Epoch
-	// WasLinked says that it has lost one name while it had another, or is back from the trash, so a new name need not be an old one renamed.
+	// WasLinked says that it has lost one name while it had another, so a new name need not be an old one renamed.
 	WasLinked bool
+	// Restores counts its returns from the trash. A name that it has got by one is no old one renamed either.
+	Restores uint32
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
