@@ -98,7 +98,9 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 	}
 	n.Mode = access.AfterRestore(n.attr(), &c.Caller)
 	c.takeFromTrash(n, link)
-	n.Restores++
+	if entry.Source == 0 { // truncated bytes have an inode that never had a name
+		n.Restores++
+	}
 	c.attach(to, n)
 	c.carryGuards(from, to.dir, n)
 	c.saveNames(n)
