@@ -57,6 +57,7 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	fs.retries.renew(r.thread())
+	fs.gateway.noteOpen(&r, in.Flags)
 	fs.noteOpen(&r, in.Flags)
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {

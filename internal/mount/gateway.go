@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -30,12 +31,15 @@ type gateway struct {
 	copied *lru.Cache[paddock.Inode, time.Time]
 	// listed has the entries that each thread of root's was last given.
 	listed *lru.Cache[proc.Thread, listedPart]
+	// examined has the file that each thread of root's has opened since its last look-up.
+	examined *lru.Cache[proc.Thread, paddock.Inode]
 }
 
 func newGateway() gateway {
 	copied, _ := lru.New[paddock.Inode, time.Time](recentFiles) // fails only for a size below 1
 	listed, _ := lru.New[proc.Thread, listedPart](nfsThreads)
-	return gateway{copied, listed}
+	examined, _ := lru.New[proc.Thread, paddock.Inode](nfsThreads)
+	return gateway{copied, listed, examined}
 }
 
 // foldACL is for a reply to a request for attributes. One that names a handle is for a read or a seek.
@@ -74,21 +78,52 @@ func (g gateway) noteWritten(r *request) {
 
 // unfold is for a change of attributes, which may have been made from those that foldACL showed.
 func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
-	if change.Set&(api.SetMode|api.SetGID) == 0 || !r.isNFSServers() {
-		return nil
-	}
-	if change.GID == access.NoID {
-		change.Set &^= api.SetGID
-	}
-	if change.Set&api.SetMode == 0 {
+	if change.Set&(api.SetMode|api.SetGID|api.SetSize) == 0 || !r.isNFSServers() {
 		return nil
 	}
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
 	if err != nil {
 		return err
 	}
+	if change.GID == access.NoID {
+		change.Set &^= api.SetGID
+	}
+	if _, shown := access.Folded(&attr); change.Set&api.SetGID != 0 && change.GID == shown && shown != attr.GID {
+		return syscall.EPERM // the server took it for no change, and so judged nobody
+	}
+	if change.Set&api.SetSize != 0 {
+		if err := fs.checkNFSTruncation(r, &attr); err != nil {
+			return err
+		}
+	}
+	if change.Set&api.SetMode == 0 {
+		return nil
+	}
 	defer fs.gateway.copied.Remove(r.inode)
 	return access.ChmodFolded(&attr, change.Mode, fs.gateway.isCopying(r))
+}
+
+func (g gateway) noteLookup(r *request) {
+	if r.caller.UID == 0 {
+		g.examined.Remove(r.thread())
+	}
+}
+
+// noteOpen leaves out O_RDWR, which is how a create of NFS 3 opens.
+func (g gateway) noteOpen(r *request, flags uint32) {
+	if r.caller.UID == 0 && flags&syscall.O_ACCMODE != syscall.O_RDWR {
+		g.examined.Add(r.thread(), r.inode)
+	}
+}
+
+// checkNFSTruncation keeps that server's open from emptying a file for a client whom it has yet to judge, as in a create of NFS 3.
+// To judge first, it opens the file for its attributes. ESTALE invites the client to look the name up, and ask for the size by itself.
+func (fs *filesystem) checkNFSTruncation(r *request, attr *api.Attr) error {
+	last, _ := fs.gateway.examined.Peek(r.thread())
+	if shown, _ := access.Folded(attr); last == r.inode || attr.Size == 0 || shown&0o222 == 0o222 || !r.thread().IsIn(unix.SYS_OPEN_BY_HANDLE_AT) {
+		return nil
+	}
+	return syscall.ESTALE
 }
 
 // checkNFSLink stands in for the servers' check, which root passes.

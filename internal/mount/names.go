@@ -50,6 +50,7 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fuse.Status(paddock.Errno(fs.echo(had, out)))
 	}
 	r := fs.begin(cancel, in)
+	fs.gateway.noteLookup(&r)
 	answer, err := fs.find(&r, name)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
 		fs.trails.leave(r.thread())
