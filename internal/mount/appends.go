@@ -74,9 +74,6 @@ func (fs *filesystem) keeping(r *request, change func() error) error {
 // Only a cached write that must be synced is followed by an FSYNC, which marks its end exactly. But it changes the pages before it asks.
 // So it is only for a writer whose calls may not show in /proc (see syncedCall), and for a file that no other descriptor can store to.
 func (fs *filesystem) syncsThroughPages(r *request, f *openFile, flags uint32) bool {
-	if flags&syscall.O_ACCMODE == syscall.O_RDONLY {
-		return !fs.threads.MayTrace(r.thread())
-	}
 	synced := f.syncs || fs.device.NoSyncs != nil && !f.stores // those that write beside their own maps are too many; see vfs.Write.Abandon
 	if flags&syscall.O_ACCMODE == syscall.O_RDONLY || !synced || f.OthersMayStore() {
 		return false
