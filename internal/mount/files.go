@@ -157,9 +157,6 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 		return fuse.ReadResultData(buffer[:copy(buffer, probeBytes)]), fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	if fs.device.NoSyncs != nil && in.ReadFlags&fuse.READ_LOCKOWNER == 0 && fs.files.get(in.Fh).stores {
-		fs.failNextSyncfs()
-	}
 	read := fs.readPages
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
 		read = fs.readInOneState
@@ -172,9 +169,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 }
 
 func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	if in.NodeId == probeNode && in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return 0, fuse.ENOTSUP
-	} else if in.NodeId == probeNode {
+	if in.NodeId == probeNode {
 		return uint32(len(data)), fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
