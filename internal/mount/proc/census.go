@@ -144,7 +144,7 @@ func (c *Census) Suspect(others BusyConnections) {
 			continue
 		}
 		looksIdle := w.dozed.Load() && !t.Uninterruptible()
-		if looksIdle || w.hasLeftTheKernel(t, false) || t.IsExecuting() {
+		if looksIdle && !others.mayHoldUp(t) || w.hasLeftTheKernel(t, false) || t.IsExecuting() {
 			continue
 		}
 		if w.suspected.Store(new(Find(uint32(t)))); looksIdle {
