@@ -435,6 +435,8 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A direct read from a disk into a map is lost now and then](bugs/open-a-direct-read-into-a-map-is-lost-now-and-then.md)
 - [A killed mapper makes no close](bugs/open-a-killed-mapper-makes-no-close.md)
 - [A second look-up of one name outlasts SIGKILL](bugs/open-a-second-look-up-outlasts-sigkill.md)
+- [Open: without a loop device, syncfs passes over stores to a map](bugs/open-syncfs-without-a-loop-device.md)
+- [Open: after a rejoin, an idle untraced task can have one change refused](bugs/open-an-idle-task-beside-a-hung-mount.md)
 - [Open: long writes whose call the mount cannot read](bugs/open-long-writes-by-unseen-callers.md)
 - [Edges of restores, salvages and upgrades](bugs/open-edges-of-salvages-and-upgrades.md)
 - [Long calls are given up while they make progress](bugs/open-long-calls-are-given-up-while-they-move.md)
