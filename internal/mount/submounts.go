@@ -182,7 +182,7 @@ func (fs *filesystem) spareFound(r *request, at place, found paddock.Inode) erro
 	switch dir := fs.nodes.elsewhere(found, at); {
 	case dir.id == 0:
 	case !fs.isParking(dir) && !fs.exists(r.ctx, dir) && fs.isBearer(dir) && !fs.isLivingBearer(r.ctx, dir):
-		fs.nodes.disown(dir) // it is back from the trash, and its mounts went with its old name
+		fs.nodes.update(dir.id, fs.nodes.unlist) // it is back from the trash, and its mounts went with its old name
 	case fs.isParking(dir) || fs.isBearer(dir):
 		fs.park(dir)
 		fs.awaitParking(dir, at.parent)
