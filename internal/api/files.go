@@ -347,6 +347,8 @@ type Write struct {
 	Append bool
 	Token  paddock.Token
 	Piece  schema.Piece
+	// Unused is how many of the piece's last bytes are left out of the file.
+	Unused uint32
 }
 
 // An AllocateRequest is fallocate(2).

@@ -2798,8 +2798,8 @@ func (z *UserNamespace) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendBool(o, z.Append)
 	o, err = z.Token.MarshalMsg(o)
@@ -2812,6 +2812,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Piece")
 		return
 	}
+	o = msgp.AppendUint32(o, z.Unused)
 	return
 }
 
@@ -2856,6 +2857,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unused, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2870,6 +2879,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Piece.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Piece.Msgsize() + msgp.Uint32Size
 	return
 }

@@ -71,7 +71,7 @@ func (d *draft) publishThrough(owed uint64) error {
 		}
 		d.writing <- struct{}{}
 		defer func() { <-d.writing }()
-		return d.cutBefore(open)
+		return d.cutBefore(open, false)
 	})
 	if err != nil {
 		return err
@@ -80,7 +80,8 @@ func (d *draft) publishThrough(owed uint64) error {
 }
 
 // cutBefore puts the open call's bytes last, and makes a cut before them. It reports whether it could. It needs d.writing.
-func (d *draft) cutBefore(call *Call) bool {
+// To part a piece takes room, unless the call is doomed: the draft must then fail once the cut is published.
+func (d *draft) cutBefore(call *Call, doomed bool) bool {
 	f := d.file
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -95,7 +96,11 @@ func (d *draft) cutBefore(call *Call) bool {
 		<-p.stored
 	}
 	before, shared, own, ownBytes := splitAtCall(uncut, callBytes)
-	halves, err := d.halve(shared, ownBytes)
+	var halves []*piece
+	var err error
+	if !doomed {
+		halves, err = d.halve(shared, ownBytes)
+	}
 	f.mu.Lock()
 	d.copying = false
 	d.trimRoom()
@@ -106,7 +111,9 @@ func (d *draft) cutBefore(call *Call) bool {
 		d.settle(halves)
 		return false
 	}
-	if shared != nil {
+	if shared != nil && doomed {
+		shared.length -= ownBytes
+	} else if shared != nil {
 		d.life.writer.Settle(*shared.write)
 	}
 	d.pieces = slices.Concat(d.pieces[:d.cutPieces], before, own)

@@ -89,10 +89,20 @@ func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
 	if !continues && !part.Exposed {
 		return cause
 	}
-	if continues && errors.Is(cause, syscall.ENOSPC) && d.cutBefore(open) {
+	if errors.Is(cause, syscall.ENOSPC) && (continues && d.cutBefore(open, true) || !continues && !cutShort && d.cutAfter(open)) {
 		_ = d.await(ctx, d.publishCut) // if that fails, they are lost with the rest
 	}
 	return d.abandon(cause)
+}
+
+// cutAfter makes a cut after the last call, which has returned, unless that may have lost parts.
+func (d *draft) cutAfter(last *Call) bool {
+	if last != nil && last.isCutShort() {
+		return false
+	}
+	tail, _, done := d.tryCut(d.partsSoFar(), last)
+	d.send(tail)
+	return done
 }
 
 // adopt gives the draft what its part was admitted with.

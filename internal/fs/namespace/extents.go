@@ -46,12 +46,12 @@ func (n node) putExtent(tx kv.Tx, e *schema.Extent) {
 	schema.Put(tx, schema.ExtentKey(n.id, e.End()), e)
 }
 
-// insert maps a whole piece into a hole in the file, and makes the file its owner.
-func (n node) insert(tx kv.Tx, start uint64, piece *schema.Piece) {
-	p, length := n.id.Partition(), piece.Length
+// insert maps the first bytes of a piece into a hole in the file, and makes the file its owner.
+func (n node) insert(tx kv.Tx, start uint64, piece *schema.Piece, length uint32) {
+	p := n.id.Partition()
 	n.putExtent(tx, &schema.Extent{Start: start, Length: length, Piece: *piece})
-	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), &schema.Owner{Inode: n.id, Start: start, Length: length, Live: length})
-	tx.Add(schema.OwnedBytes.Key(p), int64(length))
+	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), &schema.Owner{Inode: n.id, Start: start, Length: piece.Length, Live: length})
+	tx.Add(schema.OwnedBytes.Key(p), int64(piece.Length))
 	n.Allocated += uint64(length)
 	n.Size = max(n.Size, start+uint64(length))
 }

@@ -87,7 +87,7 @@ func (c *Call) write(file node, w *api.Write, budget *int) error {
 	if err := c.checkPiece(w); err != nil {
 		return err
 	}
-	start, length := w.Start, uint64(w.Piece.Length)
+	start, length := w.Start, uint64(w.Piece.Length-w.Unused)
 	if w.Append {
 		start = file.Size
 	}
@@ -99,14 +99,14 @@ func (c *Call) write(file node, w *api.Write, budget *int) error {
 	case file.punch(c.Tx, start, start+length, budget) < start+length:
 		return api.ErrFragmented
 	}
-	file.insert(c.Tx, start, &w.Piece)
+	file.insert(c.Tx, start, &w.Piece, uint32(length))
 	return nil
 }
 
 // checkPiece refuses a piece that is misshapen or sealed.
 func (c *Call) checkPiece(w *api.Write) error {
 	switch piece := &w.Piece; {
-	case piece.Length == 0, piece.Length > schema.MaxPieceBytes, piece.Offset > math.MaxInt64,
+	case piece.Length <= w.Unused, piece.Length > schema.MaxPieceBytes, piece.Offset > math.MaxInt64,
 		len(piece.Sums) != schema.SumCount(int(piece.Length)):
 		return fmt.Errorf("misshapen piece: %w", syscall.EINVAL)
 	case w.Token <= c.SealedThrough:

@@ -52,6 +52,31 @@ func TestAcceptedBytesKeepTheirRoomWhileOthersFillTheDisks(t *testing.T) {
 	}
 }
 
+func TestACallThatRunsOutOfRoomCostsNoEarlierOne(t *testing.T) {
+	shape := Usual()
+	shape.Block, shape.DeviceBytes = 2, 112<<20
+	for _, throughPages := range []bool{false, true} {
+		scenario(t, shape, func(c *Cluster, a, b *Mount) {
+			record := bytes.Repeat([]byte("frame"), 100_000)
+			h, err := a.Client().Create(c.ctx, client.Caller{}, paddock.Root, "log", 0o644, os.O_WRONLY)
+			c.Must(err)
+			defer h.Release()
+			c.Must(h.WriteAt(c.ctx, record, 0))
+			part := client.Part{Data: make([]byte, 2*shape.DeviceBytes), Offset: uint64(len(record)), Exposed: true}
+			if !throughPages {
+				part = client.Part{Data: make([]byte, 512<<10), Offset: part.Offset, Call: &client.Call{Returned: func() bool { return false }}}
+			}
+			for ; err == nil; part.Offset += uint64(len(part.Data)) {
+				err = h.WritePart(c.ctx, part)
+			}
+			if !errors.Is(err, syscall.ENOSPC) {
+				c.Errorf("got %v, want ENOSPC", err)
+			}
+			c.expectBytes(b, "log", record)
+		})
+	}
+}
+
 func TestFullDisksRefuseAWriterWithinItsPatienceThoughAnotherCannotSeal(t *testing.T) {
 	shape := Usual()
 	shape.Block, shape.DeviceBytes, shape.Patience = 2, 112<<20, shape.Lease*3/4
