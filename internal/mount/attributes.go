@@ -124,7 +124,7 @@ func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err erro
 	defer r.outsideWrites()
 	if !f.direct {
 		if attr, err = f.Attr(r.ctx); err == nil {
-			attr.Size, err = f.record.Settle(r.ctx, uint32(r.thread()))
+			attr.Size, err = fs.settleFor(r, f)
 		}
 	} else if attr, err = fs.client.GetAttr(r.ctx, r.inode); err == nil {
 		attr.Size, err = f.record.Show(r.ctx, attr.Size, true)

@@ -2,8 +2,11 @@ package mount
 
 import (
 	"cmp"
+	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 )
@@ -74,4 +77,21 @@ func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset ui
 		err = cmp.Or(f.record.Extend(r.ctx), f.MayRead(r.ctx, r.caller))
 	}
 	return n, err
+}
+
+// settleFor returns the size for a call that is about to use pages. If that is seen to be a read, they are kept until it returns.
+func (fs *filesystem) settleFor(r *request, f *openFile) (uint64, error) {
+	reader := r.thread()
+	call, err := fs.callIn(r)
+	count, hidden := fs.threads.Reads(reader)
+	if hidden == nil && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}, call.Number) {
+		err = f.record.BeginRead(r.ctx, uint32(reader), unlessStuck(func() bool {
+			now, err := fs.threads.Reads(reader)
+			return err != nil || now != count
+		}, func() {}))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return f.record.Settle(r.ctx, uint32(reader))
 }

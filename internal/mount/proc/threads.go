@@ -42,10 +42,15 @@ func NewThreads() *Threads {
 func (ts *Threads) Close() { ts.files.Purge() }
 
 // WritesBefore returns how many write calls a thread had finished before the one that now waits for our answer.
-func (ts *Threads) WritesBefore(caller Thread) (uint64, error) { return ts.writes(caller, readRaw) }
+func (ts *Threads) WritesBefore(caller Thread) (uint64, error) {
+	return ts.count(caller, "syscw", readRaw)
+}
 
 // Writes returns how many write calls a thread has finished, whatever it is doing now.
-func (ts *Threads) Writes(t Thread) (uint64, error) { return ts.writes(t, readPlainly) }
+func (ts *Threads) Writes(t Thread) (uint64, error) { return ts.count(t, "syscw", readPlainly) }
+
+// Reads is Writes for read calls.
+func (ts *Threads) Reads(t Thread) (uint64, error) { return ts.count(t, "syscr", readPlainly) }
 
 // Call returns the call that waits for our answer, whose Number is -1 if it
 // cannot be seen. It reports false if the caller has not fallen asleep within a moment.
@@ -75,12 +80,12 @@ func (ts *Threads) MayTrace(caller Thread) bool {
 	return !errors.Is(err, os.ErrPermission)
 }
 
-func (ts *Threads) writes(t Thread, read reading) (uint64, error) {
+func (ts *Threads) count(t Thread, counter string, read reading) (uint64, error) {
 	text, err := ts.read(procFile{t, "io"}, read)
 	if err != nil {
 		return 0, err
 	}
-	return strconv.ParseUint(field(text, "syscw"), 10, 64)
+	return strconv.ParseUint(field(text, counter), 10, 64)
 }
 
 func (ts *Threads) read(file procFile, read reading) ([]byte, error) {

@@ -23,6 +23,7 @@ type padding struct {
 	lasting int             // how many threads were left by the latest look
 
 	cachedReads bool
+	reads       reads
 }
 
 // ExpectCachedReads says that a new descriptor will read through the pages. Until the last reader has gone,
@@ -64,6 +65,7 @@ func (f *File) noteReader(thread uint32) {
 
 func (f *File) forgetEndedReaders() {
 	maps.DeleteFunc(f.padding.threads, func(thread uint32, _ bool) bool { return f.table.kernel.HasEnded(thread) })
+	maps.DeleteFunc(f.padding.reads.byThread, func(thread uint32, _ *read) bool { return f.table.kernel.HasEnded(thread) })
 	f.padding.lasting = len(f.padding.threads)
 }
 

@@ -87,6 +87,7 @@ type world struct {
 	locked     map[uint64]bool
 	lockers    int // who wait for the inode's lock
 	stalled    bool
+	returned   bool
 	starved    bool   // the reader waits for a processor
 	stored     bool   // to the first page
 	pinned     *bool  // by a direct read; nil if no program makes those
@@ -153,6 +154,11 @@ func (w *world) do(ctx context.Context, words []string) {
 		_, err = w.file.Settle(ctx, reader+1)
 		_, lent := w.table.Found(inode, locked(w, func() uint64 { return w.size }))
 		w.say("attributes lent:", lent)
+	case "pread": // which goes on until "returned"
+		err = w.file.BeginRead(ctx, uint32(n), func() bool { return locked(w, func() bool { return w.returned }) })
+		w.say("reads")
+	case "returned":
+		w.with(func() { w.returned = true })
 	case "stall", "resume": // the dropping of pages
 		w.with(func() { w.stalled = words[0] == "stall" })
 	case "silence", "answers": // of the block servers
