@@ -13,10 +13,12 @@
 
 ## Block disks that go back by under a second
 
-`last-second-block-disks-take-no-only-copies` starts every block server on a snapshot that was taken a moment before it died. The leader's tallies are a second behind, so the snapshots are believed, and take new files.
-Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn, which is the case's control.
+A snapshot that lacks the last piece of an arena [is now known](bug-last-second-snapshots-took-new-files.md). By reading, it still passes if a partition is down as it starts, or if every arena that it falls short in was retired within that second.
 
-For a snapshot that lacks nothing, no fix is possible, since it is the disk, byte for byte. One such disk is enough for new files to be placed. For the rest:
+For a snapshot that lacks nothing, no fix is possible, since it is the disk, byte for byte. One such disk is enough for new files to be placed.
+Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn.
+
+These came before the fix:
 
 | Attempt | Outcome |
 |---|---|

@@ -110,25 +110,26 @@ func TestARebuildGivesARefilledDiskAnOlderPartner(t *testing.T) {
 	})
 }
 
+func (c *Cluster) copyBlockDisks() (putBack func()) {
+	var restores []func()
+	for _, server := range c.Blocks {
+		restores = append(restores, server.BackUp())
+	}
+	return func() {
+		for i, server := range c.Blocks {
+			defer server.Kill()()
+			restores[i]()
+		}
+	}
+}
+
 func TestWritesWaitWhileEveryDiskIsAnOldCopy(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
-		copyDisks := func() (putBack func()) {
-			var restores []func()
-			for _, server := range c.Blocks {
-				restores = append(restores, server.BackUp())
-			}
-			return func() {
-				for i, server := range c.Blocks {
-					defer server.Kill()()
-					restores[i]()
-				}
-			}
-		}
 		c.publish(a, "early")
-		attachOld := copyDisks()
+		attachOld := c.copyBlockDisks()
 		c.publish(a, "before")
 		time.Sleep(65 * time.Second) // one server has had nothing to write
-		attachRight := copyDisks()
+		attachRight := c.copyBlockDisks()
 		attachOld()
 		c.Leader(paddock.Control).Kill()()
 		written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
@@ -138,6 +139,31 @@ func TestWritesWaitWhileEveryDiskIsAnOldCopy(t *testing.T) {
 		c.expect(b, "early", "before", "meanwhile")
 		c.AwaitHealth()
 	})
+}
+
+func TestWritesWaitWhileEveryDiskLacksTheLastFile(t *testing.T) {
+	shape := Usual()
+	shape.Block, shape.Mounts = 2, 3
+	for _, writerLeaves := range []bool{false, true} {
+		scenario(t, shape, func(c *Cluster, a, b *Mount) {
+			c.publish(a, "early")
+			time.Sleep(5 * time.Second)
+			attachOld := c.copyBlockDisks()
+			c.publish(a, "last")
+			if writerLeaves {
+				c.Must(a.Unmount())
+				time.Sleep(50 * time.Millisecond) // for its arena to become a spare
+			}
+			attachRight := c.copyBlockDisks()
+			attachOld()
+			written := inBackground(func() error { c.publish(b, "meanwhile"); return nil })
+			time.Sleep(10 * time.Second)
+			attachRight()
+			<-written
+			c.expect(c.Mounts[2], "early", "last", "meanwhile")
+			c.AwaitHealth()
+		})
+	}
 }
 
 func TestAServerThatReturnsKeepsTheOnlyCopyOnAnOlderDisk(t *testing.T) {

@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -15,14 +16,14 @@ import (
 //
 // A publication is not checked with the block servers, so a hostile mount can publish what it never
 // wrote. If the next epoch wrote there, it could not publish, or would lose its bytes when that piece died.
-func (t *term) claimedBeyond(id paddock.ArenaID, end uint64) (bool, error) {
+func (t *term) claimedBeyond(ctx context.Context, id paddock.ArenaID, end uint64) (bool, error) {
 	from := end - min(end, schema.MaxPieceBytes)
 	claimed := make([]bool, t.Store.Partitions())
 	err := errors.Join(inParallel(claimed, func(i int, _ bool) error {
 		p := paddock.Partition(i)
 		owners := kv.Range{From: schema.OwnerKey(p, id, from), To: schema.OwnerKey(p, id, block.ArenaBytes)}
 		deaths := kv.Range{From: schema.DeadKey(p, id, from), To: schema.DeadKey(p, id, block.ArenaBytes)}
-		return t.Store.View(t.ctx, p, func(tx kv.Tx) error {
+		return t.Store.View(ctx, p, func(tx kv.Tx) error {
 			var owner schema.Owner
 			var dead schema.Dead
 			claimed[p] = anyReaches(tx, owners, end, &owner, &owner.Length) || anyReaches(tx, deaths, end, &dead, &dead.Length)

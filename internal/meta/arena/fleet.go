@@ -189,6 +189,9 @@ func (t *term) probe(ctx context.Context, name string) {
 	if err == nil {
 		err = t.noteRollback(ctx, said)
 	}
+	if err == nil {
+		err = t.checkLastWrites(ctx, t.member(name), said)
+	}
 	if ctx.Err() != nil {
 		return
 	}

@@ -173,8 +173,13 @@ func (t *term) endTenure(lent tenure) error {
 	if err != nil {
 		return err
 	}
+	if !closed.Uninterrupted && lent.arena != nil { // checkLastWrites finds the arena by its tenure
+		for _, name := range lent.arena.Copies {
+			t.probe(t.ctx, name)
+		}
+	}
 	next := schema.AlignToPage(closed.Length)
-	claimed, err := t.claimedBeyond(lent.Arena, next)
+	claimed, err := t.claimedBeyond(t.ctx, lent.Arena, next)
 	if err != nil {
 		return err
 	}
@@ -236,11 +241,15 @@ func (t *term) reviewTenures() error {
 	})
 }
 
-func (t *term) reviewSpares() error {
-	var ids []paddock.ArenaID
-	err := t.scan(t.ctx, schema.Spares, func(k kv.Key, _ []byte) {
+func (t *term) spareArenas(ctx context.Context) (ids []paddock.ArenaID, err error) {
+	err = t.scan(ctx, schema.Spares, func(k kv.Key, _ []byte) {
 		ids = append(ids, schema.Number[paddock.ArenaID](k, 0))
 	})
+	return ids, err
+}
+
+func (t *term) reviewSpares() error {
+	ids, err := t.spareArenas(t.ctx)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ import (
 // probation is long enough for an operator to notice a disk that was not mounted.
 const probation = 24 * time.Hour
 
-// tallyPause is how far the stored tallies may be behind. A copy of a disk that is no older passes for the disk.
+// tallyPause is how far the stored tallies may be behind. For copies of a disk that are no older, see lastwrites.go.
 const tallyPause = time.Second
 
 func (m member) standsIn() bool {
