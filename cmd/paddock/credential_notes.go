@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -64,6 +65,25 @@ func readRevocation(path string) (noted credential.Revocation, _ error) {
 		return credential.Revocation{}, err
 	}
 	return noted, nil
+}
+
+// spreadNotedRevocations is for servers that were started on old copies, on new machines, and so cannot know that they have forgotten any.
+// It waits for one, which tells the rest. A failure is left to the next command.
+func (c *console) spreadNotedRevocations(ctx context.Context) {
+	if notes, _ := pathsOf(c.config.RevocationPath); len(notes) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, serverComparePeriod)
+	defer cancel()
+	outcomes := make(chan error, len(c.config.Meta))
+	for _, addr := range c.config.MetaAddrs() {
+		go func() { outcomes <- c.passOnNotedRevocations(ctx, addr) }()
+	}
+	for range c.config.Meta {
+		if <-outcomes == nil {
+			return
+		}
+	}
 }
 
 // learnNotedRevocations takes them one at a time, so that a bad note hides no other.

@@ -47,6 +47,7 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
 				return err
 			}
+			console.spreadNotedRevocations(inTime)
 			status := <-surveyed
 			trash := make(chan *trashStatus, 1)
 			go func() { trash <- console.trash(inTime) }()

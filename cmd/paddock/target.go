@@ -138,6 +138,7 @@ func (t *target) connect(ctx context.Context) (*console, error) {
 		return nil, err
 	}
 	c.router.Learn(view)
+	c.spreadNotedRevocations(ctx)
 	return c, nil
 }
 
