@@ -86,7 +86,7 @@ func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
 	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
 	continues := open != nil && !cutShort && !(part.Counted && errors.Is(cause, syscall.ENOSPC)) && !open.Returned()
-	if !continues && !part.Exposed {
+	if !continues && (!part.Exposed || !part.Spread && errors.Is(cause, syscall.ENOSPC)) {
 		return cause
 	}
 	if errors.Is(cause, syscall.ENOSPC) && (continues && d.cutBefore(open, true) || !continues && !cutShort && d.cutAfter(open)) {
