@@ -129,7 +129,7 @@ func (n *node) takeOath() error {
 	if standsBy {
 		found.lineage = nil // the others will refill the disk, so the server loses nothing that they have
 	}
-	n.noteLateness(found.mark != 0 || standsBy)
+	n.noteLateness(found.incarnation, found.mark != 0 || standsBy)
 	if err := n.boot(ctx, found, batch); err != nil {
 		return err
 	}

@@ -196,7 +196,7 @@ type HighWater struct {
 	Removed bool
 	// Unbroken says that the server ran from the backup's beginning to its end, or that an operator has gone back to it.
 	Unbroken bool
-	// Late says that the note was begun after the filesystem, and has seen no restore. What else is kept beside it may have come from old disks.
+	// Late says that the note was begun after the filesystem or was of another incarnation than the disk, and has seen no restore since. What else is kept beside it may have come from old disks.
 	Late bool
 }
 

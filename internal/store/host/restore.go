@@ -80,7 +80,7 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 		if backup != nil && options.To != ToBackup {
 			err = backup.checkCopied(servers)
 		}
-		onNewMachines := !slices.ContainsFunc(servers, func(s survivor) bool { return s.HighWater.Mark != 0 && !s.HighWater.Late })
+		onNewMachines := !slices.ContainsFunc(servers, func(s survivor) bool { return s.HighWater.hasFollowed(s.Incarnation) })
 		for i := 0; err == nil && options.Prepare != nil && i < len(servers); i++ {
 			err = options.Prepare(ctx, servers[i].addr, onNewMachines)
 		}
