@@ -61,6 +61,21 @@ func TestAReadUnderASharedDelegationAwaitsNoAppend(t *testing.T) {
 	})
 }
 
+func TestAReadUnderTheExclusiveDelegationGetsOnlyPublishedAppends(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.Mounts[1].WriteFile("f", []byte("old")))
+		h, got := b.acquire("f", os.O_RDWR|os.O_APPEND, delegation.Exclusive), make([]byte, 20)
+		b.Must(h.WriteAt(b.Context(), []byte(" first"), 0))
+		b.Must(h.PublishAppends(b.Context(), uint64(len(got))))
+		b.Must(h.WriteAt(b.Context(), []byte(" later"), 0))
+		n, err := h.ReadDelegated(b.Context(), got, 0)
+		if string(got[:n]) != "old first" || err != nil {
+			b.Errorf("the read gave %q, and %v", got[:n], err)
+		}
+		b.expectPublished("f", got[:n])
+	})
+}
+
 func TestScatteredStoresOutlastALongOutage(t *testing.T) {
 	run(t, func(b bench) {
 		want := make([]byte, 800)

@@ -200,19 +200,19 @@ func (c *Client) OpenAttr(inode paddock.Inode) (attr api.Attr, open bool) {
 
 // ReadAt is pread(2). It fills less than all of into only at the end of the file.
 func (h *Handle) ReadAt(ctx context.Context, into []byte, offset uint64) (int, error) {
-	return h.read(ctx, into, offset, api.NoDelegation)
+	return h.read(ctx, into, offset, publishedFirst)
 }
 
 // ReadDelegated is ReadAt for a caller that has acquired a delegation, and keeps it meanwhile.
 func (h *Handle) ReadDelegated(ctx context.Context, into []byte, offset uint64) (int, error) {
-	return h.read(ctx, into, offset, h.file.client.Delegation(h.Inode()))
+	return h.read(ctx, into, offset, leftOut)
 }
 
-func (h *Handle) read(ctx context.Context, into []byte, offset uint64, under api.Delegation) (int, error) {
+func (h *Handle) read(ctx context.Context, into []byte, offset uint64, appends appendsAre) (int, error) {
 	if err := h.Err(); err != nil {
 		return 0, err
 	}
-	n, err := h.file.read(ctx, into, offset, &h.ahead, under)
+	n, err := h.file.read(ctx, into, offset, &h.ahead, appends)
 	if err == nil {
 		err = h.file.confirmLocks(ctx)
 	}

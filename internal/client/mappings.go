@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 )
 
 // The kernel has one set of pages for a file, and writes them back through any handle that has it mapped.
@@ -32,6 +33,9 @@ func (h *Handle) ReadPages(ctx context.Context, into []byte, offset uint64) (int
 	h.file.mu.Lock()
 	h.file.paged = true
 	h.file.mu.Unlock()
+	if h.file.client.Delegation(h.Inode()) == api.Exclusive {
+		return h.read(ctx, into, offset, placed)
+	}
 	return h.ReadDelegated(ctx, into, offset)
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -24,26 +25,52 @@ const (
 	walksBeforeFlush = 2
 )
 
+// appendsAre says what a read does about appends that are not yet published. One may still be dropped, and another node's take its place.
+type appendsAre int
+
+const (
+	publishedFirst appendsAre = iota
+	// leftOut is for those that came after the read began. Their publication could wait for the end of its delegation.
+	leftOut
+	// placed is for pages under the exclusive delegation, since the kernel's size counts the appends.
+	placed
+)
+
 // read fills into from the draft and the published extents. If any of them turns
 // out to be stale it starts over, so it never mixes two states of the file that way.
 //
-// Appends are published first, unless they are placed: under the exclusive delegation they will land where they are.
-// Under a shared one they are left out. They came after the read began, and their publication would wait for its end.
-func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead, under api.Delegation) (int, error) {
+// See appendsAre for the unpublished appends.
+func (f *file) read(ctx context.Context, into []byte, offset uint64, ahead *readAhead, appends appendsAre) (int, error) {
 	ctx, cancel := f.client.whileMoving(ctx)
 	defer cancel()
 	if _, err := f.recent(ctx); err != nil {
 		return 0, err
 	}
-	if under == api.NoDelegation && f.appendsBefore(offset+uint64(len(into))) {
-		err := f.flush(ctx)
-		// Appends that were refused are gone, and the error is for their writers.
-		if err != nil && f.appendsBefore(offset+uint64(len(into))) {
+	if appends == publishedFirst {
+		if err := f.publishAppends(ctx, offset+uint64(len(into))); err != nil {
 			return 0, err
 		}
 	}
 	ahead.advance(f, offset, len(into))
-	return f.readAfresh(ctx, span{offset, into}, ahead, under == api.Exclusive)
+	return f.readAfresh(ctx, span{offset, into}, ahead, appends == placed)
+}
+
+// PublishAppends must come before a delegation is acquired for ReadDelegated. End is that of the read.
+func (h *Handle) PublishAppends(ctx context.Context, end uint64) error {
+	ctx, cancel := h.file.client.whileMoving(ctx)
+	defer cancel()
+	return h.file.publishAppends(ctx, end)
+}
+
+func (f *file) publishAppends(ctx context.Context, end uint64) error {
+	if !f.appendsBefore(end) {
+		return nil
+	}
+	// Appends that were refused are gone, and the error is for their writers.
+	if err := f.flush(ctx); err != nil && f.appendsBefore(end) {
+		return err
+	}
+	return nil
 }
 
 // readAfresh takes new maps while bytes are gone. It fetches again only what has changed, or it might never outrun the file's writers.
@@ -86,6 +113,9 @@ func (f *file) awaitFreshMap(ctx context.Context, err error, tries int) bool {
 func (f *file) appendsBefore(end uint64) bool {
 	return f.hasPiece(func(p *piece) bool { return p.appended && p.start < end })
 }
+
+// HasAppends reports whether PublishAppends may have anything to do.
+func (h *Handle) HasAppends() bool { return h.file.appendsBefore(math.MaxUint64) }
 
 // hasPiece reports whether such a piece may yet be published.
 func (f *file) hasPiece(such func(*piece) bool) bool {

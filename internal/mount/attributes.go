@@ -123,6 +123,9 @@ func (fs *filesystem) publishForWriter(r *request) {
 func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err error) {
 	defer r.outsideWrites()
 	if !f.direct {
+		if err := fs.beforeCachedRead(r, f); err != nil {
+			return attr, err
+		}
 		if attr, err = f.Attr(r.ctx); err == nil {
 			attr.Size, err = fs.settleFor(r, f)
 		}

@@ -42,6 +42,21 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 	}
 }
 
+// beforeCachedRead publishes the appends that a read(2) of pages would get. It has locked none when it asks for the size.
+func (fs *filesystem) beforeCachedRead(r *request, f *openFile) error {
+	if !f.HasAppends() {
+		return nil
+	}
+	call, err := fs.callIn(r)
+	if err != nil {
+		return err
+	}
+	if read, seen := r.thread().Read(call, uint64(r.inode)); seen {
+		return f.PublishAppends(r.ctx, read.Start+read.Length())
+	}
+	return nil
+}
+
 // readsUnderDelegation reports whether a direct read must wait for the unpublished writes of other nodes.
 //
 // A database tells them through a map of one file, and with no call, that it has written a second. So while a
@@ -66,6 +81,9 @@ func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset ui
 		return 0, err
 	}
 	if delegated {
+		if err := f.PublishAppends(r.ctx, offset+uint64(len(into))); err != nil {
+			return 0, err
+		}
 		err = f.record.Hold(r.ctx, func() (err error) {
 			n, err = f.ReadDelegated(r.ctx, into, offset)
 			return err
