@@ -146,6 +146,9 @@ type Attr struct {
 	// WasLinked and Restores are as in schema.Inode.
 	WasLinked bool
 	Restores  uint32
+	// Withheld and Turns are as in schema.Inode.
+	Withheld bool
+	Turns    schema.Turns
 }
 
 // IsDir reports whether the inode is a directory.

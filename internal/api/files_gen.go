@@ -208,8 +208,8 @@ func (z *AllocateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -247,6 +247,12 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HandedOver)
 	o = msgp.AppendBool(o, z.WasLinked)
 	o = msgp.AppendUint32(o, z.Restores)
+	o = msgp.AppendBool(o, z.Withheld)
+	o, err = z.Turns.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Turns")
+		return
+	}
 	return
 }
 
@@ -459,6 +465,22 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Withheld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Withheld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Turns.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -473,7 +495,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + z.Turns.Msgsize()
 	return
 }
 

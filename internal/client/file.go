@@ -26,9 +26,9 @@ type file struct {
 	drops atomic.Uint64
 	// reopened says that the latest open found the map that an earlier one had left.
 	reopened atomic.Bool
-	// turnTakers counts the lockers that take turns. A record's HandedOver may be from earlier ones.
-	turnTakers atomic.Int32
-	runs       runs
+	// holdings has the []byteRange of each locker that holds any, for those who have mu.
+	holdings sync.Map
+	runs     runs
 	// storesInKernel says that the latest unlock could not take them all. See NoteStores.
 	storesInKernel atomic.Bool
 

@@ -302,7 +302,9 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	} else if h.wrote.Load() {
 		counts = forNobody
 	}
-	return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), &h.heard, counts))
+	inTurn := h.file.takesTurns(h.LastAttr().Turns)
+	spared := func(l *loss) bool { return inTurn && l.sparesTurn(nil) }
+	return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), &h.heard, counts, spared))
 }
 
 // Publish is Sync without its report of earlier losses.

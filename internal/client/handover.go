@@ -109,6 +109,20 @@ func (l *locker) handover(unlock bool) api.Handover {
 	return api.NoHandover
 }
 
+// awaitMapsHolder finds out whether the node that has a map's pages is dead, before a newcomer joins the map's users.
+// It is then refused this lock. Later there would be only its first page to refuse, which would kill it.
+func (l *locker) awaitMapsHolder(ctx context.Context, lock schema.Lock) error {
+	if lock.Exclusive || l.holding.any() || !l.handle.Load().metLock.Load() {
+		return nil
+	}
+	attr, err := l.file.client.GetAttr(ctx, l.file.inode)
+	if err != nil || !attr.Mapped || attr.Writer == 0 || attr.Writer == l.life.lease.Epoch() {
+		return err
+	}
+	_ = l.life.delegations.Borrow(ctx, l.file.inode, func() {}) // a mount that may not write can still lock
+	return nil
+}
+
 // refuseBesideTornMap fails an exclusive lock if, under the locker's other locks, its taker has locked a file that is now torn.
 // SQLite's last connection would go by its stale index, under a lock of the database alone, and delete the log.
 //

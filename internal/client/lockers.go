@@ -38,9 +38,10 @@ type locker struct {
 	withholds atomic.Bool
 	// betweenTurns says that its latest change was an unlock, which left it no exclusive lock.
 	betweenTurns atomic.Bool
-	// takesTurns says that it has done more than keep one shared lock, since it last held none.
-	takesTurns  atomic.Bool
-	hasUnlocked atomic.Bool
+	// turns, if not nil, are what it has itself unlocked.
+	turns atomic.Pointer[schema.Turns]
+	// pagedAt is the count of the mount's losses when it first had the file's pages under the latest lock, or nil.
+	pagedAt atomic.Pointer[uint64]
 
 	// turn holds a value while a change is under way, and guards retired, failed and heldSince.
 	turn      chan struct{}
@@ -108,12 +109,18 @@ func (l *locker) take(ctx context.Context, lock schema.Lock, version uint64) err
 		l.heldSince = time.Now()
 		l.desertions.Store(l.file.client.desertions.Load())
 	}
+	if err := l.awaitMapsHolder(ctx, lock); err != nil {
+		return err
+	}
 	l.askedBy(lock.PID)
 	l.hold(l.holding.with(lock))
 	err := l.send(ctx, lock, false)
 	_, refused := errors.AsType[syscall.Errno](err)
 	if err == nil {
 		l.sureOf.Store(version)
+		if l.pagedAt.Store(nil); l.file.client.Delegation(l.file.inode) != api.NoDelegation {
+			l.notePages()
+		}
 		_, err = l.file.client.GetAttr(ctx, l.file.inode)
 	}
 	if err == nil {
@@ -136,9 +143,7 @@ func (l *locker) take(ctx context.Context, lock schema.Lock, version uint64) err
 
 // unlock goes on if ctx ends, since few programs would try again.
 func (l *locker) unlock(ctx context.Context, lock schema.Lock) error {
-	if l.holding.any() {
-		l.hasUnlocked.Store(true)
-	}
+	l.noteTurn(lock)
 	unpublished, err := l.tryUnlock(ctx, lock)
 	if err == nil || ctx.Err() == nil {
 		return cmp.Or(err, unpublished)
@@ -246,9 +251,6 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 		l.hold(l.holding.without(lock))
 	}
 	if err == nil {
-		if (!unlock && lock.Exclusive || len(l.holding.without(lock)) > 0) && !l.takesTurns.Swap(true) {
-			l.file.turnTakers.Add(1)
-		}
 		l.betweenTurns.Store(unlock && !slices.ContainsFunc(l.holding.get(), func(r byteRange) bool { return r.exclusive }))
 	}
 	return err

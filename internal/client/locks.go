@@ -154,7 +154,8 @@ func (h *Handle) Unlock(ctx context.Context, lock schema.Lock) error {
 		if h.file.client.losses.areOfStores(h.Inode()) {
 			heard = &h.heard // its map may be older than its lock
 		}
-		return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), heard, forRecent))
+		spared := func(lost *loss) bool { return lost.sparesTurn(l.pagedAt.Load()) }
+		return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), heard, forRecent, spared))
 	}
 	return nil
 }

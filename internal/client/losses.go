@@ -32,11 +32,12 @@ type writer uint64
 const anyMapper writer = 0
 
 type loss struct {
-	number  uint64
-	err     error
-	version uint64 // of the file, which lacks the writes
-	mark    *mark
-	ordered bool // a map may tell of the writes
+	number     uint64
+	err        error
+	version    uint64 // of the file, which lacks the writes
+	mark       *mark
+	ordered    bool // a map may tell of the writes
+	handedOver bool // as the file was, if these are another node's stores
 
 	// The rest is guarded by losses.mu.
 	unheard []writer // whose writes they were, and who have had no error
@@ -61,7 +62,7 @@ func (ls *losses) add(attr *api.Attr, inode paddock.Inode, l *loss) {
 	}
 	l.share()
 	ls.byInode[inode] = append(slices.DeleteFunc(ls.byInode[inode], func(earlier *loss) bool {
-		reachesAsMany := l.err != errLostStores || earlier.err == errLostStores
+		reachesAsMany := l.err != errLostStores || earlier.err == errLostStores && (earlier.handedOver || !l.handedOver)
 		return attr.EmptiedAt > earlier.version || reachesAsMany && earlier.isTold() && (!earlier.stands() || l.errno() == syscall.ENOSPC)
 	}), l)
 }
@@ -88,9 +89,9 @@ const (
 )
 
 // report returns the error of the file's losses that are later than *through, which it moves on.
-func (ls *losses) report(ctx context.Context, inode paddock.Inode, through *uint64, counts hearing) (err error) {
+func (ls *losses) report(ctx context.Context, inode paddock.Inode, through *uint64, counts hearing, spared func(*loss) bool) (err error) {
 	ls.revise(ctx, inode, func(l *loss) {
-		if counts == forWrite && l.err == errLostStores {
+		if counts == forWrite && l.err == errLostStores || spared(l) {
 			return
 		}
 		if l.number > *through || counts == forAll && !l.isTold() {

@@ -110,8 +110,10 @@ func (l *locker) hold(ranges []byteRange) {
 	defer h.mu.Unlock()
 	l.life.holders.Add(int64(min(len(ranges), 1) - min(len(h.ranges), 1)))
 	h.ranges = ranges
-	if len(ranges) == 0 && l.takesTurns.Swap(false) {
-		l.file.turnTakers.Add(-1)
+	if len(ranges) == 0 {
+		l.file.holdings.Delete(l)
+	} else {
+		l.file.holdings.Store(l, ranges)
 	}
 	switch {
 	case len(ranges) > 0 && h.taker == nil && takers != nil:

@@ -23,6 +23,9 @@ func (h *Handle) AdmitPages(ctx context.Context, mayBeForMap func() bool) (err e
 	attr, d := f.attr, f.draft
 	news, storable, shows := d != nil && !d.mapped, f.isStorable(), f.showsStores
 	f.mu.Unlock()
+	for _, l := range c.lockers.inTurn(f.inode) {
+		l.notePages()
+	}
 	if !shows && attr.Mapped && mayBeForMap() {
 		f.mu.Lock()
 		f.showsStores = true
@@ -70,13 +73,14 @@ func (f *file) refuseIfTorn(ctx context.Context, wasTorn bool) error {
 	return errLostStores
 }
 
-func (f *file) isHandedOver(attr *api.Attr) bool { return attr.HandedOver && f.turnTakers.Load() > 0 }
+func (f *file) isHandedOver(attr *api.Attr) bool { return attr.HandedOver && f.takesTurns(attr.Turns) }
 
 // holdersMayGoOn reports whether none can be in a turn that misses stores, its own or the last holder's.
-// One shared lock is a turn if its holder has unlocked before. That is only a guess, so its sync or unlock still fails.
 func (f *file) holdersMayGoOn(attr *api.Attr) bool {
 	return !slices.ContainsFunc(f.client.lockers.inTurn(f.inode), func(l *locker) bool {
-		return !f.isHandedOver(attr) && !(attr.HandedOver && l.hasUnlocked.Load()) || l.handle.Load().Err() != nil
+		held := l.holding.get()
+		inTurn := l.holdsOneOf(held, l.ownTurns()) || attr.HandedOver && l.holdsOneOf(held, attr.Turns)
+		return !inTurn || attr.Withheld || l.handle.Load().Err() != nil
 	})
 }
 
@@ -85,7 +89,17 @@ func (f *file) heedLostStores(attr *api.Attr) {
 	if attr.LostStores <= f.attr.LostStores || !f.showsStores || f.isHandedOver(attr) {
 		return
 	}
-	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark)}) // no writer here has to hear of it
+	// No writer here has to hear of it.
+	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark), handedOver: attr.HandedOver})
+}
+
+// notePages says that the locker's turn has been shown all that the earlier ones stored.
+func (l *locker) notePages() { l.pagedAt.CompareAndSwap(nil, new(l.file.client.losses.count())) }
+
+// sparesTurn reports whether the loss is of stores that no finished turn made. PagedAt is the locker's, or nil.
+// Whoever is spared still hears of it outside a turn.
+func (l *loss) sparesTurn(pagedAt *uint64) bool {
+	return l.err == errLostStores && (l.handedOver || pagedAt != nil && l.number > *pagedAt)
 }
 
 var errLostRead = fmt.Errorf("the pages of a map were recalled during a direct read into them: %w", syscall.EIO)

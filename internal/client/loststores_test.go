@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/delegation"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -117,6 +118,66 @@ func TestTheNextHolderFinishesItsTurnAndIsStoppedAtItsNextLock(t *testing.T) {
 		here.expectPublished("f", []byte("new"))
 		here.expectLostStores("the next turn", ours.TryLock(ctx, turnLock))
 		here.Must(errors.Join(ours.DropLocks(ctx, sharedLock.Owner), base.TryLock(ctx, soleLock)))
+	})
+}
+
+func TestATurnOutlastsANewcomerUnlessThatHasWithheldStores(t *testing.T) {
+	for _, withholds := range []bool{false, true} {
+		runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+			ctx := here.Context()
+			here.Must(here.takeTurn(ours, func() {}))
+			here.client.Return(ours.Inode())
+			if here.Must(there.fault(theirs, true)); withholds {
+				here.Must(there.takeTurn(theirs, func() { theirs.NoteStores(false) }))
+			}
+			here.Must(errors.Join(ours.TryLock(ctx, turnLock), here.Fence(there.client.Epoch())))
+			if err := here.fault(ours, true); withholds {
+				here.expectLostStores("a fault", err)
+			} else {
+				here.Must(err)
+			}
+			here.expectLostStores("a sync", ours.Sync(ctx))
+		})
+	}
+}
+
+func TestAnUnlockExcusesNoOtherLockThatIsKept(t *testing.T) {
+	for _, setUp := range []schema.Lock{{Flock: true, Exclusive: true}, {Owner: 1, Exclusive: true, First: 99, Last: 99}} {
+		runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+			ctx := here.Context()
+			here.Must(errors.Join(ours.TryLock(ctx, setUp), here.fault(ours, true), ours.Unlock(ctx, setUp)))
+			here.Must(errors.Join(ours.TryLock(ctx, sharedLock), ours.TryLock(ctx, turnLock)))
+			here.client.Return(ours.Inode())
+			here.Must(errors.Join(theirs.TryLock(ctx, setUp), there.fault(theirs, true), theirs.Unlock(ctx, setUp)))
+			here.Must(here.Fence(there.client.Epoch()))
+			here.expectLostStores("a fault", here.fault(ours, true))
+			here.expectLostStores("a sync", ours.Sync(ctx))
+		})
+	}
+}
+
+func TestALossBetweenTurnsFailsOnlyASyncOutsideThem(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		ctx := here.Context()
+		here.Must(here.fault(ours, true))
+		here.client.Return(ours.Inode())
+		here.Must(errors.Join(there.takeTurn(theirs, func() {}), here.Fence(there.client.Epoch()), here.fault(ours, true)))
+		here.Must(errors.Join(ours.TryLock(ctx, turnLock), ours.Sync(ctx), ours.Unlock(ctx, turnLock)))
+		here.expectLostStores("a sync under no lock", ours.Sync(ctx))
+	})
+}
+
+func TestWhoeverJoinsBesideADyingNodeIsRefusedItsLock(t *testing.T) {
+	runWithTwoMaps(t, func(here, there bench, ours, theirs *client.Handle) {
+		ctx, joined := here.Context(), make(chan error)
+		here.Must(errors.Join(theirs.TryLock(ctx, sharedLock), there.fault(theirs, true)))
+		there.client.OnDelegationRecall(func(paddock.Inode, bool) {}) // it has stopped
+		_, err := ours.TestLock(ctx, soleLock)
+		here.Must(err)
+		go func() { joined <- ours.TryLock(ctx, sharedLock) }()
+		time.Sleep(time.Second)
+		here.Must(here.Fence(there.client.Epoch()))
+		here.expectLostStores("the shared lock", <-joined)
 	})
 }
 

@@ -105,7 +105,7 @@ func (c *Call) loadToDelegate(id paddock.Inode, mode api.Delegation) (node, erro
 // clearWriter leaves the record alone if it can, since writing it recalls it from every cache.
 func (n node) clearWriter(tx kv.Tx) {
 	if n.Writer != 0 {
-		n.Writer = 0
+		n.Writer, n.Withheld = 0, n.Withheld && n.Torn
 		n.save(tx)
 	}
 }

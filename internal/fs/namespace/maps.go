@@ -42,7 +42,7 @@ func (n node) guardsStores() bool { return n.Mapped && n.Writer != 0 && !n.Write
 
 func (n node) tear() { n.LostStores, n.Torn = n.LostStores+1, true }
 
-// noteHandover comes with the change of a lock, so that its next holder cannot miss it.
+// noteHandover comes with the change of a lock, so that its next holder cannot miss it, and before the locks are saved.
 func noteHandover(tx kv.Tx, r *api.SetLockRequest) {
 	if r.Handover == api.NoHandover {
 		return
@@ -52,15 +52,22 @@ func noteHandover(tx kv.Tx, r *api.SetLockRequest) {
 		return
 	}
 	handedBack := r.Handover == api.StoresPublished && file.Mapped && file.Writer == 0
+	turns := file.Turns
+	for _, held := range locksOn(tx, r.Inode) {
+		if sameOwner(held, r.Lock) && overlap(held, r.Lock) {
+			held.First = max(held.First, r.Lock.First)
+			turns = turns.With(held)
+		}
+	}
 	switch {
 	case !handedBack && (file.Writer != r.ID.Epoch || !file.guardsStores()):
 		return
 	case r.Handover == api.StoresLost:
 		file.tear()
-	case r.Handover == api.StoresWithheld && file.HandedOver:
-		file.HandedOver = false
-	case r.Handover == api.StoresPublished && !file.HandedOver && !file.Torn:
-		file.HandedOver = true
+	case r.Handover == api.StoresWithheld && !file.Withheld:
+		file.HandedOver, file.Withheld = false, true
+	case r.Handover == api.StoresPublished && (!file.HandedOver || turns != file.Turns) && !file.Torn:
+		file.HandedOver, file.Withheld, file.Turns = true, false, turns
 	default:
 		return
 	}
@@ -82,7 +89,7 @@ func (n node) admitLock(tx kv.Tx, joins bool) error {
 	if joins || slices.ContainsFunc(locksOn(tx, n.id), isLive) {
 		return errTorn
 	}
-	n.Torn = false
+	n.Torn, n.Withheld = false, n.Withheld && n.Writer != 0
 	n.save(tx)
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Inode Cut Link Entry Piece Extent Xattr Lock Locks Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer Scrub ScrubCursor ScrubPass
+//msgp:vartuple Inode Cut Link Entry Piece Extent Xattr Lock Locks Turns Unlinked Owner Dead Standing Receipt Epoch Arena Tenure BlockServer Scrub ScrubCursor ScrubPass
 
 // Fields are stored by position. Add new ones at the end of a record, and never
 // remove one. Times are nanoseconds since 1970.
@@ -63,6 +63,9 @@ type Inode struct {
 	WasLinked bool
 	// Restores counts its returns from the trash. A name that it has got by one is no old one renamed either.
 	Restores uint32
+	// Withheld says that an unlock has left stores for the Writer to publish, or, if the file is Torn, to lose.
+	Withheld bool
+	Turns    Turns
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.
@@ -130,6 +133,29 @@ type Lock struct {
 	First, Last uint64
 	PID         uint32
 }
+
+// Turns sums up the locks that the users of a file's maps have been seen to unlock. Any other may be one that they only keep.
+type Turns struct {
+	Flock bool
+	// The fcntl locks began at From or later, and before To.
+	From, To uint64
+}
+
+// With adds a lock.
+func (t Turns) With(lock Lock) Turns {
+	switch {
+	case lock.Flock:
+		t.Flock = true
+	case t.To == 0:
+		t.From, t.To = lock.First, lock.First+1
+	default:
+		t.From, t.To = min(t.From, lock.First), max(t.To, lock.First+1)
+	}
+	return t
+}
+
+// Include reports whether the lock is like those.
+func (t Turns) Include(lock Lock) bool { return t.With(lock) == t }
 
 // Locks are all the locks on one inode.
 type Locks struct{ Held []Lock }
