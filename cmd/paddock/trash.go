@@ -238,6 +238,7 @@ const maxLinks = 40
 
 // followLinks resolves an absolute path, even through links to what has been deleted.
 // A link at its very end is not followed if the trash has something of that name, which may be what is wanted.
+// Before a last slash that must be a directory, as in a listing.
 func followLinks(ctx context.Context, path string) (resolved string, _ error) {
 	resolved = "/"
 	for names, links := strings.Split(path, "/"), 0; len(names) > 0; {
@@ -245,8 +246,8 @@ func followLinks(ctx context.Context, path string) (resolved string, _ error) {
 		names = names[1:]
 		target, err := os.Readlink(next)
 		stays := err != nil
-		if !stays && len(names) == 0 {
-			if stays, err = trash.Has(ctx, mount.Trash{}, next); err != nil {
+		if !stays && strings.Join(names, "") == "" {
+			if stays, err = trash.Has(ctx, mount.Trash{}, next, len(names) > 0); err != nil {
 				return "", err
 			}
 		}

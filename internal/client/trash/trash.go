@@ -59,10 +59,10 @@ func List(ctx context.Context, fs Filesystem, at string, visit func(Entry)) erro
 	return cmp.Or(err, w.omission)
 }
 
-// Has reports whether the user may restore anything that had just this path.
-func Has(ctx context.Context, fs Filesystem, at string) (bool, error) {
+// Has reports whether the user may restore anything, or any directory, that had just this path.
+func Has(ctx context.Context, fs Filesystem, at string, onlyDir bool) (bool, error) {
 	versions, err := walk{ctx, fs}.versions(at)
-	return len(versions) > 0, err
+	return slices.ContainsFunc(versions, isDir) || len(versions) > 0 && !onlyDir, err
 }
 
 // A tour is the walk of one List.
