@@ -26,6 +26,9 @@ const maxTrashLinks = 1024
 // expiryLag is how long an entry that has expired may wait to be dropped.
 const expiryLag = time.Hour
 
+// removalTime is how long the removal of one tree is taken to last.
+const removalTime = time.Hour
+
 // trashState returns the state for changing.
 func (n node) trashState() *schema.TrashState {
 	if n.Trash == nil {
@@ -45,7 +48,14 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 			expires = max(expires, until, c.expiry(p.dir, own.KeptFor)) // which a renewal would give its entries
 		}
 	}
-	if expires == c.Now || !n.unlinked() && len(n.TrashState().Links) >= maxTrashLinks {
+	if expires == c.Now {
+		return
+	}
+	if !n.unlinked() && len(n.TrashState().Links) >= maxTrashLinks {
+		if cause == schema.Removed {
+			p.dir.noteThinned(c.Now, expires)
+			p.dir.save(c.Tx)
+		}
 		return
 	}
 	if expires > max(usual, p.dir.TrashState().KeptUntil) {

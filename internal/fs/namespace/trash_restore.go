@@ -41,6 +41,12 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	reply.Mtime, reply.RestoredFrom = dir.peekMtime(c.Tx), api.TrashName{Name: state.RestoredFrom.Name, Deleted: state.RestoredFrom.Deleted}
 	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
 	reply.ExpiredThrough, reply.ExpiredBeside = state.ExpiredThrough, state.ExpiredBeside
+	if state.Keep == 0 && len(rows) == 0 && len(r.Via) == 0 && r.Only == "" && r.After.Name == "" {
+		// It is missed only if the rest of its tree went at about that time, or before.
+		if emptied := c.emptiedUnkept(dir); emptied != 0 {
+			reply.ExpiredThrough, reply.ExpiredBeside = max(state.ExpiredThrough, emptied), max(state.ExpiredBeside, emptied+int64(removalTime))
+		}
+	}
 	renewal := schema.ReadRenewal(c.Tx, dir.id.Partition(), c.Now)
 	if c.Now < state.ThinnedUntil || (len(rows) > 0 || dir.InTrash()) && c.Now < renewal.End(state.ThinnedThrough, state.ThinnedUntil) {
 		reply.ThinnedThrough = state.ThinnedThrough
