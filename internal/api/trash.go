@@ -100,3 +100,6 @@ type RestoreRequest struct {
 
 // ErrOtherPermissions refuses to restore into a newer directory whose owners or permissions are not those of the deleted one.
 const ErrOtherPermissions = syscall.EXDEV
+
+// ErrSuperseded is EEXIST for a name that a later version has been restored to.
+const ErrSuperseded = syscall.EALREADY

@@ -49,6 +49,7 @@ type Result struct {
 
 type restoration struct {
 	walk
+	target  string // the path that was asked for
 	since   int64
 	filling *errgroup.Group
 	mu      sync.Mutex
@@ -102,6 +103,7 @@ func (r *restoration) begin(at string, options Options) error {
 			return nil
 		}
 	}
+	r.target = target
 	return r.put(target, versions, false)
 }
 
@@ -150,7 +152,9 @@ func (r *restoration) restore(e Entry, rewind bool) error {
 	}
 	err := r.fs.Restore(path.Dir(e.Path), api.RestoreRequest{Via: e.in.via, Entry: e.TrashName, As: path.Base(e.Path), Rewind: rewind, Type: e.Mode & syscall.S_IFMT})
 	switch {
-	case errors.Is(err, syscall.EEXIST):
+	case errors.Is(err, api.ErrSuperseded) && e.Path != r.target:
+		return nil // an earlier call has brought back the newest
+	case errors.Is(err, syscall.EEXIST), errors.Is(err, api.ErrSuperseded):
 		return ErrNameTaken
 	case errors.Is(err, syscall.ENOENT):
 		return ErrNotInTrash

@@ -90,6 +90,9 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 		return nil, syscall.EACCES
 	}
 	link := from.trashLink(r.Entry)
+	if !n.IsDir() && c.isSuperseded(to, link) {
+		return nil, api.ErrSuperseded
+	}
 	if err := firstOf(c.mayFill(to), c.mayReparent(place{dir: from}, to, n), c.mayRelink(n, link, entry)); err != nil {
 		return nil, err
 	}
@@ -128,9 +131,21 @@ func (c *Call) takeFromTrash(n node, link schema.TrashLink) {
 		}
 	}
 	c.Tx.Delete(link.Key())
-	if n.DropTrashLink(link); n.IsDir() {
-		n.Trash.RestoredFrom = link
+	n.DropTrashLink(link)
+	n.Trash.RestoredFrom = link
+}
+
+// isSuperseded reports whether the place has a file that came back by a later entry of the same name.
+func (c *Call) isSuperseded(p place, link schema.TrashLink) bool {
+	if p.entry == nil {
+		return false
 	}
+	n, err := load(c.Tx, p.entry.Inode)
+	if err != nil || n.IsDir() {
+		return false
+	}
+	later := n.TrashState().RestoredFrom
+	return later.Name == link.Name && later.Deleted > link.Deleted
 }
 
 // mayRelink refuses a link to a file that has lived on under other names, where the caller could not reach it.
