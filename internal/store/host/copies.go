@@ -153,15 +153,16 @@ func (n *node) checkUnchanged(p paddock.Partition, backup *sealedBackup) error {
 // checkCopied refuses to give up, unasked, what came after the backup on disks that may be whole.
 // Some servers may have crashed before the rest were stopped.
 func (m *Manifest) checkCopied(parts []survivor) error {
-	if err := checkJudged(slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return s.Mark == 0 })); err != nil {
+	opened := slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return s.Mark == 0 })
+	if err := checkJudged(opened); err != nil {
 		return err
 	}
 	whole := slices.DeleteFunc(slices.Clone(parts), func(s survivor) bool { return !s.SeemsWhole })
-	// Copies of servers that crashed together all open, and are of one moment.
-	ran := slices.ContainsFunc(parts, func(s survivor) bool {
-		return s.HighWater.Backup == m.Backup && s.HighWater.Unbroken || s.Mark == 0 || slices.ContainsFunc(parts, s.isLaterThan)
+	// Copies of servers that crashed together are of one moment, and all open, unless a minority has been damaged.
+	ran := 2*len(opened) <= len(parts) || slices.ContainsFunc(parts, func(s survivor) bool {
+		return s.HighWater.Backup == m.Backup && s.HighWater.Unbroken || slices.ContainsFunc(parts, s.isLaterThan)
 	})
-	later := slices.ContainsFunc(parts, func(s survivor) bool { return !s.Unchanged })
+	later := slices.ContainsFunc(opened, func(s survivor) bool { return !s.Unchanged })
 	if 2*len(whole) < len(parts) && (ran || !later) {
 		return nil
 	}
