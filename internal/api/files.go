@@ -305,6 +305,8 @@ type SetAttrRequest struct {
 	Atime, Mtime   int64
 	// Acquire, beside SetSize, asks for the exclusive delegation. The reply's Writer says whether it came.
 	Acquire bool
+	// Unclosed, beside SetSize, is as in a PublishRequest.
+	Unclosed bool
 }
 
 // MaxWrites bounds one publication. It is more than the longest write(2) needs.

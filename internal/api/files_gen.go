@@ -2490,8 +2490,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttrRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -2517,6 +2517,7 @@ func (z *SetAttrRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Atime)
 	o = msgp.AppendInt64(o, z.Mtime)
 	o = msgp.AppendBool(o, z.Acquire)
+	o = msgp.AppendBool(o, z.Unclosed)
 	return
 }
 
@@ -2639,6 +2640,14 @@ func (z *SetAttrRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unclosed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unclosed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2653,7 +2662,7 @@ func (z *SetAttrRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetAttrRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Inode.Msgsize() + msgp.Uint16Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Inode.Msgsize() + msgp.Uint16Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -208,6 +208,8 @@ type CensusRequest struct {
 	Among []paddock.Inode
 	// NewOwner has each mount tell its kernel who owns the root, before it answers.
 	NewOwner bool
+	// Of, unless it is 0, is the only epoch that must answer or be fenced. Nothing is then listed.
+	Of paddock.Epoch
 }
 
 // A CensusReply lists those that are open.

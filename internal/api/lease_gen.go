@@ -86,8 +86,8 @@ func (z *CensusReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -102,6 +102,11 @@ func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.NewOwner)
+	o, err = z.Of.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Of")
+		return
+	}
 	return
 }
 
@@ -155,6 +160,14 @@ func (z *CensusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Of.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Of")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -173,7 +186,7 @@ func (z *CensusRequest) Msgsize() (s int) {
 	for za0001 := range z.Among {
 		s += z.Among[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.Of.Msgsize()
 	return
 }
 

@@ -273,6 +273,7 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	c := h.file.client
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
+	request.Unclosed = h.draft.isSaving()
 	request.Acquire = request.Set&api.SetSize != 0 && c.willAcquire(h.flags)
 	return c.sendSetAttr(ctx, h.draft.life, who, request)
 }
@@ -328,15 +329,26 @@ func (h *Handle) Flush(ctx context.Context) error {
 
 // FlushFor is Flush for a caller that may never get the error, as when it is exiting. A loss is then kept for the next Sync.
 func (h *Handle) FlushFor(ctx context.Context, closer func() Closer) error {
+	return h.flush(ctx, closer, false)
+}
+
+// FlushCopy is FlushFor for a descriptor that is known not to be the last of its open file.
+func (h *Handle) FlushCopy(ctx context.Context, closer func() Closer) error {
+	return h.flush(ctx, closer, true)
+}
+
+func (h *Handle) flush(ctx context.Context, closer func() Closer, midway bool) error {
 	if h.draft == nil {
 		return nil
 	}
 	if h.file.dirty() {
 		h.draft.life.delegations.ReturnUnlent(h.Inode())
 	}
-	err := h.draft.flush(ctx)
+	err := h.draft.flushAs(ctx, midway)
 	if err == nil {
-		h.draft.confirmSaved(ctx, savedInPart) // a shell closes a copy of its descriptor before it writes
+		if !midway {
+			h.draft.confirmSaved(ctx, savedInPart) // a shell closes a copy of its descriptor before it writes
+		}
 		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
 	}

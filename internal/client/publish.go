@@ -20,10 +20,13 @@ const (
 )
 
 // flush returns once every call that had returned is published.
-func (d *draft) flush(ctx context.Context) error {
+func (d *draft) flush(ctx context.Context) error { return d.flushAs(ctx, false) }
+
+// flushAs is flush, and says whether the writers go on.
+func (d *draft) flushAs(ctx context.Context, midway bool) error {
 	d.file.mu.Lock()
 	clean, err := len(d.pieces) == 0, d.failure()
-	d.midway = false
+	d.midway = midway
 	d.file.mu.Unlock()
 	if !clean && err == nil {
 		err = d.await(ctx, d.publish)

@@ -45,6 +45,19 @@ func (d *draft) noteSaving() {
 	d.saving = max(d.saving, savingBegun)
 }
 
+func (d *draft) isSaving() bool {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	return d.saving != notSaving
+}
+
+// WouldFinish reports whether a Flush would tell the servers that the file is whole.
+func (h *Handle) WouldFinish() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.draft != nil && (len(h.draft.pieces) > 0 || h.draft.saving == savedInPart)
+}
+
 // goesOn says, until the next flush, that the draft's writers have not finished.
 func (d *draft) goesOn() {
 	d.file.mu.Lock()

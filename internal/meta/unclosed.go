@@ -21,7 +21,7 @@ func (f *files) setUnclosed(ctx context.Context, r *api.SetUnclosedRequest) (*wi
 // hearMaker returns once the file's maker has answered a census, or has been fenced.
 func (f *files) hearMaker(ctx context.Context, file namespace.UnclosedError) error {
 	home := file.Inode.Partition()
-	question := &api.CensusRequest{Partition: home, Among: []paddock.Inode{file.Inode}}
+	question := &api.CensusRequest{Partition: home, Of: file.Maker}
 	if _, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, question); err != nil {
 		return err
 	}

@@ -283,7 +283,21 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	}
 	f.record.Flush()
 	closer := func() client.Closer { return r.closer(proc.Thread(f.LastWriter())) }
-	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, closer), f.DropLocks(r.ctx, in.LockOwner)))
+	flush := f.FlushFor
+	if f.WouldFinish() && fs.openerKeeps(&r, f) {
+		flush = f.FlushCopy
+	}
+	return r.endChange(cmp.Or(err, flush(r.ctx, closer), f.DropLocks(r.ctx, in.LockOwner)))
+}
+
+// openerKeeps reports whether a close is by another process than the one that opened the file, which still has it open.
+func (fs *filesystem) openerKeeps(r *request, f *openFile) bool {
+	opener := proc.Process{PID: f.Opener()}
+	if f.Opener() == uint32(r.thread()) || opener.Has(r.thread()) {
+		return false
+	}
+	has, _ := opener.HasOpen(fs.number, uint64(r.inode))
+	return has
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -65,7 +65,7 @@ func (h *heirs) include(caller proc.Thread, onlyAdds bool) bool {
 		return false
 	}
 	var line []proc.Process
-	withheld := false // by an ancestor, which is not blameless itself
+	withheld := false // by an ancestor, so only this call is spared
 	for process := range caller.Lineage() {
 		if blameless.Contains(process) {
 			break
@@ -82,9 +82,10 @@ func (h *heirs) include(caller proc.Thread, onlyAdds bool) bool {
 				return true
 			}
 		}
-		if !withheld {
-			line = append(line, process)
-		}
+		line = append(line, process)
+	}
+	if withheld {
+		return false
 	}
 	for _, process := range line {
 		blameless.Add(process, struct{}{})

@@ -151,7 +151,7 @@ func TestAChildFromWhichALostLockIsWithheldChangesNothingThatExists(t *testing.T
 	t.Parallel()
 	c := smallCluster(t)
 	said := saysAfterARejoin(t, c, `echo theirs >db; exec 9>lock; flock 9; echo locked; read -r
-		{ sh -c 'echo mine >new'; cp new db || mv new db || rm -f db || :; } 9>&-
+		{ sh -c 'echo mine >new'; sed -i s/theirs/mine/ db || cp new db || mv new db || rm -f db || :; } 9>&-
 		echo $(cat new db)`)
 	if said != "mine theirs\n" {
 		t.Errorf("a new file and an old one have %q", said)

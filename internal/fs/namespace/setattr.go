@@ -69,6 +69,9 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if err := c.markWritten(n, r.ID.Epoch); err != nil {
 		return err
 	}
+	if r.Unclosed {
+		n.Maker = r.ID.Epoch
+	}
 	if r.Acquire {
 		n.Writer, n.WriterUnmapped = r.ID.Epoch, n.WriterUnmapped || n.Writer != r.ID.Epoch
 		c.Tx.Delete(schema.ReaderKey(n.id, n.Writer))

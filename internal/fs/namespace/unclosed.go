@@ -33,14 +33,14 @@ func (c *Call) checkClosed(source, target node, caller paddock.Epoch) error {
 	return Notice{syscall.EIO}
 }
 
-// SetUnclosed makes the caller the file's Maker, if it may write the file, or ends that.
+// SetUnclosed makes the caller the file's Maker, if it may write the file, or ends that. An open alone does not take another's place.
 func (c *Call) SetUnclosed(r *api.SetUnclosedRequest) {
 	if !r.Unclosed {
 		ForgetMaker(c.Tx, r.Inode, r.ID.Epoch)
 		return
 	}
 	file, err := loadFile(c.Tx, r.Inode)
-	if err != nil || file.Maker == r.ID.Epoch || c.Squashed && access.WriteSquashed(file.attr()) != nil {
+	if err != nil || file.Maker != 0 || c.Squashed && access.WriteSquashed(file.attr()) != nil {
 		return
 	}
 	file.Maker = r.ID.Epoch

@@ -1,0 +1,13 @@
+# A child's close vouched for half a file
+
+**Found by** an independent test of [the fix for half files](bug-a-dead-mounts-half-file-replaced-a-good-one.md).
+
+**How it showed.** `{ printf ne; /bin/true; echo w; } >tmp` lost its mount, and half the file was moved into place.
+
+**Cause.** The child closed its copy of the descriptor, which passed for the writer's close.
+
+**Fix.** Another process's close does not count while the one that opened the file is seen to have it open.
+
+**Test.** `killed-mounts-file-replaces-nothing-after-a-child`.
+
+**Cost.** Such a close reads the opener's descriptors in `/proc`, and the last one may take a commit.
