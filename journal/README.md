@@ -87,7 +87,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A cluster on one loopback address was never called well](bugs/bug-a-cluster-on-one-machine-was-never-well.md)
 - [A copy was published in steps](bugs/bug-a-copy-was-published-in-steps.md)
 - [A crash loop spoiled the restore that followed it](bugs/bug-a-crash-loop-spoiled-a-restore.md)
-- [A long synced write that the mount could not read was published in parts](bugs/bug-a-long-synced-write-was-published-in-parts.md)
 - [An untraced `sendfile` was published in steps](bugs/bug-an-untraced-sendfile-went-in-steps.md)
 - [A killed `writev` left part of its record](bugs/bug-a-killed-writev-was-torn.md)
 - [A server in a crash loop was never rebuilt](bugs/bug-a-crash-loop-was-never-rebuilt.md)

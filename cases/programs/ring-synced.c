@@ -44,10 +44,6 @@ int main(int, char **argv) {
 	for (long at = 0; at < CALLS * RECORD && !part; at += RECORD) {
 		int written = call_io_uring((struct io_uring_sqe){
 			.opcode = IORING_OP_WRITEV, .fd = fd, .addr = (long)buffers, .len = count, .off = at, .rw_flags = by_flag ? RWF_DSYNC : 0});
-		if (written == -EOPNOTSUPP) {
-			must(close(fd) == 0);
-			verdict(part || size_there() != at, "a write was refused, and left %ld bytes", size_there() - at);
-		}
 		must(written == RECORD);
 	}
 	verdict(part, "another node saw %ld bytes beyond the last whole write", part);

@@ -64,26 +64,8 @@ func TestCallsThatAreNotCounted(t *testing.T) {
 		open(t, here, "followed", os.O_RDONLY)
 		watchCalls(t, f, c.Mount(1, "followed"), [][]byte{randomBytes(1_200_000)}, 0)
 	})
-	t.Run("an untraced call that asks to be synced is refused if it is long", func(t *testing.T) {
-		fd, data := int(open(t, mountThrough(t, c, withoutTracing), "long", os.O_CREATE|os.O_WRONLY).Fd()), randomBytes(3<<20)
-		skipIfEveryWriteIsSynced(t, fd)
-		if n, err := unix.Pwritev2(fd, [][]byte{data}, 0, unix.RWF_DSYNC); err != unix.EOPNOTSUPP {
-			t.Fatalf("wrote %d bytes: %v", n, err)
-		}
-		longest := data[1:][:255*4096]
-		_, err := unix.Pwritev2(fd, [][]byte{longest}, 0, unix.RWF_DSYNC)
-		must(t, err)
-		expectContent(t, c.Mount(1), "long", longest)
-	})
 	t.Run("an idle splice is published", func(t *testing.T) { idleSpliceIsPublished(t, c.Mount(1)) })
 	t.Run("a setxattr after a splice ends", func(t *testing.T) { setxattrAfterASpliceEnds(t, c.Mount(1)) })
-}
-
-func skipIfEveryWriteIsSynced(t *testing.T, fd int) {
-	var mount unix.Statfs_t
-	if must(t, unix.Fstatfs(fd, &mount)); mount.Flags&unix.ST_SYNCHRONOUS != 0 {
-		t.Skip("it needs a mount that is told of syncfs")
-	}
 }
 
 // The kernel asks for the file's attributes while it holds the file's lock.

@@ -17,7 +17,7 @@ import (
 // No FSYNC follows it, and if one part fails the kernel reports the earlier ones as written. So no part may be answered before it
 // is published, and yet the call must be published whole. Its first part therefore fetches the rest from the caller's memory,
 // and the later ones have nothing left to do. Where that memory cannot be read, each part is published by itself,
-// under a delegation that keeps other nodes' writes from coming between them. But see refusesInParts.
+// under a delegation that keeps other nodes' writes from coming between them.
 type syncedCall struct {
 	mu      sync.Mutex
 	next    partID
@@ -39,17 +39,6 @@ func mayBeginRecord(call proc.Call, part *client.Part) bool {
 	return ends > 0 && len(part.Data)/4096+ends >= maxPartPages || call.Number == unix.SYS_IO_SUBMIT && (part.Append || len(part.Data) == maxPartBytes)
 }
 
-// refusesInParts reports whether a synced part is full, and is to be refused because the rest of its call cannot be fetched.
-//
-// Never refused are a plain write(2), whatever is synced only because the whole mount is, and an append by a system call.
-func (fs *filesystem) refusesInParts(r *request, f *openFile, call proc.Call, part *client.Part) bool {
-	if len(part.Data) < maxPartBytes || fs.device.NoSyncs != nil {
-		return false
-	}
-	byRing := call.Number == unix.SYS_IO_URING_ENTER || call.Number < 0 && r.thread().WorksForRing()
-	return byRing || !f.syncs && !part.Append && !fs.threads.MayTrace(r.thread()) && r.thread().RunsProgram()
-}
-
 func (s *syncedCall) isUnderWay() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -65,9 +54,6 @@ func (s *syncedCall) giveUp(call proc.Call) {
 // takeWhole puts the part in the draft, with all that is seen to follow it, unless it is there already.
 // If it is to be synced, what was taken counts as a whole call.
 func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part client.Part, synced bool) (err error) {
-	if synced && fs.refusesInParts(r, f, call, &part) {
-		return syscall.EOPNOTSUPP
-	}
 	s := &f.synced
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -8,26 +8,15 @@ import (
 // These are among the kernel's flags of a thread.
 const pfIOWorker, pfKthread = 0x10, 0x200000
 
-// WorksForRing reports whether the kernel made the thread for io_uring.
-func (t Thread) WorksForRing() bool {
-	flags, _ := t.flags()
-	return flags&pfIOWorker != 0
-}
-
 // RunsProgram reports whether the thread makes system calls, which neither the kernel's own nor those of io_uring do.
+// It needs no right to trace the thread.
 func (t Thread) RunsProgram() bool {
-	flags, shown := t.flags()
-	return shown && flags&(pfIOWorker|pfKthread) == 0
-}
-
-// flags needs no right to trace the thread.
-func (t Thread) flags() (_ uint64, shown bool) {
 	const column = 6 // after the name, which may have any bytes
 	stat := t.read("stat")
 	words := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	if len(words) <= column {
-		return 0, false
+		return false
 	}
 	flags, err := strconv.ParseUint(string(words[column]), 10, 64)
-	return flags, err == nil
+	return err == nil && flags&(pfIOWorker|pfKthread) == 0
 }
