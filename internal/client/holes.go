@@ -12,9 +12,6 @@ func (h *Handle) Allocate(ctx context.Context, who Caller, mode uint32, offset, 
 	if h.draft == nil {
 		return syscall.EBADF
 	}
-	if mode <= 1 { // with or without FALLOC_FL_KEEP_SIZE
-		return syscall.EOPNOTSUPP
-	}
 	if err := h.Publish(ctx); err != nil {
 		return err
 	}

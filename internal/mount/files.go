@@ -136,7 +136,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if !f.direct && f.reads {
 		f.record.ExpectCachedReads()
 	}
-	if f.reads || flags&syscall.O_APPEND != 0 {
+	if f.reads {
 		fs.follow(f.record)
 	}
 	f.openedAt, f.opener = time.Now(), r.thread()

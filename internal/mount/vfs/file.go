@@ -149,14 +149,14 @@ func (f *File) Close(reads bool) {
 func (f *File) IsRead() (read, paged bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.descriptors > 0, f.paged
+	return f.readers > 0, f.paged
 }
 
 // MayLag reports whether a reader may go by a size that no delegation keeps true.
 func (f *File) MayLag() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.descriptors > 0 && (f.held == delegation.None || f.least < f.size(0))
+	return f.readers > 0 && (f.held == delegation.None || f.least < f.size(0))
 }
 
 // Writer returns the thread that made the latest write.
