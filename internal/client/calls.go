@@ -30,6 +30,8 @@ type Caller struct {
 	IsLimited bool
 	// Thread is its number on this machine, or 0.
 	Thread uint32
+	// IsGateway reports whether it is an NFS server. It may be nil.
+	IsGateway func() bool
 	// Within reports whether it is the process with this pid, or descends from it. It may be nil.
 	Within func(pid uint32) bool
 	// OnlyAdds says that the call makes a new name or fails, and so overwrites nobody's work. It is for Takers.

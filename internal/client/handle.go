@@ -33,6 +33,8 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
+	// writesProgram says that it is counted in runs.writes.
+	writesProgram atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
 	writer  writer
@@ -242,7 +244,7 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 	if !part.Mapped {
 		part.writer = h.writer
 	}
-	err = h.draft.writeUnlessRun(ctx, part)
+	err = h.writeUnlessRun(ctx, part)
 	if err != nil {
 		h.draft.awaitWithdrawal()
 	}
@@ -379,6 +381,9 @@ func (h *Handle) Release() {
 		h.draft.life.delegations.ReturnUnlent(h.Inode())
 	}
 	h.file.unmap(h)
+	if h.writesProgram.Load() {
+		h.file.runs.writes.Add(-1)
+	}
 	h.file.mayHaveEndedWrites()
 	if h.draft == nil || !h.draft.dropHandle() {
 		c.files.release(h.file)

@@ -16,7 +16,7 @@ import (
 // A kernel keeps only its own processes from writing and running a file at once. So a mount tells the servers which files it runs,
 // and to which executable ones it is about to accept writes. Whoever comes second gets ETXTBSY.
 //
-// A file that is merely open for writing does not count, since a gateway keeps files open long after they were saved.
+// A writer counts from its first write until its release. A gateway counts only until its bytes are published, since it keeps files open long after they were saved.
 
 // exitGrace is how long a refused call tries again. A mount hears of a program's end only after its parent has.
 const exitGrace = time.Second
@@ -24,7 +24,7 @@ const exitGrace = time.Second
 // runs is how a file is used as a program.
 type runs struct {
 	count  atomic.Int32 // of the handles through which it is run
-	writes atomic.Int32 // that are under way
+	writes atomic.Int32 // that are under way, and handles that may make more
 	// written says that it has been written while it was executable.
 	written atomic.Bool
 	// due says that a report is yet to begin in the background.
@@ -40,7 +40,7 @@ type runs struct {
 // beginRun counts a run even if it fails. A held mount runs its programs unprotected.
 func (f *file) beginRun(ctx context.Context) error {
 	f.runs.count.Add(1)
-	return f.beginUse(ctx)
+	return f.beginUse(ctx, true)
 }
 
 func (f *file) endRun() {
@@ -59,14 +59,17 @@ func (f *file) beginWrite(ctx context.Context) (end func(), err error) {
 	}
 	f.runs.written.Store(true)
 	f.runs.writes.Add(1)
-	return func() {
-		if f.runs.writes.Add(-1); f.use()&api.Writing == 0 {
-			f.mayHaveEndedWrites()
-		}
-	}, f.beginUse(ctx)
+	return f.endWrite, f.beginUse(ctx, false)
 }
 
-func (d *draft) writeUnlessRun(ctx context.Context, part Part) error {
+func (f *file) endWrite() {
+	if f.runs.writes.Add(-1); f.use()&api.Writing == 0 {
+		f.mayHaveEndedWrites()
+	}
+}
+
+func (h *Handle) writeUnlessRun(ctx context.Context, part Part) error {
+	d := h.draft
 	if part.Mapped { // the store has succeeded already, so only its publication can be refused
 		return d.write(ctx, part)
 	}
@@ -74,6 +77,9 @@ func (d *draft) writeUnlessRun(ctx context.Context, part Part) error {
 	defer end()
 	if err != nil {
 		return d.refuse(ctx, &part, err)
+	}
+	if isGateway := part.Author.IsGateway; d.file.runs.written.Load() && !h.writesProgram.Load() && (isGateway == nil || !isGateway()) && !h.writesProgram.Swap(true) {
+		d.file.runs.writes.Add(1)
 	}
 	return d.write(ctx, part)
 }
@@ -86,10 +92,16 @@ func (f *file) mayHaveEndedWrites() {
 }
 
 // beginUse goes on unprotected if the servers answer that they cannot store the use, as when they are full.
-func (f *file) beginUse(ctx context.Context) error {
+func (f *file) beginUse(ctx context.Context, starts bool) error {
 	ctx, cancel := f.client.patiently(ctx)
 	defer cancel()
-	if err := outlastExit(ctx, func() error { return f.reportUse(ctx) }); paddock.Transient(err) || errors.Is(err, syscall.ETXTBSY) {
+	err := outlastExit(ctx, func() error { return f.reportUse(ctx, false) })
+	if starts && errors.Is(err, syscall.ETXTBSY) {
+		if err = f.reportUse(ctx, true); errors.Is(err, syscall.ETXTBSY) {
+			err = f.reportUse(ctx, false)
+		}
+	}
+	if paddock.Transient(err) || errors.Is(err, syscall.ETXTBSY) {
 		return err
 	}
 	return nil
@@ -118,13 +130,13 @@ func (f *file) reportUseLater() {
 		defer c.files.release(held)
 		for again := true; again; {
 			f.runs.due.Store(false)
-			again = held.reportUse(c.ctx) != nil && !f.runs.due.Swap(true) && wait.For(c.ctx, exitGrace)
+			again = held.reportUse(c.ctx, false) != nil && !f.runs.due.Swap(true) && wait.For(c.ctx, exitGrace)
 		}
 	})
 }
 
 // reportUse brings the servers up to date.
-func (f *file) reportUse(ctx context.Context) error {
+func (f *file) reportUse(ctx context.Context, insist bool) error {
 	r := &f.runs
 	r.once.Do(func() { r.turn = make(chan struct{}, 1) })
 	select {
@@ -140,7 +152,7 @@ func (f *file) reportUse(ctx context.Context) error {
 	if under.ended() != nil || use == r.sure && use == r.maybe {
 		return nil
 	}
-	_, err := changeWithin(ctx, f.client, under.lease, Caller{}, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, Use: use})
+	_, err := changeWithin(ctx, f.client, under.lease, Caller{}, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, Use: use, Insist: insist})
 	switch {
 	case err == nil:
 		r.sure, r.maybe = use, use

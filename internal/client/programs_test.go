@@ -53,11 +53,13 @@ func TestAProgramThatIsOpenForWritingIsNeverRunAndWrittenAtOnce(t *testing.T) {
 		start := func() (*client.Handle, error) {
 			return b.Mounts[1].Client().Open(ctx, root, writer.Inode(), client.OpenToExecute)
 		}
-		b.Must(writer.WriteAt(ctx, []byte("one"), 0))
+		b.Must(errors.Join(writer.WriteAt(ctx, []byte("one"), 0), writer.Sync(ctx)))
 		_, err = start()
-		b.expectErrno("a start beside unpublished bytes", err, syscall.ETXTBSY)
+		b.expectErrno("a start before the writer's close", err, syscall.ETXTBSY)
 
-		b.Must(writer.Sync(ctx))
+		b.Must(writer.Close(ctx))
+		writer, err = b.client.Open(ctx, root, writer.Inode(), os.O_WRONLY)
+		b.Must(err)
 		running, err := start()
 		b.Must(err)
 		b.expectErrno("a write", writer.WriteAt(ctx, []byte("two"), 0), syscall.ETXTBSY)
@@ -68,7 +70,14 @@ func TestAProgramThatIsOpenForWritingIsNeverRunAndWrittenAtOnce(t *testing.T) {
 		b.expectPublished("program", []byte("one"))
 
 		running.Release()
-		b.Must(errors.Join(writer.WriteAt(ctx, []byte("two"), 0), writer.Close(ctx)))
+		gateway := client.Caller{IsGateway: func() bool { return true }}
+		b.Must(errors.Join(writer.WritePart(ctx, client.Part{Data: []byte("nfs"), Author: gateway}), writer.Sync(ctx)))
+		running, err = start()
+		b.Must(err)
+		running.Release()
+
+		b.Must(errors.Join(writer.WriteAt(ctx, []byte("two"), 0), writer.Flush(ctx)))
+		defer b.Net.Isolate("mount1")()
 		running, err = start()
 		b.Must(err)
 		running.Release()

@@ -202,13 +202,6 @@ func (f *files) reportLoss(ctx context.Context, r *api.SetIncompleteRequest) err
 	})
 }
 
-func (f *files) setRunning(ctx context.Context, r *api.SetRunningRequest) (*wire.Empty, error) {
-	if r.Use&api.Writing != 0 && wire.PeerOf(ctx).ReadOnly {
-		return nil, syscall.EROFS
-	}
-	return change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetRunning(r) })
-}
-
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.Allocate(r) })
 }

@@ -181,6 +181,8 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		return uint32(len(data)), r.endChange(nil)
 	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0
+	writer := r.thread()
+	r.caller.IsGateway = func() bool { return writer.Program() == nfsServer }
 	if f.direct { // any other holds pages that the visitor may need
 		fs.acls.modes.await(r.ctx, in.NodeId)
 	}

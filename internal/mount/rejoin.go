@@ -124,7 +124,7 @@ func (fs *filesystem) drain(ctx context.Context) error {
 	_ = fs.device.Drain(draining, isDir) // fails only if it is cut short
 	census.Suspect(others)
 	fs.takers.noteFence()
-	fs.divertSplices()
+	fs.divertSplices(ctx)
 	return ctx.Err()
 }
 

@@ -6,10 +6,10 @@
 
 **Cause.** `filemap_splice_read` makes no request for a cached page. We had taken that for the end of the matter.
 
-**Fix.** The kernel does not splice from the pages of an open file that has `O_DIRECT` (`do_splice_read`). Before it rejoins, the mount borrows each descriptor that has lost a lock and sets that flag (`mount/splices.go`). The splice is then a read, which gives `EIO`.
+**Fix.** The kernel does not splice from the pages of an open file that has `O_DIRECT` (`do_splice_read`). Before it rejoins, the mount borrows each descriptor whose reads a lost lock bars, and sets that flag (`mount/splices.go`). The splice is then a read, which gives `EIO`.
 
-A map is [still open](open-what-the-kernel-decides-unasked.md). So are the holder's other descriptors of that file, and a holder that the mount may not trace.
+A map is [still open](open-what-the-kernel-decides-unasked.md). So are a descriptor that the holder opens after the rejoin or whose flag it clears, and a holder that the mount may not trace.
 
-**Test.** Case: `lost-lock-bars-sendfile-after-a-rejoin`.
+**Test.** Cases: `lost-lock-bars-sendfile-after-a-rejoin`, `lost-lock-bars-sendfile-from-a-second-descriptor`.
 
 **Cost.** A rejoin with lost locks looks at every process's descriptors once. The flag stays after the unlock, and needs no alignment here.

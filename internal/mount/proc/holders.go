@@ -48,6 +48,9 @@ func AllDescriptors() iter.Seq[Descriptor] {
 	}
 }
 
+// Holder returns the first thread of its process.
+func (d Descriptor) Holder() Thread { return Thread(d.pid) }
+
 // IsOpen reports whether it is still one of that file.
 func (d Descriptor) IsOpen() bool {
 	device, inode, err := Identify(d.path())
