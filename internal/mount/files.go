@@ -36,6 +36,7 @@ type openFile struct {
 	// These find the ends of its calls; see calls.go.
 	synced      syncedCall
 	copies      sync.Map // of copyCall, by proc.Thread
+	owedSyncs   sync.Map // the threads whose next FSYNC ends a write, on a mount that syncs them all
 	parts       partClock
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool
@@ -187,6 +188,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		fs.acls.modes.await(r.ctx, in.NodeId)
 	}
 	err := fs.write(&r, f, in, data)
+	if err == nil && fs.device.NoSyncs != nil && !f.direct {
+		f.owedSyncs.Store(r.thread(), nil)
+	}
 	fs.gateway.noteWritten(&r)
 	fs.truncators.Remove(r.thread())
 	f.record.Answering()
@@ -315,8 +319,8 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	f.record.Locked()
 	fs.handBack(&r, f, true)
 	publish := f.Sync
-	if fs.device.NoSyncs != nil && !f.direct {
-		publish = f.SyncWrite // since this may be the end of one
+	if _, endsWrite := f.owedSyncs.LoadAndDelete(r.thread()); endsWrite {
+		publish = f.SyncWrite
 	}
 	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), publish(r.ctx)))
 }
