@@ -44,6 +44,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		}
 	} else {
 		answer, err = fs.stat(&r, in.NodeId)
+		answer.Attr, err = fs.outlastCreate(&r, answer.Attr, err)
 		answer.Attr, err = fs.holds.outlast(r.inode, answer.Attr, err)
 		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
 	}

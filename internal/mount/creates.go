@@ -23,6 +23,7 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 		handle, err := fs.client.Create(r.ctx, maker, r.inode, name, mode, flags|syscall.O_EXCL)
 		if err == nil {
 			fs.noteCreated(r, handle.LastAttr())
+			fs.retries.made.Add(r.thread(), handle.Inode())
 		}
 		if flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
 			return handle, err
@@ -47,6 +48,20 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 			return fs.client.Open(r.ctx, r.caller, found.Inode, flags)
 		}
 	}
+}
+
+// outlastCreate passes on the outcome of a stat, unless that ends a create and finds its file freed, as it can after a fence.
+// ESTALE would have the kernel make the create a second time.
+func (fs *filesystem) outlastCreate(r *request, attr api.Attr, err error) (api.Attr, error) {
+	if made, _ := fs.retries.made.Peek(r.thread()); made != r.inode {
+		return attr, err
+	}
+	fs.retries.made.Remove(r.thread())
+	if last, open := fs.client.OpenAttr(r.inode); open && errors.Is(err, syscall.ESTALE) {
+		last.Links = 0
+		return last, nil
+	}
+	return attr, err
 }
 
 // checkTaken gives ESTALE for an open that the kernel might refuse, though the servers would not.

@@ -44,6 +44,8 @@ type retries struct {
 	threads *lru.Cache[proc.Thread, retry]
 	// emptying has the name that each thread's last rmdir or rename was to empty, if that gave ESTALE.
 	emptying *lru.Cache[proc.Thread, schema.Link]
+	// made has the file that each thread has just created, until it first asks for its attributes.
+	made *lru.Cache[proc.Thread, paddock.Inode]
 }
 
 type retry struct {
@@ -55,7 +57,8 @@ type retry struct {
 func newRetries() retries {
 	threads, _ := lru.New[proc.Thread, retry](watchedRetries) // fails only for a size below 1
 	emptying, _ := lru.New[proc.Thread, schema.Link](watchedRetries)
-	return retries{threads, emptying}
+	made, _ := lru.New[proc.Thread, paddock.Inode](watchedRetries)
+	return retries{threads, emptying, made}
 }
 
 // spend is for a thread that is given ESTALE.
