@@ -296,10 +296,10 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	return r.endChange(cmp.Or(err, flush(r.ctx, closer), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
-// openerKeeps reports whether a close is by another process than the one that opened the file, which still has it open.
+// openerKeeps reports whether the process that opened the file still has it open after a close. One with many descriptors is not searched.
 func (fs *filesystem) openerKeeps(r *request, f *openFile) bool {
 	opener := proc.Process{PID: f.Opener()}
-	if f.Opener() == uint32(r.thread()) || opener.Has(r.thread()) {
+	if !opener.HasFewDescriptors() {
 		return false
 	}
 	has, _ := opener.HasOpen(fs.number, uint64(r.inode))

@@ -6,8 +6,8 @@
 
 **Cause.** The child closed its copy of the descriptor, which passed for the writer's close.
 
-**Fix.** Another process's close does not count while the one that opened the file is seen to have it open.
+**Fix.** No close counts while the process that opened the file is seen to have it open, for a shell also closes a copy at each redirection. One with over 256 descriptors is not searched.
 
-**Test.** `killed-mounts-file-replaces-nothing-after-a-child`.
+**Test.** `killed-mounts-file-replaces-nothing-after-a-child`, `killed-mounts-flushed-file-replaces-nothing`.
 
-**Cost.** Such a close reads the opener's descriptors in `/proc`, and the last one may take a commit.
+**Cost.** Each close that publishes reads the opener's descriptors in `/proc`, and the last one may take a commit.

@@ -9,7 +9,7 @@
 **Fix.** An `O_WRONLY` open notes it too, and so does a publication that no program asked for. The writer's own truncations and allocations leave it. A close or a sync clears it.
 
 The refusal is as narrow as it was: once, and only of a move over a file that has bytes. The servers cannot tell a dead node's log from its half-saved file.
-Nor can a mount tell the last `close` from that of a copy in the same process. So writes that follow a close or a sync of the same open file, or an `O_RDWR` open of an old one, are noted only when they are first published, within 2 s.
+Writes that follow a sync of the same open file, or an `O_RDWR` open of an old one, are noted only when they are first published, within 2 s.
 To note them sooner, `write` would have to wait for the metadata servers, through any outage.
 
 **Test.** `killed-mounts-sized-file-replaces-nothing`, `killed-mounts-half-file-replaces-nothing`, `TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives`.
