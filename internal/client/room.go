@@ -86,11 +86,14 @@ func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
 	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
 	continues := open != nil && !cutShort && !(part.Counted && errors.Is(cause, syscall.ENOSPC)) && !open.Returned()
-	if !continues && (!part.Exposed || !part.Spread && errors.Is(cause, syscall.ENOSPC)) {
+	if !continues && !part.Exposed {
 		return cause
 	}
 	if errors.Is(cause, syscall.ENOSPC) && (continues && d.cutBefore(open, true) || !continues && !cutShort && d.cutAfter(open)) {
 		_ = d.await(ctx, d.publishCut) // if that fails, they are lost with the rest
+	}
+	if !continues && !part.Spread && errors.Is(cause, syscall.ENOSPC) {
+		return cause // the draft fails only if one of the part's pages is written back
 	}
 	return d.abandon(cause)
 }
