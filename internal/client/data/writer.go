@@ -40,7 +40,10 @@ const (
 	maxFullArenas = 2
 )
 
-var errSilent = errors.New("nothing came from it")
+var (
+	errSilent = errors.New("nothing came from it")
+	errSlow   = errors.New("it was too slow")
+)
 
 // A Writer stores pieces for one epoch.
 //
@@ -50,15 +53,16 @@ var errSilent = errors.New("nothing came from it")
 // published, and is swept up once the tenure is sealed. It also leaves a server
 // that keeps answering later than the others, though no piece has failed.
 type Writer struct {
-	lease    *lease.Lease
-	router   *route.Router
-	pool     *wire.Pool
-	log      *slog.Logger
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	running  sync.WaitGroup
-	wantRoom wait.Bell
-	maySeal  wait.Bell
+	lease      *lease.Lease
+	router     *route.Router
+	pool       *wire.Pool
+	log        *slog.Logger
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	running    sync.WaitGroup
+	wantRoom   wait.Bell
+	maySeal    wait.Bell
+	congestion *congestion
 
 	mu       sync.Mutex
 	tenures  []*tenure     // not yet sealed, in the order of their tokens
@@ -71,7 +75,7 @@ type Writer struct {
 
 // NewWriter returns a writer that works until the lease's epoch ends. It takes no arena until it needs one.
 func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.Logger) *Writer {
-	w := &Writer{lease: l, router: router, pool: pool, log: log,
+	w := &Writer{lease: l, router: router, pool: pool, log: log, congestion: newCongestion(),
 		wantRoom: wait.NewBell(), maySeal: wait.NewBell(), next: newTaking(), suspects: suspects{}, laggards: laggards{}}
 	w.ctx, w.cancel = context.WithCancelCause(l.Context())
 	w.running.Go(w.takeArenas)
@@ -98,11 +102,20 @@ func (w *Writer) StoreReserved(ctx context.Context, bytes []byte, room *Reservat
 	var culprits, avoided []string
 	for failures, silences, full := 0, 0, 0; ; failures++ {
 		request := &block.WriteRequest{Data: bytes, Sums: sums}
+		w.congestion.admit(ctx, len(bytes))
 		t, patience, err := w.place(ctx, request, room)
 		if err != nil {
+			w.congestion.release(len(bytes))
 			return api.Write{}, err
 		}
-		took, creditBytes, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience<<min(failures-silences+silences/silencesPerDoubling, 4))
+		patience = max(patience<<min(failures-silences+silences/silencesPerDoubling, 4), w.congestion.leastPatience())
+		took, creditBytes, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience)
+		if err == nil {
+			w.congestion.noteConfirmed(len(bytes), took.all)
+		} else if errors.Is(err, errSlow) && ctx.Err() == nil {
+			w.congestion.noteSlow(culprit, patience)
+		}
+		w.congestion.release(len(bytes))
 		if err == nil {
 			w.confirm(t, len(bytes), took, creditBytes)
 			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: request.Offset, Length: uint32(len(bytes)), Sums: sums}}, nil
@@ -171,6 +184,8 @@ func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block
 		} else if err == nil {
 			if culprit, err = addrs[i], failure; ctx.Err() != nil && w.pool.To(culprit).Received() <= received[i] {
 				err = fmt.Errorf("%w: %w", errSilent, err)
+			} else if ctx.Err() != nil {
+				err = fmt.Errorf("%w: %w", errSlow, err)
 			}
 			cancel()
 		}

@@ -12,14 +12,18 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // serveLeader lends arenas on the first of the servers that a writer does not avoid, or else on the first of all.
@@ -50,16 +54,7 @@ func TestAWriterSaysThatTheDisksAreFullOnlyIfAllAre(t *testing.T) {
 				block.Write.Handle(serve(t, net, servers[i]), func(context.Context, *block.WriteRequest) (*block.Credit, error) { return nil, answer })
 			}
 			serveLeader(t, net, servers)
-			pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
-			defer pool.Close()
-			router := route.New(pool, []string{"meta"})
-			l, err := lease.Take(t.Context(), router, lease.Request{Name: "mount"})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer l.Abandon()
-			writer := data.NewWriter(l, router, pool, slog.New(slog.DiscardHandler))
-			defer writer.Close()
+			writer := newWriter(t, net)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			if _, err := writer.Store(ctx, []byte("frame")); !errors.Is(err, lastSays) {
@@ -79,20 +74,57 @@ func TestAWriterSoonPassesManyServersThatItCannotReach(t *testing.T) {
 		}
 		serveLeader(t, net, servers)
 		defer net.Partition([]string{"mount"}, servers[:12])()
-		pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
-		defer pool.Close()
-		router := route.New(pool, []string{"meta"})
-		l, err := lease.Take(t.Context(), router, lease.Request{Name: "mount"})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer l.Abandon()
-		writer := data.NewWriter(l, router, pool, slog.New(slog.DiscardHandler))
-		defer writer.Close()
+		writer := newWriter(t, net)
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 		defer cancel()
 		if _, err := writer.Store(ctx, []byte("frame")); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func newWriter(t *testing.T, net *simnet.Net) *data.Writer {
+	pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
+	t.Cleanup(pool.Close)
+	router := route.New(pool, []string{"meta"})
+	l, err := lease.Take(t.Context(), router, lease.Request{Name: "mount"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Abandon)
+	writer := data.NewWriter(l, router, pool, slog.New(slog.DiscardHandler))
+	t.Cleanup(writer.Close)
+	return writer
+}
+
+func TestAWriterSendsFewPiecesTwiceToDisksThatAreAllSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieces, writeTime = 16, 2 * time.Second
+		net, servers := simnet.New(), []string{"block0", "block1"}
+		var written atomic.Int64
+		disks := make(chan struct{}, 1)
+		for _, name := range servers {
+			block.Write.Handle(serve(t, net, name), func(context.Context, *block.WriteRequest) (*block.Credit, error) {
+				written.Add(1)
+				disks <- struct{}{}
+				wait.For(t.Context(), writeTime)
+				<-disks
+				return nil, nil
+			})
+		}
+		serveLeader(t, net, servers)
+		writer := newWriter(t, net)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		var stores errgroup.Group
+		for range pieces {
+			stores.Go(func() error {
+				_, err := writer.Store(ctx, make([]byte, schema.MaxPieceBytes))
+				return err
+			})
+		}
+		if err := stores.Wait(); err != nil || written.Load() > 3*pieces {
+			t.Errorf("%d pieces took %d writes, and gave %v", pieces, written.Load(), err)
 		}
 	})
 }

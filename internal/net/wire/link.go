@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 )
@@ -69,6 +70,8 @@ type link struct {
 	cancel   context.CancelCauseFunc
 	wake     chan struct{}
 	head     [headerSize]byte
+	// pongDue is set while a long call is arriving. Its sender's pings wait behind it, so it is told unasked that it is heard.
+	pongDue time.Time
 	// bulkTurn holds a value while a bulky message waits for room, so that they go in order.
 	bulkTurn chan struct{}
 
@@ -96,6 +99,10 @@ func (l *link) Read(p []byte) (int, error) {
 	if n > 0 {
 		l.heard.Store(true)
 		l.received.Add(int64(n))
+		if !l.pongDue.IsZero() && time.Now().After(l.pongDue) {
+			l.pongDue = time.Now().Add(pingInterval / 2)
+			l.post(header{kind: kindPong}, &Empty{})
+		}
 	}
 	return n, err
 }
@@ -294,6 +301,10 @@ func (l *link) receive(wantsBuffer func(header) bool) (h header, body payload, e
 	h = header{kind(head[5]), binary.LittleEndian.Uint16(head[6:]), binary.LittleEndian.Uint32(head[8:])}
 	if length > 0 && length <= trustedLength && wantsBuffer(h) {
 		body.bytes = body.buffer.Take(length)[:0]
+	}
+	if h.kind == kindCall && length > maxIdleBufferBytes {
+		l.pongDue = time.Now().Add(pingInterval / 2)
+		defer func() { l.pongDue = time.Time{} }()
 	}
 	for have := 0; have < length; have = len(body.bytes) {
 		more := min(length-have, max(have, trustedLength))
