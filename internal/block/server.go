@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
@@ -29,6 +30,8 @@ import (
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/wait"
 )
+
+const maxUnsyncedBytes = 64 << 20
 
 const (
 	// DefaultMergeBytesPerSecond leaves most of a disk and a network link to mounts.
@@ -61,6 +64,9 @@ type Config struct {
 }
 
 type server struct {
+	// unsynced has the bytes of the writes that are under way. The others wait in memory, and cost the disk nothing if they are given up.
+	unsynced *semaphore.Weighted
+
 	name    string
 	boot    uint64
 	gate    gate
@@ -82,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
-	s := &server{
+	s := &server{unsynced: semaphore.NewWeighted(maxUnsyncedBytes),
 		name: config.Name, boot: randomID(),
 		gate:  gate{doors: map[paddock.ArenaID]*door{}},
 		peers: wire.NewPool(config.Network),
@@ -204,6 +210,10 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, err
 	if !slices.Equal(request.Sums, schema.Sums(request.Data)) {
 		return nil, fmt.Errorf("the piece does not match its checksums: %w", paddock.ErrCorrupt)
 	}
+	if s.unsynced.Acquire(ctx, int64(len(request.Data))) != nil {
+		return nil, paddock.Interrupted(ctx)
+	}
+	defer s.unsynced.Release(int64(len(request.Data)))
 	caller := wire.PeerOf(ctx).Name
 	door, err := s.gate.admit(request, caller)
 	if err != nil {
