@@ -31,7 +31,12 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-const maxUnsyncedBytes = 64 << 20
+const (
+	maxUnsyncedBytes = 64 << 20
+	maxReadingBytes  = 8 << 20
+	// A shorter read costs a disk about as much.
+	leastReadBytes = 64 << 10
+)
 
 const (
 	// DefaultMergeBytesPerSecond leaves most of a disk and a network link to mounts.
@@ -64,8 +69,9 @@ type Config struct {
 }
 
 type server struct {
-	// unsynced has the bytes of the writes that are under way. The others wait in memory, and cost the disk nothing if they are given up.
-	unsynced *semaphore.Weighted
+	// These have the bytes of the calls that are at the disk. The others wait in memory, so they
+	// cost it nothing if they are given up, and its queue never grows long enough to pass for a hang.
+	unsynced, reading *semaphore.Weighted
 
 	name    string
 	boot    uint64
@@ -88,7 +94,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
-	s := &server{unsynced: semaphore.NewWeighted(maxUnsyncedBytes),
+	s := &server{
+		unsynced: semaphore.NewWeighted(maxUnsyncedBytes), reading: semaphore.NewWeighted(maxReadingBytes),
 		name: config.Name, boot: randomID(),
 		gate:  gate{doors: map[paddock.ArenaID]*door{}},
 		peers: wire.NewPool(config.Network),
@@ -244,10 +251,15 @@ func checkPiece(r Range) error {
 	return r.check()
 }
 
-func (s *server) read(_ context.Context, request *ReadRequest) (*ReadReply, error) {
+func (s *server) read(ctx context.Context, request *ReadRequest) (*ReadReply, error) {
 	if err := checkPiece(rangeAt(request.Offset, int(request.Length))); err != nil {
 		return nil, err
 	}
+	weight := max(int64(request.Length), leastReadBytes)
+	if s.reading.Acquire(ctx, weight) != nil {
+		return nil, paddock.Interrupted(ctx)
+	}
+	defer s.reading.Release(weight)
 	reply := &ReadReply{}
 	reply.Data = reply.Take(int(request.Length))
 	if err := s.volume.read(request.Arena, request.Offset, reply.Data); err != nil {
