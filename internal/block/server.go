@@ -209,6 +209,11 @@ func (s *server) register(ctx context.Context, config Config, router *route.Rout
 	}
 }
 
+// awaitTurn reports false if the call has to wait, and is given up.
+func awaitTurn(ctx context.Context, disk *semaphore.Weighted, bytes int64) bool {
+	return disk.TryAcquire(bytes) || disk.Acquire(ctx, bytes) == nil
+}
+
 func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, error) {
 	r := rangeAt(request.Offset, len(request.Data))
 	if err := checkPiece(r); err != nil {
@@ -217,7 +222,7 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, err
 	if !slices.Equal(request.Sums, schema.Sums(request.Data)) {
 		return nil, fmt.Errorf("the piece does not match its checksums: %w", paddock.ErrCorrupt)
 	}
-	if s.unsynced.Acquire(ctx, int64(len(request.Data))) != nil {
+	if !awaitTurn(ctx, s.unsynced, int64(len(request.Data))) {
 		return nil, paddock.Interrupted(ctx)
 	}
 	defer s.unsynced.Release(int64(len(request.Data)))
@@ -256,7 +261,7 @@ func (s *server) read(ctx context.Context, request *ReadRequest) (*ReadReply, er
 		return nil, err
 	}
 	weight := max(int64(request.Length), leastReadBytes)
-	if s.reading.Acquire(ctx, weight) != nil {
+	if !awaitTurn(ctx, s.reading, weight) {
 		return nil, paddock.Interrupted(ctx)
 	}
 	defer s.reading.Release(weight)
