@@ -329,6 +329,8 @@ type PublishRequest struct {
 	Release bool
 	// Unclosed says that their writer has not finished. See SetUnclosed.
 	Unclosed bool
+	// IfNoSliver asks for ErrSliver.
+	IfNoSliver bool
 }
 
 // NoExtents, alone in OrIfExtents, stands for a hole. A server that does not know that goes by IfVersion.
@@ -341,6 +343,8 @@ func (r *PublishRequest) IsConditional() bool { return r.IfVersion != 0 || r.IfU
 const (
 	// ErrFragmented means that the writes cover more extents than one transaction can drop.
 	ErrFragmented = syscall.E2BIG
+	// ErrSliver means that a piece would keep all its room for a sliver beside the writes.
+	ErrSliver = syscall.ERANGE
 	// ErrChanged means that the file is not at IfVersion.
 	ErrChanged = syscall.EAGAIN
 )

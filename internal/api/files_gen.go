@@ -2005,8 +2005,8 @@ func (z *OpenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Change.ID.MarshalMsg(o)
@@ -2045,6 +2045,7 @@ func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OrIfNotEmptied)
 	o = msgp.AppendBool(o, z.Release)
 	o = msgp.AppendBool(o, z.Unclosed)
+	o = msgp.AppendBool(o, z.IfNoSliver)
 	return
 }
 
@@ -2189,6 +2190,14 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IfNoSliver, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfNoSliver")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2211,7 +2220,7 @@ func (z *PublishRequest) Msgsize() (s int) {
 	for za0002 := range z.OrIfExtents {
 		s += z.OrIfExtents[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -63,12 +63,11 @@ func (d *draft) join(ctx context.Context, author Caller, from, end uint64) (reac
 	if len(extents) < 2 {
 		return end, nil
 	}
-	present := span{from, make([]byte, end-from)}
-	p := planOf(present, extents)
-	if err := p.carryOut(ctx, f, new(readAhead)); err != nil {
+	copied, err := d.storeCopy(ctx, from, end, w.version, extents)
+	if err != nil {
 		return 0, err
 	}
-	return end, d.rewrite(ctx, author, present, w.version, extents)
+	return end, d.commitCopy(author, copied)
 }
 
 // planOf returns the plan that fills the span from the extents.
@@ -80,13 +79,21 @@ func planOf(s span, extents []schema.Extent) *plan {
 	return p
 }
 
-// rewrite publishes the span, if the file is at that version or still has those extents there.
-func (d *draft) rewrite(ctx context.Context, author Caller, s span, version uint64, extents []schema.Extent) error {
-	write, err := d.life.writer.Store(ctx, s.into)
-	if err != nil {
-		return err
+// storeCopy stores a stretch of the file again. It returns the request that publishes that, if the file is at the version or still has those extents there.
+func (d *draft) storeCopy(ctx context.Context, from, end, version uint64, extents []schema.Extent) (*api.PublishRequest, error) {
+	present := span{from, make([]byte, end-from)}
+	if err := planOf(present, extents).carryOut(ctx, d.file, new(readAhead)); err != nil {
+		return nil, err
 	}
-	defer d.life.writer.Settle(write)
-	write.Start = s.from
-	return d.commit(author, &api.PublishRequest{Inode: d.file.inode, Writes: []api.Write{write}, IfVersion: version, IfUnwritten: version == 0, OrIfExtents: extents})
+	write, err := d.life.writer.Store(ctx, present.into)
+	if err != nil {
+		return nil, err
+	}
+	write.Start = from
+	return &api.PublishRequest{Inode: d.file.inode, Writes: []api.Write{write}, IfVersion: version, IfUnwritten: version == 0, OrIfExtents: extents}, nil
+}
+
+func (d *draft) commitCopy(author Caller, copied *api.PublishRequest) error {
+	defer d.life.writer.Settle(copied.Writes...)
+	return d.commit(author, copied)
 }

@@ -164,7 +164,7 @@ func (d *draft) publishCut() error {
 }
 
 func (d *draft) publishWrites(author Caller, request *api.PublishRequest) error {
-	err := d.commit(author, request)
+	err := d.commitWithoutSlivers(author, *request)
 	for pass := 0; errors.Is(err, api.ErrFragmented) && pass < maxJoinPasses; pass++ {
 		if err = d.joinExtentsUnder(author, request.Writes); err == nil {
 			err = d.commit(author, request)

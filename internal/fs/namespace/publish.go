@@ -41,6 +41,9 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 			return nil, err
 		}
 	}
+	if r.IfNoSliver && budget < extentsPerPublication && file.hasSliverBeside(c.Tx, r.Writes) {
+		return nil, api.ErrSliver
+	}
 	if r.Unclosed {
 		file.Maker = r.ID.Epoch
 	} else if len(r.Writes) > 0 {

@@ -45,3 +45,20 @@ func TestStatusTellsOfALostFileThatIsBackFromTheTrash(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreThatIsRunAgainMissesNoOlderVersion(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		for _, name := range []string{"back", "back", "missing", "taken"} {
+			c.publish(a, name)
+			c.Must(a.Unlink(name))
+		}
+		c.expectOutOfTrash(a, "back")
+		c.publish(a, "taken")
+		result, err := trash.Restore(c.ctx, trashOn{a}, "/", trash.Options{})
+		if c.Must(err); result.Restored != 1 || len(result.Left) != 1 || result.Left["/taken"] != trash.ErrNameTaken {
+			c.Errorf("got %+v", result)
+		}
+	})
+}
