@@ -97,7 +97,8 @@ func (t Thread) isIdle() bool {
 	var text [128]byte
 	n, _ := unix.Read(fd, text[:])
 	where := string(text[:max(n, 0)])
-	return slices.ContainsFunc([]string{"futex", "ep_poll", "epoll", "nanosleep"}, func(idle string) bool { return strings.Contains(where, idle) })
+	return where == "do_wait" || // for a child. Longer names are of other waits.
+		slices.ContainsFunc([]string{"futex", "ep_poll", "epoll", "nanosleep", "pipe_read"}, func(idle string) bool { return strings.Contains(where, idle) })
 }
 
 // Watch follows each thread until its call is over, or until Close.

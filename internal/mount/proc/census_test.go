@@ -50,3 +50,15 @@ func TestASuspectIsNotMistakenForALaterThreadOfItsNumber(t *testing.T) {
 		t.Error("a thread answers for one that had its number earlier")
 	}
 }
+
+func TestAThreadThatWaitsForAPipeOrAChildIsIdle(t *testing.T) {
+	for _, script := range []string{"read _", "cat; exit"} {
+		child := exec.Command("sh", "-c", script)
+		input, _ := child.StdinPipe()
+		if err := child.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { input.Close(); child.Wait() })
+		await(t, "a shell is idle in "+script, Thread(child.Process.Pid).isIdle)
+	}
+}
