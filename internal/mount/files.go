@@ -220,7 +220,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	if call.Number < 0 {
 		fs.followUntraced(r, f, in, &part)
 	}
-	synced = synced && f.direct && (call.Number >= 0 || len(data) < maxPartBytes) // an unseen full part waits for the last
+	synced = synced && f.direct
 	switch {
 	case err != nil:
 		return err
