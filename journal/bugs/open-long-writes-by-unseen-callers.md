@@ -1,6 +1,6 @@
 # Open: long writes whose call the mount cannot read
 
-The kernel's side was read in the source of Linux 6.12.
+The kernel's side was read in the source of Linux 6.12. An independent check against excerpts of that source found the arguments that there is no cure sound.
 
 ## A killed call
 
@@ -22,10 +22,22 @@ Root's mount without `CAP_SYS_PTRACE` could be refused. That would end container
 
 ## A synced call
 
-[A full first part is refused](bug-a-long-synced-write-was-published-in-parts.md), where that can be done. These are still published in parts:
+`long-synced-write-is-whole-without-ptrace`, `long-synced-write-is-whole-io-uring` and `synced-fragments-are-whole-io-uring`. Another node sees part of a synced write of 3 MB, and a crash can leave it.
+No `FSYNC` follows a direct write, so each part is published before it is answered, and the mount cannot fetch the rest from the caller's memory.
 
-| Call | Why it is not refused |
+**No cure.** Two made the first case hold, and broke more. Each commit is followed by its revert.
+
+| Commit | What broke |
 |---|---|
-| A vectored one that fills a request with fewer than 1,044,481 bytes (`synced-fragments-are-whole-io-uring`) | It looks like any synced write of 256 bytes or more. |
-| An untraced append with `RWF_SYNC` | It works today, with no other node's record inside it (`whole-rwf-sync-append-without-ptrace`). |
-| An untraced `write` under `O_SYNC` beside another `O_RDWR` descriptor, or any on a mount with the option `sync` that bypasses the pages | Those are ordinary programs' plain calls. |
+| "Attempt: send every unseen write-only descriptor through the pages" | A kill tore plain writes, as above. |
+| "Attempt: hold an unseen synced call's full parts until its last" | A full part may be the last. 1,044,481 bytes were confirmed as synced, and none survived the mount (`rwf-sync-is-durable` with `UNTRACED=1`). Also, if a later part fails, the kernel [reports the earlier ones as synced](bug-a-failed-synced-write-reported-its-first-parts.md). |
+
+**No refusal.** 2a123afc gave `EOPNOTSUPP` for a full part, and had the first case accept that. An independent test found three regressions, so 815067c2 undoes both changes.
+
+| Case | What the refusal did |
+|---|---|
+| `refused-synced-record-leaves-nothing` | With short headers the first part is not full. It was published, and the rest refused, so a record was torn for good with no fault. |
+| `plain-write-works-after-remount-sync-without-ptrace` | After `remount,sync`, a plain `dd` failed. |
+| `synced-megabytes-through-io-uring-are-written` | fio failed with blocks of 1 MiB. |
+
+Nor did it cover appends, or calls of many buffers, whose first part looks like any synced write of 256 bytes or more.

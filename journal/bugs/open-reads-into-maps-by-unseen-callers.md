@@ -25,3 +25,5 @@ Each trades a rare loss for common wrong answers.
 ## No refusal
 
 A `READ` does not name its target. To refuse every read by a process that has a map would end SQLite in WAL mode, and to refuse `mmap` would end every shared map. [Nor can the mount be refused](open-long-writes-by-unseen-callers.md#a-killed-call).
+
+An independent check against excerpts of the kernel's source found both arguments sound.

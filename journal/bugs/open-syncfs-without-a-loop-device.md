@@ -10,3 +10,6 @@
 - An error cannot be taken back. A program that had called `msync`, as the manual says, was refused too.
 
 **No refusal of the mount.** No mount without root has a loop device, and the main job must run on one.
+
+**A later kernel may cure root's mounts.** An independent check against excerpts of the kernel's source found the argument sound without root. For root it named `FUSE_HAS_SYNCFS`, of protocol 7.47, by which a plain mount can ask for `syncfs`.
+Our newest kernel, 7.3, speaks 7.46, and its `INIT` offers no flag above bit 42. Patches give the new one bit 43 or 44. So it could not be tested, and the mount does not ask for it.
