@@ -184,6 +184,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A piece that could be read was called lost](bugs/bug-a-readable-piece-was-called-lost.md)
 - [A reader wasted a slow link](bugs/bug-a-reader-wasted-a-slow-link.md)
 - [A refused lock waited for a process](bugs/bug-a-refused-lock-waited-for-a-process.md)
+- [Under Yama, a rejoin blamed tasks that waited for a pipe or a child](bugs/bug-a-rejoin-blamed-tasks-that-waited-for-a-pipe.md)
 - [A mount lost its open files just after it rejoined, or behind one bad route](bugs/bug-a-rejoined-mount-lost-its-open-files.md)
 - [A relayed lease kept a dead process's lock](bugs/bug-a-relayed-lease-kept-a-dead-holders-lock.md)
 - [A release counted a mount twice](bugs/bug-a-release-counted-a-mount-twice.md)
