@@ -18,6 +18,8 @@ If it fails, the checker counts that. Only `EAGAIN` would pass, and a program th
 
 ## What can be done
 
-The time for which a node has the pages can be cut down to the time for which it uses them. [That is done](bugs/bug-a-death-that-lost-nothing-failed-a-map.md). An error is left only if a node fails between a touch and the hand-back that follows it.
+A node can [give the pages back at a sync or an unlock](bugs/bug-a-death-that-lost-nothing-failed-a-map.md). An error is left if it fails between a touch and such a call, or where that would not be safe.
+
+`682c5c62` also gave them back soon after any touch. Seed 77104 went from 14 violations to 1 and 5 in two runs, 77101 held, and 77102 and 77103 had 3 and 6 such errors. Each that we traced followed a node that failed in the middle of using the map. But that timer lost reads into maps, and was taken out.
 
 We also considered telling nobody once a file's users have been seen to take turns. Programs that each set a table up under a lock, and then use it with none, would lose stores in silence.

@@ -22,11 +22,6 @@ func (c *Client) SharesMap(inode paddock.Inode) bool {
 	return c.latest().delegations.IsContested(inode) && c.hasMap(inode)
 }
 
-// MayBeInTurn reports whether the file has a lock here whose holder is not known to be between turns.
-func (c *Client) MayBeInTurn(inode paddock.Inode) bool {
-	return len(c.lockers.inTurn(inode)) > 0
-}
-
 func (ls *lockers) inTurn(inode paddock.Inode) []*locker {
 	return ls.matching(inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() && !l.betweenTurns.Load() })
 }

@@ -8,11 +8,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
 // lastStoresPatience is how long a mount that is stopping waits for the pages of memory maps.
 const lastStoresPatience = 5 * time.Second
+
+// mappersPatience bounds a look at a map's users. One that is in execve(2) may hold up /proc while it waits for the lock that a sync has.
+const mappersPatience = time.Second
 
 // takeStores has the kernel hand over what has been stored to the file's memory maps.
 func (fs *filesystem) takeStores(r *request) error {
@@ -25,11 +29,41 @@ func (fs *filesystem) takeStores(r *request) error {
 }
 
 // handBack comes before a sync or an unlock. Once that has returned, this node's death fails no other user of a small map.
-func (fs *filesystem) handBack(r *request, f *openFile, locked bool) {
-	if fs.client.SharesMap(r.inode) {
-		f.record.HandBack(r.ctx, locked)
-		fs.client.AwaitRelease(r.ctx, r.inode)
+func (fs *filesystem) handBack(r *request, f *openFile, syncs bool) {
+	if !fs.client.SharesMap(r.inode) {
+		return
 	}
+	risky := make(chan bool, 1)
+	go func() { risky <- fs.mayLoseRead(r, syncs) }()
+	select {
+	case is := <-risky:
+		if !is {
+			f.record.HandBack(r.ctx, syncs)
+			fs.client.AwaitRelease(r.ctx, r.inode)
+		}
+	case <-time.After(mappersPatience):
+	}
+}
+
+// mayLoseRead reports whether a read that cannot be seen may be landing in a map of the file. To drop the pages would lose it.
+// Threads that fill one map sync it beside each other's reads, so a sync must be by its only user.
+func (fs *filesystem) mayLoseRead(r *request, syncs bool) bool {
+	for key := range fs.mappers.Range {
+		process := key.(proc.Thread)
+		if process.Leader() == 0 {
+			continue
+		}
+		if !fs.threads.MayTrace(process) {
+			return true
+		}
+		if _, has := proc.MapsOf(process, proc.File{Device: fs.number, Inode: uint64(r.inode)}); !has {
+			continue
+		}
+		if alone := process == r.thread() && process.IsOnlyThread(); process.HasRings() || !alone && (syncs || process.MayReadDirectly()) {
+			return true
+		}
+	}
+	return !fs.threads.MayTrace(r.thread())
 }
 
 // takeAllStores is takeStores for a mount that is about to detach, which makes the kernel discard its dirty pages.

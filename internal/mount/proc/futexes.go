@@ -57,6 +57,9 @@ func (t Thread) Leader() Thread {
 	return Thread(number)
 }
 
+// IsOnlyThread reports whether its process has no other.
+func (t Thread) IsOnlyThread() bool { return field(t.read("status"), "Threads") == "1" }
+
 // Leaders returns the first thread of every process.
 func Leaders() (leaders []Thread) {
 	for _, name := range processes() {

@@ -101,7 +101,7 @@ func (f *File) acquire(ctx context.Context, mode delegation.Mode) (err error) {
 		return err
 	}
 	f.held, f.turn, f.turnEnds = mode, min(max(time.Since(began), shortestTurn), longestTurn), time.Time{}
-	f.grants, f.wantedAt = f.grants+1, began
+	f.grants++
 	if overtaken || f.descriptors == 0 || f.isLost() {
 		f.recalled = true
 		go f.giveBack()
@@ -189,7 +189,6 @@ func (f *File) needsLock() bool {
 
 func (f *File) release() {
 	f.table.client.Return(f.inode)
-	f.leftAt = time.Now()
 	f.unfinished, f.handedOver, f.miscopied, f.refused = false, false, false, span{}
 	f.held, f.recalled, f.closed, f.sharesPages, f.standsIn = delegation.None, false, false, false, false
 }

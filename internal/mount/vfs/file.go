@@ -42,10 +42,7 @@ type File struct {
 	turnEnds    time.Time
 	mayAsk      time.Time // so that the writer of a file that grows does not wait out the slack too
 
-	// See handback.go.
-	grants           uint64 // counts the delegations
-	stay             time.Duration
-	leftAt, wantedAt time.Time // when a delegation was last returned, and asked for
+	grants uint64 // counts the delegations; see handback.go
 
 	// See keeping.go.
 	keepers        int

@@ -118,7 +118,6 @@ func (f *File) loaded(l *load, data []byte) {
 	}
 	if f.turnEnds.IsZero() {
 		f.turnEnds = time.Now().Add(f.turn)
-		f.limitStay()
 	}
 	if f.table.tracked.Load() > maxTracked && len(f.pages) > fewPages {
 		f.recall()

@@ -102,10 +102,6 @@ type Client interface {
 	IsCopying(paddock.Inode) bool
 	Publish(context.Context, paddock.Inode)
 	Between(inode paddock.Inode, thread uint32)
-	// SharesMap reports whether the file has a map that can be stored to, and another node has lately wanted it too.
-	SharesMap(paddock.Inode) bool
-	// MayBeInTurn reports whether a program may be using the file under a lock.
-	MayBeInTurn(paddock.Inode) bool
 	// LoseRead fails the next sync, since a direct read into a map may not have reached the file.
 	LoseRead(paddock.Inode)
 	Patience() time.Duration

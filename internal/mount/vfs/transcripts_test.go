@@ -96,8 +96,6 @@ type world struct {
 	size      uint64
 	held      delegation.Mode
 	elsewhere bool // another node has the delegation
-	contested bool
-	inTurn    bool
 	copying   bool
 	silent    bool
 	writers   int
@@ -168,10 +166,6 @@ func (w *world) do(ctx context.Context, words []string) {
 	case "pin", "unpin":
 		w.with(func() { w.pinned = new(words[0] == "pin") })
 	case "later":
-	case "contested":
-		w.with(func() { w.contested = true })
-	case "turn": // under a lock
-		w.with(func() { w.inTurn = true })
 	case "unlock", "msync":
 		w.file.HandBack(ctx, words[0] == "msync")
 		w.say("goes on")
@@ -380,9 +374,5 @@ func (w *world) Evict(_ paddock.Inode, pages []uint64) vfs.Eviction {
 		return vfs.Eviction{Needed: true, Gone: pages}
 	})
 }
-
-func (w *world) SharesMap(paddock.Inode) bool { return locked(w, func() bool { return w.contested }) }
-
-func (w *world) MayBeInTurn(paddock.Inode) bool { return locked(w, func() bool { return w.inTurn }) }
 
 func (w *world) LoseRead(paddock.Inode) { w.say("fail the next sync") }
