@@ -429,6 +429,228 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Witnessing overloaded the disks that had made it necessary](bugs/bug-witnessing-overloaded-slow-disks.md)
 - [Writes at a file's end beside a map cleared another writer's record](bugs/bug-writes-at-the-end-beside-a-map-cleared-a-record.md)
 - [Zeros over a node's own append were lost](bugs/bug-zeros-over-a-nodes-own-append-were-lost.md)
+- [A background job wrote on without its lock](bugs/bug-a-background-job-wrote-on-without-its-lock.md)
+- [A backup began on empty disks](bugs/bug-a-backup-began-on-empty-disks.md)
+- [A backup began on old disks that had yet to be checked](bugs/bug-a-backup-began-on-unchecked-disks.md)
+- [`backup end` exited with 0 though every copy of some data had gone missing](bugs/bug-a-backup-ended-well-without-its-disks.md)
+- [A backup waited for a hung disk](bugs/bug-a-backup-waited-for-a-hung-disk.md)
+- [The room that a backup took emptied the trash](bugs/bug-a-backups-room-emptied-the-trash.md)
+- [A bind mount jumped to another hard link](bugs/bug-a-bind-mount-jumped-to-another-hard-link.md)
+- [A bind moved onto a restored file](bugs/bug-a-bind-moved-onto-a-restored-file.md)
+- [A block that withheld a lost lock wrote on](bugs/bug-a-block-that-withheld-a-lost-lock-wrote-on.md)
+- [A mount that lived on by a bind could not follow a move](bugs/bug-a-bound-mount-could-not-follow-a-move.md)
+- [A burst of readers lost every block server](bugs/bug-a-burst-of-readers-lost-every-block-server.md)
+- [A whole backup of a busy farm of format 2 was refused](bugs/bug-a-busy-backup-of-format-2-was-refused.md)
+- [A child's close vouched for half a file](bugs/bug-a-childs-close-vouched-for-half-a-file.md)
+- [A chmod over NFS narrowed an ACL](bugs/bug-a-chmod-over-nfs-narrowed-an-acl.md)
+- [A chmod over NFS was taken for the end of a copy](bugs/bug-a-chmod-over-nfs-was-taken-for-a-copy.md)
+- [A create that a security module refuses could empty a file](bugs/bug-a-confined-create-could-empty-a-file.md)
+- [A copy on full disks dropped earlier writes](bugs/bug-a-copy-on-full-disks-dropped-earlier-writes.md)
+- [A block server confirmed writes after a disk was mounted over it](bugs/bug-a-covered-block-server-confirmed-writes.md)
+- [A create acted before the kernel had checked it](bugs/bug-a-create-acted-before-it-was-checked.md)
+- [A create kept a moved directory in its old parent](bugs/bug-a-create-kept-a-moved-directory-in-its-old-parent.md)
+- [A dead bystander stalled the rotation of a log](bugs/bug-a-dead-bystander-stalled-a-rename.md)
+- [A dead mapper's stores failed unrelated calls](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md)
+- [A dead mount's empty file replaced a good one](bugs/bug-a-dead-mounts-empty-file-replaced-a-good-one.md)
+- [A dead mount's half file replaced a good one](bugs/bug-a-dead-mounts-half-file-replaced-a-good-one.md)
+- [A dead server kept an empty disk from being refilled from a third copy](bugs/bug-a-dead-server-held-up-a-refill.md)
+- [A node's death killed the healthy users of a map](bugs/bug-a-death-killed-the-healthy-users-of-a-map.md)
+- [A death that lost nothing failed a map's other users](bugs/bug-a-death-that-lost-nothing-failed-a-map.md)
+- [A very deep tree stopped the trash's commands](bugs/bug-a-deep-tree-stopped-the-trash.md)
+- [A delete into the trash gave up the server that had the only copy](bugs/bug-a-delete-gave-up-a-lost-server.md)
+- [A deleted shot expired while one of its partitions was down](bugs/bug-a-deleted-shot-expired-in-one-partitions-outage.md)
+- [A descriptor missed a file's first ACL](bugs/bug-a-descriptor-missed-a-first-acl.md)
+- [A drain made a rack vital](bugs/bug-a-drain-made-a-rack-vital.md)
+- [A failed draft kept its reservation](bugs/bug-a-failed-draft-kept-its-reservation.md)
+- [A rebuild that did not fit kept its server full for good](bugs/bug-a-failed-rebuild-kept-its-room.md)
+- [A fast clock hid a restore from a running mount](bugs/bug-a-fast-clock-hid-a-restore-from-a-mount.md)
+- [One start with a fast clock spoiled a later restore](bugs/bug-a-fast-clock-spoiled-a-restore.md)
+- [A fenced node's failed task blocked its rerun](bugs/bug-a-fenced-nodes-failed-task-blocked-its-rerun.md)
+- [A file that fsck had given up stopped a restore](bugs/bug-a-file-given-up-stopped-a-restore.md)
+- [A file that had lost writes was renamed into place](bugs/bug-a-file-that-lost-writes-was-renamed-into-place.md)
+- [A lost file in the trash stopped backups again after a restart](bugs/bug-a-file-that-was-given-up-stopped-backups-after-a-restart.md)
+- [A file was given over NFS to a group that its owner is not in](bugs/bug-a-file-was-given-to-the-shown-group.md)
+- [A follower read an append that was then dropped](bugs/bug-a-follower-read-an-append-that-was-dropped.md)
+- [A forked worker slept through another node's post](bugs/bug-a-forked-worker-slept-through-a-post.md)
+- [A freed file kept its shared delegations](bugs/bug-a-freed-file-kept-its-delegations.md)
+- [A full metadata disk failed only the close](bugs/bug-a-full-metadata-disk-failed-only-the-close.md)
+- [A nearly full metadata server stayed full though files were deleted](bugs/bug-a-full-metadata-server-stayed-full.md)
+- [A lost metadata server that returned on a full disk was given a share](bugs/bug-a-full-spare-server-was-given-a-share.md)
+- [A futex in a map was never woken](bugs/bug-a-futex-in-a-map-was-never-woken.md)
+- [A healed link stayed slow](bugs/bug-a-healed-link-stayed-slow.md)
+- [A hung block disk passed for well while no mount wrote to it](bugs/bug-a-hung-disk-passed-for-well.md)
+- [A hung metadata disk filled the sound ones](bugs/bug-a-hung-metadata-disk-filled-the-others.md)
+- [A metadata server whose disk hung kept its leads and its replicas](bugs/bug-a-hung-metadata-disk-passed-for-well.md)
+- [A hung note stopped backups](bugs/bug-a-hung-note-stopped-backups.md)
+- [A kept lock was taken for a turn, and a turn for a kept lock](bugs/bug-a-kept-lock-was-taken-for-a-turn.md)
+- [A killed mount slept on a writer's page](bugs/bug-a-killed-mount-slept-on-a-writers-page.md)
+- [A killed write left its offset behind, and a refused one dropped others](bugs/bug-a-killed-write-left-its-offset-behind.md)
+- [A late discard could destroy a piece that fsck had given back](bugs/bug-a-late-discard-undid-a-repair.md)
+- [A late revocation took a later delegation](bugs/bug-a-late-revocation-took-a-later-grant.md)
+- [A path from `trash list` was restored through a newer link](bugs/bug-a-listed-path-was-restored-through-a-link.md)
+- [A long synced write that the mount could not read was published in parts](bugs/bug-a-long-synced-write-was-published-in-parts.md)
+- [A long write was left in part](bugs/bug-a-long-write-was-left-in-part.md)
+- [A loss counted as heard too soon](bugs/bug-a-loss-counted-as-heard-too-soon.md)
+- [A map lags behind a read](bugs/bug-a-map-lagged-behind-a-read.md)
+- [A minority of seven metadata servers could take a partition's majority](bugs/bug-a-minority-of-seven-servers-could-take-a-partition.md)
+- [A move upwards hid a shot's trash](bugs/bug-a-move-upwards-hid-the-trash.md)
+- [A name could not be revoked without its file](bugs/bug-a-name-without-its-file-could-not-be-revoked.md)
+- [A nested lock block wrote on without its lock](bugs/bug-a-nested-lock-block-wrote-on-without-its-lock.md)
+- [A new name cleared a child from which a lost lock was withheld](bugs/bug-a-new-name-cleared-a-withheld-child.md)
+- [A new parent hid a shot's trash from its crew](bugs/bug-a-new-parent-hid-the-trash.md)
+- [A new policy hid that a directory had been emptied without one](bugs/bug-a-new-policy-hid-that-scratch-was-emptied.md)
+- [A read from another mount missed its map](bugs/bug-a-read-from-another-mount-missed-its-map.md)
+- [A read of pages mixed two writes](bugs/bug-a-read-of-pages-mixed-two-writes.md)
+- [A reader's close kept its lock](bugs/bug-a-readers-close-kept-its-lock.md)
+- [A reader's new size hid what an unseen call meant](bugs/bug-a-readers-size-hid-what-a-call-meant.md)
+- [A recall lost an asynchronous read into a map](bugs/bug-a-recall-lost-an-asynchronous-read-into-a-map.md)
+- [A refused create over NFS emptied the file](bugs/bug-a-refused-create-over-nfs-emptied-a-file.md)
+- [A refused long write dropped earlier ones](bugs/bug-a-refused-long-write-dropped-earlier-ones.md)
+- [A short write that found no room dropped the writes before it](bugs/bug-a-refused-short-write-dropped-earlier-ones.md)
+- [A rejoin blamed idle and new tasks](bugs/bug-a-rejoin-blamed-idle-and-new-tasks.md)
+- [`block remove` left files on bare mount points alone](bugs/bug-a-removal-left-files-on-mount-points.md)
+- [A directory's rename waited for an unrelated partition](bugs/bug-a-rename-waited-for-an-unrelated-partition.md)
+- [A renamed file lost what was mounted on it](bugs/bug-a-renamed-file-lost-what-was-mounted-on-it.md)
+- [A renumbering was told only once](bugs/bug-a-renumbering-was-told-only-once.md)
+- [The repair after an accepted loss named nothing](bugs/bug-a-repair-after-an-accepted-loss-named-nothing.md)
+- [A restore brought back a revoked credential](bugs/bug-a-restore-brought-back-a-revoked-credential.md)
+- [A restore expired the backup's trash](bugs/bug-a-restore-expired-the-trash.md)
+- [A restore filled the metadata disks](bugs/bug-a-restore-filled-the-metadata-disks.md)
+- [`trash restore` followed a link that had taken a deleted directory's name](bugs/bug-a-restore-followed-a-link-that-took-a-deleted-name.md)
+- [A restore freed files that had moved on later disks](bugs/bug-a-restore-freed-files-that-had-moved-on-later-disks.md)
+- [`trash restore` exited with 0 for a tree whose scratch directory came back empty](bugs/bug-a-restore-kept-quiet-about-scratch.md)
+- [`trash restore` kept quiet about two kinds of gap](bugs/bug-a-restore-kept-quiet-about-two-gaps.md)
+- [A restore of crashed servers went back unasked](bugs/bug-a-restore-of-crashed-servers-went-back-unasked.md)
+- [A restore of stopped servers' copies on new machines forgot revocations](bugs/bug-a-restore-of-stopped-copies-on-new-machines-forgot-revocations.md)
+- [A restore on new machines forgot later revocations, in silence](bugs/bug-a-restore-on-new-machines-forgot-revocations.md)
+- [A restore exited with 0 without having seen every file](bugs/bug-a-restore-read-only-a-sample.md)
+- [A restore took an earlier night's metadata](bugs/bug-a-restore-took-an-earlier-nights-metadata.md)
+- [A restore of stopped servers took empty or older block disks](bugs/bug-a-restore-took-empty-block-disks.md)
+- [`trash restore` exited with 0 for part of a tree, or the wrong one](bugs/bug-a-restore-was-partial-in-silence.md)
+- [A revocation without a file missed a fast clock's credential](bugs/bug-a-revocation-missed-a-fast-clocks-credential.md)
+- [A rotten file in the trash stopped every backup](bugs/bug-a-rotten-file-in-the-trash-stopped-backups.md)
+- [A salvage could restore a filesystem that was in use](bugs/bug-a-salvage-restored-beside-mounts.md)
+- [A sandbox did not stop `trash restore`](bugs/bug-a-sandbox-did-not-stop-a-restore.md)
+- [A create's last try emptied a file that its caller might not write](bugs/bug-a-second-create-emptied-a-forbidden-file.md)
+- [A second part passed for a write's first](bugs/bug-a-second-part-passed-for-a-writes-first.md)
+- [A restore that was run again took older versions for missing ones](bugs/bug-a-second-restore-missed-older-versions.md)
+- [A restore that was run again said that data was lost](bugs/bug-a-second-restore-missed-the-pins.md)
+- [A server on a busy copy went unseen](bugs/bug-a-server-on-a-busy-copy-went-unseen.md)
+- [A metadata server ran on without its directory](bugs/bug-a-server-ran-on-without-its-directory.md)
+- [A shared map went back in time](bugs/bug-a-shared-map-went-back-in-time.md)
+- [A shell wrote on after it had lost its lock](bugs/bug-a-shell-wrote-on-after-losing-its-lock.md)
+- [A short copy was seen in part](bugs/bug-a-short-copy-was-seen-in-part.md)
+- [A squashed root's stat dropped other users' names](bugs/bug-a-squashed-roots-stat-dropped-names.md)
+- [A stalled leader went on renewing leases, and its successor fenced every mount](bugs/bug-a-stalled-leader-went-on-renewing.md)
+- [A stalled log output had every mount fenced](bugs/bug-a-stalled-log-fenced-every-mount.md)
+- [A stat waited for a reader's page](bugs/bug-a-stat-waited-for-a-readers-page.md)
+- [A touch vouched for a dead mount's file](bugs/bug-a-touch-vouched-for-a-dead-mounts-file.md)
+- [A truncation over NFS kept the setuid bit](bugs/bug-a-truncation-over-nfs-kept-setuid.md)
+- [A directory that was twice private hid what was deleted in between](bugs/bug-a-twice-private-directory-hid-its-trash.md)
+- [A witness went back together with the disk that it answered for](bugs/bug-a-witness-went-back-with-its-server.md)
+- [A write failed after its own truncation](bugs/bug-a-write-failed-after-its-own-truncation.md)
+- [Absent servers, pinned room and a repack emptied the trash](bugs/bug-absent-servers-emptied-the-trash.md)
+- [A filesystem that had grown did not outlast every minority](bugs/bug-added-servers-brought-no-replicas.md)
+- [Added metadata servers could not be renumbered](bugs/bug-added-servers-could-not-be-renumbered.md)
+- [A server and all its witnesses go back to one moment](bugs/bug-all-witnesses-went-back.md)
+- [An earlier pass cleared a loss that had been found](bugs/bug-an-earlier-pass-cleared-a-found-loss.md)
+- [An earlier writer overwrote a running program](bugs/bug-an-earlier-writer-overwrote-a-running-program.md)
+- [A program that mapped a file early was never woken](bugs/bug-an-early-mapper-was-never-woken.md)
+- [An election left full devices uncompacted until the daily scrub](bugs/bug-an-election-stopped-compaction-of-full-devices.md)
+- [An empty server spread a later roster after a restore](bugs/bug-an-empty-server-spread-a-later-roster.md)
+- [An estimate of room raced with compactions](bugs/bug-an-estimate-of-room-raced-with-compactions.md)
+- [An exclusive create made its file, and gave `EEXIST`](bugs/bug-an-exclusive-create-was-made-twice.md)
+- [An exec waited for its own close](bugs/bug-an-exec-waited-for-its-own-close.md)
+- [An index told of a dropped log](bugs/bug-an-index-told-of-a-dropped-log.md)
+- [`trash restore` kept quiet about a scratch directory that `rsync` had emptied](bugs/bug-an-mtime-hid-that-scratch-was-emptied.md)
+- [An NFS listing failed beside a rename](bugs/bug-an-nfs-listing-failed-beside-a-rename.md)
+- [An NFS lock was reclaimed after another node had held it](bugs/bug-an-nfs-lock-was-reclaimed-after-another-holder.md)
+- [The kernel judged by an old mode on a mount without handles](bugs/bug-an-old-mode-bound-a-mount-without-handles.md)
+- [An old wait for credit cut the next one short](bugs/bug-an-old-wait-for-credit-cut-the-next-short.md)
+- [An older filesystem kept too few replicas as servers were added](bugs/bug-an-older-filesystem-kept-too-few-replicas.md)
+- [Under an older kernel, `msync` told of no loss](bugs/bug-an-older-kernels-msync-told-of-no-loss.md)
+- [A directory that was opened showed the trash below it](bugs/bug-an-opened-directory-showed-its-old-trash.md)
+- [The outage of a partition without trash renewed no other's](bugs/bug-an-outage-without-trash-renewed-none.md)
+- [A copy that had nowhere to go held up the rebuild of another](bugs/bug-an-unmovable-copy-held-up-another.md)
+- [A revocation that was not saved was confirmed](bugs/bug-an-unsaved-revocation-was-confirmed.md)
+- [A mount that may not trace misled a squashed root](bugs/bug-an-untracing-mount-misled-a-squashed-root.md)
+- [An upgrade from format 1 revived an abandoned history](bugs/bug-an-upgrade-revived-an-abandoned-history.md)
+- [Another mount renamed a file that had lost writes](bugs/bug-another-mount-renamed-a-file-that-lost-writes.md)
+- [Another node overwrote a running program](bugs/bug-another-node-overwrote-a-running-program.md)
+- [Anybody could link any file over NFS](bugs/bug-anybody-could-link-a-file-over-nfs.md)
+- [`backup end` forgot what the backup began without](bugs/bug-backup-end-forgot-what-it-began-without.md)
+- [Block servers that restarted waited for metadata servers that were drained](bugs/bug-block-servers-waited-for-drained-servers.md)
+- [Bare mount points passed for disks in a container](bugs/bug-bound-mount-points-passed-for-disks.md)
+- [Calls waited without bound for lent names](bugs/bug-calls-waited-for-lent-names.md)
+- [Twenty changes of a show's ACL hid its trash from the crew](bugs/bug-changes-of-an-acl-hid-the-trash.md)
+- [Copies served before a restore](bugs/bug-copies-served-before-a-restore.md)
+- [Crossed direct reads waited for each other](bugs/bug-crossed-direct-reads-waited-for-each-other.md)
+- [Room that was set aside for dead mounts refused a write](bugs/bug-dead-mounts-credit-refused-a-write.md)
+- [Each dead writer cost a scan of every extent](bugs/bug-each-dead-writer-cost-a-scan.md)
+- [Each try to rejoin began its wait again](bugs/bug-each-rejoin-began-its-wait-again.md)
+- [The bytes of an emptied file missed the trash](bugs/bug-emptied-bytes-missed-the-trash.md)
+- [On full disks `ENOSPC` took a lease to come](bugs/bug-enospc-took-a-lease-to-come.md)
+- [fallocate took more than the disks hold](bugs/bug-fallocate-took-more-than-the-disks-hold.md)
+- [fsck made lost+found without a trash, and gave deleted files no path](bugs/bug-fsck-ignored-the-trash.md)
+- [On full disks a writer waited for credit that could not return](bugs/bug-full-disks-kept-a-writer-waiting-for-credit.md)
+- [Two guesses for untraced callers showed](bugs/bug-guesses-for-untraced-callers-showed.md)
+- [Holes that were exact to the byte made ordinary tools zero or miscopy data](bugs/bug-holes-finer-than-a-block-misled-tools.md)
+- [A block server whose reads hung passed for well](bugs/bug-hung-block-reads-passed-for-well.md)
+- [Snapshots from a block disk's last second took the only copies of new files](bugs/bug-last-second-snapshots-took-new-files.md)
+- [Lost locks slowed every other task](bugs/bug-lost-locks-slowed-every-other-task.md)
+- [A million open files stopped all freeing](bugs/bug-many-open-files-stopped-all-freeing.md)
+- [More replicas filled the disks, and could crowd a rack](bugs/bug-more-replicas-filled-disks-and-crowded-a-rack.md)
+- [New files had every copy on disks that were only mount points](bugs/bug-new-files-went-to-bare-mount-points.md)
+- [The NFS export believed any user](bugs/bug-nfs-believed-any-user.md)
+- [NFS confirmed writes that a fence had dropped](bugs/bug-nfs-confirmed-lost-writes.md)
+- [NFS let in those whom an ACL kept out](bugs/bug-nfs-ignored-acls.md)
+- [NFS let an outsider make a setgid program](bugs/bug-nfs-let-an-outsider-make-a-setgid-program.md)
+- [NFS listings skipped and repeated files that nobody had touched](bugs/bug-nfs-listings-skipped-and-repeated.md)
+- [The option nosymfollow was refused](bugs/bug-nosymfollow-was-refused.md)
+- [Disks that all went back by a few seconds were believed](bugs/bug-notes-were-five-seconds-behind.md)
+- [Old copies of block disks took the only copies of new files](bugs/bug-old-block-disks-took-the-only-copies.md)
+- [One damaged store sent a restore back to the backup, unasked](bugs/bug-one-damaged-store-sent-a-restore-back.md)
+- [One fast clock expired the trash](bugs/bug-one-fast-clock-expired-the-trash.md)
+- [One refused write failed an open file for good](bugs/bug-one-refused-write-failed-an-open-file.md)
+- [One slow clock expired the trash](bugs/bug-one-slow-clock-expired-the-trash.md)
+- [One unlock excused a map for good](bugs/bug-one-unlock-excused-a-map-for-good.md)
+- [Healthy servers held elections under load](bugs/bug-overload-brought-elections.md)
+- [Overload stalled every caller, however little it asked](bugs/bug-overload-stalled-every-caller.md)
+- [Overwritten bytes kept their room](bugs/bug-overwritten-bytes-kept-their-room.md)
+- [Two pauses of a follower made the next failover take 4 s](bugs/bug-pauses-passed-for-overload.md)
+- [An open backup filled the disks, and raised no alert](bugs/bug-pinned-room-was-not-counted.md)
+- [Readers got bytes that were not the file's](bugs/bug-readers-got-bytes-that-were-not-the-files.md)
+- [Recalls and the kernel waited for each other](bugs/bug-recalls-and-the-kernel-waited-for-each-other.md)
+- [Mount points that lacked nothing passed for disks](bugs/bug-refilled-mount-points-passed-for-disks.md)
+- [`paddock rm` and `trash` went round the kernel's checks](bugs/bug-rm-and-trash-went-round-the-kernel.md)
+- [Samba listed an old modification time](bugs/bug-samba-listed-an-old-time.md)
+- [seekdir lost its place](bugs/bug-seekdir-lost-its-place.md)
+- [After a rejoin, sendfile showed a lost lock's holder the next one's bytes](bugs/bug-sendfile-showed-a-lost-locks-holder-the-next-ones-bytes.md)
+- [Slow disks and links saved nothing](bugs/bug-slow-disks-and-links-saved-nothing.md)
+- [A restore on standby machines forgot revocations](bugs/bug-standby-machines-forgot-revocations.md)
+- [Copies that were started on new machines never heard of later revocations](bugs/bug-started-copies-never-heard-of-later-revocations.md)
+- [`status` forgot a lost file that came back from the trash](bugs/bug-status-forgot-a-lost-file-in-the-trash.md)
+- [Stored zeros are lost beside an `O_DSYNC` descriptor](bugs/bug-stored-zeros-were-lost-beside-a-synced-descriptor.md)
+- [syncfs passed over stores to a map](bugs/bug-syncfs-passed-over-stores.md)
+- [The checks of a restore had gaps](bugs/bug-the-checks-of-a-restore-had-gaps.md)
+- [The kernel judged by an old ACL or mode](bugs/bug-the-kernel-judged-by-old-rights.md)
+- [".." did not follow another node's move](bugs/bug-the-parent-did-not-follow-a-move.md)
+- [The scrubber took a huge directory in one slice](bugs/bug-the-scrubber-took-a-directory-whole.md)
+- [The top directory's new owner could not chmod it](bugs/bug-the-top-directorys-new-owner-could-not-chmod-it.md)
+- [The trash expired on a stopped farm, and early after a clock was set back](bugs/bug-the-trash-expired-while-nobody-could-use-it.md)
+- [The trash gave users files that they could never reach](bugs/bug-the-trash-opened-private-files.md)
+- [The trash gave up too much, or nothing](bugs/bug-the-trash-was-weighed-wrongly.md)
+- [`trash restore` did not follow a link to what was deleted](bugs/bug-trash-restore-stopped-at-a-symbolic-link.md)
+- [`trash set` did not return on a busy farm](bugs/bug-trash-set-never-returned.md)
+- [`trash restore` was silent about two more gaps](bugs/bug-two-more-gaps-were-restored-in-silence.md)
+- [Two more ways showed a private trash](bugs/bug-two-more-ways-showed-a-private-trash.md)
+- [Two quick renames detached mounts](bugs/bug-two-quick-renames-detached-mounts.md)
+- [Waits for the size of a growing file whose pages are in use](bugs/bug-waits-for-a-growing-files-size.md)
+- [Write-protecting a new file over NFS narrowed its ACL](bugs/bug-write-protecting-over-nfs-narrowed-an-acl.md)
+- [A user could not make a whiteout](bugs/whiteout-needed-root.md)
+- [The unit's mount could not be remounted, and held up logins](bugs/units-mount-was-not-remounted.md)
+- [One long read had parts of two writes of its own mount](bugs/one-long-read-sees-one-state-beside-a-local-writer.md)
+- [One long read took a mount far past its memory](bugs/long-read-keeps-to-the-mounts-memory.md)
 
 ## Attempts that failed
 
@@ -441,7 +663,11 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Edges of restores, salvages and upgrades](bugs/open-edges-of-salvages-and-upgrades.md)
 - [Long calls are given up while they make progress](bugs/open-long-calls-are-given-up-while-they-move.md)
 - [Edges of moved directories, and of callers that cannot be seen](bugs/open-moved-directories-get-new-nodes.md)
-- [Overwritten bytes keep their room](bugs/open-overwritten-bytes-keep-their-room.md)
 - [Open: a read into a map is lost if its caller is not seen](bugs/open-reads-into-maps-by-unseen-callers.md)
 - [False errors from a mount that cannot see its callers](bugs/open-truncations-and-locks-of-unseen-callers.md)
 - [Open: a starved reader of pages may get zeros](bugs/open-zeros-for-a-starved-reader.md)
+- [Calls that still say more than they do](bugs/open-calls-that-say-more-than-they-do.md)
+- [An NFS listing fails after another node has moved the directory](bugs/open-nfs-listings-fail-beside-other-nodes.md)
+- [Old disks that are still believed](bugs/open-old-disks-that-are-still-believed.md)
+- [What was saved through Samba shut out the rest of the crew](bugs/open-samba-shuts-out-the-crew.md)
+- [What the kernel decides without a request](bugs/open-what-the-kernel-decides-unasked.md)
