@@ -179,10 +179,11 @@ func (fs *filesystem) pickedAfter(r *request, at place) time.Time {
 
 // spareFound is for a look-up that may have found a bearer in a new place.
 func (fs *filesystem) spareFound(r *request, at place, found paddock.Inode) error {
+	if dir := fs.nodes.latestOf(found); dir.id != 0 && dir.place != at && fs.isRemovedBearer(r.ctx, dir) {
+		fs.nodes.update(dir.id, fs.nodes.unlist) // it is back from the trash, and its mounts went with its old name
+	}
 	switch dir := fs.nodes.elsewhere(found, at); {
 	case dir.id == 0:
-	case !fs.isParking(dir) && !fs.exists(r.ctx, dir) && fs.isBearer(dir) && !fs.isLivingBearer(r.ctx, dir):
-		fs.nodes.update(dir.id, fs.nodes.unlist) // it is back from the trash, and its mounts went with its old name
 	case fs.isParking(dir) || fs.isBearer(dir):
 		fs.park(dir)
 		fs.awaitParking(dir, at.parent)
@@ -248,6 +249,10 @@ func (fs *filesystem) isLivingBearer(ctx context.Context, dir alias) bool {
 	}
 	return dir.branched && fs.isBearer(dir) &&
 		slices.ContainsFunc(fs.nodes.children(dir.id), func(child alias) bool { return fs.isLivingBearer(ctx, child) })
+}
+
+func (fs *filesystem) isRemovedBearer(ctx context.Context, dir alias) bool {
+	return !dir.vacated && !dir.pinned && !fs.isParking(dir) && !fs.exists(ctx, dir) && fs.isBearer(dir) && !fs.isLivingBearer(ctx, dir)
 }
 
 // exists is true in doubt, and false of a directory that has been in the trash since it was last found.
