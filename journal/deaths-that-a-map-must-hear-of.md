@@ -23,3 +23,4 @@ A node can [give the pages back at a sync or an unlock](bugs/bug-a-death-that-lo
 `682c5c62` also gave them back soon after any touch. Seed 77104 went from 14 violations to 1 and 5 in two runs, 77101 held, and 77102 and 77103 had 3 and 6 such errors. Each that we traced followed a node that failed in the middle of using the map. But that timer lost reads into maps, and was taken out.
 
 We also considered telling nobody once a file's users have been seen to take turns. Programs that each set a table up under a lock, and then use it with none, would lose stores in silence.
+Without it, seed 77105 had 11 such `EIO`s and one `SIGBUS` of SQLite, as many as before. `death-after-a-look-fails-no-map` shows what is left.
