@@ -41,7 +41,7 @@ func (d *draft) accept(ctx context.Context, part Part) error {
 
 func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 	length := len(part.Data)
-	if part.Mapped || length == 0 { // a store through a map has succeeded already
+	if part.Mapped && !d.hasWrites() || length == 0 { // a store through a map has succeeded already
 		return admission{}, nil
 	}
 	d.file.mu.Lock()
@@ -50,6 +50,9 @@ func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 	}
 	err := d.takesNoParts()
 	d.file.mu.Unlock()
+	if part.Mapped {
+		return d.admitBesideWrites(ctx, part, length), nil
+	}
 	if err == nil {
 		err = d.checkPartition(ctx)
 	}
@@ -65,6 +68,21 @@ func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 		err = gaveUp(ctx)
 	}
 	return admission{stored: stored}, err
+}
+
+func (d *draft) hasWrites() bool {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	return slices.ContainsFunc(d.pieces, func(p *piece) bool { return !p.mapped })
+}
+
+// admitBesideWrites publishes the draft's calls before it takes pages that may find no room, and would fail them too.
+func (d *draft) admitBesideWrites(ctx context.Context, pages *Part, length int) admission {
+	room, mayBuffer := d.life.writer.Reserve(length)
+	if !mayBuffer && d.cutAfter(nil) {
+		_ = d.awaitThinning(ctx, pages) // the draft remembers a failure
+	}
+	return admission{room: room}
 }
 
 // checkPartition fails if the file's metadata servers have no room to publish anything.
@@ -85,7 +103,7 @@ func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
 	d.file.mu.Lock()
 	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()
-	continues := open != nil && !cutShort && !(part.Counted && errors.Is(cause, syscall.ENOSPC)) && !open.Returned()
+	continues := open != nil && !cutShort && !((part.Counted || open.Stepwise) && errors.Is(cause, syscall.ENOSPC)) && !open.Returned()
 	if !continues && !part.Exposed {
 		return cause
 	}
