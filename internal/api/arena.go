@@ -64,8 +64,6 @@ type Placement struct {
 type SpaceReply struct {
 	UsedBytes, CapacityBytes uint64
 	Copies                   int
-	// MayFitBytes is the most file data that there could be room for, whatever silent servers have.
-	MayFitBytes uint64
 }
 
 // A DamageReport names a piece that failed its checksums.

@@ -259,14 +259,13 @@ func (z *SealRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *SpaceReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z SpaceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.UsedBytes)
 	o = msgp.AppendUint64(o, z.CapacityBytes)
 	o = msgp.AppendInt(o, z.Copies)
-	o = msgp.AppendUint64(o, z.MayFitBytes)
 	return
 }
 
@@ -303,14 +302,6 @@ func (z *SpaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.MayFitBytes, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MayFitBytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,8 +315,8 @@ func (z *SpaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *SpaceReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size
+func (z SpaceReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

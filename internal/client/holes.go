@@ -4,8 +4,6 @@ import (
 	"context"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/paddockfs/paddock/internal/api"
 )
 
@@ -17,26 +15,11 @@ func (h *Handle) Allocate(ctx context.Context, who Caller, mode uint32, offset, 
 	if err := h.Publish(ctx); err != nil {
 		return err
 	}
-	if mode&^unix.FALLOC_FL_KEEP_SIZE == 0 && h.cannotFit(ctx, length-min(length, h.LastAttr().Allocated)) {
-		return syscall.ENOSPC
-	}
 	c, request := h.file.client, api.AllocateRequest{Inode: h.Inode(), Mode: mode, Offset: offset, Length: length}
 	_, err := c.seen(c.changeBytes(ctx, h.draft.life, h.Inode(), func() (*api.Attr, error) {
 		return changeUnder(ctx, c, h.draft.life, who, h.Inode().Partition(), api.Allocate, new(request))
 	}))
 	return err
-}
-
-// smallAllocation fits unless the servers have said that they are nearly full.
-const smallAllocation = 1 << 20
-
-// cannotFit reports whether the block servers are known to have no room for so many more bytes.
-func (h *Handle) cannotFit(ctx context.Context, bytes uint64) bool {
-	if bytes == 0 || bytes <= smallAllocation && !h.draft.life.lease.IsSpaceLow() {
-		return false
-	}
-	space, err := h.file.client.Space(ctx)
-	return err == nil && bytes > space.MayFitBytes
 }
 
 // BlockBytes is a file's st_blksize. It sizes the buffers of stdio and the like, since each write is a trip through the kernel.

@@ -21,14 +21,7 @@ const (
 
 func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
 	usage := usageOf(slices.DeleteFunc(t.fleet(), member.lost), t.Copies, member.usage)
-	return &api.SpaceReply{UsedBytes: usage.LiveBytes, CapacityBytes: usage.LiveBytes + usage.FreeBytes, Copies: t.Copies, MayFitBytes: mayFit(t.fleet(), t.Copies)}, nil
-}
-
-func mayFit(fleet []member, copies int) uint64 {
-	if usableBytes(fleet, copies, func(member) uint64 { return 1 }) == 0 { // too few have registered
-		return unknownBytes
-	}
-	return usableBytes(fleet, copies, func(m member) uint64 { return m.atBest().FreeBytes })
+	return &api.SpaceReply{UsedBytes: usage.LiveBytes, CapacityBytes: usage.LiveBytes + usage.FreeBytes, Copies: t.Copies}, nil
 }
 
 // sumSpace counts every copy, and all room, whether or not files can use it.
