@@ -35,6 +35,16 @@ func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
 			write(b, h)
 			b.client.Abandon()
 		}, syscall.EIO},
+		"it dies beside an earlier opener": {func(b bench, h *client.Handle) {
+			b.Must(h.Sync(b.Context()))
+			earlier, err := b.Mounts[1].Client().Open(b.Context(), client.Caller{}, h.Inode(), os.O_WRONLY)
+			b.Must(err)
+			h, err = b.client.Open(b.Context(), client.Caller{}, h.Inode(), os.O_WRONLY|os.O_APPEND)
+			b.Must(err)
+			write(b, h)
+			b.client.Abandon()
+			b.Must(earlier.Close(b.Context()))
+		}, syscall.EIO},
 		"it dies after a pause":      {func(b bench, h *client.Handle) { writeAndPause(b, h); write(b, h); b.client.Abandon() }, syscall.EIO},
 		"it pauses, closes and dies": {func(b bench, h *client.Handle) { writeAndPause(b, h); b.Must(h.Flush(b.Context())); b.client.Abandon() }, 0},
 		"it pauses, syncs and dies":  {func(b bench, h *client.Handle) { writeAndPause(b, h); b.Must(h.Sync(b.Context())); b.client.Abandon() }, 0},

@@ -132,9 +132,7 @@ func (c *Call) markWritten(file node, by paddock.Epoch) (err error) {
 		return c.pauseAt(file, c.Cursor)
 	}
 	file.Version++
-	if file.Maker != by {
-		file.Maker = 0
-	}
+	file.forgetMakersBeside(by)
 	file.Mtime, file.Ctime = c.Now, c.Now
 	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)
 	return err

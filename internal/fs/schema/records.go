@@ -57,7 +57,7 @@ type Inode struct {
 	HandedOver bool
 	// WriterUnmapped says that the Writer has no map, though the file is Mapped.
 	WriterUnmapped bool
-	// Maker was the last to begin writing the file, and has neither closed nor synced it. Otherwise it is 0.
+	// Maker has begun to write the file, and has neither closed nor synced it. Otherwise it is 0.
 	Maker paddock.Epoch
 	// WasLinked says that it has lost one name while it had another, so a new name need not be an old one renamed.
 	WasLinked bool
@@ -66,6 +66,8 @@ type Inode struct {
 	// Withheld says that an unlock has left stores for the Writer to publish, or, if the file is Torn, to lose.
 	Withheld bool
 	Turns    Turns
+	// NextMaker is like Maker, and opened the file while it had one. Its bytes have not changed since.
+	NextMaker paddock.Epoch
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

@@ -817,8 +817,8 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 34
-	o = append(o, 0xdc, 0x0, 0x22)
+	// array header, size 35
+	o = append(o, 0xdc, 0x0, 0x23)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -899,6 +899,11 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Turns.Flock)
 	o = msgp.AppendUint64(o, z.Turns.From)
 	o = msgp.AppendUint64(o, z.Turns.To)
+	o, err = z.NextMaker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "NextMaker")
+		return
+	}
 	return
 }
 
@@ -1293,6 +1298,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.NextMaker.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextMaker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1328,7 +1341,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Incomplete.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Maker.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Maker.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.NextMaker.Msgsize()
 	return
 }
 
