@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -296,14 +297,16 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	return r.endChange(cmp.Or(err, flush(r.ctx, closer), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
-// openerKeeps reports whether the process that opened the file still has it open after a close. One with many descriptors is not searched.
+// openerKeeps reports whether the process that opened the file still has it open, in the same mode, after a close. One with many descriptors is not searched.
 func (fs *filesystem) openerKeeps(r *request, f *openFile) bool {
 	opener := proc.Process{PID: f.Opener()}
-	if !opener.HasFewDescriptors() {
-		return false
+	file, mode := proc.File{Device: fs.number, Inode: uint64(r.inode)}, syscall.O_WRONLY
+	if f.stores {
+		mode = syscall.O_RDWR
 	}
-	has, _ := opener.HasOpen(fs.number, uint64(r.inode))
-	return has
+	return opener.HasFewDescriptors() && slices.ContainsFunc(opener.Descriptors(), func(d proc.Descriptor) bool {
+		return d.File == file && d.Flags()&syscall.O_ACCMODE == mode
+	})
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
