@@ -27,6 +27,6 @@ type SetRunningRequest struct {
 	Change
 	Inode paddock.Inode
 	Use   ProgramUse
-	// Insist holds a refusal back until every mount has been heard from or fenced, since a writer may have died just after its close.
-	Insist bool
+	// HearWriter changes nothing. It waits until a mount that is Writing has been heard from or fenced, since that may have died just after its close.
+	HearWriter bool
 }

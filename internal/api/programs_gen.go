@@ -50,7 +50,7 @@ func (z *SetRunningRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Use))
-	o = msgp.AppendBool(o, z.Insist)
+	o = msgp.AppendBool(o, z.HearWriter)
 	return
 }
 
@@ -91,9 +91,9 @@ func (z *SetRunningRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Insist, bts, err = msgp.ReadBoolBytes(bts)
+		z.HearWriter, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Insist")
+			err = msgp.WrapError(err, "HearWriter")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

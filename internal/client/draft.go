@@ -28,6 +28,7 @@ type draft struct {
 	// Each of these holds a value while someone is at that work.
 	writing, publishing chan struct{}
 	waiters             atomic.Int32 // for a publication
+	programWriters      atomic.Int32 // handles that have written while the file was executable
 
 	stalled wait.Bell // see awaitThinning
 

@@ -33,7 +33,7 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
-	// writesProgram says that it is counted in runs.writes.
+	// writesProgram says that it is counted in draft.programWriters.
 	writesProgram atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
@@ -382,7 +382,7 @@ func (h *Handle) Release() {
 	}
 	h.file.unmap(h)
 	if h.writesProgram.Load() {
-		h.file.runs.writes.Add(-1)
+		h.draft.programWriters.Add(-1)
 	}
 	h.file.mayHaveEndedWrites()
 	if h.draft == nil || !h.draft.dropHandle() {

@@ -16,7 +16,7 @@ import (
 // A kernel keeps only its own processes from writing and running a file at once. So a mount tells the servers which files it runs,
 // and to which executable ones it is about to accept writes. Whoever comes second gets ETXTBSY.
 //
-// A writer counts from its first write until its release. A gateway counts only until its bytes are published, since it keeps files open long after they were saved.
+// A writer counts from its first write until its release or its fence. A gateway counts only until its bytes are published, since it keeps files open long after they were saved.
 
 // exitGrace is how long a refused call tries again. A mount hears of a program's end only after its parent has.
 const exitGrace = time.Second
@@ -24,7 +24,7 @@ const exitGrace = time.Second
 // runs is how a file is used as a program.
 type runs struct {
 	count  atomic.Int32 // of the handles through which it is run
-	writes atomic.Int32 // that are under way, and handles that may make more
+	writes atomic.Int32 // that are under way
 	// written says that it has been written while it was executable.
 	written atomic.Bool
 	// due says that a report is yet to begin in the background.
@@ -79,7 +79,7 @@ func (h *Handle) writeUnlessRun(ctx context.Context, part Part) error {
 		return d.refuse(ctx, &part, err)
 	}
 	if isGateway := part.Author.IsGateway; d.file.runs.written.Load() && !h.writesProgram.Load() && (isGateway == nil || !isGateway()) && !h.writesProgram.Swap(true) {
-		d.file.runs.writes.Add(1)
+		d.programWriters.Add(1)
 	}
 	return d.write(ctx, part)
 }
@@ -95,16 +95,21 @@ func (f *file) mayHaveEndedWrites() {
 func (f *file) beginUse(ctx context.Context, starts bool) error {
 	ctx, cancel := f.client.patiently(ctx)
 	defer cancel()
-	err := outlastExit(ctx, func() error { return f.reportUse(ctx, false) })
+	err := outlastExit(ctx, func() error { return f.reportUse(ctx) })
 	if starts && errors.Is(err, syscall.ETXTBSY) {
-		if err = f.reportUse(ctx, true); errors.Is(err, syscall.ETXTBSY) {
-			err = f.reportUse(ctx, false)
-		}
+		f.hearWriter(ctx)
+		err = f.reportUse(ctx)
 	}
 	if paddock.Transient(err) || errors.Is(err, syscall.ETXTBSY) {
 		return err
 	}
 	return nil
+}
+
+// hearWriter waits until the mount that writes the program has been heard from or fenced. If that fails, so does the next report.
+func (f *file) hearWriter(ctx context.Context) {
+	request := &api.SetRunningRequest{Inode: f.inode, HearWriter: true}
+	_, _ = changeWithin(ctx, f.client, f.client.latest().lease, Caller{}, f.inode.Partition(), api.SetRunning, request)
 }
 
 func (f *file) use() (use api.ProgramUse) {
@@ -113,7 +118,9 @@ func (f *file) use() (use api.ProgramUse) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if d := f.draft; f.runs.writes.Load() > 0 || f.runs.written.Load() && d != nil && (len(d.pieces) > 0 || d.mapped && f.isStorable()) {
+	d := f.draft
+	mayPublish := d != nil && d.failure() == nil && (d.programWriters.Load() > 0 || len(d.pieces) > 0 || d.mapped && f.isStorable())
+	if f.runs.writes.Load() > 0 || f.runs.written.Load() && mayPublish {
 		use |= api.Writing
 	}
 	return use
@@ -130,13 +137,13 @@ func (f *file) reportUseLater() {
 		defer c.files.release(held)
 		for again := true; again; {
 			f.runs.due.Store(false)
-			again = held.reportUse(c.ctx, false) != nil && !f.runs.due.Swap(true) && wait.For(c.ctx, exitGrace)
+			again = held.reportUse(c.ctx) != nil && !f.runs.due.Swap(true) && wait.For(c.ctx, exitGrace)
 		}
 	})
 }
 
 // reportUse brings the servers up to date.
-func (f *file) reportUse(ctx context.Context, insist bool) error {
+func (f *file) reportUse(ctx context.Context) error {
 	r := &f.runs
 	r.once.Do(func() { r.turn = make(chan struct{}, 1) })
 	select {
@@ -152,7 +159,7 @@ func (f *file) reportUse(ctx context.Context, insist bool) error {
 	if under.ended() != nil || use == r.sure && use == r.maybe {
 		return nil
 	}
-	_, err := changeWithin(ctx, f.client, under.lease, Caller{}, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, Use: use, Insist: insist})
+	_, err := changeWithin(ctx, f.client, under.lease, Caller{}, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, Use: use})
 	switch {
 	case err == nil:
 		r.sure, r.maybe = use, use

@@ -1,14 +1,13 @@
 package meta
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
@@ -17,11 +16,24 @@ func (f *files) setRunning(ctx context.Context, r *api.SetRunningRequest) (*wire
 	if r.Use&api.Writing != 0 && wire.PeerOf(ctx).ReadOnly {
 		return nil, syscall.EROFS
 	}
-	reply, err := change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetRunning(r) })
-	if r.Insist && errors.Is(err, syscall.ETXTBSY) {
-		question := &api.CensusRequest{Partition: r.Inode.Partition(), Among: []paddock.Inode{r.Inode}}
-		_, unheard := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, question)
-		err = cmp.Or(unheard, err)
+	if r.HearWriter {
+		return &wire.Empty{}, f.hearWriter(ctx, r.Inode, r.ID.Epoch)
 	}
-	return reply, err
+	return change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetRunning(r) })
+}
+
+// hearWriter returns once the mount that writes the program has answered a census, or has been fenced.
+func (f *files) hearWriter(ctx context.Context, program paddock.Inode, asker paddock.Epoch) error {
+	question := &api.CensusRequest{Partition: program.Partition()}
+	if err := f.exists(question.Partition); err != nil {
+		return err
+	}
+	err := f.store.View(ctx, question.Partition, func(tx kv.Tx) error {
+		question.Of = namespace.UserBeside(tx, program, asker, api.Writing)
+		return nil
+	})
+	if err == nil && question.Of != 0 {
+		_, err = route.Call(ctx, f.store.Router(), paddock.Control, api.Census, question)
+	}
+	return err
 }

@@ -55,19 +55,26 @@ func (n node) checkNotRunning(tx kv.Tx) error {
 	return nil
 }
 
-// isUsedBeside reports whether another epoch has that use. The uses exclude each other, so the first live row speaks for all.
 func (n node) isUsedBeside(tx kv.Tx, epoch paddock.Epoch, use api.ProgramUse) bool {
-	marker := schema.RunnerKey(n.id, 0)
+	return UserBeside(tx, n.id, epoch, use) != 0
+}
+
+// UserBeside returns another epoch that has that use of the program, or 0. The uses exclude each other, so the first live row speaks for all.
+func UserBeside(tx kv.Tx, id paddock.Inode, epoch paddock.Epoch, use api.ProgramUse) paddock.Epoch {
+	marker := schema.RunnerKey(id, 0)
 	if tx.Get(marker) == nil {
-		return false
+		return 0
 	}
-	for rest := schema.Runners.Of(n.id).After(marker); ; {
+	for rest := schema.Runners.Of(id).After(marker); ; {
 		rows := kv.ScanKeys(tx, rest, 1)
 		if len(rows) == 0 {
-			return false
+			return 0
 		}
-		if user := schema.Number[paddock.Epoch](rows[0], 1); user != epoch && !StandingOf(tx, n.id.Partition(), user).Fenced {
-			return api.ProgramUse(kv.Counter(tx.Get(rows[0])))&use != 0
+		if user := schema.Number[paddock.Epoch](rows[0], 1); user != epoch && !StandingOf(tx, id.Partition(), user).Fenced {
+			if api.ProgramUse(kv.Counter(tx.Get(rows[0])))&use == 0 {
+				return 0
+			}
+			return user
 		}
 		rest = rest.After(rows[0])
 	}
