@@ -7,7 +7,7 @@
 **Cause.** The inode named one writer, so a second open was not noted.
 
 **Fix.** It names two, and a close clears only its own. To note the second at its first write would have made `write` wait for the metadata servers.
-A third opener displaces one of them, but never the only one that is known to be fenced. The displaced one is noted again at its next publication.
+A third opener displaces one of them, but never the only one that is known to be fenced. The displaced one is noted again only at its next publication, so `killed-mounts-file-replaces-nothing-after-two-openers` fails.
 
 **Test.** `retried-tasks-file-replaces-nothing`, `killed-workers-file-replaces-nothing-after-mkstemp`, `TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives`.
 
