@@ -257,6 +257,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [After 2 s, a revoked server's own word opened a block server](bugs/bug-a-wait-made-one-servers-word-enough.md)
 - [A waiting create stopped all freeing](bugs/bug-a-waiting-create-stopped-all-freeing.md)
 - [A waiting rejoin undid a fence](bugs/bug-a-waiting-rejoin-undid-a-fence.md)
+- [A write landed inside a dying writer's call](bugs/bug-a-write-landed-inside-a-dying-writers-call.md)
 - [A release that was still waiting undid a fence](bugs/bug-a-waiting-release-undid-a-fence.md)
 - [A watch of the top directory got names that no file has](bugs/bug-a-watch-of-the-root-got-false-names.md)
 - [A write from its file's own map waited for itself](bugs/bug-a-write-from-its-own-map-waited-for-itself.md)
