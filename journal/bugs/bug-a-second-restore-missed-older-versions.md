@@ -6,7 +6,7 @@
 
 **Cause.** Nothing told a restored file from a newer one.
 
-**Fix.** A file remembers the entry by which it came back, as a directory does. Below the path that was asked for, an older version of it is not missed.
+**Fix.** A file remembers the entry by which it came back, as a directory does. Below the path that was asked for, an older version of it is not missed. A first fix forgot to compare the directory (`restore-names-a-frame-whose-name-another-shots-has-taken`).
 
 **Test.** Case: `rerun-restore-of-a-rerendered-shot-succeeds`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [The refusal](bug-a-restore-on-new-machines-forgot-revocations.md) took the notes from the drill for those of the machines that the backup came from.
 
-**Fix.** A note counts as none if it is of another incarnation than the disk that its server finds. That is a refusal and no cure. By reading, machines that the farm once left with no `restore`, and is later restored on, have the same incarnation, and still pass.
+**Fix.** A note counts as none if it is of another incarnation than the disk that its server finds. That is a refusal and no cure. So does one that is behind the disk and never saw its backup, as on machines that the farm once left (`former-machines-keep-a-revocation`). By reading, those still pass with copies of stopped servers, which name no backup.
 
 **Test.** Case: `standby-machines-keep-a-revocation`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A link beyond the limit left no mark. A directory without a trash was judged only when it was removed.
 
-**Fix.** Such a link marks its directory. A live, empty directory without a trash is named if it last changed no sooner than an hour before the oldest entry that the restore brought back.
+**Fix.** Such a link marks its directory. A live, empty directory without a trash is named if it last changed no sooner than an hour before the oldest entry that the restore brought back. So is one whose trash has been turned on since (`restore-names-an-emptied-directory-whose-trash-is-now-on`). One that has been given a new file first is not, since a delete without a trash stores nothing.
 
 **Test.** Cases: `restore-names-hard-links-that-were-not-kept`, `restore-names-a-directory-that-was-only-emptied`.
 

@@ -41,7 +41,7 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	reply.Mtime, reply.RestoredFrom = dir.peekMtime(c.Tx), api.TrashName{Name: state.RestoredFrom.Name, Deleted: state.RestoredFrom.Deleted}
 	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
 	reply.ExpiredThrough, reply.ExpiredBeside = state.ExpiredThrough, state.ExpiredBeside
-	if state.Keep == 0 && len(rows) == 0 && len(r.Via) == 0 && r.Only == "" && r.After.Name == "" {
+	if len(rows) == 0 && len(r.Via) == 0 && r.Only == "" && r.After.Name == "" {
 		// It is missed only if the rest of its tree went at about that time, or before.
 		if emptied := c.emptiedUnkept(dir); emptied != 0 {
 			reply.ExpiredThrough, reply.ExpiredBeside = max(state.ExpiredThrough, emptied), max(state.ExpiredBeside, emptied+int64(removalTime))
@@ -107,6 +107,7 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 	}
 	n.Mode = access.AfterRestore(n.attr(), &c.Caller)
 	c.takeFromTrash(n, link)
+	n.Trash.RestoredFrom = to.dir.trashLink(r.Entry)
 	if entry.Source == 0 { // truncated bytes have an inode that never had a name
 		n.Restores++
 	}
@@ -132,10 +133,9 @@ func (c *Call) takeFromTrash(n node, link schema.TrashLink) {
 	}
 	c.Tx.Delete(link.Key())
 	n.DropTrashLink(link)
-	n.Trash.RestoredFrom = link
 }
 
-// isSuperseded reports whether the place has a file that came back by a later entry of the same name.
+// isSuperseded reports whether the place has a file that came back there by a later entry of the same name.
 func (c *Call) isSuperseded(p place, link schema.TrashLink) bool {
 	if p.entry == nil {
 		return false
@@ -145,7 +145,7 @@ func (c *Call) isSuperseded(p place, link schema.TrashLink) bool {
 		return false
 	}
 	later := n.TrashState().RestoredFrom
-	return later.Name == link.Name && later.Deleted > link.Deleted
+	return later.Dir == p.dir.id && later.Name == link.Name && later.Deleted > link.Deleted
 }
 
 // mayRelink refuses a link to a file that has lived on under other names, where the caller could not reach it.

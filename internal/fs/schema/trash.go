@@ -28,7 +28,7 @@ type TrashState struct {
 	// Guards kept users out of a directory once, and no longer do. It has had its present permissions since GuardedSince.
 	Guards       []Guard
 	GuardedSince int64
-	// RestoredFrom is the entry by which the inode last came back.
+	// RestoredFrom is the entry by which the inode last came back, but its Dir is the one that it came into.
 	RestoredFrom TrashLink
 	// Entries that were deleted by ThinnedThrough have been dropped from a directory's trash, and are missed until ThinnedUntil.
 	ThinnedThrough, ThinnedUntil int64

@@ -80,7 +80,7 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 		if backup != nil && options.To != ToBackup {
 			err = backup.checkCopied(servers)
 		}
-		onNewMachines := !slices.ContainsFunc(servers, func(s survivor) bool { return s.HighWater.hasFollowed(s.Incarnation) })
+		onNewMachines := !slices.ContainsFunc(servers, survivor.isOnItsOwnMachine)
 		for i := 0; err == nil && options.Prepare != nil && i < len(servers); i++ {
 			err = options.Prepare(ctx, servers[i].addr, onNewMachines)
 		}
@@ -193,6 +193,12 @@ func (s survivor) checkAmong(servers []survivor) error {
 		}
 	}
 	return nil
+}
+
+// isOnItsOwnMachine is false on one that the disk had left before its backup began, whose note is behind and never saw that.
+func (s survivor) isOnItsOwnMachine() bool {
+	wasLeft := s.Backup != nil && s.HighWater.Backup != s.Backup.Backup && s.HighWater.Mark < s.Mark
+	return s.HighWater.hasFollowed(s.Incarnation) && !wasLeft
 }
 
 // isLaterThan reports whether this server's disk knows of a time that the other's has not reached.
