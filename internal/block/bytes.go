@@ -231,6 +231,18 @@ func (v *volume) read(arena paddock.ArenaID, offset uint64, into []byte) error {
 	return nil
 }
 
+// isCached reports whether a read would need nothing of the storage.
+func (v *volume) isCached(arena paddock.ArenaID, r Range) bool {
+	var spans []span
+	v.inspect(arena, func(h *holding) {
+		if h.held.covers(r) {
+			spans = h.locate(nil, r)
+		}
+	})
+	disk, ok := v.disk.(cachedDisk)
+	return ok && !slices.ContainsFunc(spans, func(s span) bool { return !disk.IsCached(s.offset, int(s.length)) })
+}
+
 func (v *volume) readSpans(arena paddock.ArenaID, spans []span, into []byte) error {
 	defer v.reads.Begin()()
 	for _, s := range spans {

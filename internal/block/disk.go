@@ -28,3 +28,9 @@ type boundedDisk interface {
 	// Capacity returns the room that it has taken, and could yet take.
 	Capacity() (int64, error)
 }
+
+// A cachedDisk serves some reads from memory.
+type cachedDisk interface {
+	// IsCached reports whether it would so serve that one. It asks nothing of the storage.
+	IsCached(offset int64, length int) bool
+}

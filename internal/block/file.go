@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -151,6 +153,20 @@ func (f *File) ReadAt(into []byte, offset int64) (int, error) {
 		return len(into), nil
 	}
 	return n, err
+}
+
+// IsCached implements cachedDisk. A read with RWF_NOWAIT would have the missing pages fetched.
+func (f *File) IsCached(offset int64, length int) bool {
+	page := os.Getpagesize()
+	skew := int(offset % int64(page))
+	view, err := unix.Mmap(int(f.bulk.Fd()), offset-int64(skew), skew+length, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	defer unix.Munmap(view)
+	pages := make([]byte, (len(view)+page-1)/page)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&view[0])), uintptr(len(view)), uintptr(unsafe.Pointer(&pages[0])))
+	return errno == 0 && !slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 })
 }
 
 // readLately notes where a read ends, and reports whether a recent one ended there too.

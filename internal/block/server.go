@@ -209,11 +209,6 @@ func (s *server) register(ctx context.Context, config Config, router *route.Rout
 	}
 }
 
-// awaitTurn reports false if the call has to wait, and is given up.
-func awaitTurn(ctx context.Context, disk *semaphore.Weighted, bytes int64) bool {
-	return disk.TryAcquire(bytes) || disk.Acquire(ctx, bytes) == nil
-}
-
 func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, error) {
 	r := rangeAt(request.Offset, len(request.Data))
 	if err := checkPiece(r); err != nil {
@@ -222,10 +217,11 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, err
 	if !slices.Equal(request.Sums, schema.Sums(request.Data)) {
 		return nil, fmt.Errorf("the piece does not match its checksums: %w", paddock.ErrCorrupt)
 	}
-	if !awaitTurn(ctx, s.unsynced, int64(len(request.Data))) {
+	weight := int64(len(request.Data))
+	if !s.unsynced.TryAcquire(weight) && s.unsynced.Acquire(ctx, weight) != nil { // only a call that has to wait is given up
 		return nil, paddock.Interrupted(ctx)
 	}
-	defer s.unsynced.Release(int64(len(request.Data)))
+	defer s.unsynced.Release(weight)
 	caller := wire.PeerOf(ctx).Name
 	door, err := s.gate.admit(request, caller)
 	if err != nil {
@@ -261,7 +257,11 @@ func (s *server) read(ctx context.Context, request *ReadRequest) (*ReadReply, er
 		return nil, err
 	}
 	weight := max(int64(request.Length), leastReadBytes)
-	if !awaitTurn(ctx, s.reading, weight) {
+	switch {
+	case s.reading.TryAcquire(weight):
+	case s.volume.isCached(request.Arena, rangeAt(request.Offset, int(request.Length))):
+		weight = 0
+	case s.reading.Acquire(ctx, weight) != nil:
 		return nil, paddock.Interrupted(ctx)
 	}
 	defer s.reading.Release(weight)

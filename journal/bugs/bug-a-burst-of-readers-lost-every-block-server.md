@@ -7,6 +7,7 @@
 **Cause.** Every read went to the disk at once, those that had been given up too. One that queued there for 10 s [passed for a hang](bug-hung-block-reads-passed-for-well.md).
 
 **Fix.** At most 8 MiB of reads are at the disk. The rest wait in memory, and are dropped when they are given up. With 32 MiB one server was still lost.
+At first, reads of cached bytes waited too, for 35 s and more. An independent test found that (`warm-reads-pass-a-burst-of-cold-ones`), and they now pass the queue.
 Readers still ask again too soon: the disks read 2,709 MiB for 1,200.
 
 **Test.** `burst-of-readers-loses-no-server`, which is too heavy for CI.

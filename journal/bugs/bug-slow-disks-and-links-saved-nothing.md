@@ -16,8 +16,10 @@ A block server has at most 64 MiB at its disk, and drops what is given up while 
 | Eight times | 84 | 2,926 |
 | That, and the server's bound | 100 | 2,400 |
 
-Each is one run on a busy machine. A save that needs more than `--patience` of the disks' time still fails.
+Each is one run on a busy machine. Saves that together need more than `--patience` still fail, though they move (`slow-uplink-saves-five-files`).
+
+A second independent test found that the raised patience never ended for a writer of small files (`hung-disk-is-soon-left-after-a-slow-spell`). It now ends after 3 s without a slow piece.
 
 **Test.** `TestAWriterSendsFewPiecesTwiceToDisksThatAreAllSlow`, `TestWritesThatWereGivenUpInTheQueueNeverReachTheDisk`, `burst-of-frames-on-slow-disks-is-saved` and `slow-uplink-saves-every-file`.
 
-**Cost.** After such a spell a writer may take 45 s to leave a disk that then hangs.
+**Cost.** During such a spell a writer may take 45 s to leave a disk that then hangs.

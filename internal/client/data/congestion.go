@@ -13,10 +13,11 @@ import (
 const (
 	backoffFactor = 8
 	maxBackoff    = 64 * minPatience
+	calmTime      = 3 * time.Second
 )
 
 // congestion keeps a writer from filling slow links and disks with pieces that it will give up and send again.
-// Once a live server has been too slow, one piece goes at a time, and then more as they are confirmed. A quick one ends that.
+// Once a live server has been too slow, one piece goes at a time, and then more as they are confirmed. A quick one ends that, and so does calmTime without a slow one.
 type congestion struct {
 	// turn holds a value while a piece waits for room, so that they go in order.
 	turn  chan struct{}
@@ -27,6 +28,7 @@ type congestion struct {
 	windowBytes  int // zero while there is no congestion
 	patience     time.Duration
 	lastCulprit  string
+	slowAt       time.Time
 }
 
 func newCongestion() *congestion {
@@ -52,12 +54,17 @@ func (c *congestion) admit(ctx context.Context, length int) {
 func (c *congestion) take(length int, may func() bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.sendingBytes == 0 && c.isCalm() {
+		c.windowBytes, c.patience = 0, 0
+	}
 	if !may() {
 		return false
 	}
 	c.sendingBytes += length
 	return true
 }
+
+func (c *congestion) isCalm() bool { return c.windowBytes == 0 || time.Since(c.slowAt) > calmTime }
 
 func (c *congestion) release(length int) {
 	c.mu.Lock()
@@ -79,14 +86,17 @@ func (c *congestion) noteSlow(culprit string, patience time.Duration) {
 	if c.windowBytes != 0 && culprit != c.lastCulprit {
 		c.patience = max(c.patience, min(backoffFactor*patience, maxBackoff))
 	}
-	c.windowBytes, c.lastCulprit = schema.MaxPieceBytes, culprit
+	c.windowBytes, c.lastCulprit, c.slowAt = schema.MaxPieceBytes, culprit, time.Now()
 }
 
 func (c *congestion) noteConfirmed(length int, took time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if took >= minPatience {
+		c.slowAt = time.Now()
+	}
 	// A short piece is quick on any link, so it is judged as if it had been whole.
-	if isQuick := took*time.Duration(schema.MaxPieceBytes/length) < minPatience; isQuick || c.windowBytes == 0 {
+	if isQuick := took*time.Duration(schema.MaxPieceBytes/length) < minPatience; isQuick || c.isCalm() {
 		c.windowBytes, c.patience = 0, 0
 		return
 	}
