@@ -6,9 +6,9 @@
 
 **Cause.** The inode named one writer, so a second open was not noted.
 
-**Fix.** It names two, and a close clears only its own. To note the second at its first write would have made `write` wait for the metadata servers.
-A third opener displaces one of them, but never the only one that is known to be fenced. The displaced one is noted again only at its next publication, so `killed-mounts-file-replaces-nothing-after-two-openers` fails.
+**Fix.** It names all that have opened it since its bytes last changed, and a close clears only its own. To note the second at its first write would have made `write` wait for the metadata servers.
+Room for only two was tried first: a third displaced the real writer.
 
-**Test.** `retried-tasks-file-replaces-nothing`, `killed-workers-file-replaces-nothing-after-mkstemp`, `TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives`.
+**Test.** `killed-mounts-file-replaces-nothing-after-two-openers`, `retried-tasks-file-replaces-nothing`, `killed-workers-file-replaces-nothing-after-mkstemp`, `TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives`.
 
-**Cost.** A new field in the inode.
+**Cost.** A new list in the inode, of at most the live mounts that have the file open and one that is fenced.

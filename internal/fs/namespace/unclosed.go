@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -22,8 +23,8 @@ func (UnclosedError) Error() string { return "the file's maker has yet to close 
 
 // checkClosed keeps such a file from replacing one that has bytes. It is refused once, since it may be whole.
 func (c *Call) checkClosed(source, target node, caller paddock.Epoch) error {
-	for _, maker := range [...]paddock.Epoch{source.Maker, source.NextMaker} {
-		if maker == 0 || maker == caller || target.Size == 0 {
+	for _, maker := range source.makers() {
+		if maker == caller || target.Size == 0 {
 			continue
 		}
 		if !StandingOf(c.Tx, source.id.Partition(), maker).Fenced {
@@ -36,17 +37,28 @@ func (c *Call) checkClosed(source, target node, caller paddock.Epoch) error {
 	return nil
 }
 
-func (n node) hasMaker(epoch paddock.Epoch) bool { return n.Maker == epoch || n.NextMaker == epoch }
-
-func (n node) forgetMakersBeside(epoch paddock.Epoch) {
-	if !n.hasMaker(epoch) {
-		epoch = 0
+// makers returns a list that the caller may change.
+func (n node) makers() []paddock.Epoch {
+	if n.Maker == 0 {
+		return nil
 	}
-	n.Maker, n.NextMaker = epoch, 0
+	return append([]paddock.Epoch{n.Maker}, n.LaterMakers...)
 }
 
-// SetUnclosed makes the caller one of the file's two makers, if it may write the file, or ends that.
-// A third takes the place of one, but never of the only one that is fenced.
+func (n node) setMakers(makers []paddock.Epoch) {
+	n.Maker, n.LaterMakers = 0, nil
+	if len(makers) > 0 {
+		n.Maker, n.LaterMakers = makers[0], makers[1:]
+	}
+}
+
+func (n node) hasMaker(epoch paddock.Epoch) bool { return slices.Contains(n.makers(), epoch) }
+
+func (n node) forgetMakersBeside(epoch paddock.Epoch) {
+	n.setMakers(slices.DeleteFunc(n.makers(), func(e paddock.Epoch) bool { return e != epoch }))
+}
+
+// SetUnclosed makes the caller one of the file's makers, if it may write the file, or ends that.
 func (c *Call) SetUnclosed(r *api.SetUnclosedRequest) {
 	if !r.Unclosed {
 		ForgetMaker(c.Tx, r.Inode, r.ID.Epoch)
@@ -56,24 +68,19 @@ func (c *Call) SetUnclosed(r *api.SetUnclosedRequest) {
 	if err != nil || file.hasMaker(r.ID.Epoch) || c.Squashed && access.WriteSquashed(file.attr()) != nil {
 		return
 	}
-	if file.NextMaker != 0 && !StandingOf(c.Tx, r.Inode.Partition(), file.Maker).Fenced {
-		file.Maker = file.NextMaker
+	makers := file.makers()
+	isFenced := func(e paddock.Epoch) bool { return StandingOf(c.Tx, r.Inode.Partition(), e).Fenced }
+	if at := slices.IndexFunc(makers, isFenced); at >= 0 { // one that is fenced speaks for all
+		makers = append(makers[:at+1], slices.DeleteFunc(makers[at+1:], isFenced)...)
 	}
-	if file.Maker == 0 {
-		file.Maker = r.ID.Epoch
-	} else {
-		file.NextMaker = r.ID.Epoch
-	}
+	file.setMakers(append(makers, r.ID.Epoch))
 	file.save(c.Tx)
 }
 
 // ForgetMaker leaves it to a maker that has not been fenced to mark the file, should it lose writes.
 func ForgetMaker(tx kv.Tx, inode paddock.Inode, maker paddock.Epoch) {
 	if file, err := loadFile(tx, inode); err == nil && file.hasMaker(maker) && !StandingOf(tx, inode.Partition(), maker).Fenced {
-		if file.Maker == maker {
-			file.Maker = file.NextMaker
-		}
-		file.NextMaker = 0
+		file.setMakers(slices.DeleteFunc(file.makers(), func(e paddock.Epoch) bool { return e == maker }))
 		file.save(tx)
 	}
 }

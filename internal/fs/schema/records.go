@@ -66,8 +66,8 @@ type Inode struct {
 	// Withheld says that an unlock has left stores for the Writer to publish, or, if the file is Torn, to lose.
 	Withheld bool
 	Turns    Turns
-	// NextMaker is like Maker, and opened the file while it had one. Its bytes have not changed since.
-	NextMaker paddock.Epoch
+	// LaterMakers are like Maker, and opened the file while it had one. Its bytes have not changed since.
+	LaterMakers []paddock.Epoch
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

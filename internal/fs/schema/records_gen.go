@@ -3,6 +3,7 @@
 package schema
 
 import (
+	"github.com/paddockfs/paddock"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -899,10 +900,13 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Turns.Flock)
 	o = msgp.AppendUint64(o, z.Turns.From)
 	o = msgp.AppendUint64(o, z.Turns.To)
-	o, err = z.NextMaker.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "NextMaker")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LaterMakers)))
+	for za0002 := range z.LaterMakers {
+		o, err = z.LaterMakers[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterMakers", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1298,10 +1302,27 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.NextMaker.UnmarshalMsg(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "NextMaker")
+			err = msgp.WrapError(err, "LaterMakers")
 			return
+		}
+		if zb0005 > z0b4f9ce8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LaterMakers) >= int(zb0005) {
+			z.LaterMakers = (z.LaterMakers)[:zb0005]
+		} else {
+			z.LaterMakers = make([]paddock.Epoch, zb0005)
+		}
+		for za0002 := range z.LaterMakers {
+			bts, err = z.LaterMakers[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterMakers", za0002)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1341,7 +1362,10 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Incomplete.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Maker.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.NextMaker.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Maker.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.LaterMakers {
+		s += z.LaterMakers[za0002].Msgsize()
+	}
 	return
 }
 
