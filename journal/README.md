@@ -591,7 +591,10 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Each try to rejoin began its wait again](bugs/bug-each-rejoin-began-its-wait-again.md)
 - [The bytes of an emptied file missed the trash](bugs/bug-emptied-bytes-missed-the-trash.md)
 - [On full disks `ENOSPC` took a lease to come](bugs/bug-enospc-took-a-lease-to-come.md)
-- [fallocate took more than the disks hold](bugs/bug-fallocate-took-more-than-the-disks-hold.md)
+- [A second writer's empty file replaced a good one](bugs/bug-a-second-writers-empty-file-replaced-a-good-one.md)
+- [A reader kept a closed file unclosed](bugs/bug-a-reader-kept-a-closed-file-unclosed.md)
+- [A refused start waited for every mount](bugs/bug-a-refused-start-waited-for-every-mount.md)
+- [A fenced writer kept a program busy](bugs/bug-a-fenced-writer-kept-a-program-busy.md)
 - [fsck made lost+found without a trash, and gave deleted files no path](bugs/bug-fsck-ignored-the-trash.md)
 - [On full disks a writer waited for credit that could not return](bugs/bug-full-disks-kept-a-writer-waiting-for-credit.md)
 - [Two guesses for untraced callers showed](bugs/bug-guesses-for-untraced-callers-showed.md)
@@ -672,3 +675,4 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Old disks that are still believed](bugs/open-old-disks-that-are-still-believed.md)
 - [What was saved through Samba shut out the rest of the crew](bugs/open-samba-shuts-out-the-crew.md)
 - [What the kernel decides without a request](bugs/open-what-the-kernel-decides-unasked.md)
+- [fallocate takes more than the disks hold](bugs/open-fallocate-takes-more-than-the-disks-hold.md)
