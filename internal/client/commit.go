@@ -91,7 +91,7 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 		return errOvertaken
 	}
 	d.lastCommit = current
-	request.Unclosed = d.midway && d.handles > 0 && d.pin == nil && !d.hasStores
+	request.Unclosed = request.Unclosed || d.midway && d.handles > 0 && d.pin == nil && !d.hasStores
 	current.unclosed = request.Unclosed
 	if d.pin != nil && !request.IsConditional() {
 		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
