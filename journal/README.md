@@ -651,6 +651,8 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Two quick renames detached mounts](bugs/bug-two-quick-renames-detached-mounts.md)
 - [Waits for the size of a growing file whose pages are in use](bugs/bug-waits-for-a-growing-files-size.md)
 - [Write-protecting a new file over NFS narrowed its ACL](bugs/bug-write-protecting-over-nfs-narrowed-an-acl.md)
+- [A sliver's copy ended a save early](bugs/bug-a-sliver-ended-a-save-early.md)
+- [Full disks dropped bytes that calls had counted](bugs/bug-full-disks-dropped-counted-bytes.md)
 - [A user could not make a whiteout](bugs/whiteout-needed-root.md)
 - [The unit's mount could not be remounted, and held up logins](bugs/units-mount-was-not-remounted.md)
 - [One long read had parts of two writes of its own mount](bugs/one-long-read-sees-one-state-beside-a-local-writer.md)
