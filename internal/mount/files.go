@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -209,9 +208,6 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	// Where calls cannot be told apart, one that follows a short part is all but certainly new.
 	part.Counted = !f.wasFull.Swap(len(data) == maxPartBytes) && f.direct && !call.IsCounted()
 	part.Append, err = appends(r, call, in.Flags)
-	if f.direct && movesOffset(call) && !part.Append {
-		part.Offset = f.synced.placeOf(r.thread(), &part)
-	}
 	synced := in.Flags&syscall.O_DSYNC != 0 // as every write is, if the kernel will not tell of syncfs(2)
 	if rest, goesOn := fs.followCopy(r, f, call, &part); goesOn {
 		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs
@@ -300,16 +296,14 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	return r.endChange(cmp.Or(err, flush(r.ctx, closer), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
-// openerKeeps reports whether the process that opened the file still has it open, in the same mode, after a close. One with many descriptors is not searched.
+// openerKeeps reports whether the process that opened the file still has it open after a close. One with many descriptors is not searched.
 func (fs *filesystem) openerKeeps(r *request, f *openFile) bool {
 	opener := proc.Process{PID: f.Opener()}
-	file, mode := proc.File{Device: fs.number, Inode: uint64(r.inode)}, syscall.O_WRONLY
-	if f.stores {
-		mode = syscall.O_RDWR
+	if !opener.HasFewDescriptors() {
+		return false
 	}
-	return opener.HasFewDescriptors() && slices.ContainsFunc(opener.Descriptors(), func(d proc.Descriptor) bool {
-		return d.File == file && d.Flags()&syscall.O_ACCMODE == mode
-	})
+	has, _ := opener.HasOpen(fs.number, uint64(r.inode))
+	return has
 }
 
 func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -25,9 +25,6 @@ type syncedCall struct {
 	arrived uint64 // of its bytes; 0 between calls
 	taken   uint64 // into the draft
 	givenUp bool   // while it was being published, so the kernel has not moved the offset at all
-
-	lags    offsetLags
-	mending sync.Mutex
 }
 
 // A partID tells a part from those of other calls.
@@ -51,7 +48,7 @@ func (s *syncedCall) isUnderWay() bool {
 func (s *syncedCall) giveUp(call proc.Call) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.givenUp = movesOffset(call)
+	s.givenUp = call.Number == unix.SYS_WRITE || call.Number == unix.SYS_WRITEV
 }
 
 // takeWhole puts the part in the draft, with all that is seen to follow it, unless it is there already.
@@ -134,4 +131,41 @@ func (f *openFile) takeFetched(r *request, part client.Part) error {
 		return f.Abandon(err)
 	}
 	return err
+}
+
+// mendOffset is for a close, as by a process that was killed in a call which was fetched whole. The kernel has moved the open file's
+// offset only by the parts that it sent, so whoever shares that would write into the middle of the call.
+func (fs *filesystem) mendOffset(f *openFile) {
+	s := &f.synced
+	if !s.mu.TryLock() { // a call is under way
+		return
+	}
+	next, unsent := s.next, s.taken-min(s.taken, s.arrived)
+	underWay, left := s.arrived > 0, next.offset
+	if s.givenUp {
+		left -= s.arrived
+	}
+	s.mu.Unlock()
+	if !underWay || unsent == 0 || !fs.countHasMoved(next.thread, next.serial) {
+		return
+	}
+	for d := range proc.AllDescriptors() {
+		if d.File != (proc.File{Device: fs.number, Inode: uint64(f.Inode())}) {
+			continue
+		}
+		fs.borrow(d, func(fd int, handle *client.Handle) {
+			if handle != f.Handle {
+				return
+			}
+			if at, err := unix.Seek(fd, 0, unix.SEEK_CUR); err == nil && uint64(at) == left {
+				_, _ = unix.Seek(fd, int64(next.offset+unsent), unix.SEEK_SET) // the kernel let the call reach that far
+			}
+		})
+	}
+	if s.mu.TryLock() {
+		defer s.mu.Unlock()
+		if s.next == next {
+			s.arrived = 0
+		}
+	}
 }

@@ -64,13 +64,8 @@ func (d Descriptor) IsSetAside(originals []Descriptor) bool {
 			return false
 		}
 	}
-	return len(originals) > 0 && d.Flags()&unix.O_CLOEXEC != 0
-}
-
-// Flags returns those of open(2), or 0 if it has been closed.
-func (d Descriptor) Flags() int {
 	flags, _ := strconv.ParseUint(field(Thread(d.pid).fdinfo(uint32(d.number)), "flags"), 8, 32)
-	return int(flags)
+	return len(originals) > 0 && flags&unix.O_CLOEXEC != 0
 }
 
 // HasFewDescriptors reports whether the process is seen to have had no more than a shell has.
