@@ -257,7 +257,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [After 2 s, a revoked server's own word opened a block server](bugs/bug-a-wait-made-one-servers-word-enough.md)
 - [A waiting create stopped all freeing](bugs/bug-a-waiting-create-stopped-all-freeing.md)
 - [A waiting rejoin undid a fence](bugs/bug-a-waiting-rejoin-undid-a-fence.md)
-- [A write landed inside a dying writer's call](bugs/bug-a-write-landed-inside-a-dying-writers-call.md)
 - [A release that was still waiting undid a fence](bugs/bug-a-waiting-release-undid-a-fence.md)
 - [A watch of the top directory got names that no file has](bugs/bug-a-watch-of-the-root-got-false-names.md)
 - [A write from its file's own map waited for itself](bugs/bug-a-write-from-its-own-map-waited-for-itself.md)
@@ -592,7 +591,6 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [The bytes of an emptied file missed the trash](bugs/bug-emptied-bytes-missed-the-trash.md)
 - [On full disks `ENOSPC` took a lease to come](bugs/bug-enospc-took-a-lease-to-come.md)
 - [A second writer's empty file replaced a good one](bugs/bug-a-second-writers-empty-file-replaced-a-good-one.md)
-- [A reader kept a closed file unclosed](bugs/bug-a-reader-kept-a-closed-file-unclosed.md)
 - [A refused start waited for every mount](bugs/bug-a-refused-start-waited-for-every-mount.md)
 - [A fenced writer kept a program busy](bugs/bug-a-fenced-writer-kept-a-program-busy.md)
 - [fsck made lost+found without a trash, and gave deleted files no path](bugs/bug-fsck-ignored-the-trash.md)
@@ -653,6 +651,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [Write-protecting a new file over NFS narrowed its ACL](bugs/bug-write-protecting-over-nfs-narrowed-an-acl.md)
 - [A sliver's copy ended a save early](bugs/bug-a-sliver-ended-a-save-early.md)
 - [Full disks dropped bytes that calls had counted](bugs/bug-full-disks-dropped-counted-bytes.md)
+- [A look vouched for half a file](bugs/bug-a-look-vouched-for-half-a-file.md)
 - [A user could not make a whiteout](bugs/whiteout-needed-root.md)
 - [The unit's mount could not be remounted, and held up logins](bugs/units-mount-was-not-remounted.md)
 - [One long read had parts of two writes of its own mount](bugs/one-long-read-sees-one-state-beside-a-local-writer.md)
@@ -678,3 +677,5 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [What was saved through Samba shut out the rest of the crew](bugs/open-samba-shuts-out-the-crew.md)
 - [What the kernel decides without a request](bugs/open-what-the-kernel-decides-unasked.md)
 - [fallocate takes more than the disks hold](bugs/open-fallocate-takes-more-than-the-disks-hold.md)
+- [A reader kept a closed file unclosed](bugs/open-a-reader-keeps-a-closed-file-unclosed.md)
+- [A write landed inside a dying writer's call](bugs/open-a-write-lands-inside-a-dying-writers-call.md)

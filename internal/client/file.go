@@ -132,7 +132,10 @@ func (f *file) open(ctx context.Context, under *life, who Caller, want uint32) e
 }
 
 // flush publishes whatever this mount has written to the file.
-func (f *file) flush(ctx context.Context) error {
+func (f *file) flush(ctx context.Context) error { return f.flushAs(ctx, false) }
+
+// flushAs is flush, and says whether the writers go on.
+func (f *file) flushAs(ctx context.Context, midway bool) error {
 	f.mu.Lock()
 	d := f.draft
 	clean := d == nil || len(d.pieces) == 0
@@ -140,7 +143,7 @@ func (f *file) flush(ctx context.Context) error {
 	if clean {
 		return nil
 	}
-	return d.flush(ctx)
+	return d.flushAs(ctx, midway)
 }
 
 func (f *file) dirty() bool {

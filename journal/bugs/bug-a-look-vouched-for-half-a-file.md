@@ -1,0 +1,13 @@
+# A look vouched for half a file
+
+**Found by** an independent test of the fixes for unclosed files.
+
+**How it showed.** A task ran `[ -s tmp ]`, `chmod` or `touch` on the file that it was writing. Its mount died, and another node moved half a file into place.
+
+**Cause.** Those calls publish the mount's writes first, and that passed for a sync.
+
+**Fix.** Such a publication says that the writers go on, as the timer's does.
+
+**Test.** `killed-mounts-file-replaces-nothing-after-a-look`.
+
+**Cost.** One more commit at the close of a file whose times or mode were set after its last write, as by `cp -p` and `tar`.
