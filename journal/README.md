@@ -652,6 +652,9 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A sliver's copy ended a save early](bugs/bug-a-sliver-ended-a-save-early.md)
 - [Full disks dropped bytes that calls had counted](bugs/bug-full-disks-dropped-counted-bytes.md)
 - [A look vouched for half a file](bugs/bug-a-look-vouched-for-half-a-file.md)
+- [A later delete hid an emptying](bugs/bug-a-later-delete-hid-an-emptying.md)
+- [A short outage expired the trash](bugs/bug-a-short-outage-expired-the-trash.md)
+- [An `msync` without room dropped earlier writes](bugs/bug-an-msync-without-room-dropped-earlier-writes.md)
 - [A user could not make a whiteout](bugs/whiteout-needed-root.md)
 - [The unit's mount could not be remounted, and held up logins](bugs/units-mount-was-not-remounted.md)
 - [One long read had parts of two writes of its own mount](bugs/one-long-read-sees-one-state-beside-a-local-writer.md)

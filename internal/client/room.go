@@ -79,7 +79,10 @@ func (d *draft) hasWrites() bool {
 // admitBesideWrites publishes the draft's calls before it takes pages that may find no room, and would fail them too.
 func (d *draft) admitBesideWrites(ctx context.Context, pages *Part, length int) admission {
 	room, mayBuffer := d.life.writer.Reserve(length)
-	if !mayBuffer && d.cutAfter(nil) {
+	d.file.mu.Lock()
+	last, cutShort := d.call, d.cutShort
+	d.file.mu.Unlock()
+	if !mayBuffer && (last == nil || !cutShort && last.Returned()) && d.cutAfter(last) {
 		_ = d.awaitThinning(ctx, pages) // the draft remembers a failure
 	}
 	return admission{room: room}

@@ -6,8 +6,8 @@
 
 **Cause.** Those calls publish the mount's writes first, and that passed for a sync.
 
-**Fix.** Such a publication says that the writers go on, as the timer's does.
+**Fix.** Such a publication says that the writers go on, as the timer's does. So do those for a read, a link or a rename.
 
-**Test.** `killed-mounts-file-replaces-nothing-after-a-look`.
+**Test.** `killed-mounts-file-replaces-nothing-after-a-look` and `chmod-does-not-vouch-for-a-killed-mounts-file`.
 
 **Cost.** One more commit at the close of a file whose times or mode were set after its last write, as by `cp -p` and `tar`.

@@ -41,7 +41,7 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	reply.Mtime, reply.RestoredFrom = dir.peekMtime(c.Tx), api.TrashName{Name: state.RestoredFrom.Name, Deleted: state.RestoredFrom.Deleted}
 	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
 	reply.ExpiredThrough, reply.ExpiredBeside = state.ExpiredThrough, state.ExpiredBeside
-	if len(rows) == 0 && len(r.Via) == 0 && r.Only == "" && r.After.Name == "" {
+	if len(r.Via) == 0 && r.Only == "" && r.After.Name == "" {
 		// It is missed only if the rest of its tree went at about that time, or before.
 		if emptied := c.emptiedUnkept(dir); emptied != 0 {
 			reply.ExpiredThrough, reply.ExpiredBeside = max(state.ExpiredThrough, emptied), max(state.ExpiredBeside, emptied+int64(removalTime))

@@ -190,13 +190,15 @@ func (r *reclaimer) noteOutages(ctx context.Context, _ *wire.Empty) (*wire.Empty
 
 // latestRenewal asks every partition. It returns Undated if one has yet to date its own.
 func (r *reclaimer) latestRenewal(ctx context.Context, agreed int64) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
-	defer cancel()
+	began := time.Now()
 	var asking errgroup.Group
 	renewals := make([]int64, r.store.Partitions())
 	for p := range paddock.Partition(len(renewals)) {
 		asking.Go(func() error {
-			reply, err := route.Call(ctx, r.store.Router(), p, askRenewal, &renewalRequest{Partition: p, Agreed: agreed})
+			reply, err := r.askRenewal(ctx, p, agreed)
+			if waited := time.Since(began); err == nil && waited > trashRest { // the outage may have gone on meanwhile
+				reply, err = r.askRenewal(ctx, p, agreed+int64(waited))
+			}
 			if err == nil {
 				renewals[p] = reply.At
 			}
@@ -205,6 +207,12 @@ func (r *reclaimer) latestRenewal(ctx context.Context, agreed int64) (int64, err
 	}
 	err := asking.Wait()
 	return slices.Max(renewals), err
+}
+
+func (r *reclaimer) askRenewal(ctx context.Context, p paddock.Partition, agreed int64) (*renewalReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
+	defer cancel()
+	return route.Call(ctx, r.store.Router(), p, askRenewal, &renewalRequest{Partition: p, Agreed: agreed})
 }
 
 // answerRenewal also has the partition note when it serves, if it does not yet. That is a renewal, since it may have been out until now.
