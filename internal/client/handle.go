@@ -291,13 +291,15 @@ func (h *Handle) Sync(ctx context.Context) error { return h.sync(ctx, false) }
 func (h *Handle) SyncWrite(ctx context.Context) error { return h.sync(ctx, true) }
 
 func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
-	err := h.Publish(ctx)
+	err := h.publish(ctx, false)
 	if err != nil && (ofWrite || h.flags&syscall.O_DSYNC != 0) && h.draft != nil {
 		h.draft.desert()
 		h.told(ctx)
 	}
 	if err == nil && h.draft != nil {
 		h.draft.confirmSaved(ctx, savingBegun)
+	} else if err == nil {
+		h.file.confirmSaved(ctx)
 	}
 	counts := forAll
 	if ofWrite {
@@ -310,12 +312,14 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	return cmp.Or(err, h.file.client.losses.report(ctx, h.Inode(), &h.heard, counts, spared))
 }
 
-// Publish is Sync without its report of earlier losses.
-func (h *Handle) Publish(ctx context.Context) error {
+// Publish is Sync without its report of earlier losses, and without its word that the file is whole.
+func (h *Handle) Publish(ctx context.Context) error { return h.publish(ctx, true) }
+
+func (h *Handle) publish(ctx context.Context, midway bool) error {
 	if h.draft == nil {
-		return h.file.flush(ctx)
+		return h.file.flushAs(ctx, midway)
 	}
-	err := h.draft.flush(ctx)
+	err := h.draft.flushAs(ctx, midway)
 	if err != nil {
 		h.told(ctx)
 		h.outlastStores(ctx)

@@ -6,7 +6,7 @@
 
 **Cause.** Only a directory whose trash was empty was asked whether it had been emptied.
 
-**Fix.** Every one is.
+**Fix.** Every one is, unless its trash has a delete from that time or before. Without that exception, a second test got a false error once the trash was turned off (`restore-blames-nothing-once-the-trash-is-off`).
 
 **Test.** `restore-names-an-emptied-directory-after-a-later-delete`.
 

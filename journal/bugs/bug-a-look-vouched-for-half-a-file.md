@@ -7,7 +7,8 @@
 **Cause.** Those calls publish the mount's writes first, and that passed for a sync.
 
 **Fix.** Such a publication says that the writers go on, as the timer's does. So do those for a read, a link or a rename.
+A second test found that `SEEK_HOLE` and an unlock had been missed, and that `syncfs` and a reader's `fsync` did not take the word back. The rule is now that only a close or a sync ends a save.
 
-**Test.** `killed-mounts-file-replaces-nothing-after-a-look` and `chmod-does-not-vouch-for-a-killed-mounts-file`.
+**Test.** `killed-mounts-file-replaces-nothing-after-a-look` and `chmod-does-not-vouch-for-a-killed-mounts-file`; then `grep-does-not-vouch-for-a-killed-mounts-file`, `file-synced-by-name-is-moved` and `synced-file-is-moved-after-a-chmod`.
 
 **Cost.** One more commit at the close of a file whose times or mode were set after its last write, as by `cp -p` and `tar`.
