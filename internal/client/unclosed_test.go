@@ -71,3 +71,13 @@ func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptyFileOfAFencedWriterIsRefusedANewNameOnce(t *testing.T) {
+	run(t, func(b bench) {
+		b.Must(b.create("f", os.O_WRONLY).WriteAt(b.Context(), []byte("new"), 0))
+		b.client.Abandon()
+		time.Sleep(time.Minute)
+		b.expectErrno("the rename", b.Mounts[1].Rename("f", "frame", 0), syscall.EIO)
+		b.Must(b.Mounts[1].Rename("f", "frame", 0))
+	})
+}

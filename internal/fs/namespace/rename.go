@@ -26,7 +26,7 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 		return nil, err
 	}
 	if to.entry == nil && r.Flags != unix.RENAME_EXCHANGE {
-		return c.move(from, to, source, r.Believed)
+		return c.move(from, to, source, r)
 	}
 	target, err := c.occupant(to)
 	switch {
@@ -57,15 +57,18 @@ func (c *Call) findBoth(r *api.RenameRequest) (from, to place, err error) {
 	return from, to, err
 }
 
-func (c *Call) move(from, to place, source node, believed paddock.Inode) (*api.Affected, error) {
+func (c *Call) move(from, to place, source node, r *api.RenameRequest) (*api.Affected, error) {
 	if err := firstOf(
 		c.checkNoLoop(from, to, source),
 		c.mayVacate(from, source, source.IsDir()),
 		c.mayFill(to),
 		c.mayReparent(from, to, source),
 		c.checkComplete(source),
-		c.checkBelief(to, believed),
+		c.checkBelief(to, r.Believed),
 	); err != nil {
+		return nil, err
+	}
+	if err := c.checkClosed(source, 0, r.ID.Epoch); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)
@@ -85,7 +88,7 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkClosed(source, target, r.ID.Epoch); err != nil {
+	if err := c.checkClosed(source, target.Size, r.ID.Epoch); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)
@@ -107,7 +110,7 @@ func (c *Call) exchange(from, to place, source, target node, caller paddock.Epoc
 	); err != nil {
 		return nil, err
 	}
-	if err := firstOf(c.checkClosed(source, target, caller), c.checkClosed(target, source, caller)); err != nil {
+	if err := firstOf(c.checkClosed(source, target.Size, caller), c.checkClosed(target, source.Size, caller)); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)

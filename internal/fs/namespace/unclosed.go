@@ -21,13 +21,17 @@ type UnclosedError struct {
 
 func (UnclosedError) Error() string { return "the file's maker has yet to close it" }
 
-// checkClosed keeps such a file from replacing one that has bytes. It is refused once, since it may be whole.
-func (c *Call) checkClosed(source, target node, caller paddock.Epoch) error {
+// checkClosed keeps such a file from replacing one that has bytes, and from any rename if it is empty and its maker has been fenced.
+// It is refused once, since it may be whole.
+func (c *Call) checkClosed(source node, replacedBytes uint64, caller paddock.Epoch) error {
 	for _, maker := range source.makers() {
-		if maker == caller || target.Size == 0 {
+		if maker == caller || replacedBytes == 0 && source.Size > 0 {
 			continue
 		}
 		if !StandingOf(c.Tx, source.id.Partition(), maker).Fenced {
+			if replacedBytes == 0 {
+				continue
+			}
 			return UnclosedError{source.id, maker}
 		}
 		source.forgetMakersBeside(caller)
