@@ -655,6 +655,7 @@ Those fixed since `f7c9a75`. [costs.md](costs.md) has what the fixes cost, and [
 - [A later delete hid an emptying](bugs/bug-a-later-delete-hid-an-emptying.md)
 - [A short outage expired the trash](bugs/bug-a-short-outage-expired-the-trash.md)
 - [An `msync` without room dropped earlier writes](bugs/bug-an-msync-without-room-dropped-earlier-writes.md)
+- [A killed mount's empty frame got its final name](bugs/bug-a-killed-mounts-empty-frame-got-its-final-name.md)
 - [A user could not make a whiteout](bugs/whiteout-needed-root.md)
 - [The unit's mount could not be remounted, and held up logins](bugs/units-mount-was-not-remounted.md)
 - [One long read had parts of two writes of its own mount](bugs/one-long-read-sees-one-state-beside-a-local-writer.md)

@@ -4,13 +4,13 @@ The format and the protocol rise to 5, by way of 3 at `c6f651d` and 4 at `a6239e
 
 Timed in turn on one quiet machine with 32 cores, by `SYSTEMS=Paddock LOADS="render jobstart trees" ROUNDS=1 compare/run`, three times each:
 
-| | `7e310c6` | `85561b6` | Ratio of medians |
+| | `7e310c6` | `0fa75a3` | Ratio of medians |
 |---|---|---|---|
-| Main job, files/s | 2,061, 1,771, 2,322 | 1,459, 1,494, 1,524 | 0.72 |
-| Job start, tasks/s | 315, 414, 386 | 140, 136, 141 | 0.36 |
-| Small trees, trees/s | 190, 201, 200 | 150, 141, 163 | 0.75 |
+| Main job, files/s | 1,660, 1,968, 2,015 | 1,173, 1,275, 1,557 | 0.65 |
+| Job start, tasks/s | 292, 319, 446 | 109, 109, 126 | 0.34 |
+| Small trees, trees/s | 171, 187, 214 | 142, 131, 137 | 0.73 |
 
-At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, at `73c7107` 0.76, 0.37 and 1.02, and at `81a3e06` 0.73, 0.35 and 0.72. We take the first fall to be the end of lent names, and that of small trees to be the note that each commit now syncs. The fixes were not timed one by one.
+At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, at `73c7107` 0.76, 0.37 and 1.02, at `81a3e06` 0.73, 0.35 and 0.72, and at `85561b6` 0.72, 0.36 and 0.75. We take the first fall to be the end of lent names, and that of small trees to be the note that each commit now syncs. The fixes were not timed one by one.
 
 | Fix | Cost in speed, availability or format |
 |---|---|

@@ -167,13 +167,6 @@ func (c *Client) disown() {
 // Sync is syncfs(2). It publishes every write that has returned, and fails if any has been dropped since the last Sync.
 func (c *Client) Sync(ctx context.Context) error {
 	err := c.FlushAll(ctx)
-	if err == nil {
-		soon, cancel := context.WithTimeout(ctx, closedPatience)
-		defer cancel()
-		for _, f := range c.files.all() {
-			f.confirmSaved(soon)
-		}
-	}
 	return cmp.Or(c.losses.reportAny(&c.heard), err)
 }
 

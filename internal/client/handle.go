@@ -298,8 +298,6 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 	}
 	if err == nil && h.draft != nil {
 		h.draft.confirmSaved(ctx, savingBegun)
-	} else if err == nil {
-		h.file.confirmSaved(ctx)
 	}
 	counts := forAll
 	if ofWrite {

@@ -74,16 +74,6 @@ func (d *draft) confirmSaved(ctx context.Context, from saving) {
 	}
 }
 
-// confirmSaved is for a sync that comes by no writer's handle.
-func (f *file) confirmSaved(ctx context.Context) {
-	f.mu.Lock()
-	d := f.draft
-	f.mu.Unlock()
-	if d != nil {
-		d.confirmSaved(ctx, savedInPart)
-	}
-}
-
 // endSaving tells the servers in the background that the file is whole, if it is and they need to hear. It calls due under file.mu.
 func (d *draft) endSaving(due func() bool) (sending bool) {
 	f, c := d.file, d.file.client

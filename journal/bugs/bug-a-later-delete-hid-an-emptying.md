@@ -6,7 +6,8 @@
 
 **Cause.** Only a directory whose trash was empty was asked whether it had been emptied.
 
-**Fix.** Every one is, unless its trash has a delete from that time or before. Without that exception, a second test got a false error once the trash was turned off (`restore-blames-nothing-once-the-trash-is-off`).
+**Fix.** Every one is. A second test then got a false error once the trash was turned off (`restore-blames-nothing-once-the-trash-is-off`), which stays open.
+`782ea23c` excused a directory whose trash had an earlier delete. A third test got a false success from that (`restore-names-an-emptied-directory-with-older-trash`), so "Prefer two false errors to two false successes" undid it.
 
 **Test.** `restore-names-an-emptied-directory-after-a-later-delete`.
 

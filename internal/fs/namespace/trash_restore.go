@@ -43,13 +43,7 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	reply.ExpiredThrough, reply.ExpiredBeside = state.ExpiredThrough, state.ExpiredBeside
 	if len(r.Via) == 0 && r.Only == "" && r.After.Name == "" {
 		// It is missed only if the rest of its tree went at about that time, or before.
-		emptied := c.emptiedUnkept(dir)
-		for _, row := range rows {
-			if schema.TrashLinkOf(row.Key).Deleted <= emptied {
-				emptied = 0 // the trash was turned off only after those deletes
-			}
-		}
-		if emptied != 0 {
+		if emptied := c.emptiedUnkept(dir); emptied != 0 {
 			reply.ExpiredThrough, reply.ExpiredBeside = max(state.ExpiredThrough, emptied), max(state.ExpiredBeside, emptied+int64(removalTime))
 		}
 	}
