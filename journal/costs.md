@@ -21,57 +21,85 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, at `73c7107` 0.76, 0.37 and 1.
 | [A backup waited for a hung disk](bugs/bug-a-backup-waited-for-a-hung-disk.md) | None. |
 | [The room that a backup took emptied the trash](bugs/bug-a-backups-room-emptied-the-trash.md) | A backup needs that much more room on most replicas. While a server is full, each leader makes two more calls a second. |
 | [A bind mount jumped to another hard link](bugs/bug-a-bind-mount-jumped-to-another-hard-link.md) | One byte in each inode's record and attributes. What is mounted on a file that has ever had two names is detached when another node renames it. |
-| [A bind moved onto a restored file](bugs/bug-a-bind-moved-onto-a-restored-file.md) | A bind on a restored file is detached when another node renames that. |
+| [A bind moved onto a restored file](bugs/bug-a-bind-moved-onto-a-restored-file.md) | Format and protocol: a field in each inode. |
+| [A block that withheld a lost lock wrote on](bugs/bug-a-block-that-withheld-a-lost-lock-wrote-on.md) | A stranger that is started so can rename, remove or reopen for writing nothing, not even its own files, until the shell lets go. |
 | [A mount that lived on by a bind could not follow a move](bugs/bug-a-bound-mount-could-not-follow-a-move.md) | Such a mount reads the mount tables for each of those walks. A directory that is moved out of every bind still gives `ESTALE`. |
+| [A burst of readers lost every block server](bugs/bug-a-burst-of-readers-lost-every-block-server.md) | A block server has at most 128 reads at its disk, and 8 of the longest. |
 | [A whole backup of a busy farm of format 2 was refused](bugs/bug-a-busy-backup-of-format-2-was-refused.md) | None. |
+| [A child's close vouched for half a file](bugs/bug-a-childs-close-vouched-for-half-a-file.md) | Each close that publishes reads the opener's descriptors in `/proc`, and the last one may take a commit. |
 | [A chmod over NFS narrowed an ACL](bugs/bug-a-chmod-over-nfs-narrowed-an-acl.md) | Such files show group 4294967293 over NFS, and some `chmod`s give `EPERM`. The first `chmod` of a new file [can still narrow what it inherited](bugs/bug-a-chmod-over-nfs-was-taken-for-a-copy.md). |
 | [A chmod over NFS was taken for the end of a copy](bugs/bug-a-chmod-over-nfs-was-taken-for-a-copy.md) | Where the mode hides rights, the `chmod` that ends the copy of a program, or a copy that stalled, can give `EPERM`. Other changes straight after a save are the same request as a copy's, and still narrow the mask: `nfs-write-protecting-spares-a-new-files-acl`. To refuse those would fail ordinary copies. |
 | [A create that a security module refuses could empty a file](bugs/bug-a-confined-create-could-empty-a-file.md) | In that race confined callers get `ESTALE` even if the open was allowed. A Landlock that root entered without `no_new_privs` cannot be seen. |
+| [A copy on full disks dropped earlier writes](bugs/bug-a-copy-on-full-disks-dropped-earlier-writes.md) | The bytes that are left out keep their room for as long as the piece does. A new field in `Publish`. |
 | [A block server confirmed writes after a disk was mounted over it](bugs/bug-a-covered-block-server-confirmed-writes.md) | One `stat` for each sync. |
 | [A create acted before the kernel had checked it](bugs/bug-a-create-acted-before-it-was-checked.md) | Whoever loses a race to create makes up to four more calls to a server. |
 | [A create kept a moved directory in its old parent](bugs/bug-a-create-kept-a-moved-directory-in-its-old-parent.md) | None. |
+| [A dead bystander stalled the rotation of a log](bugs/bug-a-dead-bystander-stalled-a-rename.md) | A new field in `Census`. The move still waits for the writer's next renewal, about a tenth of a lease. |
 | [A dead mapper's stores failed unrelated calls](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md) | None. |
 | [A dead mount's empty file replaced a good one](bugs/bug-a-dead-mounts-empty-file-replaced-a-good-one.md) | A file that stays empty takes one more commit, in the background. Such a move waits for a census, which takes a lease if some mount has died. A new last field in the inode, and a new call. |
+| [A dead mount's half file replaced a good one](bugs/bug-a-dead-mounts-half-file-replaced-a-good-one.md) | One more commit for each `O_WRONLY` open of an old file, and for a close that finds nothing left to publish. A move of another node's open log over an old one waits to hear from that node, and is refused once if that node has died. `SetUnclosed` replaces `LeaveEmpty`, and `Publish` has a new field. |
 | [A dead server kept an empty disk from being refilled from a third copy](bugs/bug-a-dead-server-held-up-a-refill.md) | Each pass of the healer compares those copies' ranges again until the dead server is back or removed. |
 | [A node's death killed the healthy users of a map](bugs/bug-a-death-killed-the-healthy-users-of-a-map.md) | An unlock or a shared lock of a mapped file compares its loaded pages, and publishes if there were stores. So SQLite publishes its log at each commit, whatever `synchronous` says. Two fields in the inode's record, and three in messages. Where a file's users take turns by locks, nobody else is told of an unsynced store that a dead node made under no lock. |
+| [A death that lost nothing failed a map's other users](bugs/bug-a-death-that-lost-nothing-failed-a-map.md) | The next touch of such a map takes a commit and loads its page again, even if no other node has come between. A release with nothing to publish takes one more. |
 | [A very deep tree stopped the trash's commands](bugs/bug-a-deep-tree-stopped-the-trash.md) | Paths of over 2,048 bytes need `/proc`. |
 | [A delete into the trash gave up the server that had the only copy](bugs/bug-a-delete-gave-up-a-lost-server.md) | The removal, and backups, wait for the server, for `--force`, or for the trash to expire. |
 | [A deleted shot expired while one of its partitions was down](bugs/bug-a-deleted-shot-expired-in-one-partitions-outage.md) | Nothing expires while any partition is down, and one outage renews the whole trash. It still gives way for room. A pass that finds something due makes one read in each partition. `list` shows an entry's old expiry until then. A partition that has never had trash notes no outage, so it holds the expiry only while it is down. |
 | [A descriptor missed a file's first ACL](bugs/bug-a-descriptor-missed-a-first-acl.md) | A notice for each open of a directory and each check of another user's file. The next `stat` of it makes a request. |
+| [A drain made a rack vital](bugs/bug-a-drain-made-a-rack-vital.md) | Three copies of the metadata where there were four. Both outlast one server. |
 | [A failed draft kept its reservation](bugs/bug-a-failed-draft-kept-its-reservation.md) | None. |
 | [A rebuild that did not fit kept its server full for good](bugs/bug-a-failed-rebuild-kept-its-room.md) | Discards are tried on a lost server until its arenas are proved, and not only until they are rebuilt. |
 | [A fenced node's failed task blocked its rerun](bugs/bug-a-fenced-nodes-failed-task-blocked-its-rerun.md) | A failed close reads a few more files in `/proc`. A fenced writer that ignores the error of its own `close` is not reported, whatever its children do. |
+| [A fenced writer kept a program busy](bugs/bug-a-fenced-writer-kept-a-program-busy.md) | None. |
 | [A file that fsck had given up stopped a restore](bugs/bug-a-file-given-up-stopped-a-restore.md) | One more call for each lost piece in the sample, and for each server that is blamed. With a backup of format 2, each reads a saved partition. |
 | [A file that had lost writes was renamed into place](bugs/bug-a-file-that-lost-writes-was-renamed-into-place.md) | The output of a task that was killed after its writes were dropped cannot be moved aside until it is synced, written again or removed. |
 | [A lost file in the trash stopped backups again after a restart](bugs/bug-a-file-that-was-given-up-stopped-backups-after-a-restart.md) | None. |
+| [A file was given over NFS to a group that its owner is not in](bugs/bug-a-file-was-given-to-the-shown-group.md) | A member of that group must make such a change on a mount. |
+| [A follower read an append that was then dropped](bugs/bug-a-follower-read-an-append-that-was-dropped.md) | That read waits for a publication, as it does on other mounts. |
 | [A forked worker slept through another node's post](bugs/bug-a-forked-worker-slept-through-a-post.md) | While a shared map is in use, a listing of `/proc` and a `readlink` for each process, and the maps of those that run such a program, twice a second. |
 | [A freed file kept its shared delegations](bugs/bug-a-freed-file-kept-its-delegations.md) | One more read for each inode that is freed. |
 | [A full metadata disk failed only the close](bugs/bug-a-full-metadata-disk-failed-only-the-close.md) | A new last field in two replies, and one new call, which is made only while a disk is full. |
 | [A nearly full metadata server stayed full though files were deleted](bugs/bug-a-full-metadata-server-stayed-full.md) | A nearly full server catches up more slowly, and compacts more. |
 | [A lost metadata server that returned on a full disk was given a share](bugs/bug-a-full-spare-server-was-given-a-share.md) | None. |
 | [A futex in a map was never woken](bugs/bug-a-futex-in-a-map-was-never-woken.md) | A look in `/proc` at each thread of those processes. Each waking takes the file's delegation for a moment. |
+| [A healed link stayed slow](bugs/bug-a-healed-link-stayed-slow.md) | On hosts with BBR, less throughput over a long link that loses packets. |
 | [A hung block disk passed for well while no mount wrote to it](bugs/bug-a-hung-disk-passed-for-well.md) | The volume's lock is taken twice more for each write and each commit. |
 | [A hung metadata disk filled the sound ones](bugs/bug-a-hung-metadata-disk-filled-the-others.md) | A follower that was unwell for longer than the log lasts needs a snapshot, and so does one that falls as far behind a leader with little room. |
 | [A metadata server whose disk hung kept its leads and its replicas](bugs/bug-a-hung-metadata-disk-passed-for-well.md) | A lock is taken twice for each read of a table that misses the cache. One new field in two messages. |
+| [A hung note stopped backups](bugs/bug-a-hung-note-stopped-backups.md) | Such a backup has one copy fewer of the metadata. Protocol: a field in a server's status. |
+| [A kept lock was taken for a turn, and a turn for a kept lock](bugs/bug-a-kept-lock-was-taken-for-a-turn.md) | Two fields in the inode's record and in its attributes. That newcomer's lock can wait for a fence, though it asked not to wait. |
+| [A killed mount slept on a writer's page](bugs/bug-a-killed-mount-slept-on-a-writers-page.md) | None. |
+| [A killed mount's empty frame got its final name](bugs/bug-a-killed-mounts-empty-frame-got-its-final-name.md) | The first rename of an empty log that a dead node had open gives `EIO`. |
 | [A killed write left its offset behind, and a refused one dropped others](bugs/bug-a-killed-write-left-its-offset-behind.md) | One pass over all descriptors after such a kill. |
 | [A late discard could destroy a piece that fsck had given back](bugs/bug-a-late-discard-undid-a-repair.md) | One more scan for each such batch of dead pieces. |
 | [A late revocation took a later delegation](bugs/bug-a-late-revocation-took-a-later-grant.md) | A row of Readers holds the time of its grant, where it held 1; old rows need no change. A claim reads one more key for each holder. |
+| [A later delete hid an emptying](bugs/bug-a-later-delete-hid-an-emptying.md) | A directory whose files were only moved out with its trash off is named too (`restore-blames-no-staging-directory`). Nothing stored tells that from a delete, and we prefer the false error to the false success. |
+| [A path from `trash list` was restored through a newer link](bugs/bug-a-listed-path-was-restored-through-a-link.md) | None. |
+| [A long synced write that the mount could not read was published in parts](bugs/bug-a-long-synced-write-was-published-in-parts.md) | Such a program must write 1,044,480 bytes at most in one call, or call `fdatasync`. Nothing is refused on a mount with the option `sync`, so none before Linux 6.18. [Some calls still go in parts](bugs/open-long-writes-by-unseen-callers.md). |
 | [A long write was left in part](bugs/bug-a-long-write-was-left-in-part.md) | Writes of about 1 MiB and more are copied twice more. |
+| [A look vouched for half a file](bugs/bug-a-look-vouched-for-half-a-file.md) | One more commit at the close of a file whose times or mode were set after its last write, as by `cp -p` and `tar`. |
 | [A loss counted as heard too soon](bugs/bug-a-loss-counted-as-heard-too-soon.md) | One more scan in a directory's rename. If a program's output was lost and its shell kept the descriptor, that file needs `sync FILE` before it can be moved aside. |
 | [A minority of seven metadata servers could take a partition's majority](bugs/bug-a-minority-of-seven-servers-could-take-a-partition.md) | With seven servers or more and the defaults, every change goes to nearly all of them, so more servers add no speed. |
 | [A move upwards hid a shot's trash](bugs/bug-a-move-upwards-hid-the-trash.md) | None. |
 | [A name could not be revoked without its file](bugs/bug-a-name-without-its-file-could-not-be-revoked.md) | None. |
 | [A nested lock block wrote on without its lock](bugs/bug-a-nested-lock-block-wrote-on-without-its-lock.md) | A lock on an inherited descriptor reads the opener's descriptors in `/proc` once more. |
+| [A new name cleared a child from which a lost lock was withheld](bugs/bug-a-new-name-cleared-a-withheld-child.md) | None. |
 | [A new parent hid a shot's trash from its crew](bugs/bug-a-new-parent-hid-the-trash.md) | One more field in the record of a directory that has been moved. |
+| [A new policy hid that a directory had been emptied without one](bugs/bug-a-new-policy-hid-that-scratch-was-emptied.md) | One more field in format 5. Turning a directory's trash on reads its first entry. |
 | [A read from another mount missed its map](bugs/bug-a-read-from-another-mount-missed-its-map.md) | One `fcntl` for each read. While any mount of a machine has such a map, each read on the others looks in `/proc`. |
+| [A read of pages mixed two writes](bugs/bug-a-read-of-pages-mixed-two-writes.md) | Before Linux 6.6, two readings of `/proc` for each `read`, and another node's write waits up to 2 s for it. |
 | [A reader's close kept its lock](bugs/bug-a-readers-close-kept-its-lock.md) | One more request to the mount, and none to a server, for each close of a read-only file. So while the mount itself is paused, a reader's close, exit or exec waits for it, as a writer's does. |
 | [A reader's new size hid what an unseen call meant](bugs/bug-a-readers-size-hid-what-a-call-meant.md) | An unseen write over bytes that another node has just added can give `ESTALE` once, if another thread has read them. |
+| [A recall lost an asynchronous read into a map](bugs/bug-a-recall-lost-an-asynchronous-read-into-a-map.md) | Such a recall reads the mappers' `pagemap`. Any other drop reads their `fdinfo`. A page that a pipe holds is taken for one that is being read into. |
+| [A refused create over NFS emptied the file](bugs/bug-a-refused-create-over-nfs-emptied-a-file.md) | An owner's create over an old file gives `ESTALE` too, from a client of NFS 3 that does not look the name up first. |
 | [A refused long write dropped earlier ones](bugs/bug-a-refused-long-write-dropped-earlier-ones.md) | Up to one more extent for each write of 1 MiB or more. |
 | [A short write that found no room dropped the writes before it](bugs/bug-a-refused-short-write-dropped-earlier-ones.md) | None. |
+| [A refused start waited for every mount](bugs/bug-a-refused-start-waited-for-every-mount.md) | A refusal still takes about 2 s. |
 | [A rejoin blamed idle and new tasks](bugs/bug-a-rejoin-blamed-idle-and-new-tasks.md) | Ten looks a second at the other mounts, until they have answered. |
+| [Under Yama, a rejoin blamed tasks that waited for a pipe or a child](bugs/bug-a-rejoin-blamed-tasks-that-waited-for-a-pipe.md) | None. |
 | [`block remove` left files on bare mount points alone](bugs/bug-a-removal-left-files-on-mount-points.md) | Such a removal waits until one of the disks is mounted, or for `--force`. |
 | [A directory's rename waited for an unrelated partition](bugs/bug-a-rename-waited-for-an-unrelated-partition.md) | Such a rename takes a second, and a listing of its tree. A tree that never stops changing still waits. |
 | [A renamed file lost what was mounted on it](bugs/bug-a-renamed-file-lost-what-was-mounted-on-it.md) | The look-up that meets such a file gives `EINTR`. The mount remembers a name for each file that the kernel holds, and reads the mount tables when it finds one under a new name. It needs `CAP_SYS_ADMIN` and a writable mount. It can miss a bind that was made a moment ago, or whose file was last used by another hard link. |
+| [A renumbering was told only once](bugs/bug-a-renumbering-was-told-only-once.md) | Format and protocol: the file `store/renumbered`, and a field in a server's answer to a restore. |
 | [The repair after an accepted loss named nothing](bugs/bug-a-repair-after-an-accepted-loss-named-nothing.md) | That repair reads all the data. |
 | [A restore brought back a revoked credential](bugs/bug-a-restore-brought-back-a-revoked-credential.md) | One more small file for each metadata server. |
 | [A restore expired the backup's trash](bugs/bug-a-restore-expired-the-trash.md) | After a restore, entries stay up to twice as long. A directory's record has one more field. |
@@ -93,40 +121,55 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, at `73c7107` 0.76, 0.37 and 1.
 | [A sandbox did not stop `trash restore`](bugs/bug-a-sandbox-did-not-stop-a-restore.md) | One more look-up for each entry. An older `paddock` cannot restore through a newer mount. Restoring a block device needs `CAP_MKNOD`. |
 | [A create's last try emptied a file that its caller might not write](bugs/bug-a-second-create-emptied-a-forbidden-file.md) | In that race such callers get `ESTALE` even if the open was allowed. A refusal by SELinux or AppArmor, or by a Landlock that root entered without `no_new_privs`, can still come after the truncation. |
 | [A second part passed for a write's first](bugs/bug-a-second-part-passed-for-a-writes-first.md) | None. |
+| [A restore that was run again took older versions for missing ones](bugs/bug-a-second-restore-missed-older-versions.md) | A restored file's record grows by its name. |
 | [A restore that was run again said that data was lost](bugs/bug-a-second-restore-missed-the-pins.md) | A block server that starts late on its copy waits while any partition has no leader. |
+| [A second writer's empty file replaced a good one](bugs/bug-a-second-writers-empty-file-replaced-a-good-one.md) | A new list in the inode, of at most the live mounts that have the file open and one that is fenced. |
 | [A server on a busy copy went unseen](bugs/bug-a-server-on-a-busy-copy-went-unseen.md) | None. |
 | [A metadata server ran on without its directory](bugs/bug-a-server-ran-on-without-its-directory.md) | None. |
 | [A shared map went back in time](bugs/bug-a-shared-map-went-back-in-time.md) | A mapped file gives back its delegation after an unlock, and its first map takes one more commit. Nobody can know whether the dead node had stored, so its death within about half a second of a query also ends the database's other users. Three fields in the inode's record, and three in requests. |
 | [A shell wrote on after it had lost its lock](bugs/bug-a-shell-wrote-on-after-losing-its-lock.md) | One pass over all descriptors at such a rejoin or start. A process that merely has the file open is barred too, until it closes it. Heirs that the mount may not trace are not found. |
+| [A short outage expired the trash](bugs/bug-a-short-outage-expired-the-trash.md) | One more call to a slow partition. |
+| [A sliver's copy ended a save early](bugs/bug-a-sliver-ended-a-save-early.md) | None. |
 | [A squashed root's stat dropped other users' names](bugs/bug-a-squashed-roots-stat-dropped-names.md) | One reading of a stack for each step of a squashed root into a directory where it lacks any right. A mount that cannot read stacks still has the bug. |
 | [A stalled leader went on renewing leases, and its successor fenced every mount](bugs/bug-a-stalled-leader-went-on-renewing.md) | Mounts repeat their renewals while the store takes over a tenth of a lease to answer. No silence counts meanwhile. |
 | [A stalled log output had every mount fenced](bugs/bug-a-stalled-log-fenced-every-mount.md) | A stalled log drops what comes after 4,096 lines, and says how many. |
 | [A stat waited for a reader's page](bugs/bug-a-stat-waited-for-a-readers-page.md) | One notice for each such reply. |
+| [A touch vouched for a dead mount's file](bugs/bug-a-touch-vouched-for-a-dead-mounts-file.md) | A new field in `SetAttr`. |
+| [A truncation over NFS kept the setuid bit](bugs/bug-a-truncation-over-nfs-kept-setuid.md) | A client that is root, on an export that does not squash it, clears the bits too. |
 | [A directory that was twice private hid what was deleted in between](bugs/bug-a-twice-private-directory-hid-its-trash.md) | Such a directory's record is larger, within the same bound. |
 | [A witness went back together with the disk that it answered for](bugs/bug-a-witness-went-back-with-its-server.md) | Where metadata and block servers share three failure domains, one that boots while another is down waits for it, or for `paddock meta vouch`. Nothing that is up can tell that from the run above. Two new fields in an exchange of marks. An abandoned history takes room until it is deleted. |
+| [A write failed after its own truncation](bugs/bug-a-write-failed-after-its-own-truncation.md) | None. |
 | [Absent servers, pinned room and a repack emptied the trash](bugs/bug-absent-servers-emptied-the-trash.md) | The trash gives way 3 s later for block servers, and 10 s later for metadata servers. One new call, and one new field in a block server's description. |
 | [A filesystem that had grown did not outlast every minority](bugs/bug-added-servers-brought-no-replicas.md) | With the defaults, added servers bring safety, and neither speed nor room. One new field in `cluster.json`. |
 | [Added metadata servers could not be renumbered](bugs/bug-added-servers-could-not-be-renumbered.md) | One more field in the stored roster, and one in the messages between servers. |
 | [An earlier pass cleared a loss that had been found](bugs/bug-an-earlier-pass-cleared-a-found-loss.md) | Two stored fields, and one in a message. |
+| [An earlier writer overwrote a running program](bugs/bug-an-earlier-writer-overwrote-a-running-program.md) | Two more commits for each saving of an executable file, the first of which its `write` waits for. A refused start takes a few seconds, or a lease beside a dead node. |
+| [A program that mapped a file early was never woken](bugs/bug-an-early-mapper-was-never-woken.md) | A pass over the mount's open files twice a second, in memory. |
 | [An election left full devices uncompacted until the daily scrub](bugs/bug-an-election-stopped-compaction-of-full-devices.md) | One more question to each block server every 20 s, and one listing for each term in which it is cramped. |
 | [An empty server spread a later roster after a restore](bugs/bug-an-empty-server-spread-a-later-roster.md) | None. |
 | [An estimate of room raced with compactions](bugs/bug-an-estimate-of-room-raced-with-compactions.md) | Each estimate looks at every table's bounds. |
+| [An exclusive create made its file, and gave `EEXIST`](bugs/bug-an-exclusive-create-was-made-twice.md) | None. |
 | [An exec waited for its own close](bugs/bug-an-exec-waited-for-its-own-close.md) | One more reading of `/proc` for a close that fails, or may have stores to fetch. |
 | [An index told of a dropped log](bugs/bug-an-index-told-of-a-dropped-log.md) | The mount cannot know which map tells of which file. Such a loss makes the users of every database that is being used on that node open it again. |
+| [An `msync` without room dropped earlier writes](bugs/bug-an-msync-without-room-dropped-earlier-writes.md) | None. |
 | [`trash restore` kept quiet about a scratch directory that `rsync` had emptied](bugs/bug-an-mtime-hid-that-scratch-was-emptied.md) | The record of such a directory grows by some 30 bytes. |
 | [An NFS listing failed beside a rename](bugs/bug-an-nfs-listing-failed-beside-a-rename.md) | None. |
 | [An NFS lock was reclaimed after another node had held it](bugs/bug-an-nfs-lock-was-reclaimed-after-another-holder.md) | No lock outlasts a restart of the NFS server. |
 | [The kernel judged by an old mode on a mount without handles](bugs/bug-an-old-mode-bound-a-mount-without-handles.md) | One more thread after another node's `chmod`, on such mounts. A directory that the mount's user can reach in neither way is still exposed. |
 | [An old wait for credit cut the next one short](bugs/bug-an-old-wait-for-credit-cut-the-next-short.md) | While credit cannot return, each write that follows such a lull waits again. |
 | [An older filesystem kept too few replicas as servers were added](bugs/bug-an-older-filesystem-kept-too-few-replicas.md) | An older filesystem with more metadata servers than replicas may be given more after its upgrade, so that each server holds all of the metadata. `"replicas_grow": false` prevents that. |
+| [Under an older kernel, `msync` told of no loss](bugs/bug-an-older-kernels-msync-told-of-no-loss.md) | None. |
 | [A directory that was opened showed the trash below it](bugs/bug-an-opened-directory-showed-its-old-trash.md) | A private directory's record grows by a few dozen bytes with each new mode or owner, 16 times at most. |
+| [The outage of a partition without trash renewed no other's](bugs/bug-an-outage-without-trash-renewed-none.md) | One small write every 5 s in every partition, once there is a trash. What is in the trash at the upgrade may be kept for its full time once more. |
 | [A copy that had nowhere to go held up the rebuild of another](bugs/bug-an-unmovable-copy-held-up-another.md) | None. |
 | [A revocation that was not saved was confirmed](bugs/bug-an-unsaved-revocation-was-confirmed.md) | None. |
+| [An untraced `sendfile` was published in steps](bugs/bug-an-untraced-sendfile-went-in-steps.md) | One visit for each descriptor that an untraced caller writes 64 KiB through, and two readings of `/proc` for each such call. In one run on a busy machine, 4,000 such writes took 3.1 s, against 2.0 s. |
 | [A mount that may not trace misled a squashed root](bugs/bug-an-untracing-mount-misled-a-squashed-root.md) | Such containers need the capability. A mount that another user makes with `allow_other` is not refused, and still misleads root. |
 | [An upgrade from format 1 revived an abandoned history](bugs/bug-an-upgrade-revived-an-abandoned-history.md) | One new last field in each boot of a lineage. |
 | [Another mount renamed a file that had lost writes](bugs/bug-another-mount-renamed-a-file-that-lost-writes.md) | One byte in each inode, in a new last field, and one new call. |
 | [Another node overwrote a running program](bugs/bug-another-node-overwrote-a-running-program.md) | A commit when a node starts a program that it is not running yet, and one after the last has ended. One more scan for each open for writing. A dead node's programs cannot be overwritten for a lease. |
 | [Anybody could link any file over NFS](bugs/bug-anybody-could-link-a-file-over-nfs.md) | Over NFS, an owner gets `EPERM` for a link in a shared directory to a file that its other writers may not write. |
+| [`backup end` forgot what the backup began without](bugs/bug-backup-end-forgot-what-it-began-without.md) | Format: a field in the backup's record. `backup end` may fail for copies that happen to be whole. |
 | [Block servers that restarted waited for metadata servers that were drained](bugs/bug-block-servers-waited-for-drained-servers.md) | One new last field in the map. |
 | [Bare mount points passed for disks in a container](bugs/bug-bound-mount-points-passed-for-disks.md) | Whoever replaces a disk by a differently named subdirectory of another must give it another path. One new last field in a block server's record, and one in its description. |
 | [Calls waited without bound for lent names](bugs/bug-calls-waited-for-lent-names.md) | Each directory along a path is a request to the mount again, which answers from its cache. |
@@ -139,10 +182,12 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, at `73c7107` 0.76, 0.37 and 1.
 | [The bytes of an emptied file missed the trash](bugs/bug-emptied-bytes-missed-the-trash.md) | A row for each name, up to 1,024. |
 | [On full disks `ENOSPC` took a lease to come](bugs/bug-enospc-took-a-lease-to-come.md) | One new notice for each copy of a tenure. The last write still waits for the others' next renewal, or for the fence of a mount that has just died. |
 | [fsck made lost+found without a trash, and gave deleted files no path](bugs/bug-fsck-ignored-the-trash.md) | None. |
+| [Full disks dropped bytes that calls had counted](bugs/bug-full-disks-dropped-counted-bytes.md) | While room is short, such a write-back waits for a publication. |
 | [On full disks a writer waited for credit that could not return](bugs/bug-full-disks-kept-a-writer-waiting-for-credit.md) | Credit that could not return was refused to writers, until it [no longer needed a seal](bugs/bug-enospc-took-a-lease-to-come.md). |
 | [Two guesses for untraced callers showed](bugs/bug-guesses-for-untraced-callers-showed.md) | An untraced write through the kernel's pages takes the file's delegation if it is the first since a `stat`. |
 | [Holes that were exact to the byte made ordinary tools zero or miscopy data](bugs/bug-holes-finer-than-a-block-misled-tools.md) | A sparse copy carries up to 128 KiB of zeros at each edge of a hole. |
 | [A block server whose reads hung passed for well](bugs/bug-hung-block-reads-passed-for-well.md) | A lock is taken twice more for each read. A disk whose queue is 10 s long counts as hung. |
+| [Snapshots from a block disk's last second took the only copies of new files](bugs/bug-last-second-snapshots-took-new-files.md) | A restart reads every partition once for each such arena of the server. While a partition is down, the server is used 3 s later, and unchecked. |
 | [Lost locks slowed every other task](bugs/bug-lost-locks-slowed-every-other-task.md) | None. |
 | [A million open files stopped all freeing](bugs/bug-many-open-files-stopped-all-freeing.md) | One more field in a message. |
 | [More replicas filled the disks, and could crowd a rack](bugs/bug-more-replicas-filled-disks-and-crowded-a-rack.md) | A few bytes for each partition in each report. Until there is room, or another rack, the filesystem does not outlast every minority of its servers. |
@@ -155,30 +200,42 @@ At `7a3e8f0` the ratios were 0.75, 0.40 and 1.00, at `73c7107` 0.76, 0.37 and 1.
 | [The option nosymfollow was refused](bugs/bug-nosymfollow-was-refused.md) | None. |
 | [Disks that all went back by a few seconds were believed](bugs/bug-notes-were-five-seconds-behind.md) | Each commit waits for a second sync, of one sector. A disk that lacks only its last write is known to be old, and is refilled. If most of a partition's disks do, it waits for a restore or a salvage. |
 | [Old copies of block disks took the only copies of new files](bugs/bug-old-block-disks-took-the-only-copies.md) | A new kind of record in a block server's journal, of 17 bytes a sync, and a sync a minute on an idle disk. One transaction a second while anything is written. New last fields in a server's record and description. |
+| [One damaged store sent a restore back to the backup, unasked](bugs/bug-one-damaged-store-sent-a-restore-back.md) | On new machines, a few more restores of running servers' copies need `--to backup`. |
 | [One fast clock expired the trash](bugs/bug-one-fast-clock-expired-the-trash.md) | One call to each metadata server in a pass that finds something expired, and a second's wait if one is silent. |
+| [One refused write failed an open file for good](bugs/bug-one-refused-write-failed-an-open-file.md) | None. |
 | [One slow clock expired the trash](bugs/bug-one-slow-clock-expired-the-trash.md) | A delete under a policy reads one more key. Each leader asks each metadata server for its time once a minute. |
 | [One unlock excused a map for good](bugs/bug-one-unlock-excused-a-map-for-good.md) | A turn under one shared lock is taken for a lock that is only kept. It gets `SIGBUS` if stores are lost meanwhile. |
 | [Healthy servers held elections under load](bugs/bug-overload-brought-elections.md) | A leader that dies while a server is overloaded is replaced after up to 4 s, and not 0.4. One new last field in a report. |
 | [Overload stalled every caller, however little it asked](bugs/bug-overload-stalled-every-caller.md) | An overloaded server batches less, and did about a quarter fewer files. The writers that overload it still wait, for 10 s a file at the median. A leader that falls silent just after another reply is left up to 0.4 s later. |
+| [Overwritten bytes kept their room](bugs/bug-overwritten-bytes-kept-their-room.md) | An overwrite reads up to eight more extents. One that leaves a sliver takes three more calls, a read and a store, and moves the mtime even if its mount dies before the rest. |
 | [Two pauses of a follower made the next failover take 4 s](bugs/bug-pauses-passed-for-overload.md) | For 5 s after a late timer, a server reads a file of `/proc` for each thread ten times a second. Pauses of a busy server still count in part. |
 | [An open backup filled the disks, and raised no alert](bugs/bug-pinned-room-was-not-counted.md) | One more call to each copy of an arena that is compacted, and a new last field in its reply. |
 | [Readers got bytes that were not the file's](bugs/bug-readers-got-bytes-that-were-not-the-files.md) | A change waits for a held mount that maps the file, 4 s at most, and for an aborted one 2.5 s. A long read that meets a change is made twice, in a buffer of its length. A mount that maps a file which was once mapped for storing asks a server at each read. |
 | [Recalls and the kernel waited for each other](bugs/bug-recalls-and-the-kernel-waited-for-each-other.md) | Not timed by itself. |
 | [Mount points that lacked nothing passed for disks](bugs/bug-refilled-mount-points-passed-for-disks.md) | Whoever gives up a disk for the directory under it must move the data to another path. One new last field in a block server's record, two in its description and one in its status. |
 | [`paddock rm` and `trash` went round the kernel's checks](bugs/bug-rm-and-trash-went-round-the-kernel.md) | `paddock rm` takes a transaction for each name, not for 200, so in one directory it is no faster than `rm`. One call leaves the protocol. |
+| [Samba listed an old modification time](bugs/bug-samba-listed-an-old-time.md) | None known. |
 | [seekdir lost its place](bugs/bug-seekdir-lost-its-place.md) | A seek hashes up to about 4,600 names. Offsets have 60 bits of hash, and 30 in a 32-bit program. One that is built without large-file support gets `EOVERFLOW` from `readdir`, as 64-bit inode numbers already gave it. |
+| [After a rejoin, sendfile showed a lost lock's holder the next one's bytes](bugs/bug-sendfile-showed-a-lost-locks-holder-the-next-ones-bytes.md) | A rejoin with lost locks looks at every process's descriptors once. The flag stays after the unlock, and needs no alignment here. |
+| [Slow disks and links saved nothing](bugs/bug-slow-disks-and-links-saved-nothing.md) | During such a spell a writer may take 45 s to leave a disk that then hangs. |
+| [A restore on standby machines forgot revocations](bugs/bug-standby-machines-forgot-revocations.md) | To go back to a backup from before the last restore needs the authority, or `--forget-revocations`, on the same machines too. |
+| [Copies that were started on new machines never heard of later revocations](bugs/bug-started-copies-never-heard-of-later-revocations.md) | Where there are notes, a command reads them, and makes one more call to each founder. |
+| [`status` forgot a lost file that came back from the trash](bugs/bug-status-forgot-a-lost-file-in-the-trash.md) | `status` tells of the loss until the file has left the trash and a scrub has run. That holds up no backup, and is none of its `problems`. |
 | [syncfs passed over stores to a map](bugs/bug-syncfs-passed-over-stores.md) | On those kernels the mount holds a loop device, and `sync` waits for it. No signal ends that wait: the patience does, or the mount's death. A failure is always `EIO`, and the kernel logs it as the loop device's. Stores are also published about twice a minute, when the kernel writes the page by itself. |
 | [The checks of a restore had gaps](bugs/bug-the-checks-of-a-restore-had-gaps.md) | A restore of stopped servers waits 3 s for a block server that is down. Without sums, a device that was copied in part, or not at all, still passes. |
 | [The kernel judged by an old ACL or mode](bugs/bug-the-kernel-judged-by-old-rights.md) | Each check against an ACL makes two requests and a notice. The first use of a node after another mount's `chmod` or `chown` starts a thread, and may ask a server once more. |
 | [".." did not follow another node's move](bugs/bug-the-parent-did-not-follow-a-move.md) | Two more fields in the protocol's attributes. The first call in a moved directory waits for two questions about each directory above it. `getcwd` makes no request, so it shows the old path until some call has used the directory. |
 | [The scrubber took a huge directory in one slice](bugs/bug-the-scrubber-took-a-directory-whole.md) | One more field in the cursor, and in a slice and its reply. |
+| [The top directory's new owner could not chmod it](bugs/bug-the-top-directorys-new-owner-could-not-chmod-it.md) | That `chown` takes two renewals, or a lease beside a dead node. Its own kernel keeps the top directory locked meanwhile. |
 | [The trash expired on a stopped farm, and early after a clock was set back](bugs/bug-the-trash-expired-while-nobody-could-use-it.md) | One small write every 5 s in each such partition. On a farm that is stopped more often than the trash's time, entries go only when room is short. |
 | [The trash gave users files that they could never reach](bugs/bug-the-trash-opened-private-files.md) | Up to 16 guards in a directory's record. Moving a directory under a policy, and listing or restoring another user's file, read the directories above, and so need their partitions. Moves before the upgrade left no guards. |
 | [The trash gave up too much, or nothing](bugs/bug-the-trash-was-weighed-wrongly.md) | A pass sorts its entries. Each deleted hard link across partitions costs it a read, and 2 ms more of rest. |
 | [`trash restore` did not follow a link to what was deleted](bugs/bug-trash-restore-stopped-at-a-symbolic-link.md) | None. |
 | [`trash set` did not return on a busy farm](bugs/bug-trash-set-never-returned.md) | Setting an unchanged policy walks the tree. One new call between servers. It still waits for other `set`s that are under way. |
+| [`trash restore` was silent about two more gaps](bugs/bug-two-more-gaps-were-restored-in-silence.md) | Deletes of links beyond the limit conflict in one directory. A scratch directory that was lately emptied on purpose is named too. |
 | [Two more ways showed a private trash](bugs/bug-two-more-ways-showed-a-private-trash.md) | Moving a directory with subdirectories to another parent reads, and waits for, the partitions above its old place, even with no trash. |
 | [Two quick renames detached mounts](bugs/bug-two-quick-renames-detached-mounts.md) | Those directories count as having mounts for 5 s, even after an unmount. The wait is bounded, so a look-up that is kept off its processor for a second can still detach them. |
+| [Write-protecting a new file over NFS narrowed its ACL](bugs/bug-write-protecting-over-nfs-narrowed-an-acl.md) | Where the mode hides rights, that `chmod` gives `EPERM`, and so can the one that ends the copy of a read-only file. |
 | [One long read took a mount far past its memory](bugs/long-read-keeps-to-the-mounts-memory.md) | One more question to a metadata server for each call that is read again. The call fails if the file is meanwhile truncated below the parts that the kernel has counted and its bytes are freed, since those parts have been overwritten by then. |
 | [One long read had parts of two writes of its own mount](bugs/one-long-read-sees-one-state-beside-a-local-writer.md) | A read of more than 1 MB that races a write on its own mount waits for a publication. |
 | [What was saved through Samba shut out the rest of the crew](bugs/open-samba-shuts-out-the-crew.md) | A new file takes its read and write bits from its directory. |

@@ -166,3 +166,22 @@ Seed 77103 of the record failed at `f52cf66`, at a load average of 140. It had 1
 Seed 77104 had three such `EIO`s, two `SIGBUS`es of SQLite on healthy mounts, and a follower that read its own mount's append in the wrong place, after a `close` on the hasty mount had failed. Seed 77105 had ten `EIO`s and one `SIGBUS`.
 
 At `f52cf66` the five cases of upgrades held. Under emulated Linux 6.1 on a busy machine, two cases held, and `render-load-gets-right-answers` and `sqlite-commits-outlast-their-node` ran out of time.
+
+## The runs of format 5
+
+A second reader has since found the last two rows above as strict as before, and so the tests that changed with format 5, but for two.
+`long-synced-write-is-whole` accepted a refusal, and was put back. `TestACopyMayNarrowTheMask…` now wants `EPERM` for the request that was the bug; `nfs-copy-of-a-read-only-file-ends` shows what that costs.
+
+| Run | At | Outcome |
+|---|---|---|
+| 839 slower cases, beside CI | `d65f177` | 818 held. `slow-disks-keep-leaders` failed, and so did a case whose fix had just been undone. 17 need another kernel. `replaced-mount-overwrites-nothing` ran out of time, and held in a second run. `many-open-files-fence-nobody` gave no verdict. |
+| `slow-disks-keep-leaders`, eight at once | `782ea23`, `a6239e2` | It failed 1 run of 4, and 4 of 4. No fix was tried, and it is now listed. We suspect the sync of the note. |
+| 17 cases under Linux 6.1 | `0fa75a3` | All held. |
+| Others under 6.1 | Earlier | `append-beside-a-follower-is-prompt` failed once, on waits of 40 s, and then gave no verdict, as at `a6239e2`. `sqlite-wal-loses-no-commit` ran out of time. `killed-write-leaves-the-offset-at-its-end` got `EIO`, and we do not know why. `render-load-gets-right-answers` was not run again. |
+| Upgrades from formats 1 to 4, and both bursts of a hundred mounts | `1fa0bdd` | All held. |
+| 1,200 new seeds of the simulation | `1fa0bdd`'s parent | None failed. |
+| The independent record, seeds 88101 to 88103 | `0fa75a3` | **All failed,** with 13, 13 and 16 `EIO`s for the users of maps after a node's death. 88101 also had [an empty frame](bugs/bug-a-killed-mounts-empty-frame-got-its-final-name.md). 88103 had one `EROFS` on the untraced mount, 7 s after its rejoin. |
+| Seeds 88104 and 88105 | `1fa0bdd` | **Both failed,** with 8 and 13 such `EIO`s. [Some of those cannot go](deaths-that-a-map-must-hear-of.md) while a map must hear of lost stores. |
+
+The slower cases were not all run again after `d65f177`. Every independent test of the fixes found new bugs, the last one too, so more are to be expected.
+Most lay in two rules that guess: whether a dead mount had finished a file, and whether a directory without trash was emptied. No independent test has tried the last two changes to the product.
