@@ -91,8 +91,8 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 		return errOvertaken
 	}
 	d.lastCommit = current
-	request.Unclosed = request.Unclosed || d.midway && d.handles > 0 && d.pin == nil && !d.hasStores
-	current.unclosed = request.Unclosed
+	request.Unclosed = request.Unclosed || d.making.mayBeNamed && !d.mayStopMaking(len(d.sent.pieces))
+	current.unclosed, d.making.named = request.Unclosed, d.making.named && request.Unclosed
 	if d.pin != nil && !request.IsConditional() {
 		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
 		request.OrIfNotEmptied = d.handles > 0 && !slices.ContainsFunc(d.pieces[:d.desertedPieces], (*piece).overwrites)
@@ -105,9 +105,7 @@ func (d *draft) committed(attr *api.Attr) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.file.learn(attr)
-	if d.saving = notSaving; d.lastCommit.unclosed {
-		d.saving = savedInPart
-	}
+	d.making.named, d.making.mayBeNamed = d.lastCommit.unclosed, d.lastCommit.unclosed
 	if d.sent.version+1 == attr.Version {
 		d.sent.version++
 	}
@@ -134,7 +132,7 @@ func (d *draft) desert() {
 
 // dropHandle notes that one of the draft's handles has been released, and reports whether any pieces are left.
 func (d *draft) dropHandle() (dirty bool) {
-	defer d.endSaving(func() bool { return d.handles == 0 })
+	defer d.stopMaking()
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	if d.handles--; d.handles == 0 && d.pin != nil {

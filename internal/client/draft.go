@@ -64,9 +64,7 @@ type draft struct {
 
 	room data.Reservation // for the tail, and for the part that is being copied; see room.go
 
-	// See unclosed.go for these.
-	saving saving
-	midway bool
+	making making // see unclosed.go
 
 	sent *publication // nil unless one is under way
 

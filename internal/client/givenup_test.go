@@ -85,7 +85,10 @@ func TestAChangeThatWasGivenUpOnAStalledLinkSparesARerunElsewhere(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			run(t, func(b bench) {
 				b.Must(b.Mounts[0].WriteFile("f", []byte("old")))
-				h, release := b.create("f", os.O_WRONLY), b.stallMetadata()
+				h := b.create("f", os.O_WRONLY)
+				b.Must(h.WriteAt(b.Context(), []byte("old"), 0)) // the first write needs the metadata servers
+				b.Must(h.Publish(b.Context()))
+				release := b.stallMetadata()
 				b.killed(func(ctx context.Context) error { return change(ctx, b, h) })
 				b.Must(b.Mounts[1].WriteFile("f", []byte("rerun")))
 				release()

@@ -38,8 +38,6 @@ type Handle struct {
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
 	metLock atomic.Bool
 	writer  writer
-	// lastWriter is the Thread whose bytes it accepted last.
-	lastWriter atomic.Uint32
 	// These say that a close has failed whose caller got the error, or did not. See closeFailed.
 	closedAloud, closedDeaf atomic.Bool
 	// owner is the name under which it takes fcntl locks of its own. See ActsAs.
@@ -76,10 +74,6 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 			h.Release()
 			return nil, err
 		}
-	}
-	if err := h.beginSaving(ctx); err != nil {
-		h.Release()
-		return nil, err
 	}
 	if flags&syscall.O_TRUNC != 0 {
 		if _, err := h.Truncate(ctx, 0); err != nil {
@@ -155,7 +149,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	f.see(&reply.Attr)
 	made = newHandle(f, under, who, flags)
 	if made.draft != nil {
-		made.draft.noteSaving()
+		made.draft.noteMaker(true)
 	}
 	return made, 0, nil
 }
@@ -249,7 +243,6 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 		h.draft.awaitWithdrawal()
 	}
 	if err == nil && !part.Mapped {
-		h.lastWriter.Store(part.Author.Thread)
 		h.draft.noteWrite()
 	}
 	if err != nil && !part.Mapped {
@@ -275,7 +268,6 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	c := h.file.client
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
-	request.Unclosed = h.draft.isSaving()
 	request.Acquire = request.Set&api.SetSize != 0 && c.willAcquire(h.flags)
 	return c.sendSetAttr(ctx, h.draft.life, who, request)
 }
@@ -291,13 +283,10 @@ func (h *Handle) Sync(ctx context.Context) error { return h.sync(ctx, false) }
 func (h *Handle) SyncWrite(ctx context.Context) error { return h.sync(ctx, true) }
 
 func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
-	err := h.publish(ctx, false)
+	err := h.publish(ctx, (*file).finish, (*draft).finish)
 	if err != nil && (ofWrite || h.flags&syscall.O_DSYNC != 0) && h.draft != nil {
 		h.draft.desert()
 		h.told(ctx)
-	}
-	if err == nil && h.draft != nil {
-		h.draft.confirmSaved(ctx, savingBegun)
 	}
 	counts := forAll
 	if ofWrite {
@@ -311,13 +300,15 @@ func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
 }
 
 // Publish is Sync without its report of earlier losses, and without its word that the file is whole.
-func (h *Handle) Publish(ctx context.Context) error { return h.publish(ctx, true) }
+func (h *Handle) Publish(ctx context.Context) error {
+	return h.publish(ctx, (*file).flush, (*draft).flush)
+}
 
-func (h *Handle) publish(ctx context.Context, midway bool) error {
+func (h *Handle) publish(ctx context.Context, ofReader func(*file, context.Context) error, ofWriter func(*draft, context.Context) error) error {
 	if h.draft == nil {
-		return h.file.flushAs(ctx, midway)
+		return ofReader(h.file, ctx)
 	}
-	err := h.draft.flushAs(ctx, midway)
+	err := ofWriter(h.draft, ctx)
 	if err != nil {
 		h.told(ctx)
 		h.outlastStores(ctx)
@@ -333,26 +324,18 @@ func (h *Handle) Flush(ctx context.Context) error {
 
 // FlushFor is Flush for a caller that may never get the error, as when it is exiting. A loss is then kept for the next Sync.
 func (h *Handle) FlushFor(ctx context.Context, closer func() Closer) error {
-	return h.flush(ctx, closer, false)
-}
-
-// FlushCopy is FlushFor for a descriptor that is known not to be the last of its open file.
-func (h *Handle) FlushCopy(ctx context.Context, closer func() Closer) error {
-	return h.flush(ctx, closer, true)
-}
-
-func (h *Handle) flush(ctx context.Context, closer func() Closer, midway bool) error {
 	if h.draft == nil {
 		return nil
 	}
 	if h.file.dirty() {
 		h.draft.life.delegations.ReturnUnlent(h.Inode())
 	}
-	err := h.draft.flushAs(ctx, midway)
+	publish := h.draft.finish
+	if !h.wrote.Load() { // a shell closes a copy of its descriptor before it writes, so this is left to the release
+		publish = h.draft.flush
+	}
+	err := publish(ctx)
 	if err == nil {
-		if !midway {
-			h.draft.confirmSaved(ctx, savedInPart) // a shell closes a copy of its descriptor before it writes
-		}
 		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
 	}

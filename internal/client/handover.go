@@ -46,7 +46,7 @@ func (f *file) mappedDraft() *draft {
 func (l *locker) publish(ctx context.Context, keepsLocks bool) error {
 	d := l.file.mappedDraft()
 	if l.withholds.Store(l.file.storesInKernel.Load()); d == nil {
-		return l.file.flushAs(ctx, true)
+		return l.file.flush(ctx)
 	}
 	inOrder := func() error {
 		if err := d.publishAnnounced(); err != nil {

@@ -58,16 +58,9 @@ type Closer int
 const (
 	// Listens is a caller of close(2).
 	Listens Closer = iota
-	// GoesOn gets no error, as in dup2(2), an exec or an exit with status 0.
+	// GoesOn gets no error, as in dup2(2), an exec or an exit.
 	GoesOn
-	// Fails gets none either, but is ending with a failure.
-	Fails
-	// Inherits gets none either, but is only a descendant of the writer, whose own close decides.
-	Inherits
 )
-
-// LastWriter returns the Thread whose bytes the handle accepted last, or 0.
-func (h *Handle) LastWriter() uint32 { return h.lastWriter.Load() }
 
 // closeFailed must come before the close returns, since its caller's next step may be on another node.
 //
@@ -81,9 +74,7 @@ func (h *Handle) closeFailed(ctx context.Context, by Closer) {
 	if fence := h.draft.life.ended(); fence != nil {
 		_ = h.draft.abandon(fence) // which is about to happen anyway
 	}
-	h.draft.reviseLoss(ctx, func(l *loss) {
-		l.mark.misled = l.mark.misled || by == GoesOn && slices.Contains(l.unheard, h.writer)
-	})
+	h.draft.reviseLoss(ctx, func(*loss) {}) // which waits for its mark
 }
 
 // CheckComplete fails if the file is incomplete.

@@ -122,8 +122,8 @@ func TestAWritersErrorExcusesNoOtherWritersLoss(t *testing.T) {
 	}
 }
 
-func TestAFencedMountReportsTheLossOfAWriterThatGoesOn(t *testing.T) {
-	for closer, want := range map[client.Closer]syscall.Errno{client.Listens: 0, client.Fails: 0, client.GoesOn: syscall.EIO} {
+func TestAFencedMountsFileIsRefusedOneName(t *testing.T) {
+	for closer, want := range map[client.Closer]syscall.Errno{client.Listens: syscall.EIO, client.GoesOn: syscall.EIO} {
 		run(t, func(b bench) {
 			ctx, h := b.Context(), b.create("f", os.O_WRONLY)
 			b.Must(h.WriteAt(ctx, []byte("lost"), 0))

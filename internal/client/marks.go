@@ -9,7 +9,6 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lease"
-	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 // markPatience is how long a call that has failed already waits for a mark. The servers may be the reason why it failed.
@@ -22,23 +21,21 @@ type mark struct {
 	inode  paddock.Inode
 	// deserted says that the writer had gone before the loss, so a later version is a successor's.
 	deserted bool
-	// misled says that a writer has gone on without an error. A fenced mount reports no other loss, since its tasks are run again elsewhere.
-	misled bool
 
 	sent     markState
 	sending  context.Context // ends when that is stored, or is slow to be
 	answered chan struct{}
 }
 
-type markState struct{ stands, lasting, outlastsFence bool }
+type markState struct{ stands, lasting bool }
 
 func (m *mark) isSending() bool { return m.sending != nil && m.sending.Err() == nil }
 
 // share begins to tell the servers what has become of the loss, after all that they were told before. It needs losses.mu.
 func (l *loss) share() {
 	m, state := l.mark, markState{}
-	if l.stands() && (m.misled || m.sent.stands || m.lease.Context().Err() == nil) {
-		state = markState{true, !l.isTold() && !m.deserted, m.misled}
+	if l.stands() && (m.sent.stands || m.lease.Context().Err() == nil) {
+		state = markState{true, !l.isTold() && !m.deserted}
 	}
 	if state == m.sent {
 		return
@@ -57,15 +54,7 @@ func (l *loss) share() {
 			case <-m.client.ctx.Done():
 			}
 		}
-		m.send(request, state.outlastsFence || !state.stands)
+		// It fails only with the epoch, or the file.
+		_, _ = changeWithin(m.lease.Context(), m.client, m.lease, Caller{}, m.inode.Partition(), api.SetIncomplete, &request)
 	})
-}
-
-// send tries for as long as the epoch lasts, or the mount. A refusal means that the file is gone.
-func (m *mark) send(request api.SetIncompleteRequest, outlastsFence bool) {
-	c, p, live := m.client, m.inode.Partition(), m.lease.Context()
-	_, err := changeWithin(live, c, m.lease, Caller{}, p, api.SetIncomplete, new(request))
-	if request.AfterFence = err != nil && live.Err() != nil; request.AfterFence && outlastsFence {
-		_, _ = route.Call(c.ctx, c.router, p, api.SetIncomplete, &request)
-	}
 }

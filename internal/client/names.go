@@ -99,7 +99,7 @@ func (c *Client) Rename(ctx context.Context, who Caller, request api.RenameReque
 // writes are published first, or they would later undo the size, time or mode that it sets.
 func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrRequest) (api.Attr, error) {
 	if f := c.files.find(request.Inode); f != nil {
-		if err := f.flushAs(ctx, true); err != nil {
+		if err := f.flush(ctx); err != nil {
 			return api.Attr{}, err
 		}
 	}
@@ -113,7 +113,7 @@ func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 // Publish publishes what this mount has written to the inode, if it can before ctx ends. A failure is for the file's writers.
 func (c *Client) Publish(ctx context.Context, inode paddock.Inode) {
 	if f := c.files.find(inode); f != nil {
-		_ = f.flushAs(ctx, true)
+		_ = f.flush(ctx)
 	}
 }
 

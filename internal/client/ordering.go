@@ -81,7 +81,7 @@ func (c *Client) PublishWhole(ctx context.Context, inode paddock.Inode) error {
 	if f == nil {
 		return c.CheckComplete(ctx, inode)
 	}
-	if err := f.flushAs(ctx, true); err != nil {
+	if err := f.flush(ctx); err != nil {
 		return err
 	}
 	return cmp.Or(f.unreportedLoss(), c.CheckComplete(ctx, inode))

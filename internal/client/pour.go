@@ -47,7 +47,7 @@ func (h *Handle) Pour(ctx context.Context, p Pouring) (end uint64, err error) {
 	ctx, cancel := f.client.whileMoving(ctx)
 	defer cancel()
 	// Writes that were refused are gone, and the error is for their writers.
-	if err := f.flushAs(ctx, true); err != nil && f.hasPiece(func(*piece) bool { return true }) {
+	if err := f.flush(ctx); err != nil && f.hasPiece(func(*piece) bool { return true }) {
 		return 0, err
 	}
 	stored := map[uint64]plan{}

@@ -20,13 +20,9 @@ const (
 )
 
 // flush returns once every call that had returned is published.
-func (d *draft) flush(ctx context.Context) error { return d.flushAs(ctx, false) }
-
-// flushAs is flush, and says whether the writers go on.
-func (d *draft) flushAs(ctx context.Context, midway bool) error {
+func (d *draft) flush(ctx context.Context) error {
 	d.file.mu.Lock()
 	clean, err := len(d.pieces) == 0, d.failure()
-	d.midway = midway
 	d.file.mu.Unlock()
 	if !clean && err == nil {
 		err = d.await(ctx, d.publish)
@@ -56,7 +52,6 @@ func (d *draft) publishLate() { d.file.client.spawn(d.publishUnasked) }
 
 // publishUnasked publishes with nobody to tell of a failure, and sets the timer for whatever is left.
 func (d *draft) publishUnasked() {
-	d.goesOn()
 	_ = d.publish() // the draft remembers a failure, for its handles
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()

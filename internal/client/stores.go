@@ -46,7 +46,6 @@ func (d *draft) keepStores() bool {
 // so it is no waiter. Nor does it sit out an outage while it fits, since an msync(2) could then never give up.
 func (d *draft) awaitThinning(ctx context.Context, part *Part) error {
 	if !part.Mapped {
-		d.goesOn()
 		return d.await(ctx, d.publishCut)
 	}
 	done := make(chan error, 1)

@@ -40,6 +40,8 @@ type Part struct {
 	Exposed, Spread bool
 	// Counted marks a part before which its call may end if there is no room, since the caller is then given a short count that is true.
 	Counted bool
+	// Synced marks a part whose call returns only once it is published.
+	Synced bool
 
 	writer writer
 }
@@ -78,6 +80,14 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	}
 	if err := d.dropPrivileges(ctx, &part); err != nil {
 		return err
+	}
+	if !part.Mapped && !part.Synced {
+		defer d.endMaking()
+		if err := d.beginMaking(ctx); err != nil && ctx.Err() != nil {
+			return d.abandon(err) // as for any interrupted write, so that none of its process's lands later
+		} else if err != nil {
+			return d.refuse(ctx, &part, err)
+		}
 	}
 	return d.accept(ctx, part)
 }

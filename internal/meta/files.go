@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -127,7 +126,12 @@ func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error)
 	if err := f.exists(r.Inode.Partition()); err != nil {
 		return nil, err
 	}
-	return grow(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.Link(r) })
+	return pastMakers(ctx, f, func(heard []paddock.Epoch) (*api.Attr, error) {
+		return grow(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
+			c.Heard = heard
+			return c.Link(r)
+		})
+	})
 }
 
 func (f *files) remove(ctx context.Context, r *api.RemoveRequest) (*api.Affected, error) {
@@ -138,16 +142,12 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 	if err := f.exists(r.ToDir.Partition()); err != nil {
 		return nil, err
 	}
-	for {
-		affected, err := alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Rename(r) })
-		file, unclosed := errors.AsType[namespace.UnclosedError](err)
-		if !unclosed {
-			return affected, err
-		}
-		if err := f.hearMaker(ctx, file); err != nil {
-			return nil, err
-		}
-	}
+	return pastMakers(ctx, f, func(heard []paddock.Epoch) (*api.Affected, error) {
+		return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) {
+			c.Heard = heard
+			return c.Rename(r)
+		})
+	})
 }
 
 func (f *files) setAttr(ctx context.Context, r *api.SetAttrRequest) (*api.Attr, error) {
@@ -181,25 +181,10 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 }
 
 func (f *files) setIncomplete(ctx context.Context, r *api.SetIncompleteRequest) (*wire.Empty, error) {
-	if r.AfterFence {
-		return &wire.Empty{}, f.reportLoss(ctx, r)
+	if r.AfterFence { // from an earlier release
+		return nil, paddock.ErrFenced
 	}
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetIncomplete(r) })
-}
-
-// reportLoss takes a fenced mount's word for what it has dropped. That changes no name, byte or attribute.
-func (f *files) reportLoss(ctx context.Context, r *api.SetIncompleteRequest) error {
-	peer, home := wire.PeerOf(ctx), r.Inode.Partition()
-	if peer.ReadOnly {
-		return syscall.EROFS
-	}
-	if err := f.admit(ctx, home, api.CallID{Epoch: r.Loss.Epoch}); err != nil {
-		return err
-	}
-	r.Loss.Lasting = false // it has no say about what a successor writes
-	return f.store.Update(ctx, home, func(tx kv.Tx) error {
-		return (&namespace.Call{Tx: tx, Squashed: peer.SquashRoot}).SetIncomplete(r)
-	})
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {

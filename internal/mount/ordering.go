@@ -10,7 +10,6 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A new name must not overtake the bytes that were written before it. Otherwise a file that is renamed
@@ -75,17 +74,9 @@ func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
 }
 
 // closer is for a close that fails. An exit, an exec and dup2(2) also close descriptors, and return no error for that.
-func (r *request) closer(writer proc.Thread) client.Closer {
-	t := r.thread()
-	switch {
-	case t.IsExecuting():
-	case t.IsIn(unix.SYS_CLOSE):
+func (r *request) closer() client.Closer {
+	if t := r.thread(); !t.IsExecuting() && t.IsIn(unix.SYS_CLOSE) {
 		return client.Listens
-	case t.IsFailing():
-		return client.Fails
-	}
-	if t.DescendsFrom(writer) {
-		return client.Inherits
 	}
 	return client.GoesOn
 }

@@ -22,7 +22,7 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	if err := file.mayChangeBytes(c.Tx, r.ID.Epoch); err != nil {
 		return nil, err
 	}
-	if err := c.markWritten(file, r.ID.Epoch); err != nil {
+	if err := c.markWritten(file); err != nil {
 		return nil, err
 	}
 	end := r.Offset + r.Length

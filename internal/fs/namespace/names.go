@@ -103,6 +103,9 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p), c.checkComplete(n)); err != nil {
 		return nil, err
 	}
+	if err := c.checkClosed(n, r.ID.Epoch); err != nil {
+		return nil, err
+	}
 	c.attach(p, n)
 	c.saveNames(n)
 	c.stamp(p.dir)

@@ -52,6 +52,8 @@ var ErrUnfinished = errors.New("more steps remain")
 
 // A Call is one attempt at one request. Its methods are the rules.
 type Call struct {
+	// Heard has the makers that are known to have lived since the call came.
+	Heard  []paddock.Epoch
 	Tx     kv.Tx
 	Caller api.Caller
 	// Squashed says that the call came with a credential that may not act as root.

@@ -32,7 +32,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if !c.meetsCondition(file, r) {
 		return nil, api.ErrChanged
 	}
-	if err := c.markWritten(file, r.ID.Epoch); err != nil {
+	if err := c.markWritten(file); err != nil {
 		return nil, err
 	}
 	budget := extentsPerPublication
@@ -44,10 +44,8 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if r.IfNoSliver && budget < extentsPerPublication && file.hasSliverBeside(c.Tx, r.Writes) {
 		return nil, api.ErrSliver
 	}
-	if r.Unclosed {
-		file.Maker = r.ID.Epoch
-	} else if len(r.Writes) > 0 {
-		file.Maker = 0
+	if len(r.Writes) > 0 {
+		file.setMaker(c.Tx, r.ID.Epoch, r.Unclosed)
 	}
 	if r.Release {
 		file.Writer = 0
@@ -121,7 +119,7 @@ func (c *Call) checkPiece(w *api.Write) error {
 
 // markWritten does to a file's record what every change to its bytes does, unless the caller's credential forbids the change.
 // If an earlier change has left a Cut, it takes a step of that instead, and returns ErrUnfinished.
-func (c *Call) markWritten(file node, by paddock.Epoch) (err error) {
+func (c *Call) markWritten(file node) (err error) {
 	if c.Squashed {
 		if err := access.WriteSquashed(file.attr()); err != nil {
 			return err
@@ -132,7 +130,6 @@ func (c *Call) markWritten(file node, by paddock.Epoch) (err error) {
 		return c.pauseAt(file, c.Cursor)
 	}
 	file.Version++
-	file.forgetMakersBeside(by)
 	file.Mtime, file.Ctime = c.Now, c.Now
 	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)
 	return err

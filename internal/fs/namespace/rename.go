@@ -68,7 +68,7 @@ func (c *Call) move(from, to place, source node, r *api.RenameRequest) (*api.Aff
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkClosed(source, 0, r.ID.Epoch); err != nil {
+	if err := c.checkClosed(source, r.ID.Epoch); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)
@@ -88,7 +88,7 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkClosed(source, target.Size, r.ID.Epoch); err != nil {
+	if err := c.checkClosed(source, r.ID.Epoch); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)
@@ -110,7 +110,7 @@ func (c *Call) exchange(from, to place, source, target node, caller paddock.Epoc
 	); err != nil {
 		return nil, err
 	}
-	if err := firstOf(c.checkClosed(source, target.Size, caller), c.checkClosed(target, source.Size, caller)); err != nil {
+	if err := firstOf(c.checkClosed(source, caller), c.checkClosed(target, caller)); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)

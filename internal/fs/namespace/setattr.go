@@ -66,11 +66,8 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 		return err
 	}
 	old := *n.Inode
-	if err := c.markWritten(n, r.ID.Epoch); err != nil {
+	if err := c.markWritten(n); err != nil {
 		return err
-	}
-	if r.Unclosed {
-		n.Maker = r.ID.Epoch
 	}
 	if r.Acquire {
 		n.Writer, n.WriterUnmapped = r.ID.Epoch, n.WriterUnmapped || n.Writer != r.ID.Epoch
@@ -78,6 +75,7 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	}
 	if r.Size == 0 {
 		n.EmptiedAt = n.Version
+		n.forgetMakersBeside(r.ID.Epoch)
 		if kept := c.truncateIntoTrash(n, &old); kept {
 			return nil
 		}

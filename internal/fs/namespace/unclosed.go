@@ -10,35 +10,33 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
-// A mount that is killed or cut off cannot mark the files whose writes it lost. So a file that is being written names its Maker
-// until that has closed or synced it. If the maker is fenced first, the file may lack bytes.
+// A mount that is killed or cut off cannot mark the files whose writes it lost. So a file names its makers: the epochs that
+// may hold writes which they have accepted and not published. If one is fenced, the file may lack bytes. See client/unclosed.go.
 
-// An UnclosedError says that a rename must wait to hear whether the maker of its file still lives.
+// An UnclosedError says that a rename or a link must wait to hear whether these makers of its file still live.
 type UnclosedError struct {
-	Inode paddock.Inode
-	Maker paddock.Epoch
+	Inode  paddock.Inode
+	Makers []paddock.Epoch
 }
 
-func (UnclosedError) Error() string { return "the file's maker has yet to close it" }
+func (UnclosedError) Error() string { return "the file's makers have yet to close it" }
 
-// checkClosed keeps such a file from replacing one that has bytes, and from any rename if it is empty and its maker has been fenced.
-// It is refused once, since it may be whole.
-func (c *Call) checkClosed(source node, replacedBytes uint64, caller paddock.Epoch) error {
-	for _, maker := range source.makers() {
-		if maker == caller || replacedBytes == 0 && source.Size > 0 {
-			continue
-		}
-		if !StandingOf(c.Tx, source.id.Partition(), maker).Fenced {
-			if replacedBytes == 0 {
-				continue
-			}
-			return UnclosedError{source.id, maker}
-		}
-		source.forgetMakersBeside(caller)
-		source.save(c.Tx)
+// checkClosed refuses a new name to a file whose maker has been fenced. It does so once, since the file may be whole.
+func (c *Call) checkClosed(file node, caller paddock.Epoch) error {
+	if live := slices.DeleteFunc(file.makers(), file.isFenced(c.Tx)); len(live) < len(file.makers()) {
+		file.setMakers(live)
+		file.save(c.Tx)
 		return Notice{syscall.EIO}
 	}
+	unheard := slices.DeleteFunc(file.makers(), func(e paddock.Epoch) bool { return e == caller || slices.Contains(c.Heard, e) })
+	if len(unheard) > 0 {
+		return UnclosedError{file.id, unheard}
+	}
 	return nil
+}
+
+func (n node) isFenced(tx kv.Tx) func(paddock.Epoch) bool {
+	return func(e paddock.Epoch) bool { return StandingOf(tx, n.id.Partition(), e).Fenced }
 }
 
 // makers returns a list that the caller may change.
@@ -56,35 +54,36 @@ func (n node) setMakers(makers []paddock.Epoch) {
 	}
 }
 
-func (n node) hasMaker(epoch paddock.Epoch) bool { return slices.Contains(n.makers(), epoch) }
+// setMaker reports whether it has changed the record.
+func (n node) setMaker(tx kv.Tx, epoch paddock.Epoch, is bool) (changed bool) {
+	makers := n.makers()
+	switch {
+	case slices.Contains(makers, epoch) == is:
+		return false
+	case !is:
+		makers = slices.DeleteFunc(makers, func(e paddock.Epoch) bool { return e == epoch })
+	default:
+		if at := slices.IndexFunc(makers, n.isFenced(tx)); at >= 0 { // one that is fenced speaks for all
+			makers = append(makers[:at+1], slices.DeleteFunc(makers[at+1:], n.isFenced(tx))...)
+		}
+		makers = append(makers, epoch)
+	}
+	n.setMakers(makers)
+	return true
+}
 
+// forgetMakersBeside is for the epoch that empties the file, which then lacks nothing that others wrote before.
 func (n node) forgetMakersBeside(epoch paddock.Epoch) {
 	n.setMakers(slices.DeleteFunc(n.makers(), func(e paddock.Epoch) bool { return e != epoch }))
 }
 
 // SetUnclosed makes the caller one of the file's makers, if it may write the file, or ends that.
 func (c *Call) SetUnclosed(r *api.SetUnclosedRequest) {
-	if !r.Unclosed {
-		ForgetMaker(c.Tx, r.Inode, r.ID.Epoch)
-		return
-	}
 	file, err := loadFile(c.Tx, r.Inode)
-	if err != nil || file.hasMaker(r.ID.Epoch) || c.Squashed && access.WriteSquashed(file.attr()) != nil {
+	if err != nil || r.Unclosed && c.Squashed && access.WriteSquashed(file.attr()) != nil {
 		return
 	}
-	makers := file.makers()
-	isFenced := func(e paddock.Epoch) bool { return StandingOf(c.Tx, r.Inode.Partition(), e).Fenced }
-	if at := slices.IndexFunc(makers, isFenced); at >= 0 { // one that is fenced speaks for all
-		makers = append(makers[:at+1], slices.DeleteFunc(makers[at+1:], isFenced)...)
-	}
-	file.setMakers(append(makers, r.ID.Epoch))
-	file.save(c.Tx)
-}
-
-// ForgetMaker leaves it to a maker that has not been fenced to mark the file, should it lose writes.
-func ForgetMaker(tx kv.Tx, inode paddock.Inode, maker paddock.Epoch) {
-	if file, err := loadFile(tx, inode); err == nil && file.hasMaker(maker) && !StandingOf(tx, inode.Partition(), maker).Fenced {
-		file.setMakers(slices.DeleteFunc(file.makers(), func(e paddock.Epoch) bool { return e == maker }))
-		file.save(tx)
+	if file.setMaker(c.Tx, r.ID.Epoch, r.Unclosed) {
+		file.save(c.Tx)
 	}
 }

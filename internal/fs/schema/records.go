@@ -57,7 +57,7 @@ type Inode struct {
 	HandedOver bool
 	// WriterUnmapped says that the Writer has no map, though the file is Mapped.
 	WriterUnmapped bool
-	// Maker has begun to write the file, and has neither closed nor synced it. Otherwise it is 0.
+	// Maker may hold writes to the file that it has accepted and not published. Otherwise it is 0.
 	Maker paddock.Epoch
 	// WasLinked says that it has lost one name while it had another, so a new name need not be an old one renamed.
 	WasLinked bool
@@ -66,7 +66,7 @@ type Inode struct {
 	// Withheld says that an unlock has left stores for the Writer to publish, or, if the file is Torn, to lose.
 	Withheld bool
 	Turns    Turns
-	// LaterMakers are like Maker, and opened the file while it had one. Its bytes have not changed since.
+	// LaterMakers are the other makers, if there are several.
 	LaterMakers []paddock.Epoch
 }
 

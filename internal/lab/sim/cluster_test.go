@@ -104,13 +104,13 @@ func (c *Cluster) expect(m *Mount, names ...string) {
 	}
 }
 
-// beginWriting leaves a file open, with contentOf(name) synced.
+// beginWriting leaves a file open, with contentOf(name) published.
 func (c *Cluster) beginWriting(m *Mount, name string) history.File {
 	c.Helper()
 	f, err := m.Open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	c.Must(err)
 	c.Must(f.Write(contentOf(name), 0))
-	c.Must(f.Sync())
+	time.Sleep(3 * time.Second) // after a sync, the next write would first need the metadata servers
 	return f
 }
 

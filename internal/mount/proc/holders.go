@@ -68,12 +68,6 @@ func (d Descriptor) IsSetAside(originals []Descriptor) bool {
 	return len(originals) > 0 && flags&unix.O_CLOEXEC != 0
 }
 
-// HasFewDescriptors reports whether the process is seen to have had no more than a shell has.
-func (p Process) HasFewDescriptors() bool {
-	slots, err := strconv.Atoi(field(Thread(p.PID).read("status"), "FDSize"))
-	return err == nil && slots <= 256
-}
-
 // Copy gives the calling thread a descriptor of the same open file.
 func (d Descriptor) Copy() (int, error) {
 	process, err := unix.PidfdOpen(d.pid, 0)

@@ -22,13 +22,6 @@ func Find(pid uint32) Process {
 	return Process{pid, Thread(pid).statField(startTime)}
 }
 
-// IsFailing reports whether the thread is seen to be ending by a signal, or with a status other than 0.
-// Of one that this user may not trace, only a signal that was sent to its process is seen.
-func (t Thread) IsFailing() bool {
-	const exitCode = 49
-	return t.statField(exitCode) != 0 || fatalToProcess(t.read("status")) != 0
-}
-
 // statField counts from the one after the name, which may have spaces. It returns 0 if there is none to be seen.
 func (t Thread) statField(index int) uint64 {
 	text := t.read("stat")
