@@ -22,9 +22,6 @@ const longPollHold = time.Second
 // lastGrantPause ends a held mount's wait for the grant of a file's record, at which it looks at growing intervals.
 const lastGrantPause = time.Second
 
-// OpenToAcquire is a flag for a writer that will acquire the file, so that its create or truncation brings the delegation.
-const OpenToAcquire = 1 << 29
-
 // OnDelegationRecall names a function that is told, once and in a goroutine of its own, that an acquired delegation is wanted back.
 // It must see to it that the kernel drops the file's pages, and that Return is then called. If lost is
 // set, the delegation has gone with its epoch, and needs no Return. The function may run just before Acquire returns.
@@ -85,7 +82,7 @@ func (c *Client) Delegation(inode paddock.Inode) delegation.Mode {
 // willAcquire reports whether a file that is opened with these flags should bring its delegation along.
 // One that is only written has no pages, so it needs none, and nobody waits for its mount if that dies.
 func (c *Client) willAcquire(flags int) bool {
-	return (flags&syscall.O_ACCMODE == syscall.O_RDWR || flags&OpenToAcquire != 0) && c.recallDelegation.Load() != nil
+	return flags&syscall.O_ACCMODE == syscall.O_RDWR && c.recallDelegation.Load() != nil
 }
 
 // noteVersion must be called when a file is seen to have changed.

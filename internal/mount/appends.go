@@ -59,16 +59,6 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 	return cmp.Or(f.record.Extend(r.ctx), err)
 }
 
-// keeping runs a change that holds the file's lock. If its caller cannot be traced, the size that it leaves stays true for that one's next calls.
-func (fs *filesystem) keeping(r *request, change func() error) error {
-	if !fs.client.Writes(r.inode) || fs.threads.MayTrace(r.thread()) {
-		return change()
-	}
-	file := fs.inodes.Use(r.inode)
-	defer file.Done()
-	return file.Keep(r.ctx, true, change)
-}
-
 // syncsThroughPages reports whether a file that is being opened is better written through the kernel's pages.
 //
 // Only a cached write that must be synced is followed by an FSYNC, which marks its end exactly. But it changes the pages before it asks.

@@ -95,18 +95,7 @@ func (fs *filesystem) followsFeigned(r *request) bool {
 
 // endFeigned answers that change of nothing. The kernel announces no truncation after the allocation or write that follows, so it must have the true size.
 func (fs *filesystem) endFeigned(r *request) (attr api.Attr, err error) {
-	answer := func() (err error) {
-		attr, err = fs.change(r, r.inode, vfs.Change{}, func() (api.Attr, error) { return fs.latestAttr(r.inode) })
-		return err
-	}
-	if fs.threads.MayTrace(r.thread()) { // a ring's worker
-		err = answer()
-		return attr, err
-	}
-	file := fs.inodes.Use(r.inode)
-	defer file.Done()
-	err = file.KeepUntilWrite(r.ctx, answer)
-	return attr, err
+	return fs.change(r, r.inode, vfs.Change{}, func() (api.Attr, error) { return fs.latestAttr(r.inode) })
 }
 
 // mayBeRollback is for a truncation through an open file. Ask before the kernel is given another size.

@@ -2,13 +2,11 @@ package mount
 
 import (
 	"errors"
-	"os"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
@@ -20,14 +18,6 @@ import (
 // The mount tells these apart by following the caller's path itself.
 //
 // An older kernel drops a name whose look-up is refused, with whatever is mounted on it. So there the step before that look-up is refused.
-
-// checkSquashing refuses a mount that serves a squashed root, and could not tell its access(2) from its stat(2).
-func checkSquashing(c *client.Client) error {
-	if c.SquashesRoot() && os.Geteuid() == 0 && !proc.Self().Has(unix.CAP_SYS_PTRACE) {
-		return errors.New("a mount that squashes root needs CAP_SYS_PTRACE, or access(2) would allow root what the servers refuse: give it that capability")
-	}
-	return nil
-}
 
 // checkSquashedAccess leaves alone a request that an overlay makes as its mounter, for another user's call.
 func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {

@@ -1,12 +1,10 @@
 package fusedev
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"strings"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -18,7 +16,6 @@ var mountFlags = map[string]uintptr{
 }
 
 // attach mounts a new FUSE connection, and returns its descriptor. It asks for syncs unless NoSyncs is set already.
-// If it cannot have them, the mount is made with the option sync, so that they find nothing left to do.
 func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
 	words := append([]string{fmt.Sprintf("max_read=%d", maxReadBytes)}, options.Options...)
 	if options.AllowOther {
@@ -31,12 +28,11 @@ func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, 
 			}
 			return fd, nil
 		}
-		words = append(words, "sync")
+		if !slices.Contains(words, "ro") {
+			return 0, fmt.Errorf("a writable mount must hear of syncfs, and needs %w", d.NoSyncs)
+		}
 	}
-	if os.Geteuid() == 0 {
-		return attachAsRoot(mountpoint, options.FsName, options.Name, words)
-	}
-	return attachThroughHelper(mountpoint, append(words, "fsname="+options.FsName, "subtype="+options.Name))
+	return attachAsRoot(mountpoint, options.FsName, options.Name, words)
 }
 
 func attachAsRoot(mountpoint, source, name string, words []string) (int, error) {
@@ -58,32 +54,4 @@ func attachAsRoot(mountpoint, source, name string, words []string) (int, error) 
 		return 0, err
 	}
 	return fd, nil
-}
-
-// attachThroughHelper has the setuid fusermount3 do it, and pass the descriptor back over a socket.
-func attachThroughHelper(mountpoint string, words []string) (int, error) {
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return 0, err
-	}
-	defer unix.Close(pair[0])
-	theirs := os.NewFile(uintptr(pair[1]), "fusermount3")
-	helper := exec.Command("fusermount3", "-o", strings.Join(words, ","), "--", mountpoint)
-	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
-	output, err := helper.CombinedOutput()
-	theirs.Close()
-	if err != nil {
-		return 0, fmt.Errorf("%w: %s", err, bytes.TrimSpace(output))
-	}
-	control := make([]byte, unix.CmsgSpace(4))
-	_, n, _, _, err := unix.Recvmsg(pair[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
-	if err != nil {
-		return 0, err
-	}
-	if messages, err := unix.ParseSocketControlMessage(control[:n]); err == nil && len(messages) == 1 {
-		if fds, err := unix.ParseUnixRights(&messages[0]); err == nil && len(fds) == 1 {
-			return fds[0], nil
-		}
-	}
-	return 0, fmt.Errorf("fusermount3 passed no descriptor")
 }

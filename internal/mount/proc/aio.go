@@ -3,17 +3,10 @@ package proc
 import (
 	"encoding/binary"
 	"fmt"
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
 )
-
-// AnyoneUsesAIO reports whether any process on the machine may be in io_submit(2). It needs no right to trace them.
-func AnyoneUsesAIO() bool {
-	slots, _ := os.ReadFile("/proc/sys/fs/aio-nr")
-	return string(slots) != "0\n"
-}
 
 // An iocb is the start of one request of io_submit(2), on a little-endian machine.
 type iocb struct {

@@ -156,7 +156,6 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 			return err
 		}
 	}
-	kept := f.isKept()
 	length, n := uint64(len(w.Data)), forChange
 	wanted := w.Ordered || w.Unfinished || f.paged || w.Cached && f.readers > 0
 	if (w.Begun || w.Cached && f.holdsUpDrop() || !wanted) && (f.held != delegation.Exclusive || f.closed) {
@@ -186,11 +185,6 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 			return err
 		}
 		f.writer, f.unfinished, f.copierFinds = w.Thread, w.Unfinished, max(f.least, end)
-		if kept && f.keptUntilWrite {
-			f.keptUntil, f.keptForWrite = time.Time{}, false
-		} else if kept {
-			f.keptUntil, f.keptForWrite = time.Now().Add(keptFor), false
-		}
 		f.unlanded, f.most = &reply{thread: w.Thread, size: end, answered: true, isWrite: true}, max(f.most, end)
 		if f.readers == 0 {
 			f.least = max(f.least, end)
@@ -246,7 +240,7 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 		}
 		r.size, r.answered, r.answeredAt = size, true, time.Now()
 		if c.Resizes {
-			f.keptUntil, f.former = time.Time{}, nil
+			f.former = nil
 		}
 		f.mayHave(size)
 		return nil

@@ -150,10 +150,7 @@ func (f *File) Rest() {
 func (f *File) Flush() {
 	f.mu.Lock()
 	defer f.unlock()
-	if !f.keptForWrite {
-		f.keptUntil = time.Time{}
-	}
-	if f.held != delegation.None && !f.recalled && !f.paged && !f.unfinished && !f.isKept() && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
+	if f.held != delegation.None && !f.recalled && !f.paged && !f.unfinished && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
 		f.release()
 	}
 }
@@ -172,7 +169,7 @@ func (f *File) recall() {
 }
 
 func (f *File) isQuiet() bool {
-	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock() && !f.isKept()
+	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock()
 }
 
 // needsLock reports whether a reply may be on its way, a write half done, or a truncation about to hold up write-backs.

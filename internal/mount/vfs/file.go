@@ -45,10 +45,6 @@ type File struct {
 	grants uint64 // counts the delegations; see handback.go
 
 	// See keeping.go.
-	keepers        int
-	keptUntil      time.Time
-	keptForWrite   bool // none has come yet; a shell closes a duplicate before its first
-	keptUntilWrite bool
 
 	// busy keeps loads out while the bytes, the size or the pages are being changed.
 	busy bool

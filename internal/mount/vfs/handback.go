@@ -33,5 +33,5 @@ func (f *File) HandBack(ctx context.Context, locked bool) {
 }
 
 func (f *File) isWorthHandingBack() bool {
-	return f.held == delegation.Exclusive && f.storable && len(f.pages) <= maxHandedBack && !f.isKept()
+	return f.held == delegation.Exclusive && f.storable && len(f.pages) <= maxHandedBack
 }

@@ -25,7 +25,6 @@ func (f *File) giveBack() {
 	defer letGo()
 	lock := &inodeLock{ctx: ctx}
 	go f.sweepWhileLost(ctx)
-	f.outlastKeeping()
 	slots := f.table.recalls[f.storable]
 	f.unlocked(func() { slots <- struct{}{} })
 	defer func() { <-slots }()
@@ -68,7 +67,7 @@ func (f *File) standIn(ctx context.Context) error {
 		return nil
 	}
 	f.land()
-	f.standsIn, f.keptUntil = true, time.Time{}
+	f.standsIn = true
 	defer func() { f.standsIn = false }()
 	return f.await(ctx, func() bool { return !f.standsIn })
 }

@@ -181,8 +181,6 @@ func (w *world) do(ctx context.Context, words []string) {
 			w.say("written")
 			return nil
 		})
-	case "keep":
-		err = w.file.Keep(ctx, true, func() error { return nil })
 	case "copier": // a descriptor that writes through the pages
 		w.file.ExpectCopies(vfs.Quirks{ClearsGaps: words[1] == "clears", ShowsUnfilled: words[1] == "shows"})
 	case "fsync":
