@@ -24,7 +24,10 @@ type syncedCall struct {
 	write   proc.VectoredWrite
 	arrived uint64 // of its bytes; 0 between calls
 	taken   uint64 // into the draft
-	givenUp bool   // while it was being published, so the kernel has not moved the offset at all
+	seeks   bool   // the call goes by the open file's offset
+	mending atomic.Bool
+	seeking sync.Mutex // keeps one mender from undoing the writes that follow another
+	givenUp bool       // while it was being published, so the kernel has not moved the offset at all
 }
 
 // A partID tells a part from those of other calls.
@@ -67,6 +70,7 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 			s.write = r.thread().VectoredWrite(call, uint64(r.inode), part.Offset, part.Append)
 		}
 		s.next, s.arrived, s.taken, s.givenUp = id, 0, 0, false
+		s.seeks = !call.NamesOffset() && !part.Append
 	}
 	from, length := s.arrived, uint64(len(part.Data))
 	s.arrived, s.next.offset = from+length, s.next.offset+length
@@ -133,7 +137,35 @@ func (f *openFile) takeFetched(r *request, part client.Part) error {
 	return err
 }
 
-// mendOffset is for a close, as by a process that was killed in a call which was fetched whole. The kernel has moved the open file's
+// checkOffset refuses a write that the kernel has put inside a killed call, by an offset that counts only the parts which it sent.
+// The refusal leaves that offset alone, so it can be mended before the caller tries again.
+func (fs *filesystem) checkOffset(r *request, f *openFile, call proc.Call, part *client.Part) error {
+	s := &f.synced
+	s.mu.Lock()
+	next, left, lags := s.next, s.left(), s.seeks && s.arrived > 0 && s.taken > s.arrived
+	s.mu.Unlock()
+	if !lags || part.Append || part.Offset != left || call.NamesOffset() || !fs.countHasMoved(next.thread, next.serial) && r.thread() == next.thread {
+		return nil
+	}
+	if !s.mending.Swap(true) {
+		go func() {
+			defer s.mending.Store(false)
+			fs.mendOffset(f)
+		}()
+	}
+	time.Sleep(time.Millisecond) // the caller holds the offset's lock, which goes to the mender next
+	return syscall.EINTR
+}
+
+// left returns where the kernel has left the open file's offset. It needs mu.
+func (s *syncedCall) left() uint64 {
+	if s.givenUp {
+		return s.next.offset - s.arrived
+	}
+	return s.next.offset
+}
+
+// mendOffset is for that, and for a close, as by a process that was killed in a call which was fetched whole. The kernel has moved the open file's
 // offset only by the parts that it sent, so whoever shares that would write into the middle of the call.
 func (fs *filesystem) mendOffset(f *openFile) {
 	s := &f.synced
@@ -141,10 +173,7 @@ func (fs *filesystem) mendOffset(f *openFile) {
 		return
 	}
 	next, unsent := s.next, s.taken-min(s.taken, s.arrived)
-	underWay, left := s.arrived > 0, next.offset
-	if s.givenUp {
-		left -= s.arrived
-	}
+	underWay, left := s.arrived > 0, s.left()
 	s.mu.Unlock()
 	if !underWay || unsent == 0 || !fs.countHasMoved(next.thread, next.serial) {
 		return
@@ -157,6 +186,8 @@ func (fs *filesystem) mendOffset(f *openFile) {
 			if handle != f.Handle {
 				return
 			}
+			s.seeking.Lock()
+			defer s.seeking.Unlock()
 			if at, err := unix.Seek(fd, 0, unix.SEEK_CUR); err == nil && uint64(at) == left {
 				_, _ = unix.Seek(fd, int64(next.offset+unsent), unix.SEEK_SET) // the kernel let the call reach that far
 			}
