@@ -44,6 +44,8 @@ int main(int, char **argv) {
 	for (long at = 0; at < CALLS * RECORD && !part; at += RECORD) {
 		int written = call_io_uring((struct io_uring_sqe){
 			.opcode = IORING_OP_WRITEV, .fd = fd, .addr = (long)buffers, .len = count, .off = at, .rw_flags = by_flag ? RWF_DSYNC : 0});
+		if (written < 0 && (by_flag || strstr(how, "late")))
+			verdict(size_there() != at, "the write was refused, and the file has %ld bytes of it", size_there() - at);
 		must(written == RECORD);
 	}
 	verdict(part, "another node saw %ld bytes beyond the last whole write", part);

@@ -62,11 +62,7 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 // syncsThroughPages reports whether a file that is being opened is better written through the kernel's pages.
 //
 // Only a cached write that must be synced is followed by an FSYNC, which marks its end exactly. But it changes the pages before it asks.
-// So it is only for a writer whose calls may not show in /proc (see syncedCall), and for a file that no other descriptor can store to.
+// So it is only for a writer whose calls may not show in /proc. A wrong guess costs an error, and no data: see syncedCall.
 func (fs *filesystem) syncsThroughPages(r *request, f *openFile, flags uint32) bool {
-	synced := f.syncs || fs.device.NoSyncs != nil && !f.stores // those that write beside their own maps are too many; see vfs.Write.Abandon
-	if flags&syscall.O_ACCMODE == syscall.O_RDONLY || !synced || f.OthersMayStore() {
-		return false
-	}
-	return !fs.seesOpener(r) || flags&syscall.O_APPEND == 0 && r.thread().HasRings()
+	return flags&syscall.O_ACCMODE != syscall.O_RDONLY && f.syncs && (!fs.seesOpener(r) || r.thread().HasRings())
 }

@@ -4,7 +4,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
@@ -40,9 +39,6 @@ func (f *openFile) takeCopy(thread proc.Thread) copyCall {
 // followCopy returns what is left of the part's copy, if it belongs to one. If /proc does not show that call, it sets the part's.
 func (fs *filesystem) followCopy(r *request, f *openFile, call proc.Call, part *client.Part) (rest copyCall, goesOn bool) {
 	c := f.takeCopy(r.thread())
-	if fs.device.NoSyncs != nil && call.Number == unix.SYS_SENDFILE && (c.serial != part.Call.Serial || c.end == 0) {
-		c = copyCall{serial: part.Call.Serial, next: part.Offset, end: part.Offset + r.thread().SendfileLength(call)}
-	}
 	if c.end == 0 || c.next != part.Offset || call.Number >= 0 && !call.IsCopy() {
 		return c, false
 	}

@@ -25,8 +25,6 @@ type request struct {
 	fs     *filesystem
 	// hidesFlags marks a write whose call may have flags that cannot be seen.
 	hidesFlags bool
-	// mayGoOn marks a write that is published by itself, though more of its call may follow.
-	mayGoOn bool
 }
 
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {

@@ -16,8 +16,8 @@ import (
 //
 // No FSYNC follows it, and if one part fails the kernel reports the earlier ones as written. So no part may be answered before it
 // is published, and yet the call must be published whole. Its first part therefore fetches the rest from the caller's memory,
-// and the later ones have nothing left to do. Where that memory cannot be read, each part is published by itself,
-// under a delegation that keeps other nodes' writes from coming between them.
+// and the later ones have nothing left to do. Where that memory cannot be found, as with io_uring, a part that
+// may have others behind it is refused, before any of its call has been taken.
 type syncedCall struct {
 	mu      sync.Mutex
 	next    partID
@@ -76,8 +76,12 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 	s.arrived, s.next.offset = from+length, s.next.offset+length
 	if s.taken < s.arrived {
 		part.Data, part.Offset = part.Data[s.taken-from:], part.Offset+s.taken-from
+		if synced && part.Call != nil && s.write.Length() == 0 {
+			s.arrived = 0
+			return syscall.EOPNOTSUPP
+		}
 		if synced {
-			r.mayGoOn, part.Call = part.Call != nil && s.write.Length() == 0, nil
+			part.Call = nil
 		}
 		if s.write.Length() > s.arrived {
 			err = fs.takeRest(r, f, part)

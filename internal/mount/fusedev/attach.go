@@ -1,7 +1,6 @@
 package fusedev
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -23,9 +22,6 @@ func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, 
 	}
 	if d.NoSyncs == nil {
 		if fd, d.NoSyncs = d.attachWithSyncs(mountpoint, options.FsName, options.Name, words); d.NoSyncs == nil {
-			if d.tripwire != nil {
-				d.NoSyncs = errors.New("that needs Linux 6.18 or later")
-			}
 			return fd, nil
 		}
 		if !slices.Contains(words, "ro") {

@@ -71,7 +71,7 @@ func (d *Device) attachWithSyncs(mountpoint, source, name string, words []string
 			wire, err = d.layTripwire(loop)
 			return err
 		})
-		words = append(slices.Clone(words), "sync", fmt.Sprint("blksize=", os.Getpagesize()))
+		words = append(slices.Clone(words), fmt.Sprint("blksize=", os.Getpagesize()))
 	}
 	if err != nil {
 		return 0, fmt.Errorf("a loop device: %w", err)

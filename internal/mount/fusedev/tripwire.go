@@ -31,7 +31,7 @@ type tripwire struct {
 	armed            atomic.Int64 // how often
 }
 
-// OnSync names the function whose outcome syncfs(2) waits for, though NoSyncs is set. It fails if the mount cannot hear of that at all.
+// OnSync names the function whose outcome syncfs(2) waits for before Linux 6.18. It fails if the mount cannot hear of that at all.
 func (d *Device) OnSync(publish func() error) error {
 	if d.tripwire == nil {
 		return d.NoSyncs
