@@ -42,7 +42,7 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 			if err := fs.checkTaken(r, &found.Attr, flags); err != nil {
 				return nil, err
 			}
-			if found.Size == 0 && r.thread().MayBeSandboxed() {
+			if found.Size == 0 {
 				flags &^= syscall.O_TRUNC // whatever it has by now was written after this open found it
 			}
 			return fs.client.Open(r.ctx, r.caller, found.Inode, flags)
@@ -74,7 +74,7 @@ func (fs *filesystem) checkTaken(r *request, found *api.Attr, flags int) error {
 	if r.caller.UID == 0 && !r.thread().Has(unix.CAP_DAC_OVERRIDE) { // to the servers, user 0 has every capability
 		return syscall.ESTALE
 	}
-	if flags&syscall.O_TRUNC != 0 && found.Size > 0 && r.thread().MayBeSandboxed() {
+	if flags&syscall.O_TRUNC != 0 && found.Size > 0 {
 		return syscall.ESTALE
 	}
 	if found.UID == r.caller.UID {

@@ -47,16 +47,3 @@ func outerIDs(idMap []byte) (ranges []api.IDRange) {
 	}
 	return ranges
 }
-
-// MayBeSandboxed reports whether a security module confines the thread, or it has given up new privileges,
-// as it must before it restricts itself by Landlock without any.
-func (t Thread) MayBeSandboxed() bool {
-	return field(t.read("status"), "NoNewPrivs") == "1" || confines(t.read("attr/current")) || confines(t.read("attr/apparmor/current"))
-}
-
-// confines is true of any label that is not known to leave a thread free.
-func confines(label []byte) bool {
-	text := strings.TrimRight(string(label), "\x00\n")
-	return text != "" && text != "unconfined" && text != "kernel" && !strings.Contains(text, ":unconfined_r:unconfined_t:") &&
-		!strings.Contains(text, ":system_r:unconfined_service_t:")
-}
