@@ -64,22 +64,8 @@ func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	if e.Gone = k.Missing(inode, pages); !k.mapsDirectFiles && !k.hidesUnfilled.Load() {
 		e.Gone = slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool { return k.hasPage(inode, index) })
 	}
-	left := slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool {
-		_, gone := slices.BinarySearch(e.Gone, index)
-		return gone
-	})
-	e.Reading = len(left) > 0 && (slices.ContainsFunc(all, proc.Maps.AreReadInto) || slices.ContainsFunc(all, proc.Maps.MayBeReadIntoUnseen) && k.anyPinned(file, left))
+	e.Reading = len(e.Gone) < len(pages) // nothing shows whether a read holds those that are left
 	return e
-}
-
-// anyPinned reports whether any of the pages, which the kernel would not reclaim, is in no mapper's page tables. Then something else holds it.
-func (k *evicter) anyPinned(file proc.File, pages []uint64) bool {
-	for process := range k.mappers.Range {
-		if maps, has := proc.MapsOf(process.(proc.Thread), file); has {
-			pages = maps.Absent(pages)
-		}
-	}
-	return slices.ContainsFunc(pages, func(index uint64) bool { return k.hasPage(paddock.Inode(file.Inode), index) })
 }
 
 func (k *evicter) hasPage(inode paddock.Inode, index uint64) bool {

@@ -1,7 +1,6 @@
 package proc
 
 import (
-	"encoding/binary"
 	"os"
 	"slices"
 	"strconv"
@@ -65,29 +64,6 @@ func (ms Maps) AreReadInto() bool {
 		}
 	}
 	return false
-}
-
-// MayBeReadIntoUnseen reports whether the process can have a read under way that no thread of it waits in.
-func (ms Maps) MayBeReadIntoUnseen() bool { return ms.process.HasRings() }
-
-// Absent deletes from the file's pages those that the process has in its page tables.
-func (ms Maps) Absent(pages []uint64) []uint64 {
-	const entryBytes, present = 8, 1 << 63
-	table, err := os.Open(ms.process.path("pagemap"))
-	if err != nil {
-		return pages
-	}
-	defer table.Close()
-	pageBytes := uint64(os.Getpagesize())
-	return slices.DeleteFunc(pages, func(index uint64) bool {
-		return slices.ContainsFunc(ms.ranges, func(m sharedMap) bool {
-			var entry [entryBytes]byte
-			if offset := index * pageBytes; m.offset <= offset && offset-m.offset < m.to-m.from {
-				_, _ = table.ReadAt(entry[:], int64((m.from+offset-m.offset)/pageBytes*entryBytes)) // fails only if it has ended
-			}
-			return binary.NativeEndian.Uint64(entry[:])&present != 0
-		})
-	})
 }
 
 func (ms Maps) shareDeviceWith(descriptor uint64) bool {
