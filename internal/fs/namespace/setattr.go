@@ -111,7 +111,6 @@ func (c *Call) setTimes(n node, r *api.SetAttrRequest) {
 		return
 	}
 	if n.IsDir() {
-		c.rememberUnkept(n)
 		// While this key exists, it is the directory's mtime.
 		c.Tx.Delete(schema.ChangeTimeKey(n.id))
 	}

@@ -49,6 +49,9 @@ func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 		}
 	}
 	if expires == c.Now {
+		if cause == schema.Removed {
+			c.Tx.MaxTime(schema.UnkeptKey(p.dir.id), c.Now)
+		}
 		return
 	}
 	if !n.unlinked() && len(n.TrashState().Links) >= maxTrashLinks {
@@ -75,23 +78,9 @@ func (c *Call) noteUnkept(dir node, expires int64) {
 	}
 }
 
-// emptiedUnkept returns when a directory is last known to have been emptied with its trash off. An empty one's last change was a delete.
+// emptiedUnkept returns when something was last deleted from a directory whose trash was off.
 func (c *Call) emptiedUnkept(dir node) int64 {
-	state := dir.TrashState()
-	if state.Keep > 0 || dir.hasEntries(c.Tx) {
-		return state.UnkeptEmptiedAt
-	}
-	return max(kv.Counter(c.Tx.Get(schema.ChangeTimeKey(dir.id))), state.UnkeptChangeAt, state.UnkeptEmptiedAt)
-}
-
-// rememberUnkept keeps for emptiedUnkept what setting a directory's mtime is about to erase.
-func (c *Call) rememberUnkept(dir node) {
-	if dir.TrashState().Keep > 0 {
-		return
-	}
-	if changed := kv.Peek(c.Tx, schema.ChangeTimeKey(dir.id)); kv.IsCounter(changed) {
-		dir.trashState().UnkeptChangeAt = kv.Counter(changed)
-	}
+	return max(kv.Counter(kv.Peek(c.Tx, schema.UnkeptKey(dir.id))), dir.TrashState().UnkeptEmptiedAt)
 }
 
 func (n node) noteThinned(through, missedUntil int64) {

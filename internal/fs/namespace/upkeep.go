@@ -37,6 +37,7 @@ func Free(tx kv.Tx, id paddock.Inode) (done bool) {
 func (n node) erase(tx kv.Tx) {
 	if n.IsDir() {
 		tx.Delete(schema.ChangeTimeKey(n.id))
+		tx.Delete(schema.UnkeptKey(n.id))
 	}
 	for _, key := range n.xattrKeys(tx) {
 		tx.Delete(key)

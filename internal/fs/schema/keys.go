@@ -57,6 +57,7 @@ const (
 	Entries         Table = 'e'
 	ChangeTimes     Table = 't'
 	Subdirectories  Table = 'n'
+	UnkeptDeletes   Table = 'q'
 	Extents         Table = 'x'
 	Xattrs          Table = 'a'
 	FileLocks       Table = 'l'
@@ -145,6 +146,9 @@ func EntryKey(dir paddock.Inode, name string) kv.Key {
 func ChangeTimeKey(dir paddock.Inode) kv.Key {
 	return ChangeTimes.key(dir.Partition(), "", uint64(dir))
 }
+
+// UnkeptKey names the time of the last delete from dir that no trash kept. Like ChangeTimeKey, it is written blindly.
+func UnkeptKey(dir paddock.Inode) kv.Key { return UnkeptDeletes.key(dir.Partition(), "", uint64(dir)) }
 
 // SubdirectoriesKey names the count of dir's subdirectories.
 func SubdirectoriesKey(dir paddock.Inode) kv.Key {

@@ -25,6 +25,7 @@ var forms = [256]form{
 	schema.Inodes:          {1, false, nil},
 	schema.Entries:         {1, true, nil},
 	schema.ChangeTimes:     {1, false, kv.IsCounter},
+	schema.UnkeptDeletes:   {1, false, kv.IsCounter},
 	schema.Subdirectories:  {1, false, kv.IsCounter},
 	schema.Extents:         {2, false, nil},
 	schema.Xattrs:          {1, true, decodes[schema.Xattr]},
@@ -54,7 +55,7 @@ var forms = [256]form{
 
 // nodeTables are keyed by inode first. The ledger is every other table but the reverse map.
 var (
-	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.Subdirectories,
+	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
 	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.TrashPolicies, schema.Counters,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
@@ -84,7 +85,7 @@ func wellFormed(k kv.Key) bool {
 			return false
 		}
 		fallthrough
-	case schema.Inodes, schema.ChangeTimes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes, schema.TrashPolicies, schema.IncompleteFiles:
+	case schema.Inodes, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes, schema.TrashPolicies, schema.IncompleteFiles:
 		return inodeOf(k) != 0 && inodeOf(k).Partition() == k.Partition()
 	}
 	return true
