@@ -12,3 +12,8 @@ func (c *Client) LostLocks() map[paddock.Inode]bool {
 	}
 	return lost
 }
+
+// HasLostLock reports whether the file is one of those.
+func (c *Client) HasLostLock(inode paddock.Inode) bool {
+	return len(c.lockers.matching(inode, (*locker).isLost)) > 0
+}

@@ -266,8 +266,8 @@ func expectNoLoadsUntil(t *testing.T, release func(c *clustertest.Cluster, endHo
 	endHolder := sync.OnceFunc(func() { must(t, errors.Join(input.Close(), holder.Wait())) })
 	defer endHolder()
 	release(c, endHolder)
-	if got := sent(t, bystander); got != "BBBB" {
-		t.Errorf("in the end a bystander got %q", got)
+	if got := sent(t, open(t, c.Mount(1), "db", os.O_RDONLY)); got != "BBBB" {
+		t.Errorf("in the end a new open got %q", got)
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 )
 
 func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uint64) (int, error) {
+	if f.retired.Load() {
+		return 0, errRetired
+	}
 	defer fs.loads.Add(-1)
 	if fs.loads.Add(1) > maxLoads && len(into) > syscall.Getpagesize() && !r.thread().AwaitsAnswer() {
 		return 0, syscall.EAGAIN

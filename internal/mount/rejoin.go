@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,8 +125,7 @@ func (fs *filesystem) drain(ctx context.Context) error {
 	_ = fs.device.Drain(draining, isDir) // fails only if it is cut short
 	census.Suspect(others)
 	fs.takers.noteFence()
-	fs.divertSplices(ctx)
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), fs.retireLostFiles(ctx))
 }
 
 // inOldCall reports whether a request is part of a system call that began before the last rejoin.

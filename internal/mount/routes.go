@@ -66,8 +66,8 @@ func (fs *filesystem) heldRoot() *fuse.Attr {
 	return root
 }
 
-func openByHandle(inode paddock.Inode, flags int) (int, error) {
-	const generation = 0
+func (fs *filesystem) openByHandle(inode paddock.Inode, flags int) (int, error) {
+	generation := uint32(fs.generation(inode))
 	handle := binary.NativeEndian.AppendUint32(nil, uint32(inode>>32))
 	handle = binary.NativeEndian.AppendUint32(handle, uint32(inode))
 	handle = binary.NativeEndian.AppendUint32(handle, generation)

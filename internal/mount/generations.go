@@ -1,0 +1,45 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/paddockfs/paddock"
+)
+
+// The kernel gives a file's pages to whoever has it open, and does not ask. So a task that has lost a lock
+// must not share them with the tasks that follow a rejoin. Those get the file under a new generation, for which the kernel
+// makes a second inode. It then fails every call on the first by itself.
+
+var errRetired = fmt.Errorf("the file was opened before a fence that took a lock on it: %w", paddock.ErrFenced)
+
+// retireLostFiles must come between a fence and the rejoin.
+func (fs *filesystem) retireLostFiles(ctx context.Context) error {
+	for inode := range fs.client.LostLocks() {
+		var readers []*openFile
+		for _, f := range fs.files.all() {
+			if f.reads && f.Inode() == inode && !f.retired.Swap(true) {
+				readers = append(readers, f)
+			}
+		}
+		if len(readers) == 0 {
+			continue
+		}
+		file := fs.inodes.Use(inode)
+		err := file.Drop(ctx)
+		if file.Done(); err != nil {
+			for _, f := range readers {
+				f.retired.Store(false)
+			}
+			return err
+		}
+		fs.generations.Store(inode, fs.generation(inode)+1)
+	}
+	return nil
+}
+
+func (fs *filesystem) generation(inode paddock.Inode) uint64 {
+	found, _ := fs.generations.Load(inode)
+	generation, _ := found.(uint64)
+	return generation
+}
