@@ -22,7 +22,6 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 	for {
 		handle, err := fs.client.Create(r.ctx, maker, r.inode, name, mode, flags|syscall.O_EXCL)
 		if err == nil {
-			fs.noteCreated(r, handle.LastAttr())
 			fs.retries.made.Add(r.thread(), handle.Inode())
 		}
 		if flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {

@@ -3,7 +3,6 @@ package mount
 import (
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -27,8 +26,6 @@ const nfsThreads = 512
 
 // A gateway remembers what that server is in the middle of.
 type gateway struct {
-	// copied has the files that it made, and that have had no chmod yet, with when it last wrote each.
-	copied *lru.Cache[paddock.Inode, time.Time]
 	// listed has the entries that each thread of root's was last given.
 	listed *lru.Cache[proc.Thread, listedPart]
 	// examined has the file that each thread of root's has opened since its last look-up.
@@ -36,10 +33,9 @@ type gateway struct {
 }
 
 func newGateway() gateway {
-	copied, _ := lru.New[paddock.Inode, time.Time](recentFiles) // fails only for a size below 1
 	listed, _ := lru.New[proc.Thread, listedPart](nfsThreads)
 	examined, _ := lru.New[proc.Thread, paddock.Inode](nfsThreads)
-	return gateway{copied, listed, examined}
+	return gateway{listed, examined}
 }
 
 // foldACL is for a reply to a request for attributes. One that names a handle is for a read or a seek.
@@ -53,28 +49,6 @@ func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, ou
 
 // isNFSServers reports whether that server asks as root, for a user whom it does not name.
 func (r *request) isNFSServers() bool { return r.caller.UID == 0 && r.thread().Program() == nfsServer }
-
-// copyPause is the longest gap between that server's calls while it makes one file.
-const copyPause = 5 * time.Second
-
-// noteCreated lets a file that is copied over NFS be given its mode afterwards, as it could have been by the create.
-func (fs *filesystem) noteCreated(r *request, attr api.Attr) {
-	if shown, _ := access.Folded(&attr); shown != attr.Mode && r.thread().Program() == nfsServer {
-		fs.gateway.copied.Add(attr.Inode, time.Now())
-	}
-}
-
-// isCopying reports whether that server was still making the request's file when the request came.
-func (g gateway) isCopying(r *request) bool {
-	last, made := g.copied.Peek(r.inode)
-	return made && r.ctx.began.Sub(last) < copyPause
-}
-
-func (g gateway) noteWritten(r *request) {
-	if g.isCopying(r) && r.thread().Program() == nfsServer {
-		g.copied.Add(r.inode, time.Now())
-	}
-}
 
 // unfold is for a change of attributes, which may have been made from those that foldACL showed.
 func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
@@ -99,8 +73,7 @@ func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
 	if change.Set&api.SetMode == 0 {
 		return nil
 	}
-	defer fs.gateway.copied.Remove(r.inode)
-	return access.ChmodFolded(&attr, change.Mode, fs.gateway.isCopying(r))
+	return access.ChmodFolded(&attr, change.Mode, false)
 }
 
 func (g gateway) noteLookup(r *request) {
