@@ -3,6 +3,7 @@ package paddock_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,16 +32,27 @@ func casesToRun(t *testing.T) (names []string, notice string) {
 
 func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 	names, notice := casesToRun(t)
-	accountedFor := slices.Concat(names, strings.Fields(notice),
-		[]string{"README.md", "check", "expected-failures", "impossible", "lib.sh", "on-kernel", "programs", "quick", "run-all"})
-	entries, err := os.ReadDir("cases")
+	accountedFor := slices.Concat(names, strings.Fields(notice))
+	paths, err := filepath.Glob("cases/*/*")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, entry := range entries {
-		if !slices.Contains(accountedFor, entry.Name()) {
-			t.Errorf("cases/%s is neither run nor said to be left out", entry.Name())
+	seen := map[string]string{}
+	for _, path := range paths {
+		name := filepath.Base(path)
+		switch {
+		case strings.HasPrefix(path, "cases/programs/"):
+			continue
+		case seen[name] != "":
+			t.Errorf("%s has the name of %s", path, seen[name])
+		case !slices.Contains(accountedFor, name):
+			t.Errorf("%s is neither run nor said to be left out", path)
 		}
+		seen[name] = path
+	}
+	scripts, err := filepath.Glob("cases/*-*-*")
+	if err != nil || len(scripts) > 0 {
+		t.Errorf("%v belong in the folder of an area (%v)", scripts, err)
 	}
 }
 

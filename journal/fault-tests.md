@@ -1,7 +1,7 @@
 # Fault tests that failed or were changed since `f7c9a75`
 
 An earlier body of work on these bugs failed CI twice and was lost, with its logs. Its second failure (status 2 after 461 s, naming no test) cannot be explained
-now. [The fuzzer's race](bugs/bug-fuzzing-failed-at-random.md) would fit it. Its fixes were written again, and its test under Linux 6.1 does not exist here.
+now. [The fuzzer's race](bugs/writes/bug-fuzzing-failed-at-random.md) would fit it. Its fixes were written again, and its test under Linux 6.1 does not exist here.
 
 ## Failed
 
@@ -10,48 +10,48 @@ now. [The fuzzer's race](bugs/bug-fuzzing-failed-at-random.md) would fit it. Its
 | `TestPublicationHeldInTheNetworkUntilAfterTheFence…` | The first cancelling on the wire cut short a call that was about to be refused. | A call has a second to finish. |
 | `TestUnmountingInTheMiddleOfAWrite…`, twice | Two new ways to publish part of a write. | Both fixed: `a18323b`, `cbb79c9`. |
 | `TestAFenceTakesALockAndItsHolderCannotWriteOn` | An unlock under an ended epoch left its holder barred. | Fixed in `65fb6b4`. |
-| `TestDamagedReplicaIsRebuiltFromTheOthers`, 4% of runs | [A restarted server seemed well too soon.](bugs/bug-restarted-server-seemed-well-before-its-log-was-checked.md) | Fixed in `ab30fd9`. |
+| `TestDamagedReplicaIsRebuiltFromTheOthers`, 4% of runs | [A restarted server seemed well too soon.](bugs/store/bug-restarted-server-seemed-well-before-its-log-was-checked.md) | Fixed in `ab30fd9`. |
 | Two tortures in `make test` at `4b05b96`, and one by hand, at a load of 300 on 32 cores | The main job took 136 and 177 s to make its inputs, and was killed. On a quieter machine that took 2.8 s, and 2.3 at `f7c9a75`. | Nothing. We take it for starvation, and have not proved that. |
 | The same two at `2034c30`, at a load of 100 | No leader was elected, and changes waited for slow witnesses. | That matches the slow elections fixed in `bedfac1`. |
 | The same two at `eb273d4`, with other clusters running and a load of 100 | Both had been judged and had a clean fsck, and were killed half a minute later, at the 270 s that a command gets. Under the race detector one torture keeps 14 cores busy, and two take over 100 s on an idle machine, at `f7c9a75` too. The fixes add work for its disks. A hang after the fsck is not excluded. | Nothing: **the system was not made faster, and these two can fail on a busy machine.** By themselves the five took 139 s. Running them apart was tried, and undone when a second reader found it less strict. |
 | Torture seed 635540526, at a load of 270 | A mount took 24 s to rejoin. | The drain was shortened in `3480a0c`. The seed has held since, which does not prove the cause. |
 | The case `trial-restore-spares-the-original`, once | Its copy did not come up in 30 s, on a busy machine and before `bedfac1`. | Nothing. The cause is not known. |
-| The same two at `3ee4259`, on a machine that ran nothing but `make test` | Their disks and links are served by the torture's own process, which waited ten times as long for a processor as it ran. [Witnessing](bugs/bug-witnessing-overloaded-slow-disks.md) had added to its work. | That was made cheaper. An option that makes the race detector cheaper was tried too, and undone when a second reader found that it gave every test more slack. |
-| Torture seed 513727967 at `3ee4259`, at a load of 230 | Probably [slow reads held up a rejoin](bugs/bug-a-slow-read-held-up-a-rejoin.md). | Fixed. |
-| `TestAStoppedMountLeavesTheKernelNoAttributes`, once | [The fix that it tests was incomplete.](bugs/bug-a-forced-unmount-left-attributes-in-the-kernel.md) | Fixed. |
-| `TestVisitorsNeedNoLockOfTheRoot`, once | [A deadlock, once the kernel has shed its names.](bugs/bug-a-forgotten-name-deadlocked-futimens.md) | Fixed. |
+| The same two at `3ee4259`, on a machine that ran nothing but `make test` | Their disks and links are served by the torture's own process, which waited ten times as long for a processor as it ran. [Witnessing](bugs/store/bug-witnessing-overloaded-slow-disks.md) had added to its work. | That was made cheaper. An option that makes the race detector cheaper was tried too, and undone when a second reader found that it gave every test more slack. |
+| Torture seed 513727967 at `3ee4259`, at a load of 230 | Probably [slow reads held up a rejoin](bugs/fences/bug-a-slow-read-held-up-a-rejoin.md). | Fixed. |
+| `TestAStoppedMountLeavesTheKernelNoAttributes`, once | [The fix that it tests was incomplete.](bugs/mounts/bug-a-forced-unmount-left-attributes-in-the-kernel.md) | Fixed. |
+| `TestVisitorsNeedNoLockOfTheRoot`, once | [A deadlock, once the kernel has shed its names.](bugs/names/bug-a-forgotten-name-deadlocked-futimens.md) | Fixed. |
 | `TestSmallPiecesGoWhereTheDiskIsWrittenAlready`, 15 runs of 600 | The test depended on the scheduler. | Replaced; see below. |
 | `TestAFullDeviceIsCompacted` | A data race in the first form of a fix for full disks. | Fixed in `d42eb6e`. |
-| `TestARunningClusterIsTortured…` in CI at `db9921b`, seed 42871541 | [A busy mount took minutes to rejoin.](bugs/bug-a-busy-mount-took-minutes-to-rejoin.md) That is also the likeliest cause of seeds 513727967 and 635540526, whose fixes were then too narrow. | Fixed. |
+| `TestARunningClusterIsTortured…` in CI at `db9921b`, seed 42871541 | [A busy mount took minutes to rejoin.](bugs/fences/bug-a-busy-mount-took-minutes-to-rejoin.md) That is also the likeliest cause of seeds 513727967 and 635540526, whose fixes were then too narrow. | Fixed. |
 | That seed by hand, on five processors shared with a load of 250 | Deleting every file took over its three minutes. No call was stuck: the one under way was fresh, and 41 entries were left, which took 7 ms each after a restart. We take it for starvation of the torture's own process. | Nothing. |
-| `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | [Fixed.](bugs/bug-populate-printed-its-retries.md) |
+| `TestPopulateDoesNotCountFiles…` in CI at `e5d04e3` | A block server was slow, and `bench populate` logged its retry of a write above the one line of its own error. | [Fixed.](bugs/mounts/bug-populate-printed-its-retries.md) |
 | `TestPausedMountDoesNotAlsoWinTheRename…`, once in about 170 runs | Its message was not kept. `SIGSTOP` stops nothing until the thread that gets it has had a processor. With that thread starved, the mount that should have been paused won the rename in 1 run of 6. | The test was wrong; see below. Starved in the same way, it held in 8 runs of 8. |
 | `TestARealPrometheus…` and torture seed 477670708, at a load of 200, without loop devices | Both clusters stood still for the same 20 s, so probably the machine did. Not confirmed. | The first asked only once for a metric; see below. Nothing for the second. |
-| An independent record of calls, in all six seeds at `dc2caac` to `5a664f3` | Two mounts stored to the same bytes of a map without a lock, and the result mixed them. [Stores are now merged by the byte.](../cases/store-of-what-a-stale-map-shows-survives) | Nothing: it is a known issue. |
+| An independent record of calls, in all six seeds at `dc2caac` to `5a664f3` | Two mounts stored to the same bytes of a map without a lock, and the result mixed them. [Stores are now merged by the byte.](../cases/maps/store-of-what-a-stale-map-shows-survives) | Nothing: it is a known issue. |
 | `internal/mount` by hand, with `-timeout 270s` | One test got `ENOTCONN` at 268 s, when its cluster is taken down ahead of that limit. | Nothing. |
-| The case `fenced-mapping-changes-nothing` at `5a664f3` | [A lost lock killed new tasks.](bugs/bug-a-lost-lock-killed-new-tasks.md) | Fixed. |
-| `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Either [`status` gave up on slow servers](bugs/bug-status-took-slow-servers-for-down.md), or it [passed on a leader's doubt after a hiccup](bugs/bug-a-hiccup-left-servers-catching-up.md). | Both are fixed. |
-| `TestTransactionsAreStrictlySerializableUnderFaults` in CI at `903f0f1` | It hung: [a write stopped virtual time](bugs/bug-a-write-stopped-virtual-time.md). | Fixed. |
+| The case `fenced-mapping-changes-nothing` at `5a664f3` | [A lost lock killed new tasks.](bugs/fences/bug-a-lost-lock-killed-new-tasks.md) | Fixed. |
+| `TestANewClusterIsWellAsSoonAsItIsUp` in CI at `98e4ab7`, with 500 threads waiting for a processor | Either [`status` gave up on slow servers](bugs/store/bug-status-took-slow-servers-for-down.md), or it [passed on a leader's doubt after a hiccup](bugs/blocks/bug-a-hiccup-left-servers-catching-up.md). | Both are fixed. |
+| `TestTransactionsAreStrictlySerializableUnderFaults` in CI at `903f0f1` | It hung: [a write stopped virtual time](bugs/writes/bug-a-write-stopped-virtual-time.md). | Fixed. |
 | `TestReclaimingSurvivesAPowerCutAtAnyStep` in CI at `903f0f1`, and in 5 runs of 60 by hand | Its helper read rows from a server that had just handed its partition over, and took "not the leader" for a failure. | The helper was wrong; see `Tamper` below. |
-| An independent record of calls, in 2 seeds of 12 at `903f0f1` | In one, a killed `writev` left a torn record, [probably as documented](bugs/bug-a-killed-writev-was-torn.md), and a rename on a mount in its own PID namespace gave `ESTALE`. The other was a fault of the recorder. | Nothing. |
-| The same, in 4 seeds of 16 at `b3b1eff` to `b04d9da` | One had [a false `EIO`](bugs/bug-a-loss-in-another-file-failed-a-slow-read.md). One had a torn log, probably `whole-rwf-sync-append-own-pid-ns`, and its load now avoids that call. In the other two, the checker lacked a documented rule, and the layout could not survive its faults. | The first was fixed, and the second is a known issue. |
-| `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 | [An open was taken for a rename.](bugs/bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. It then held 150 times of 150. |
-| The case `busy-bearer-keeps-its-mounts`, 1 run of 12 | [The directory moved while its mounts were sought.](bugs/bug-a-moving-bearer-was-taken-for-none.md) | Fixed. |
-| The case `store-beside-a-chmod-spares-appends`, 3 runs of 17 at `0af93b4` | Not traced. The first form of [its fix](bugs/bug-a-chmod-cleared-another-nodes-append.md) still let a reply raise a size that the kernel had been told and had not taken. | A visitor now raises the size first. |
-| Seed 38 of the simulation's `rollbacks`, in CI at `551c6c7` | [Two moves refused each other in step.](bugs/bug-two-moves-refused-each-other-in-step.md) | Fixed. |
+| An independent record of calls, in 2 seeds of 12 at `903f0f1` | In one, a killed `writev` left a torn record, [probably as documented](bugs/writes/bug-a-killed-writev-was-torn.md), and a rename on a mount in its own PID namespace gave `ESTALE`. The other was a fault of the recorder. | Nothing. |
+| The same, in 4 seeds of 16 at `b3b1eff` to `b04d9da` | One had [a false `EIO`](bugs/reads/bug-a-loss-in-another-file-failed-a-slow-read.md). One had a torn log, probably `whole-rwf-sync-append-own-pid-ns`, and its load now avoids that call. In the other two, the checker lacked a documented rule, and the layout could not survive its faults. | The first was fixed, and the second is a known issue. |
+| `TestAFileOpensInAnotherPIDNamespaceBesideLookUps…`, 4 runs of 122 | [An open was taken for a rename.](bugs/names/bug-an-unseen-open-was-taken-for-a-rename.md) | Fixed. It then held 150 times of 150. |
+| The case `busy-bearer-keeps-its-mounts`, 1 run of 12 | [The directory moved while its mounts were sought.](bugs/names/bug-a-moving-bearer-was-taken-for-none.md) | Fixed. |
+| The case `store-beside-a-chmod-spares-appends`, 3 runs of 17 at `0af93b4` | Not traced. The first form of [its fix](bugs/maps/bug-a-chmod-cleared-another-nodes-append.md) still let a reply raise a size that the kernel had been told and had not taken. | A visitor now raises the size first. |
+| Seed 38 of the simulation's `rollbacks`, in CI at `551c6c7` | [Two moves refused each other in step.](bugs/names/bug-two-moves-refused-each-other-in-step.md) | Fixed. |
 | An independent record of calls, in 3 seeds of 9 at `551c6c7`, at a load of 400 and with the disk saturated | None lost data or answered wrongly. In one the checker did not excuse a slow rejoin. In two, calls took up to 34 s or outlasted a patience of 3 s, while servers logged stalled disks. We take that for the machine, and have not proved it. | Nothing. Three more seeds with the same options held on tmpfs. |
 | The case `tiny-pieces-stop-no-healing`, once, at a load of over 400 | A block server was still catching up after 45 s. Fifteen more cases ran out of time, or could not be set up, in that run. We take it for the machine, and have not proved that. | Nothing. It held on a quieter one. |
-| An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](bugs/bug-a-short-copy-was-seen-in-part.md). | Nothing. |
+| An independent record of calls, in five seeds at `2596499` and `3292738` | The same mixes of stores. And one `sendfile` with a short count was seen in part, [probably beside a map](bugs/maps/bug-a-short-copy-was-seen-in-part.md). | Nothing. |
 | The case `room-returns-beside-a-directory`, once, at a load of 260 | Not confirmed. It followed the first form of a device's reserve. | The reserve was made smaller in `fcae569`, and the case has held since. |
-| `TestARunawayNodeCostsOthersNoLeaseAndNoError` in CI at `8049d3f` | [The runaway filled the queue for a mutex](bugs/bug-a-runaway-filled-the-queue-for-a-mutex.md), and shared a process with its victims. | The first was fixed, and the test was replaced; see below. |
-| `TestALeaderIsCaughtInTheMiddleOfACommit` in CI at `8049d3f` | [The torture ended without a fault.](bugs/bug-the-torture-passed-without-a-fault.md) | Fixed; and see below. |
+| `TestARunawayNodeCostsOthersNoLeaseAndNoError` in CI at `8049d3f` | [The runaway filled the queue for a mutex](bugs/writes/bug-a-runaway-filled-the-queue-for-a-mutex.md), and shared a process with its victims. | The first was fixed, and the test was replaced; see below. |
+| `TestALeaderIsCaughtInTheMiddleOfACommit` in CI at `8049d3f` | [The torture ended without a fault.](bugs/maps/bug-the-torture-passed-without-a-fault.md) | Fixed; and see below. |
 | That seed, 898971654, by hand at `d3ed9cd`, once, at a load of 190 and a low priority | Three calls waited 20 to 25 s with no fault. Its logs were not kept, and the cause is not known. | Nothing. |
-| The case `busy-directory-moves` at `8049d3f`, once, at a load of 500 | A move took 14.5 s of its 12. The cause is not known; [a convoy](bugs/bug-renames-into-one-directory-formed-a-convoy.md) would fit. | Nothing then. It held twice at a lower load, which explains nothing. |
+| The case `busy-directory-moves` at `8049d3f`, once, at a load of 500 | A move took 14.5 s of its 12. The cause is not known; [a convoy](bugs/names/bug-renames-into-one-directory-formed-a-convoy.md) would fit. | Nothing then. It held twice at a lower load, which explains nothing. |
 | An independent record of calls, in 5 seeds of 14 at `8049d3f` and `50669dd` | Three met `read-outlasts-the-patience-while-it-moves`. In two, a rename on a mount in its own PID namespace gave `ESTALE` beside an exchange of directories. None lost data. | Nothing: both are known issues. |
-| The cases `read-of-many-extents-ends` and `-beside-a-local-writer`, once each, at a load of 250 | One read took over their 20 s of patience, which is [a known issue](bugs/open-long-calls-are-given-up-while-they-move.md). | Nothing. |
+| The cases `read-of-many-extents-ends` and `-beside-a-local-writer`, once each, at a load of 250 | One read took over their 20 s of patience, which is [a known issue](bugs/names/open-long-calls-are-given-up-while-they-move.md). | Nothing. |
 | `internal/mount` by hand, once, at a low priority beside CI | Its servers went unanswered for seconds. Only the end of the log was kept, so starvation is not proved. | Nothing. The same code passed later. |
 | The case `direct-read-into-a-map-survives-a-sync`, in 1 or 2 runs of 100 | Not traced. | It is now a known issue. |
-| `TestSlowLookUpsKeepNoMountFromRejoining`, on a draft of `91567b6` | A rejoin was refused when the link slowed after the fence. | Fixed, and [again](bugs/bug-a-link-that-turned-slow-refused-a-rejoin.md). A pause in the test was undone when a second reader found that it avoided the bug. |
+| `TestSlowLookUpsKeepNoMountFromRejoining`, on a draft of `91567b6` | A rejoin was refused when the link slowed after the fence. | Fixed, and [again](bugs/fences/bug-a-link-that-turned-slow-refused-a-rejoin.md). A pause in the test was undone when a second reader found that it avoided the bug. |
 | An independent record of calls, in 2 seeds of 7 at `7bf00b2` to `498cbee` | Each had one error that its checker does not excuse, and no wrong or lost data. A store to a map gave `EFAULT` when a patience of 3 s ran out, as it does at `252704b`. A read gave `ESTALE` on a fenced mount whose file had been unlinked, which [the manual](../docs/posix.md) seems to allow; it was not reproduced. | Nothing. |
 | The case `some-deletes-reach-a-full-server` at `aa7520a`, once | The server had caught up, but still used 97 of its 128 MiB after 30 s, and creates gave `ENOSPC`. The cause is not known. | Nothing: it is a known issue. To look for a regression it was run 8 times each at `cdb1095` and `8049d3f`, and held in all. |
 
@@ -61,8 +61,8 @@ Its processors were being stolen, and compute-bound packages took 3.5 times as l
 
 | Test | Cause | What was done |
 |---|---|---|
-| Three tortures outlasted their 270 s | [Needless work](bugs/bug-the-torture-starved-its-own-disks.md), most of it in the process that serves the drives and relays. | That was removed. **They can still fail on a slow enough host**: a torture without drives was hardly helped. |
-| `TestARunawayNodeCostsOthersNoLeaseAndNoError` had no answer | Probably [a storm of wake-ups](bugs/bug-waiting-calls-starved-their-own-router.md). | Fixed. The failure itself was not reproduced. |
+| Three tortures outlasted their 270 s | [Needless work](bugs/store/bug-the-torture-starved-its-own-disks.md), most of it in the process that serves the drives and relays. | That was removed. **They can still fail on a slow enough host**: a torture without drives was hardly helped. |
+| `TestARunawayNodeCostsOthersNoLeaseAndNoError` had no answer | Probably [a storm of wake-ups](bugs/writes/bug-waiting-calls-starved-their-own-router.md). | Fixed. The failure itself was not reproduced. |
 | `TestStatusTellsOfALossThatAScrubHasFound` | Probably its helper `rot`, which changed only the first match. A write that timed out leaves an orphan before the copy. It was not reproduced. | The helper was replaced; see below. |
 | `internal/mount` took 899 s of its 900 | Its serial tests took most of that. | Five of the longest now run in parallel; see below. |
 
@@ -83,43 +83,43 @@ Someone who had not written them read all of these. Where that reader found one 
 | `TestSoundCopyIsNotDropped…`, `loseACommitUnseen` | Their set-ups are now refused or noticed, so they store the same state by hand. |
 | `TestNoNumberOfTheHistoryThatASalvageLosesIsUsedAgain` | It expected a sweep to free, before fsck, what the lost history wrote in a spare arena. It now requires that to be kept, and still that the disks empty in the end. |
 | `TestNoServerIsExcusedBeforeOlderCopiesAreKnownForOld` | It has a second partition, since servers that hold nothing are now excused from the start. It still fails without the step that it guards. |
-| The judge in `internal/history`, and the simulation's test of health | Both are stricter: see [the judges](judges.md#blind-spots). |
+| The judge in `internal/history`, and the simulation's test of health | Both are stricter: see [the judges](decisions/judges.md#blind-spots). |
 | `TestSmallPiecesGoWhereTheDiskIsWrittenAlready` | It failed 1 time in 40 on a busy machine, when its writes, which take no virtual time, outran the priming. It now waits after each, and counts the stock of chunks that the burst used to need. |
 | `TestAReportIsIncompleteWhileAnEarlierCreateHasNoNumber` | It passes the partition that `creating` now takes. |
 | `writeFromItsOwnMapEnds` | It fails if the write hangs, and still checks the count. |
 | The case `abandoned-calls-fence-nobody` | It could no longer run: the kernel now forgets an idle file, and then looks it up for one caller at a time, so too few calls waited. It holds the file by `O_PATH`, and still fails at `f7c9a75`. |
 | `make fuzz` | Counts in place of a time. A target that is interrupted after two minutes passes. |
 | The cases `compacted-files-survive-a-salvage`, `recovered-files-are-protected-again`, `waiters-do-not-wedge-servers` | Their set-ups no longer fitted. Each still fails at `f7c9a75`. |
-| `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bugs/bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |
-| `awaitFreeing`, `TestAFenceCostsAReaderOnly…` | They saw that a file was freed by an `O_PATH` descriptor going stale, [which was a bug](bugs/bug-a-bound-file-was-freed.md). They watch a symbolic link instead, and assert the same. |
+| `TestALentNameIsTakenBack…`, `TestRecallWaitsOutALoan`, `TestLoanHoldsUpNoOtherKey…`, `TestKeyThatIsUsedInBursts…` | Removed with what they tested: [no name is lent to the kernel](bugs/names/bug-a-pause-detached-other-mounts.md). The simulator's kernel keeps none either. |
+| `awaitFreeing`, `TestAFenceCostsAReaderOnly…` | They saw that a file was freed by an `O_PATH` descriptor going stale, [which was a bug](bugs/names/bug-a-bound-file-was-freed.md). They watch a symbolic link instead, and assert the same. |
 | `clustertest.Pause` | It returns once the process has stopped, and not once the signal is sent. |
 | The helper `rot` | It changes every match, and fails if there is none. |
 | Two of the `TestOnlyOneOfTwoRacingRenames…`, `TestLinkSucceedsWhileAnotherNameOfTheFileIsRemoved`, `TestCreateSucceedsWhileASymbolicLinkComesAndGoes…`, `TestCreateSucceedsWhereverAFlickeringLinkLeads…` | They run in parallel, each on its own cluster, with the same rounds and checks. Each still fails with its guard removed. The third, by a roundabout path, had too thin a margin, and is serial again. |
-| The torture's drives and relays, and the recorded load | They [allocate less](bugs/bug-the-torture-starved-its-own-disks.md). The load's last read of a file over 10 KiB, which finds its end, may ask for a somewhat different length. |
+| The torture's drives and relays, and the recorded load | They [allocate less](bugs/store/bug-the-torture-starved-its-own-disks.md). The load's last read of a file over 10 KiB, which finds its end, may ask for a somewhat different length. |
 | The recorded load's buffer | Its first form kept the last read's bytes, which could hide a read that filled nothing. It is cleared. |
 | `TestServersThatAllStartBeforeTheirDisksAreMounted…` | It runs once with only the notes, and once with only the description. `TestABlockServerTakesNoOrdersFromASecondFounding` clears both. |
-| `TestWritesWhoseCloseWasGivenUp…` | One row required that a dead task's append lands on its rerun, [which was the bug](../cases/killed-task-spares-its-rerun). |
+| `TestWritesWhoseCloseWasGivenUp…` | One row required that a dead task's append lands on its rerun, [which was the bug](../cases/writes/killed-task-spares-its-rerun). |
 | Three tests of compaction, and `TestNotesOfMoves…` | Their exact counts of bytes now have each move's note. The file of notes, which the last one tested, is gone. |
 | `TestASyncTellsOfALoss…`, `TestAProcessThatExitsUnasked…` | They skip on a mount without `syncfs`, where no write returns unpublished. |
 | `TestARealPrometheus…` | It waits for each metric that an alert names. One that never comes still fails it. |
-| `TestStoresThatOutliveTheirMap…`, and the case `killed-tasks-stores-spare-its-rerun-in-place` | **They are weaker than when they were first written**: two rows tested [a rule that lost healthy stores](bugs/bug-a-maps-last-store-gave-way-to-an-earlier-write.md), and was undone. |
-| `TestNoPageIsLoadedWithTheNextHoldersBytes…` | It no longer rejoins first, since [that now ends the refusal](bugs/bug-a-lost-lock-killed-new-tasks.md). |
+| `TestStoresThatOutliveTheirMap…`, and the case `killed-tasks-stores-spare-its-rerun-in-place` | **They are weaker than when they were first written**: two rows tested [a rule that lost healthy stores](bugs/maps/bug-a-maps-last-store-gave-way-to-an-earlier-write.md), and was undone. |
+| `TestNoPageIsLoadedWithTheNextHoldersBytes…` | It no longer rejoins first, since [that now ends the refusal](bugs/fences/bug-a-lost-lock-killed-new-tasks.md). |
 | The simulation's `Tamper` | It asks again, for up to a minute, if the server says that it is not the leader and did nothing. Any other error still fails the test. |
-| `TestAMountThatJoinedAfterABackupIsFenced…` | Its mount now [notices the restore](bugs/bug-a-mount-believed-servers-that-had-gone-back.md) before it renews, so the test sends a renewal itself. That left it looser: it passed if mounts sent no nonce. `TestALeaseEndsOnceItsEpochHasBeenGivenAgain` makes up for it, and fails without the nonce at either end. |
+| `TestAMountThatJoinedAfterABackupIsFenced…` | Its mount now [notices the restore](bugs/store/bug-a-mount-believed-servers-that-had-gone-back.md) before it renews, so the test sends a renewal itself. That left it looser: it passed if mounts sent no nonce. `TestALeaseEndsOnceItsEpochHasBeenGivenAgain` makes up for it, and fails without the nonce at either end. |
 | `TestAnOldDescriptorReachesNoNewFile…` | Its mounts notice the restore too, so the writer starts afresh, and the old descriptor's write is refused anyway. It compares the two inode numbers instead, and still fails if they do not follow the clock. |
 | `TestAMountIsRefusedRaftFences…` | One more method is allowed to a mount: `witness.Confront`, which stores nothing. |
 | `TestAMapBesideASyncedWriteOfTheSameProcessEnds`, and the case `some-deletes-reach-a-full-server` | Each shares its body with a new one, and checks what it did. |
 | The case `rmdir-spares-a-swapped-directory` | On a busy machine too few of its calls succeeded, so its delay now adapts. It still fails at `f7c9a75`, and with its fix undone. |
-| The case `space-returns-beside-creates-that-wait` | Its mount may make [no detour](bugs/bug-nothing-went-round-one-bad-route.md), which would end the wait. It fails with its fix undone, where its old form no longer does. |
+| The case `space-returns-beside-creates-that-wait` | Its mount may make [no detour](bugs/blocks/bug-nothing-went-round-one-bad-route.md), which would end the wait. It fails with its fix undone, where its old form no longer does. |
 | `model/rejoin.pml` | It has a second fence, a stronger assertion, and two more safeguards. Each of the earlier ones is still needed. |
 | `TestAFenceOverrulesAReleaseThatIsStillRunning` | Stricter. It looked before a mount could have heard of the release, and so passed if the command sent no dates. |
 | Three tests of revocation, and the case `revoked-server-opens-no-block-server` | They delete the note that `revoke` now leaves beside the authority, so that a server must still hear of it from the others. |
-| Four tests of killed mappers, and two of sizes | Removed with what they tested: [a fix that was undone](bugs/open-a-killed-mapper-makes-no-close.md), and [one that was replaced](bugs/bug-a-late-reply-took-back-a-size.md). |
+| Four tests of killed mappers, and two of sizes | Removed with what they tested: [a fix that was undone](bugs/maps/open-a-killed-mapper-makes-no-close.md), and [one that was replaced](bugs/maps/bug-a-late-reply-took-back-a-size.md). |
 | The cases `space-returns-beside-rejoins` and `-beside-stalling-mounts` | Their first forms often held without the fix. They have new loads and waits, and fail without it. |
 | `TestALostLockBarsItsHolderOnAMountThatCannotSeeIt` | It waits until nothing uses a killed mount, and once waited in vain beside tests whose mount namespaces had a copy of it. Such a copy fails it at will. It now runs in a process and a namespace of its own, with the same checks and limits. |
 | `TestARunawayNodeCostsOthersNoLeaseAndNoError` | The runaway has a process and a session of its own, as a node does. It shared both with the writers that it was measured against, so the test could starve itself. Its 3000 callers, its 8 s and the checks are the same, and it gets more calls to the server on a busy machine. Its first form once passed with every rename starved, so what is published in the first second no longer counts. It can pass without `wire.Turns`. |
-| `TestALeaderIsCaughtInTheMiddleOfACommit` | It required that a random trap was sprung within a lease, which nothing promises. [The torture now sets new traps for up to a minute](bugs/bug-the-torture-passed-without-a-fault.md), so **by itself it is looser**: it passes with three of the four steps disarmed, and a pause of one lease in commits no longer fails it. `TestEveryStepOfACommitIsFoundInTheLogs` makes up for the first. A session of its own for the torture was tried too, and undone when a second reader found that it gave five tests more slack. |
-| `TestOnlyAServerOfItsOwnSiteJudgesABystander` | It expects `ErrUnavailable` from a server of a copy, since [the mount now hangs up on one](bugs/bug-a-mount-trusted-a-retired-founders-address.md). That server must still not be confronted. |
+| `TestALeaderIsCaughtInTheMiddleOfACommit` | It required that a random trap was sprung within a lease, which nothing promises. [The torture now sets new traps for up to a minute](bugs/maps/bug-the-torture-passed-without-a-fault.md), so **by itself it is looser**: it passes with three of the four steps disarmed, and a pause of one lease in commits no longer fails it. `TestEveryStepOfACommitIsFoundInTheLogs` makes up for the first. A session of its own for the torture was tried too, and undone when a second reader found that it gave five tests more slack. |
+| `TestOnlyAServerOfItsOwnSiteJudgesABystander` | It expects `ErrUnavailable` from a server of a copy, since [the mount now hangs up on one](bugs/backup/bug-a-mount-trusted-a-retired-founders-address.md). That server must still not be confronted. |
 
 ## Real clusters starved beside the simulations
 
@@ -158,7 +158,7 @@ A second reader checked each of these, but for the last two.
 | Two NFS cases, and the transcripts of `vfs` | The former no longer end Ganesha's grace, which the recipe now does. The latter have three more events. |
 | `TestATreeComesBackWholeThoughEachStepMeetsAFault` | It failed in CI once a restore set `WasLinked`, which no program sees. It now leaves that out, and compares all that it did before the field was added. |
 
-An independent record at `113656f` failed both of its seeds, 77101 and 77102, and 66103 failed at `6b2c207`. The first two had only `EIO` on healthy mounts, after the death of a node that held a map. [Some of those are gone](bugs/bug-a-dead-mappers-stores-failed-unrelated-calls.md); the rest are how a map's users hear of it. 66103 also had `SIGBUS`, and a follower that saw part of a write.
+An independent record at `113656f` failed both of its seeds, 77101 and 77102, and 66103 failed at `6b2c207`. The first two had only `EIO` on healthy mounts, after the death of a node that held a map. [Some of those are gone](bugs/maps/bug-a-dead-mappers-stores-failed-unrelated-calls.md); the rest are how a map's users hear of it. 66103 also had `SIGBUS`, and a follower that saw part of a write.
 
 713 slower cases were run at `81a3e06`, at load averages of up to 140, and 707 held. Three new cases for known bugs failed. So did `slow-disks-keep-leaders`, which then held twice on a quieter machine; each commit now has a second sync, so it has less slack. Two gave no verdict, and held later. `many-maps-outlast-a-short-outage` held in its one run alone, with 8,000 maps.
 
@@ -180,8 +180,8 @@ A second reader has since found the last two rows above as strict as before, and
 | Others under 6.1 | Earlier | `append-beside-a-follower-is-prompt` failed once, on waits of 40 s, and then gave no verdict, as at `a6239e2`. `sqlite-wal-loses-no-commit` ran out of time. `killed-write-leaves-the-offset-at-its-end` got `EIO`, and we do not know why. `render-load-gets-right-answers` was not run again. |
 | Upgrades from formats 1 to 4, and both bursts of a hundred mounts | `1fa0bdd` | All held. |
 | 1,200 new seeds of the simulation | `1fa0bdd`'s parent | None failed. |
-| The independent record, seeds 88101 to 88103 | `0fa75a3` | **All failed,** with 13, 13 and 16 `EIO`s for the users of maps after a node's death. 88101 also had [an empty frame](bugs/bug-a-killed-mounts-empty-frame-got-its-final-name.md). 88103 had one `EROFS` on the untraced mount, 7 s after its rejoin. |
-| Seeds 88104 and 88105 | `1fa0bdd` | **Both failed,** with 8 and 13 such `EIO`s. [Some of those cannot go](deaths-that-a-map-must-hear-of.md) while a map must hear of lost stores. |
+| The independent record, seeds 88101 to 88103 | `0fa75a3` | **All failed,** with 13, 13 and 16 `EIO`s for the users of maps after a node's death. 88101 also had [an empty frame](bugs/fences/bug-a-killed-mounts-empty-frame-got-its-final-name.md). 88103 had one `EROFS` on the untraced mount, 7 s after its rejoin. |
+| Seeds 88104 and 88105 | `1fa0bdd` | **Both failed,** with 8 and 13 such `EIO`s. [Some of those cannot go](decisions/deaths-that-a-map-must-hear-of.md) while a map must hear of lost stores. |
 
 The slower cases were not all run again after `d65f177`. Every independent test of the fixes found new bugs, the last one too, so more are to be expected.
 Most lay in two rules that guess: whether a dead mount had finished a file, and whether a directory without trash was emptied. No independent test has tried the last two changes to the product.

@@ -4,7 +4,7 @@
 
 A reviewer who did not write the code read these, looking for an order of events that loses confirmed data or gives a stale or wrong answer.
 It was one reading, not a proof. It found three narrow bugs, and no way to lose confirmed data. Each bug has a test that failed before its fix,
-and an entry in [bugs.md](bugs.md).
+and an entry in [bugs.md](bugs/before-f7c9a75.md).
 
 | Part | Orders of events that were followed through | Found |
 |---|---|---|
@@ -64,7 +64,7 @@ A second reviewer, who wrote none of these, checked them in the same way.
 
 ## After the round of speed work
 
-A third reviewer, who wrote none of it, read what changed after `3bc6a68`. It found five bugs, all in the mount ([bugs.md](bugs.md)). The other rows are a reading only.
+A third reviewer, who wrote none of it, read what changed after `3bc6a68`. It found five bugs, all in the mount ([bugs.md](bugs/before-f7c9a75.md)). The other rows are a reading only.
 
 | Part | Orders of events that were followed through | Found |
 |---|---|---|
@@ -139,7 +139,7 @@ Another reviewer, who wrote none of them, read these at `4103fe0`. No test or ju
 | `12d598f`: a new leader counts on from a silence. | No live mount was fenced in 54 simulated outages that began when four fifths of its lease had gone. One that renews in the last tick of a term, or while the log is stalled, is still on record as silent, and may get only a quarter of a lease from the next leader. |
 | `f956d22`, `a5cdb35`: goodbyes on closing, and the healer's bell. | Nothing, by reading. |
 
-Left as they are, from reading: a proof that fails reads its arena again in every pass, at no limited rate ([since fixed](bugs.md#three-that-reviews-had-left)). While all of an arena's listed copies are down, its proof names a file as corrupt.
+Left as they are, from reading: a proof that fails reads its arena again in every pass, at no limited rate ([since fixed](bugs/before-f7c9a75.md#three-that-reviews-had-left)). While all of an arena's listed copies are down, its proof names a file as corrupt.
 And a removal waits for an idle writer to seal once no listed copy saw its tenure. `TestABlockServerIsDrainedPutBackAndRemovedWhenDead` meets that by chance: it took 3, 156 and 156 s, and a fourth run was cut off at 120 s.
 
 ## Padding, ends and second tries
@@ -244,9 +244,9 @@ For the block server, four writers appended, restored, discarded and dropped, mo
 
 - **The leaver's stay did not close its hole under load.** If the leader's sync is slow, the leaver can get later entries that the other two miss, and then will not vote for them: 5 timings of 20. The reviewer wrote the cure, and the first author checked it.
   It commits only an entry whose index and term are those of a committed one, and it ends only the campaign of a replica that lacked that news.
-- **A salvage can take a leaver's old copy**, and a server that is removed within its stay never deletes its own. The runbooks said so, and a salvage now [looks for a later copy](bugs.md#a-salvage-could-choose-an-old-copy-over-a-whole-one).
+- **A salvage can take a leaver's old copy**, and a server that is removed within its stay never deletes its own. The runbooks said so, and a salvage now [looks for a later copy](bugs/before-f7c9a75.md#a-salvage-could-choose-an-old-copy-over-a-whole-one).
 
-`94b847a`, `48c25b4` and `6730cb7` were read, and we found nothing wrong. Nor did we find why [a server never caught up](bugs.md#a-metadata-server-on-an-older-disk-never-caught-up).
+`94b847a`, `48c25b4` and `6730cb7` were read, and we found nothing wrong. Nor did we find why [a server never caught up](bugs/before-f7c9a75.md#a-metadata-server-on-an-older-disk-never-caught-up).
 
 ## The audit's full block server
 
@@ -267,18 +267,18 @@ A reviewer who wrote none of these changes tried to break them.
 | `17a3c5d`: one bad sector. | As strict: both tests still meet the failed read. |
 | `2d397c7`: disks emptied again, and damage that no fault did. | By reading, it only adds. A seed draws the same faults as before, since each has its own generator. A server that `damage` has once struck is excused for the rest of the run. |
 | `7672d4f`: no sync after a write that found no room. | Sound. The draft is never put in place, and is made anew. |
-| The account of [the server that never caught up](bugs.md#a-metadata-server-on-an-older-disk-never-caught-up). | It was reproduced only with sleeps added, and the first logs are lost. Four sentences took the cause for proved, and no longer do. |
+| The account of [the server that never caught up](bugs/before-f7c9a75.md#a-metadata-server-on-an-older-disk-never-caught-up). | It was reproduced only with sleeps added, and the first logs are lost. Four sentences took the cause for proved, and no longer do. |
 
 **Disk faults missed part of the simulation.** Pebble's `errorfs` does not watch a journal file that is reused, so its syncs could not be slowed, stalled or failed. A file was reused in 21 schedules of 24.
 The simulation and the store's tests now watch those too, and 600 schedules then passed.
 
-**A disk that passes for the real one can do more harm than we said.** That has since been [narrowed](amnesia.md#the-last-second). In the three seeds, a server came back on a copy from the last quarter of a second of its life, which no witness can tell.
+**A disk that passes for the real one can do more harm than we said.** That has since been [narrowed](decisions/amnesia.md#the-last-second). In the three seeds, a server came back on a copy from the last quarter of a second of its life, which no witness can tell.
 In the two that we traced, a leader was then elected that lacked an entry, although a running replica had applied it. That replica refused every append, the leader sent it again at once, and the test never ended.
 The replica could notice and give itself up, but a server gives up all of its replicas together, which could cost other partitions their majority.
 
 ## The last second
 
-A reviewer who did not write [`bc1f880`](amnesia.md#the-last-second) tried to break it, on virtual time.
+A reviewer who did not write [`bc1f880`](decisions/amnesia.md#the-last-second) tried to break it, on virtual time.
 
 - **Servers that restarted without one of their number split the vote.** They ended their waits together, which undid the order in which they stand. In 303 such restarts, the first writes took over 2 s in 34, and 3.5 s at worst.
   They now stand in turn after the wait, and a test failed before. That left 10 over 2 s, and the worst that we have seen since is 3.2 s. In the two that we traced, the servers had started exactly one turn apart. Before `bc1f880` the worst was 1.3 s. The median went from 0.6 s to 1.2 s.

@@ -1,0 +1,71 @@
+# Bugs: maps
+
+- [A bystander kept a killed task's stores](bug-a-bystander-kept-a-killed-tasks-stores.md)
+- [A chmod cleared another node's append](bug-a-chmod-cleared-another-nodes-append.md)
+- [A failed msync's store was published later](bug-a-failed-msyncs-store-was-published-later.md)
+- [A failed write let the kernel clear another node's append](bug-a-failed-write-left-its-reach.md)
+- [A fenced write was published by a later map](bug-a-fenced-write-was-published-by-a-later-map.md)
+- [A killed task's stores landed on its rerun's output](bug-a-killed-tasks-stores-landed-on-its-reruns-output.md)
+- [A late reply took back a size](bug-a-late-reply-took-back-a-size.md)
+- [A map beside a synced write deadlocked the mount](bug-a-map-beside-a-synced-write-deadlocked.md)
+- [A map in shared memory deadlocked the mount](bug-a-map-in-shared-memory-deadlocked.md)
+- [A memory map undid a hole](bug-a-map-undid-a-hole.md)
+- [A memory map undid a plain write, before Linux 6.6](bug-a-map-undid-a-plain-write-on-older-kernels.md)
+- [A memory map undid a synced write](bug-a-map-undid-a-synced-write.md)
+- [A memory map undid another node's stores](bug-a-map-undid-another-nodes-stores.md)
+- [A mapped page overwrote confirmed writes](bug-a-mapped-page-overwrote-confirmed-writes.md)
+- [A map's filler hid another node's truncation, and then undid it](bug-a-maps-filler-undid-a-truncation.md)
+- [A map's last store gave way to an earlier write](bug-a-maps-last-store-gave-way-to-an-earlier-write.md)
+- [A new mount fenced one that was still publishing, before Linux 6.18](bug-a-new-mount-fenced-one-that-was-publishing.md)
+- [A read into a memory map was lost](bug-a-read-into-a-map-was-lost.md)
+- [A rerun saw stores that had given way, and lost its own](bug-a-rerun-saw-stores-that-had-given-way.md)
+- [A second locker read old pages](bug-a-second-locker-read-old-pages.md)
+- [A thread's second synced write cleared another node's append](bug-a-second-synced-write-cleared-an-append.md)
+- [A signal failed the sync of a large map](bug-a-signal-failed-the-sync-of-a-large-map.md)
+- [A store that followed a write was lost](bug-a-store-after-a-write-was-lost.md)
+- [A read or an msync missed a store that was made beside another thread's fault](bug-a-store-beside-a-fault-was-missed.md)
+- [A store into a page of a synced write was lost](bug-a-store-into-a-synced-page-was-lost.md)
+- [A store outlasted its own process's truncation](bug-a-store-outlasted-its-own-truncation.md)
+- [A store over another node's append was lost after a write](bug-a-store-over-an-append-was-lost-after-a-write.md)
+- [A synced write further on cleared another node's append](bug-a-synced-write-cleared-another-nodes-append.md)
+- [A truncation that lengthened a file cleared another node's append](bug-a-truncation-cleared-another-nodes-append.md)
+- [A write from its file's own map waited for itself](bug-a-write-from-its-own-map-waited-for-itself.md)
+- [An append from its own map went in parts](bug-an-append-from-its-own-map-went-in-parts.md)
+- [An outage dropped a map's stores, though no call was made in it](bug-an-outage-dropped-a-maps-stores.md)
+- [Calls beside a memory map failed in a short outage](bug-calls-beside-a-map-failed-in-a-short-outage.md)
+- [Calls deadlocked on the top directory's lock](bug-calls-deadlocked-on-the-top-directory.md)
+- [A clean stop lost what had been stored to memory maps](bug-clean-stop-lost-mapped-stores.md)
+- [A report of damage could overwrite the only sound copy](bug-damage-report-chose-the-checksums.md)
+- [Earlier stores to a map undid later calls](bug-earlier-stores-undid-later-calls.md)
+- [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md)
+- [A program's zeros were taken for the kernel's](bug-stored-zeros-were-taken-for-the-kernels.md)
+- [The last founder never mended its store](bug-the-last-founder-never-mended-its-store.md)
+- [The torture passed without injecting a fault](bug-the-torture-passed-without-a-fault.md)
+- [`umount` returned before the last stores were published](bug-umount-returned-before-stores-were-published.md)
+- [Writes at a file's end beside a map cleared another writer's record](bug-writes-at-the-end-beside-a-map-cleared-a-record.md)
+- [Zeros over a node's own append were lost](bug-zeros-over-a-nodes-own-append-were-lost.md)
+- [A dead mapper's stores failed unrelated calls](bug-a-dead-mappers-stores-failed-unrelated-calls.md)
+- [A death that lost nothing failed a map's other users](bug-a-death-that-lost-nothing-failed-a-map.md)
+- [A forked worker slept through another node's post](bug-a-forked-worker-slept-through-a-post.md)
+- [A freed file kept its shared delegations](bug-a-freed-file-kept-its-delegations.md)
+- [A futex in a map was never woken](bug-a-futex-in-a-map-was-never-woken.md)
+- [A map lags behind a read](bug-a-map-lagged-behind-a-read.md)
+- [A read from another mount missed its map](bug-a-read-from-another-mount-missed-its-map.md)
+- [A recall lost an asynchronous read into a map](bug-a-recall-lost-an-asynchronous-read-into-a-map.md)
+- [A shared map went back in time](bug-a-shared-map-went-back-in-time.md)
+- [A short copy was seen in part](bug-a-short-copy-was-seen-in-part.md)
+- [A program that mapped a file early was never woken](bug-an-early-mapper-was-never-woken.md)
+- [Under an older kernel, `msync` told of no loss](bug-an-older-kernels-msync-told-of-no-loss.md)
+- [Crossed direct reads waited for each other](bug-crossed-direct-reads-waited-for-each-other.md)
+- [One unlock excused a map for good](bug-one-unlock-excused-a-map-for-good.md)
+- [Stored zeros are lost beside an `O_DSYNC` descriptor](bug-stored-zeros-were-lost-beside-a-synced-descriptor.md)
+- [syncfs passed over stores to a map](bug-syncfs-passed-over-stores.md)
+- [Waits for the size of a growing file whose pages are in use](bug-waits-for-a-growing-files-size.md)
+- [An `msync` without room dropped earlier writes](bug-an-msync-without-room-dropped-earlier-writes.md)
+
+## Attempts that failed
+
+- [A direct read from a disk into a map is lost now and then](open-a-direct-read-into-a-map-is-lost-now-and-then.md)
+- [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
+- [Open: without a loop device, syncfs passes over stores to a map](open-syncfs-without-a-loop-device.md)
+- [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)

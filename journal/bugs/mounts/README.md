@@ -1,0 +1,24 @@
+# Bugs: mounts
+
+- [A forced unmount left attributes in the kernel](bug-a-forced-unmount-left-attributes-in-the-kernel.md)
+- [A forced unmount published part of a write](bug-a-forced-unmount-published-part-of-a-write.md)
+- [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
+- [A caller that is not seen outlasts SIGKILL](bug-an-unseen-caller-outlasts-sigkill.md)
+- [autofs and the mount waited for each other](bug-autofs-and-the-mount-waited-for-each-other.md)
+- [`listxattr` exhausted a metadata server](bug-listxattr-exhausted-a-server.md)
+- [Open directories filled a mount](bug-open-directories-filled-a-mount.md)
+- [`bench populate` printed its retries](bug-populate-printed-its-retries.md)
+- [Stopping a mount dropped writes that had finished](bug-stopping-a-mount-dropped-finished-writes.md)
+- [The torture of a copy emptied the disks of the original](bug-torture-wiped-the-original.md)
+- [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md)
+- [`block remove` left files on bare mount points alone](bug-a-removal-left-files-on-mount-points.md)
+- [A stat waited for a reader's page](bug-a-stat-waited-for-a-readers-page.md)
+- [Bare mount points passed for disks in a container](bug-bound-mount-points-passed-for-disks.md)
+- [The option nosymfollow was refused](bug-nosymfollow-was-refused.md)
+- [Mount points that lacked nothing passed for disks](bug-refilled-mount-points-passed-for-disks.md)
+- [The unit's mount could not be remounted, and held up logins](units-mount-was-not-remounted.md)
+- [One long read took a mount far past its memory](long-read-keeps-to-the-mounts-memory.md)
+
+## Attempts that failed
+
+- [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)

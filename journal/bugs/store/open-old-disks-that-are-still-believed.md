@@ -1,0 +1,27 @@
+# Old disks that are still believed
+
+**Found by** reading the fixes for old and empty disks.
+
+| Suspicion | Outcome |
+|---|---|
+| Whole machines are put back with their notes | No fix is possible: [no message differs](../../../docs/store.md#when-every-disk-goes-back) from those after a power cut. |
+| A failure domain with most of the metadata servers goes back, while the rest are down | Open. It cannot be told from a power cut in that domain after the rest were lost, so a fix would make that wait for an operator. |
+| A disk of format 1 that `7e310c6` migrated has lost its gaps | No fix is possible, since they are stored nowhere else. Empty a server that missed a restore under format 1. |
+| A block server in a container starts on a bare mount point | [Fixed](../mounts/bug-bound-mount-points-passed-for-disks.md). |
+| One arena that is whole nowhere keeps every new disk a stand-in | Left. Writes wait only if no other disk has room, and `status` then asks for `fsck --repair`. |
+| A witness counts as having outlived a server whichever boot it met | No fault found. Its process has run on since that boot, so it has forgotten no later mark. |
+
+## Block disks that go back by under a second
+
+A snapshot that lacks the last piece of an arena [is now known](../blocks/bug-last-second-snapshots-took-new-files.md). By reading, it still passes if a partition is down as it starts, or if every arena that it falls short in was retired within that second.
+
+For a snapshot that lacks nothing, no fix is possible, since it is the disk, byte for byte. One such disk is enough for new files to be placed.
+Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn.
+
+These came before the fix:
+
+| Attempt | Outcome |
+|---|---|
+| Every restarted server stands in until it is proved. Committed as "Try: let every restarted block server stand in", and reverted. | The case holds. But after any power cut no file could be written until a server had read all it holds: 28 hours for 20 TB at 200 MB/s. |
+| A note beside `cluster.json`, as metadata servers keep | Not built. Every write of all a host's disks would wait for a sync of its system disk. |
+| Each publication stores its copies' tallies | Not built. It adds two rows to each, and after a restart writes would need every partition. A server that was idle for that second passes all the same. |

@@ -1,0 +1,69 @@
+# Bugs: writes
+
+- [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md)
+- [A copy was published in steps](bug-a-copy-was-published-in-steps.md)
+- [An untraced `sendfile` was published in steps](bug-an-untraced-sendfile-went-in-steps.md)
+- [A killed `writev` left part of its record](bug-a-killed-writev-was-torn.md)
+- [A dropped write stayed in the kernel's pages](bug-a-dropped-write-stayed-in-the-pages.md)
+- [A failed asynchronous write truncated the file](bug-a-failed-asynchronous-write-truncated-the-file.md)
+- [A failed change went on waiting at its server, and took effect later](bug-a-failed-change-went-on-waiting-at-its-server.md)
+- [A synced write that had failed landed later](bug-a-failed-synced-write-landed-later.md)
+- [A synced write that failed reported its first parts as written](bug-a-failed-synced-write-reported-its-first-parts.md)
+- [A clock that had been fast took away the grace of unlinked files](bug-a-fast-clock-took-away-the-grace-of-unlinked-files.md)
+- [A follower of a log tore its appends, and read wrong bytes](bug-a-follower-tore-appends.md)
+- [A killed task's appends landed in its rerun's output](bug-a-killed-tasks-appends-landed-in-its-reruns-output.md)
+- [A killed task's writes landed over its rerun's](bug-a-killed-tasks-writes-landed-over-its-reruns.md)
+- [A large overwrite starved beside a writer](bug-a-large-overwrite-starved-beside-a-writer.md)
+- [A long truncation was seen half done, and starved beside writers](bug-a-long-truncation-was-seen-half-done.md)
+- [A repeated overwrite was never published](bug-a-repeated-overwrite-was-never-published.md)
+- [A runaway node filled the queue for a leader's mutex](bug-a-runaway-filled-the-queue-for-a-mutex.md)
+- [An open gave ESTALE on a mount in its own PID namespace](bug-a-second-try-met-a-twin.md)
+- [A setxattr after a splice waited for itself](bug-a-setxattr-after-a-splice-waited-for-itself.md)
+- [A short copy wrote beyond its count](bug-a-short-copy-wrote-beyond-its-count.md)
+- [A slow holder delayed changes without bound](bug-a-slow-holder-delayed-changes-without-bound.md)
+- [A stray notice of a truncation never expired](bug-a-stray-notice-never-expired.md)
+- [A synced append was also published over another node's](bug-a-synced-append-replaced-another-nodes.md)
+- [A synced write into another node's append cleared the rest of it](bug-a-synced-write-cleared-the-rest-of-an-append.md)
+- [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
+- [A write to the log stopped the tests' clock](bug-a-write-stopped-virtual-time.md)
+- [An exit counted as having heard of a loss](bug-an-exit-counted-as-hearing-of-a-loss.md)
+- [An append's flag cannot be heeded where its call is not seen](bug-an-unseen-append-flag-cannot-be-heeded.md)
+- [Another user's long synced appends were torn](bug-another-users-synced-appends-were-torn.md)
+- [Concurrent truncations gave ESTALE](bug-concurrent-truncations-gave-estale.md)
+- [An arena with too few copies was never noticed](bug-copies-were-not-counted.md)
+- [fsck did not check the counters of epochs and tokens](bug-counters-were-not-checked.md)
+- [An fsync or an unlock succeeded for writes that were lost](bug-fsync-and-unlock-succeeded-for-lost-writes.md)
+- [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md)
+- [A piece that had once been given up was excused from every proof](bug-lost-mark-excused-a-found-piece.md)
+- [`make cases` skipped eight cases](bug-make-cases-skipped-eight-cases.md)
+- [One wrong row let reclaiming erase live data](bug-one-wrong-row-freed-live-data.md)
+- [A restart believed pages that a failed sync had never written](bug-restart-believed-unwritten-pages.md)
+- [After a restore, an old descriptor wrote into another node's new file](bug-restore-reused-inode-numbers.md)
+- [Scattered discards took quadratic time](bug-scattered-discards-took-quadratic-time.md)
+- [Stopping a mount published part of a writev](bug-stopping-a-mount-published-part-of-a-writev.md)
+- [syncfs succeeded for writes that were not published](bug-syncfs-succeeded-for-unpublished-writes.md)
+- [The end of a call was guessed](bug-the-end-of-a-call-was-guessed.md)
+- [Thousands of waiting calls starved the router that they waited for](bug-waiting-calls-starved-their-own-router.md)
+- [A dead bystander stalled the rotation of a log](bug-a-dead-bystander-stalled-a-rename.md)
+- [A file that had lost writes was renamed into place](bug-a-file-that-lost-writes-was-renamed-into-place.md)
+- [A killed write left its offset behind, and a refused one dropped others](bug-a-killed-write-left-its-offset-behind.md)
+- [A long synced write that the mount could not read was published in parts](bug-a-long-synced-write-was-published-in-parts.md)
+- [A long write was left in part](bug-a-long-write-was-left-in-part.md)
+- [A loss counted as heard too soon](bug-a-loss-counted-as-heard-too-soon.md)
+- [A new policy hid that a directory had been emptied without one](bug-a-new-policy-hid-that-scratch-was-emptied.md)
+- [A refused long write dropped earlier ones](bug-a-refused-long-write-dropped-earlier-ones.md)
+- [A short write that found no room dropped the writes before it](bug-a-refused-short-write-dropped-earlier-ones.md)
+- [A rejoin blamed idle and new tasks](bug-a-rejoin-blamed-idle-and-new-tasks.md)
+- [A second part passed for a write's first](bug-a-second-part-passed-for-a-writes-first.md)
+- [A write failed after its own truncation](bug-a-write-failed-after-its-own-truncation.md)
+- [An index told of a dropped log](bug-an-index-told-of-a-dropped-log.md)
+- [A refused start waited for every mount](bug-a-refused-start-waited-for-every-mount.md)
+- [Two guesses for untraced callers showed](bug-guesses-for-untraced-callers-showed.md)
+- [Holes that were exact to the byte made ordinary tools zero or miscopy data](bug-holes-finer-than-a-block-misled-tools.md)
+- [A million open files stopped all freeing](bug-many-open-files-stopped-all-freeing.md)
+- [Disks that all went back by a few seconds were believed](bug-notes-were-five-seconds-behind.md)
+
+## Attempts that failed
+
+- [Open: long writes whose call the mount cannot read](open-long-writes-by-unseen-callers.md)
+- [A write landed inside a dying writer's call](open-a-write-lands-inside-a-dying-writers-call.md)
