@@ -1,12 +1,12 @@
 // Package mount turns the kernel's FUSE requests into client calls.
 //
 // The kernel checks permissions, and the servers check them again. It holds no dirty data but that of memory maps.
-// Each request is one method of filesystem, in names.go, dirs.go, files.go, attributes.go, locks.go or
-// xattrs.go. It begins a request (request.go), calls the client, and ends with an errno.
-// ordering.go publishes a file before a rename or a link gives it a name.
+// Each request is one method of filesystem, in op_names.go, op_dirs.go or another
+// file whose name begins with op_. It begins a request (request.go), calls the client, and ends with an errno.
+// write_ordering.go publishes a file before a rename or a link gives it a name.
 // mount.go serves them, and mountpoint.go clears what an earlier mount has left. predecessor.go waits for its process.
 // export.go finds files by their handles, and listings.go keeps new names out of listings that are under way.
-// rejoin.go carries "paddock rejoin" to the mount's process, and takers.go remembers who holds locks for the next mount. heirs.go finds who shares them.
+// fence_rejoin.go carries "paddock rejoin" to the mount's process, and fence_takers.go remembers who holds locks for the next mount. fence_heirs.go finds who shares them.
 //
 // The other files work around the kernel, which takes itself for the only one that changes
 // the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.
@@ -15,54 +15,53 @@
 //
 // Package proc reads that in /proc, for these and for several below. admission.go refuses the callers that are not there.
 //
-//	calls.go     where a write(2) ends, so that it is published whole
-//	synced.go    how one that must be synced is published before any of it is answered
-//	copies.go    where a sendfile(2) or a copy_file_range(2) ends
-//	appends.go   whether it is an append
-//	rollbacks.go whether a truncation is a program's, or the kernel's own after a failed write
-//	starts.go    which of the kernel's sizes its call may have gone by
-//	signals.go   whether an interrupt is meant to stop the caller
-//	setuid.go    whether its caller may leave a file setuid
-//	gateway.go   whether it is from an NFS server that reads no ACL
-//	squash.go    whether it is for an access(2) that a squashed root must be refused
+//	write_calls.go      where a write(2) ends, so that it is published whole
+//	write_synced.go     how one that must be synced is published before any of it is answered
+//	write_copies.go     where a sendfile(2) or a copy_file_range(2) ends
+//	write_appends.go    whether it is an append
+//	write_rollbacks.go  whether a truncation is a program's, or the kernel's own after a failed write
+//	write_starts.go     which of the kernel's sizes its call may have gone by
+//	signals.go          whether an interrupt is meant to stop the caller
+//	perm_setuid.go      whether its caller may leave a file setuid
+//	perm_gateway.go     whether it is from an NFS server that reads no ACL
+//	perm_squash.go      whether it is for an access(2) that a squashed root must be refused
 //
 // # The kernel decides things from the names that it holds
 //
-//	nodes.go     what it holds where; a directory goes by an alias, so that it can be given another
-//	moves.go     a directory keeps its node when another mount moves it, and no call fails for that
-//	guides.go    it is brought to its place before a process that works in it goes to ".."
-//	submounts.go what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
-//	covers.go    the same, for what is mounted on a file
-//	arrivals.go  the same, while it comes to a parent that has moved too
-//	pins.go      the same, while this mount renames the directory
-//	departures.go the checks of its old name that come too late for that
-//	trails.go    each thread's last look-ups, which show a rename
-//	sources.go   which look-up is of a rename's target, where a trail cannot say
-//	acls.go      it is let keep no ACL
-//	modes.go     it has taken in a changed mode before it judges a call
-//	creates.go   a create that finds its name taken leaves the checks to it
-//	dirloans.go  the attributes of still directories are lent
-//	busy.go      a check of a busy directory's permissions needs no server
-//	steps.go     what stands in for the steps that are then not heard
-//	holds.go     the files that it holds without an open, which must outlast their names
-//	twins.go     a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
-//	retries.go   the kernel tries a call only twice, so the second try must not end in ESTALE
-//	links.go     link(2) is not refused unasked, nor because its source has just been replaced
+//	name_nodes.go       what it holds where; a directory goes by an alias, so that it can be given another
+//	name_moves.go       a directory keeps its node when another mount moves it, and no call fails for that
+//	name_guides.go      it is brought to its place before a process that works in it goes to ".."
+//	name_submounts.go   what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
+//	name_covers.go      the same, for what is mounted on a file
+//	name_arrivals.go    the same, while it comes to a parent that has moved too
+//	name_pins.go        the same, while this mount renames the directory
+//	name_departures.go  the checks of its old name that come too late for that
+//	name_trails.go      each thread's last look-ups, which show a rename
+//	name_sources.go     which look-up is of a rename's target, where a trail cannot say
+//	perm_acls.go        it is let keep no ACL
+//	perm_modes.go       it has taken in a changed mode before it judges a call
+//	name_creates.go     a create that finds its name taken leaves the checks to it
+//	name_dirloans.go    the attributes of still directories are lent
+//	name_busy.go        a check of a busy directory's permissions needs no server
+//	name_steps.go       what stands in for the steps that are then not heard
+//	name_holds.go       the files that it holds without an open, which must outlast their names
+//	name_twins.go       a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
+//	name_retries.go     the kernel tries a call only twice, so the second try must not end in ESTALE
+//	name_links.go       link(2) is not refused unasked, nor because its source has just been replaced
 //
 // # The kernel keeps pages and sizes, and uses them without asking
 //
 // Package vfs keeps those true, under file delegations. These files serve it:
 //
-//	kernel.go    what it does to the kernel
-//	visitors.go  our own threads open a file to drop its pages, stat it to set its size, or take its lock
-//	routes.go    how they get to it without a lock that a program may hold
-//	attempts.go  how such a thread is given up on, if it needs a lock that the request's caller holds
-//	futexes.go   waking those who wait in a shared map
-//	longreads.go one state for a read of many requests
-//	splices.go   a descriptor that has lost its lock is kept from the pages that others load
-//	followed.go  the sizes of files that are open for reading and have no delegation
-//	stores.go    what has been stored to maps is fetched before a rename, a syncfs or a stop
-//	targets.go   a read into a memory map is not lost when that map's pages are dropped
+//	page_kernel.go      what it does to the kernel
+//	visitors.go         our own threads open a file to drop its pages, stat it to set its size, or take its lock
+//	routes.go           how they get to it without a lock that a program may hold
+//	attempts.go         how such a thread is given up on, if it needs a lock that the request's caller holds
+//	page_futexes.go     waking those who wait in a shared map
+//	page_longreads.go   one state for a read of many requests
+//	page_followed.go    the sizes of files that are open for reading and have no delegation
+//	page_stores.go      what has been stored to maps is fetched before a rename, a syncfs or a stop
+//	page_targets.go     a read into a memory map is not lost when that map's pages are dropped
 //
 // # Rules for a new request
 //

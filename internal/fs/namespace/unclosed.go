@@ -11,7 +11,7 @@ import (
 )
 
 // A mount that is killed or cut off cannot mark the files whose writes it lost. So a file names its makers: the epochs that
-// may hold writes which they have accepted and not published. If one is fenced, the file may lack bytes. See client/unclosed.go.
+// may hold writes which they have accepted and not published. If one is fenced, the file may lack bytes. See client/intent_unclosed.go.
 
 // An UnclosedError says that a rename or a link must wait to hear whether these makers of its file still live.
 type UnclosedError struct {

@@ -37,6 +37,8 @@
 //	W arena            counter   present while the arena may hold bytes that nothing refers to
 //	C                  Scrub     the scrubber's settings and cursors
 //	K                  Backup    the backup that is open
+//
+// A record's fields are stored by position. Add new ones at its end, and never remove one. Times are nanoseconds since 1970.
 package schema
 
 import (

@@ -9,14 +9,14 @@
 // has an applier, which copies committed writes into the state at its leisure.
 // Whatever the groups have to say to a peer in one turn of the loop leaves in one envelope.
 //
-//	a write       term.go, group.go, writer.go, apply.go
-//	a read        confirm.go
-//	an election   peers.go, election.go
+//	a write       raft_term.go, raft_group.go, raft_writer.go, raft_apply.go
+//	a read        raft_confirm.go
+//	an election   peers.go, raft_election.go
 //	a wrong row   compare.go
 //	a move        roster.go, steer.go, snapshot.go, slot.go
-//	an old disk   mark.go, empty.go, highwater.go, attest.go, wary.go, lastcopy.go
-//	a backup      cut.go, backups.go, copies.go, parked.go, revert.go
-//	a command     survey.go, orders.go, format.go, restore.go, salvage.go
+//	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_attest.go, disk_wary.go, disk_lastcopy.go
+//	a backup      backup_cut.go, backup_backups.go, copies.go, parked.go, backup_revert.go
+//	a command     survey.go, orders.go, format.go, backup_restore.go, backup_salvage.go
 package host
 
 import (

@@ -17,7 +17,7 @@ import (
 //	b                              the boots that led to it
 //	i                              the incarnation that its replicas belong to
 //	j                              whether the restore that began that incarnation has yet to finish
-//	x 0 or 1                       the servers that attestations may be doing without: see seats.go
+//	x 0 or 1                       the servers that attestations may be doing without: see disk_seats.go
 //	r                              the newest roster
 //	a                              the founders' addresses, as described when it was saved
 //	s partition                    the ID of this server's replica

@@ -188,7 +188,7 @@ type endings struct {
 	Renumbered []Server
 }
 
-// A HighWater says how far a server has got. It is zero for one that has never run. See highwater.go.
+// A HighWater says how far a server has got. It is zero for one that has never run. See disk_highwater.go.
 type HighWater struct {
 	Founding, Incarnation, Mark uint64
 	// Backup is the last one that the server had a part of, and Removed says that it has that no longer.

@@ -50,7 +50,7 @@ var safeguards = []struct {
 	{
 		"the metadata server's sync",
 		// The mark stands still too. Otherwise the witnesses would notice the loss, and the cluster would wait and answer nothing wrong.
-		patch{"store/host/writer.go", "if n.disk.Log.Commit(batch, pebble.Sync) != nil", "if n.disk.Log.Commit(batch, pebble.NoSync) != nil"},
+		patch{"store/host/raft_writer.go", "if n.disk.Log.Commit(batch, pebble.Sync) != nil", "if n.disk.Log.Commit(batch, pebble.NoSync) != nil"},
 		"if mark = 0; n.disk.Log.Commit(batch, pebble.NoSync) != nil",
 		"TestPowerLossEverywhereLosesNothingConfirmed", "linearizable: |whole: ",
 	},

@@ -11,7 +11,7 @@ import (
 )
 
 // A map that has lost stores has gone back in time, and its users must not go on as if it had not. See namespace/maps.go.
-// If they take turns by locks, each has all that the last holder stored, and is stopped at its next lock (handover.go).
+// If they take turns by locks, each has all that the last holder stored, and is stopped at its next lock (mmap_handover.go).
 // If they only keep a lock, no call of theirs can be refused, so they get no more pages. The others hear of it at their next sync or unlock.
 
 var errLostStores = fmt.Errorf("a node may have lost its stores to a map of the file: %w", syscall.EIO)

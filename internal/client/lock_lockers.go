@@ -261,7 +261,7 @@ func (l *locker) send(ctx context.Context, lock schema.Lock, unlock bool) error 
 // A fence takes locks away from processes that cannot be told. Their open files
 // fail, but the mount goes on under a new epoch, in which they could open others:
 // SQLite would delete a journal that is by then the next holder's. So a process
-// that has lost a lock may change nothing until it unlocks or closes that file (lostlocks.go).
+// that has lost a lock may change nothing until it unlocks or closes that file (lock_lostlocks.go).
 type lockers struct {
 	mu      sync.Mutex
 	last    uint64

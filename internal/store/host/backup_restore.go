@@ -21,7 +21,7 @@ import (
 //
 //  1. It asks the running servers what they hold. Of each partition it needs copies that meet every majority of its voters.
 //  2. Each of those servers retires its replicas, and stores the incarnation. No partition can then commit in an earlier one.
-//     If their disks were copied during a backup, they first make new databases from that (revert.go).
+//     If their disks were copied during a backup, they first make new databases from that (backup_revert.go).
 //  3. It asks them again, and the latest copy of each partition becomes the only one, as in a salvage.
 //
 // Servers take nothing from an earlier incarnation. One that hears of a later one gives up its disk and is refilled, whether that

@@ -13,9 +13,9 @@ import (
 //
 // It is a list of pieces in the order of writing. Contiguous bytes gather in the
 // last, the tail, until it is full. Every other piece is stored or on its way,
-// and gives up its memory once it is, so a file of any size streams through (pieces.go).
+// and gives up its memory once it is, so a file of any size streams through (write_pieces.go).
 //
-// A publication takes the pieces before a cut (publish.go), and a cut is made only between
+// A publication takes the pieces before a cut (write_publish.go), and a cut is made only between
 // calls. That is what makes each write(2) wholly visible or absent. The end of a
 // call shows in one of four ways (write.go): its last part says so, a part of another call
 // arrives, the mount says Between, or whoever wants a cut asks Call.Returned.
@@ -42,7 +42,7 @@ type draft struct {
 	hasStores bool   // some of them may be of a map
 	mapped    bool   // pages that a map could store to have been loaded while it was the file's
 	persisted bool   // a step has been tried again for the sake of stores, since the last publication
-	ordered   bool   // it has been written under its delegation; see announced.go
+	ordered   bool   // it has been written under its delegation; see mmap_announced.go
 	heeded    uint64 // of the mount's losses; see heedDroppedLogs
 	author    Caller
 	writtenAt int64
@@ -62,13 +62,13 @@ type draft struct {
 	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.
 	endedCopies map[uint32]step
 
-	room data.Reservation // for the tail, and for the part that is being copied; see room.go
+	room data.Reservation // for the tail, and for the part that is being copied; see write_room.go
 
-	making making // see unclosed.go
+	making making // see intent_unclosed.go
 
 	sent *publication // nil unless one is under way
 
-	// See commit.go for these.
+	// See write_commit.go for these.
 	handles        int // that have not been released
 	lastCommit     *commit
 	withdrawn      <-chan struct{} // commit.returned, of the last that was withdrawn

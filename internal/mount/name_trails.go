@@ -20,7 +20,7 @@ const stepLasts = 5 * time.Second
 
 // trails has each thread's last look-ups, which show whether it is in a rename.
 //
-// Before each step along a path the kernel asks for the directory's attributes, to check a permission, unless those are lent (see steps.go).
+// Before each step along a path the kernel asks for the directory's attributes, to check a permission, unless those are lent (see name_steps.go).
 // Only a rename looks up two names with no such request between them: its source, and then its target.
 type trails struct {
 	threads *lru.Cache[proc.Thread, trail]

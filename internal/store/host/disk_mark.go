@@ -15,7 +15,7 @@ import (
 
 const (
 	// A server raises its mark with each write to its log. It tells the witnesses at once, but only once
-	// in markInterval, unless a commit depends on it: see attest.go.
+	// in markInterval, unless a commit depends on it: see disk_attest.go.
 	markInterval = time.Second
 	// A start raises the mark by startLeap, past any that another copy of the disk reached and did not tell.
 	// It tells the witnesses the disk's mark first, so no disk is ever more than one leap ahead of them.

@@ -97,7 +97,7 @@ type alias struct {
 	landed bool
 	// arrived is when it was last found after that, or after it was vacated.
 	arrived time.Time
-	// former is the place that it had before, and expected is when a bearer last set out for it. See arrivals.go.
+	// former is the place that it had before, and expected is when a bearer last set out for it. See name_arrivals.go.
 	former   place
 	expected time.Time
 	// dead says that the kernel has marked it as removed.
@@ -473,7 +473,7 @@ func (n *nodes) setPinned(pinned bool, nodes ...uint64) {
 	}
 }
 
-// twin returns an alias for a file, for one reply only. See twins.go.
+// twin returns an alias for a file, for one reply only. See name_twins.go.
 func (n *nodes) twin(inode paddock.Inode) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -46,7 +46,7 @@ type loss struct {
 
 func (l *loss) isTold() bool { return len(l.unheard) == 0 }
 
-// stands reports whether it keeps the file from a new name; see incomplete.go. On full disks it does even after an error, since so many programs go on regardless.
+// stands reports whether it keeps the file from a new name; see intent_incomplete.go. On full disks it does even after an error, since so many programs go on regardless.
 func (l *loss) stands() bool { return !l.excused && (!l.isTold() || l.errno() == syscall.ENOSPC) }
 
 // add numbers a loss, and forgets the file's earlier ones that say no more.

@@ -2,7 +2,7 @@ package host
 
 import "slices"
 
-// One disk that lacks its last moments costs nothing: see attest.go. This file limits the harm of several
+// One disk that lacks its last moments costs nothing: see disk_attest.go. This file limits the harm of several
 // at once, or of one that an operator vouched for: a server that has just started
 // elects nobody who lacks what a running voter has.
 

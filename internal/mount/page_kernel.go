@@ -27,7 +27,7 @@ const firstReaderPause, lastReaderPause = 50 * time.Microsecond, 2 * time.Millis
 // keepingVisit marks a visitor's open that is to leave the file's pages as they are. It means nothing else to a reader.
 const keepingVisit = unix.O_APPEND
 
-// kernel implements vfs.Kernel, but for evictions.go. Whatever may wait for one of our own answers is done by a visitor.
+// kernel implements vfs.Kernel, but for page_evictions.go. Whatever may wait for one of our own answers is done by a visitor.
 type kernel struct{ *filesystem }
 
 // holder implements vfs.Client.

@@ -15,7 +15,7 @@ import (
 // inputs is what a mount keeps of files and directories from one open to the next.
 //
 // None of it is granted or recalled. Maps and listings are kept with the attributes that they were read at, and are used only
-// by a caller that has learnt the same attributes from a grant or a server. Bytes are reached only through a map (chunks.go).
+// by a caller that has learnt the same attributes from a grant or a server. Bytes are reached only through a map (read_chunks.go).
 type inputs struct {
 	maps     *slru.Cache[paddock.Inode, *extentMap]
 	listings *slru.Cache[api.ListRequest, *listingPage]

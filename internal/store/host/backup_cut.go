@@ -11,7 +11,7 @@ import (
 
 // A cut is one moment of every partition. Each leader writes a marker, and proposes nothing after it until
 // every other has committed its own. So nothing before a marker can depend on anything after one, and
-// the states at the markers are what a loss of power could have left. Each replica saves its own (backups.go).
+// the states at the markers are what a loss of power could have left. Each replica saves its own (backup_backups.go).
 
 var errPauseEnded = fmt.Errorf("%w: the partition did not stay paused", paddock.ErrUnavailable)
 

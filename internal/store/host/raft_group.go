@@ -30,7 +30,7 @@ type group struct {
 	// lastQueued is the last index of the log once the unsynced writes are done.
 	lastQueued uint64
 	unsynced   int
-	// ownAck is how far a leader has synced its own entries, and ownAckGiven how much of that Raft has been told. See attest.go.
+	// ownAck is how far a leader has synced its own entries, and ownAckGiven how much of that Raft has been told. See disk_attest.go.
 	ownAck, ownAckGiven position
 	syncedAtLastTick    uint64
 	timingFollowers     bool

@@ -1,0 +1,165 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
+)
+
+// An openFile is a client's handle, and how the kernel was told to treat it.
+type openFile struct {
+	*client.Handle
+	record *vfs.File
+	direct bool
+	reads  bool // so it can be mapped, or spliced from
+	stores bool // so a map of it can be stored to
+	syncs  bool // it has O_DSYNC
+
+	openedAt  time.Time
+	opener    proc.Thread // until noteOpeners has seen to it
+	lockCalls lockCalls
+	retired   atomic.Bool   // see generations.go
+	caughtUp  atomic.Uint64 // the file's version as of its open, or of catchUpWith
+
+	// These find the ends of its calls; see write_calls.go.
+	synced      syncedCall
+	copies      sync.Map // of copyCall, by proc.Thread
+	parts       partClock
+	wasFull     atomic.Bool // its last part
+	probing     atomic.Bool
+	unreachable atomic.Bool // to the last probe
+}
+
+func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.visitors.of(&in.InHeader) != nil {
+		out.OpenFlags = fuse.FOPEN_NOFLUSH
+		if in.Flags&keepingVisit != 0 {
+			out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+		}
+		return fuse.OK // and no handle
+	}
+	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
+		return stale
+	}
+	r := fs.begin(cancel, &in.InHeader)
+	fs.retries.renew(r.thread())
+	fs.gateway.noteOpen(&r, in.Flags)
+	fs.noteOpen(&r, in.Flags)
+	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
+	if err == nil {
+		if handle.LastAttr().Mapped {
+			fs.noteMapper(r.thread())
+		}
+		err = fs.opened(&r, handle, in.Flags, out)
+	}
+	return r.end(err)
+}
+
+func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	r.caller.Umask = in.Umask
+	r.caller.LacksFsetid = in.OpenFlags&fuse.OPEN_KILL_SUIDGID != 0
+	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())
+	handle, err := fs.create(&r, name, in.Mode, int(in.Flags), first)
+	if found := linkIn(err); found != nil && !first {
+		handle, err = fs.createPastLink(&r, in, name, found)
+	}
+	if err == nil {
+		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, out)
+	}
+	status := r.endChange(err)
+	if occupied, ok := errors.AsType[client.OccupiedError](err); ok && first {
+		fs.retries.expect(r.thread(), link, &occupied.By)
+	}
+	return status
+}
+
+func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, out *fuse.CreateOut) error {
+	if err := fs.opened(r, handle, flags, &out.OpenOut); err != nil {
+		return err
+	}
+	attr := handle.LastAttr()
+	fs.tell(&attr)
+	fs.fillEntry(r, &out.EntryOut, &attr, at)
+	return nil
+}
+
+// opened chooses how the kernel treats a file. If it fails, it releases the handle.
+//
+// Reads and writes bypass the page cache: a read of pages can return their padding, and a write changes them before it asks.
+// But before Linux 6.6 only cached files can be mapped shared.
+func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) error {
+	mode := flags & syscall.O_ACCMODE
+	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR,
+		syncs: flags&syscall.O_DSYNC != 0}
+	f.caughtUp.Store(handle.LastAttr().Version)
+	if f.reads && f.record.AwaitsLanding() && r.thread().IsIn(unix.SYS_IOCTL) { // as by chattr(1), which opens the file under its lock
+		f.record.Locked()
+	}
+	keepPages, err := f.record.Open(r.ctx, f.reads, mode != syscall.O_RDONLY)
+	if err == nil && f.reads && fs.client.HasLostLock(handle.Inode()) { // or its holder could map the pages that others load
+		err = handle.MayRead(r.ctx, r.caller)
+	}
+	if err != nil {
+		fs.release(f)
+		return err
+	}
+	if keepPages {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags) {
+		handle.WritesThroughPages()
+	} else {
+		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
+	}
+	if !f.direct && mode != syscall.O_RDONLY {
+		f.record.ExpectCopies(vfs.Quirks{ClearsGaps: !fs.sparesGaps.Load(), ShowsUnfilled: !fs.hidesUnfilled.Load()})
+	}
+	if !f.direct && f.reads {
+		f.record.ExpectCachedReads()
+	}
+	if f.reads {
+		fs.follow(f.record)
+	}
+	f.openedAt, f.opener = time.Now(), r.thread()
+	out.Fh = fs.files.add(f)
+	return nil
+}
+
+// ownError prefers the failure of a descriptor that was fenced to that of the mount, which is held. The descriptor may be nil.
+func (f *openFile) ownError(err error) error {
+	if f == nil || !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return cmp.Or(f.Err(), err)
+}
+
+func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if f := fs.files.remove(in.Fh); f != nil { // a visitor has none
+		fs.release(f)
+	}
+}
+
+func (fs *filesystem) release(f *openFile) {
+	if f.LeavesStalePages() {
+		_ = f.record.Drop(context.Background()) // the recall after the fence goes on trying
+	}
+	f.record.Close(f.reads)
+	if f.reads {
+		fs.follow(f.record)
+	}
+	f.record.Done()
+	f.Release()
+}

@@ -1,0 +1,51 @@
+package mount
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+)
+
+// Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
+func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if in.Fh == 0 || fs.visitors.of(&in.InHeader) != nil {
+		return fuse.OK // a visitor's
+	}
+	r := fs.begin(cancel, &in.InHeader)
+	r.ctx.savesWrites = true
+	if in.Pid != 0 {
+		fs.client.Between(r.inode, in.Pid)
+	}
+	f := fs.files.get(in.Fh)
+	f.record.Heard(in.Pid)
+	f.lockCalls.closed(in.LockOwner)
+	if f.reads && !f.stores {
+		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
+	}
+	fs.mendOffset(f)
+	var err error
+	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
+	if f.stores && f.record.MayHaveStores() && !r.thread().IsExecuting() && r.thread().MayBeIn(unix.SYS_CLOSE) {
+		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
+	}
+	f.record.Flush()
+	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, r.closer), f.DropLocks(r.ctx, in.LockOwner)))
+}
+
+func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if in.NodeId == probeNode {
+		return fuse.OK
+	}
+	r := fs.begin(cancel, &in.InHeader)
+	f := fs.files.get(in.Fh)
+	if f.isAmidCopy(r.thread()) {
+		return r.endChange(nil)
+	}
+	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	f.record.Locked()
+	fs.handBack(&r, f, true)
+	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx)))
+}

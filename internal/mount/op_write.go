@@ -1,0 +1,117 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
+)
+
+func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if in.NodeId == probeNode {
+		return uint32(len(data)), fuse.OK
+	}
+	r := fs.begin(cancel, &in.InHeader)
+	r.ctx.savesWrites = true
+	f := fs.files.get(in.Fh)
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		// The kernel would give an error to whoever next syncs the file, however much later, and without asking us.
+		f.record.WriteBack(in.Offset, data, func() bool { return f.WriteBack(r.ctx, data, in.Offset) }, func() { _ = f.AbandonPages() })
+		return uint32(len(data)), r.endChange(nil)
+	}
+	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0
+	writer := r.thread()
+	r.caller.IsGateway = func() bool { return writer.Program() == nfsServer }
+	if f.direct { // any other holds pages that the visitor may need
+		fs.acls.modes.await(r.ctx, in.NodeId)
+	}
+	err := fs.write(&r, f, in, data)
+	fs.truncators.Remove(r.thread())
+	f.record.Answering()
+	return uint32(len(data)), r.endChange(err)
+}
+
+func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []byte) (err error) {
+	f.parts.begin()
+	defer f.parts.end()
+	call, err := fs.callIn(r)
+	if err != nil {
+		return err
+	}
+	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
+	// Where calls cannot be told apart, one that follows a short part is all but certainly new.
+	part.Counted = !f.wasFull.Swap(len(data) == maxPartBytes) && f.direct && !call.IsCounted()
+	if part.Append, err = appends(r, call, in.Flags); err == nil {
+		err = fs.checkOffset(r, f, call, &part)
+	}
+	synced := in.Flags&syscall.O_DSYNC != 0
+	if rest, goesOn := fs.followCopy(r, f, call, &part); goesOn {
+		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs
+		defer func() {
+			if err == nil {
+				f.copies.Store(r.thread(), rest)
+			}
+		}()
+	}
+	part.Synced, synced = synced, synced && f.direct
+	switch {
+	case err != nil:
+		return err
+	case fs.device.Severed(): // the caller has moved on, so what /proc has just shown may be of its next call
+		return syscall.ENOTCONN
+	case !synced && f.direct && (f.synced.isUnderWay() || mayBeginRecord(call, &part)):
+		return fs.takeWhole(r, f, call, part, false)
+	case !synced:
+		return f.take(r, part, !f.direct && in.Flags&syscall.O_DIRECT == 0)
+	}
+	if err := fs.takeWhole(r, f, call, part, true); err != nil {
+		return err
+	}
+	fs.client.Between(r.inode, 0)
+	if err = f.SyncWrite(r.ctx); err != nil { // no FSYNC follows a direct write
+		f.synced.giveUp(call)
+	}
+	return err
+}
+
+// take puts a part in the draft. Cached says that the kernel has put it in its pages.
+func (f *openFile) take(r *request, part client.Part, cached bool) error {
+	if cached {
+		part.Exposed = f.record.MayShare(part.Offset, part.Offset+uint64(len(part.Data)))
+	}
+	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
+		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Copies: part.Call != nil && part.Call.Stepwise, Begun: f.Continues(&part) || f.Err() != nil}
+	if !w.Begun {
+		r.fs.client.Between(r.inode, 0) // before any wait for a delegation, whose release may be waiting for that end
+	}
+	if cached && !r.fs.sparesGaps.Load() && (f.stores || f.OthersMayStore()) {
+		w.Abandon = f.AbandonPages
+	}
+	take := func() error {
+		part.Spread = part.Exposed && f.record.MayHaveSpread()
+		return f.WritePart(r.ctx, part)
+	}
+	if r.hidesFlags && !part.Append {
+		return f.ownError(f.takeUnlessAmbiguous(r, w, take))
+	}
+	return f.ownError(f.record.Write(r.ctx, w, take))
+}
+
+func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	r := fs.begin(cancel, &in.InHeader)
+	r.findFsetid()
+	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	f, end := fs.files.get(in.Fh), in.Offset+in.Length
+	change := vfs.Change{Thread: in.Pid, Resizes: true, Reaches: &end}
+	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
+		change.Reaches = new(uint64)
+	}
+	if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
+		change.DropFrom, change.DropTo = in.Offset, end
+	}
+	err := f.record.Change(r.ctx, change, func() (uint64, error) { return 0, f.Allocate(r.ctx, r.caller, in.Mode, in.Offset, in.Length) })
+	return r.endChange(f.ownError(err))
+}
