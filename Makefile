@@ -81,7 +81,7 @@ hosts: tools fuse build
 # The scripts that have shown bugs. Many provoke a race or watch the clock, so check runs only those in cases/quick.
 JOBS ?= 5
 # The releases that upgrades are tried from.
-RECENT = bin/paddock-a6239e2 bin/paddock-c6f651d
+RECENT = bin/paddock-0d7faa3 bin/paddock-a6239e2 bin/paddock-c6f651d
 LAST = bin/paddock-7e310c6
 OLD = bin/paddock-abd52b1
 OLDER = bin/paddock-f7c9a75

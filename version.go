@@ -6,12 +6,12 @@ import "fmt"
 const (
 	// Format numbers all that a metadata server or a block server stores. It rises with any change that
 	// the last release would misread, or would drop as it rewrote a record.
-	Format = 5
+	Format = 6
 	// OldestFormat is the oldest that a server migrates. It refuses any disk outside the two, and leaves it as it is.
 	OldestFormat = 1
 
 	// Protocol numbers all that nodes send each other. It is in every frame, and a peer that sends another is refused.
-	Protocol = 5
+	Protocol = 6
 )
 
 // CheckFormat says why a disk of that format cannot be opened, if it cannot.
