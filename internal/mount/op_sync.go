@@ -6,7 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
 )
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
