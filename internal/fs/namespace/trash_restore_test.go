@@ -105,7 +105,7 @@ func TestADirectorySaysThatItHasLostWhatWasDeletedWithIt(t *testing.T) {
 		dirGoes, entryGoes time.Duration
 		isMissed           bool
 	}{
-		"evicted":             {time.Minute, 2 * time.Minute, true},
+		"purged":              {time.Minute, 2 * time.Minute, true},
 		"expired just before": {time.Minute, time.Hour, true},
 		"deleted long before": {50 * time.Minute, time.Hour, false},
 	} {

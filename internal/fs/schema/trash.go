@@ -133,12 +133,6 @@ type TrashEntry struct {
 	DirMtime                int64
 }
 
-// TrashEvictedAt is when a partition last dropped trash entries for want of room. They had been deleted by TrashEvictedThrough.
-const (
-	TrashEvictedAt      Counter = "trash evicted at"
-	TrashEvictedThrough Counter = "trash evicted through"
-)
-
 // TrashPolicyKey names the request to hand a directory's trash policy down to what is in it.
 func TrashPolicyKey(dir paddock.Inode) kv.Key {
 	return TrashPolicies.key(dir.Partition(), "", uint64(dir))

@@ -25,7 +25,6 @@ func (x *strike) slowDisk() {
 }
 
 func (x *strike) fillDisks() {
-	x.filled.Store(true)
 	defer x.load.FullDisks("full disks")()
 	x.inflict("fill disks", nil, func() func() {
 		if x.random.IntN(3) == 0 {

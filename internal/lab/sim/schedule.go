@@ -36,7 +36,7 @@ type schedule struct {
 	load *history.Load
 	// Disks are lost only as far as the promises allow.
 	metaDiskLost, blockDiskLost atomic.Bool
-	rotted, filled              atomic.Bool
+	rotted                      atomic.Bool
 	// backedUpAt is when the backup was asked for, if there is one.
 	backedUpAt time.Time
 }

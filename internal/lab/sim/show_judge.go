@@ -11,32 +11,21 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/meta/grant"
-	"github.com/paddockfs/paddock/internal/meta/reclaim"
 )
 
 // judge takes everything out of the trash, and then ends the show. Each save that was confirmed by a time must be in
-// exactly one file, unless it was deleted and the trash had a reason not to keep it. No file may have any other bytes.
+// exactly one file, unless it was deleted and its time in the trash is up. No file may have any other bytes.
 func (w *show) judge(confirmedBy time.Time) {
 	time.Sleep(grant.Window(w.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
 	found := map[string]paddock.Inode{}
 	w.gather(showDir, found)
-	var sum *reclaim.TrashSummary
-	time.Sleep(2 * time.Second) // for the pass that was under way
-	w.Await("the trash is summed up", time.Minute, func() bool {
-		var err error
-		sum, err = reclaim.SumTrash(w.ctx, w.router, w.Shape.Partitions)
-		return err == nil
-	})
-	if sum.EvictedAt != 0 && w.Shape.DeviceBytes == 0 && !w.filled.Load() {
-		w.Errorf("the trash gave way at %v, though no disk was full", time.Unix(0, sum.EvictedAt).Sub(w.began))
-	}
 	for label, v := range w.saves {
-		mayBeGone := !v.endangered.IsZero() && (time.Since(v.endangered) >= w.keep || v.endangered.UnixNano() <= sum.EvictedThrough)
+		mayBeGone := !v.endangered.IsZero() && time.Since(v.endangered) >= w.keep
 		if found[label] == 0 && !v.confirmed.IsZero() && v.confirmed.Before(confirmedBy) && !mayBeGone {
 			w.Errorf("%s, in %s, is lost", label, v.shot)
 		}
 	}
-	w.log.Info("JUDGED THE SHOW", "saves", len(w.saves), "found", len(found), "evicted", sum.EvictedAt != 0)
+	w.log.Info("JUDGED THE SHOW", "saves", len(w.saves), "found", len(found))
 	w.close()
 }
 

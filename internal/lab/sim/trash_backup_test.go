@@ -17,23 +17,6 @@ func (c *Cluster) expectOutOfTrash(m *Mount, names ...string) {
 	c.expect(m, names...)
 }
 
-func TestTheTrashOutlastsTheRoomThatASlowBackupTakes(t *testing.T) {
-	t.Parallel()
-	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
-		c.setTrash(a, ".", time.Hour)
-		files := c.publishEverywhere(a, "shot")
-		c.Must(a.RemoveAll("."))
-		makeRoom := c.Metas[0].Fill()
-		for range 400 { // the server has a part of a backup that is not yet open, however often that is collected
-			c.Must(c.Metas[0].disk.MkdirAll("store/backups/1", 0o700))
-			time.Sleep(100 * time.Millisecond)
-		}
-		makeRoom()
-		time.Sleep(2 * time.Second)
-		c.expectOutOfTrash(a, files...)
-	})
-}
-
 func TestTheTrashOfAnOldBackupIsKeptAnewAndThenExpires(t *testing.T) {
 	t.Parallel()
 	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {

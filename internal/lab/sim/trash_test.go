@@ -125,7 +125,7 @@ func TestTheTrashExpiresUnderAnotherLeaderAndNoSooner(t *testing.T) {
 	})
 }
 
-func TestTheTrashGivesWayOldestFirstBeforeTheBlockServersFill(t *testing.T) {
+func TestTheTrashKeepsItsTimeOnFullBlockServers(t *testing.T) {
 	t.Parallel()
 	shape := Usual()
 	shape.Block, shape.DeviceBytes, shape.LogLevel = 2, 160<<20, slog.LevelError
@@ -133,37 +133,40 @@ func TestTheTrashGivesWayOldestFirstBeforeTheBlockServersFill(t *testing.T) {
 		c.setTrash(a, ".", time.Hour)
 		dirs, content := c.dirsInEachPartition(a, "shot"), bytes.Repeat([]byte("frame"), 200_000)
 		var deleted []string
-		for i := range int(shape.DeviceBytes) / len(content) {
-			name := fmt.Sprint(dirs[i%len(dirs)], "/", i)
-			c.Must(a.WriteFile(name, content))
+		for {
+			name := fmt.Sprint(dirs[len(deleted)%len(dirs)], "/", len(deleted))
+			if err := a.WriteFile(name, content); errors.Is(err, syscall.ENOSPC) {
+				break
+			} else if c.Must(err); len(deleted)*len(content) > int(shape.DeviceBytes) {
+				c.Fatal("the disks took more than they hold")
+			}
 			c.Must(a.Unlink(name))
 			deleted = append(deleted, name)
-			time.Sleep(time.Second)
 		}
-		time.Sleep(30 * time.Second)
-		kept := c.trashed(b)
-		newest := deleted[len(deleted)-len(kept):]
-		if slices.Sort(kept); len(kept) < len(deleted)/3 || !slices.Equal(kept, slices.Sorted(slices.Values(newest))) {
-			c.Fatalf("of %d files, it has kept %q", len(deleted), kept)
-		}
+		time.Sleep(time.Minute)
 		sum, err := reclaim.SumTrash(c.ctx, c.router, c.Shape.Partitions)
-		if c.Must(err); sum.EvictedAt == 0 {
-			c.Error("it does not say so")
+		if c.Must(err); int(sum.Entries) != len(deleted) || int(sum.Bytes) != len(deleted)*len(content) {
+			c.Fatalf("of %d files, the trash has %+v", len(deleted), sum)
 		}
-		_, err = trash.Restore(c.ctx, trashOn{b}, "/"+newest[0], trash.Options{})
+		_, err = trash.Restore(c.ctx, trashOn{b}, "/"+deleted[0], trash.Options{})
 		c.Must(err)
-		c.expectBytes(a, newest[0], content)
+		c.expectBytes(a, deleted[0], content)
 	})
 }
 
-func TestTheTrashGivesWayWhenAMetadataServerIsShortOfRoom(t *testing.T) {
+func TestTheTrashKeepsItsTimeOnAFullMetadataServer(t *testing.T) {
 	t.Parallel()
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.setTrash(a, ".", time.Hour)
-		c.publishEverywhere(a, "shot")
-		c.Must(a.RemoveAll("."))
+		files := c.publishEverywhere(a, "shot")
 		defer c.Metas[0].Fill()()
-		c.Await("the trash is empty", time.Minute, func() bool { return c.LiveBytes() == 0 && len(c.trashed(b)) == 0 })
+		time.Sleep(5 * time.Second)
+		if err := a.WriteFile("more", nil); !errors.Is(err, syscall.ENOSPC) {
+			c.Errorf("a create gave %v", err)
+		}
+		c.Must(a.RemoveAll("."))
+		time.Sleep(time.Minute)
+		c.expectOutOfTrash(b, files...)
 	})
 }
 

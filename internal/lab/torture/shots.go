@@ -149,9 +149,8 @@ func (s *shot) live() {
 	s.share(isShared)
 	if s.uses(featureTrash) {
 		s.do(`"$paddock" trash set $shot --keep 1h`)
-		if s.removeAndRestore() {
-			s.expectAccess("once restored", isShared)
-		}
+		s.removeAndRestore()
+		s.expectAccess("once restored", isShared)
 		s.do(`mkdir -p $shot && "$paddock" trash set $shot --keep 0`)
 	}
 	s.remove()
@@ -180,23 +179,17 @@ func (s *shot) remove() {
 	s.expect("once removed", readAll, "")
 }
 
-// removeAndRestore reports whether the shot is back. Only full disks excuse that it is not, and only if the restore says so.
-func (s *shot) removeAndRestore() (isBack bool) {
-	mayGiveWaySince, on := time.Now().Add(-recovery), pick(s.random, s.mounts())
+func (s *shot) removeAndRestore() {
+	on := pick(s.random, s.mounts())
 	s.remove()
 	s.persist(func() error {
 		_, err := s.try(on, `"$paddock" trash restore $shot`)
-		if isBack = err == nil; !isBack {
-			got, _ := s.try(on, readAll) // only the answer may have been lost
-			isBack = got == s.contents()
-		}
-		if isBack || s.fullDisks.since(mayGiveWaySince) {
-			return nil
+		if err != nil {
+			if got, _ := s.try(on, readAll); got == s.contents() { // only the answer was lost
+				return nil
+			}
 		}
 		return err
 	})
-	if isBack {
-		s.expect("once restored", readAll, s.contents())
-	}
-	return isBack
+	s.expect("once restored", readAll, s.contents())
 }

@@ -56,9 +56,6 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if errors.Is(err, errSetAside) {
 		err = t.whyNoCredit(ctx)
 	}
-	if errors.Is(err, syscall.ENOSPC) && !isUpkeep {
-		t.refusedAt.Store(new(time.Now()))
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -91,7 +91,6 @@ func New(config Config) *Manager {
 	handle(m, api.Space, (*term).space)
 	handle(m, api.ReportDamage, (*term).mend)
 	handle(m, block.Register, (*term).register)
-	handle(m, GetAccount, (*term).account)
 	handle(m, GetStatus, (*term).status)
 	handle(m, SetState, (*term).setState)
 	getReach.Handle(m.Server, m.reach)
@@ -126,8 +125,6 @@ type term struct {
 	// rollbacks are those that are known to be stored.
 	rollbacks sync.Map
 	lowSpace  atomic.Pointer[spaceVerdict]
-	// refusedAt is when a mount was last told that there is no room.
-	refusedAt atomic.Pointer[time.Time]
 	// recalledAt is when writers were last asked for their credit.
 	recalledAt atomic.Pointer[time.Time]
 	// shortSince is when a writer first had to wait for credit, or nil if an arena has been lent since.

@@ -20,8 +20,10 @@ const (
 )
 
 func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
-	usage := usageOf(slices.DeleteFunc(t.fleet(), member.lost), t.Copies, member.usage)
-	return &api.SpaceReply{UsedBytes: usage.LiveBytes, CapacityBytes: usage.LiveBytes + usage.FreeBytes, Copies: t.Copies}, nil
+	fleet := slices.DeleteFunc(t.fleet(), member.lost)
+	usedBytes, _ := sumSpace(fleet)
+	freeBytes := uint64(t.Copies) * usableBytes(fleet, t.Copies, member.unfilled)
+	return &api.SpaceReply{UsedBytes: usedBytes, CapacityBytes: usedBytes + freeBytes, Copies: t.Copies}, nil
 }
 
 // sumSpace counts every copy, and all room, whether or not files can use it.

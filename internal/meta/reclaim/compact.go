@@ -297,7 +297,6 @@ func (c *compactor) move(ctx context.Context, p paddock.Partition, load block.Ar
 	if len(moves) == 0 {
 		return nil
 	}
-	c.moved.Add(uint64(len(packed)))
 	written, err := c.write(ctx, packed)
 	if err != nil {
 		return err

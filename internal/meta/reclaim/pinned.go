@@ -5,6 +5,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -40,4 +42,16 @@ func (r *reclaimer) returnToPinned(term context.Context) {
 			c.stirred.Ring()
 		}
 	}
+}
+
+// isBackupOpen says so too if it cannot tell.
+func (r *reclaimer) isBackupOpen(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
+	defer cancel()
+	var backup *schema.Backup
+	err := r.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
+		backup = schema.Decoded[schema.Backup](tx.Get(schema.BackupKey()))
+		return nil
+	})
+	return err != nil || backup != nil && backup.ID != 0
 }

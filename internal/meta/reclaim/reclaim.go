@@ -1,7 +1,7 @@
 // Package reclaim gives space back. It is the only code that destroys anything,
 // and each of its duties first makes sure that nobody can want the thing again:
 //
-//   - A trash entry is dropped when it expires (trash.go), or sooner if a disk is filling (trash_evict.go), but on no single reading (trash_gate.go). Its inode may then be unlinked.
+//   - A trash entry is dropped when it expires (trash.go), by the clocks of most servers (trash_time.go), and never for want of room. Its inode may then be unlinked.
 //   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
 //   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
 //   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go).
@@ -17,7 +17,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -55,12 +54,10 @@ type reclaimer struct {
 	whole *lru.Cache[paddock.ArenaID, map[string]uint64]
 	// trashTerms has a *trashTerm for each partition that this server leads.
 	trashTerms sync.Map
-	// moved counts the bytes that compaction has begun to write.
-	moved atomic.Uint64
 }
 
 type metrics struct {
-	freedInodes, deadBytes, orphanBytes, compactedBytes, droppedArenas, evictedEntries prometheus.Counter
+	freedInodes, deadBytes, orphanBytes, compactedBytes, droppedArenas prometheus.Counter
 }
 
 // Start makes the server reclaim space in whichever partitions it leads.
@@ -78,8 +75,8 @@ func Start(config Config) {
 		orphanBytes:    counter("orphan_bytes", "Bytes that sweeps discarded, over all copies."),
 		compactedBytes: counter("compacted_bytes", "Bytes that compaction rewrote, counted once."),
 		droppedArenas:  counter("arenas", "Empty arenas that were dropped."),
-		evictedEntries: counter("evicted_trash_entries", "Trash entries that were dropped before their time, for want of room."),
 	}
+	r.exportTrash(config.Metrics)
 	DiscardDead.Handle(config.Server, r.discardDead)
 	listPieces.Handle(config.Server, r.listPieces)
 	listUsed.Handle(config.Server, r.listUsed)
@@ -98,7 +95,6 @@ func Start(config Config) {
 		duties.Go(func() { r.keepTrashTime(term, p) })
 		duties.Go(func() { r.handDownPolicies(term, p) })
 		if p == paddock.Control {
-			duties.Go(func() { r.evictTrash(term) })
 			duties.Go(func() { r.sweepOnRequest(term) })
 			duties.Go(func() { r.compactOnRequest(term) })
 			duties.Go(func() { r.returnToPinned(term) })

@@ -7,32 +7,15 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:vartuple trashRequest TrashSummary TrashAge PoliciesRequest PoliciesReply renewalRequest renewalReply
+//msgp:vartuple trashRequest TrashSummary PoliciesRequest PoliciesReply renewalRequest renewalReply
 
 // askTrash returns what a partition's leader found in its last pass over the trash.
 var askTrash = wire.Method[trashRequest, TrashSummary]{ID: 710, Name: "reclaim.Trash", Roles: servers}
 
-type trashRequest struct {
-	Partition paddock.Partition
-	// Hurry starts the next pass early. It drops whatever was deleted by EvictThrough.
-	Hurry        bool
-	EvictThrough int64
-}
+type trashRequest struct{ Partition paddock.Partition }
 
 // A TrashSummary says what is in the trash. Bytes count one copy.
-type TrashSummary struct {
-	Entries, Bytes uint64
-	// Ages divide up the entries, from the oldest.
-	Ages []TrashAge
-	// EvictedAt and EvictedThrough are as in package schema.
-	EvictedAt, EvictedThrough int64
-}
-
-// A TrashAge sums up entries that were deleted at about one time, the last of them at Through.
-type TrashAge struct {
-	Through        int64
-	Entries, Bytes uint64
-}
+type TrashSummary struct{ Entries, Bytes uint64 }
 
 // askRenewal returns a partition's TrashRenewedAt, or Undated if a renewal is due by the agreed time.
 var askRenewal = wire.Method[renewalRequest, renewalReply]{ID: 713, Name: "reclaim.Renewal", Roles: paddock.RoleServer}

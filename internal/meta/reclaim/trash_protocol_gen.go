@@ -113,84 +113,12 @@ func (z *PoliciesRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z TrashAge) MarshalMsg(b []byte) (o []byte, err error) {
+func (z TrashSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Through)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Entries)
 	o = msgp.AppendUint64(o, z.Bytes)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *TrashAge) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Through, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Through")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Entries, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z TrashAge) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *TrashSummary) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, z.Entries)
-	o = msgp.AppendUint64(o, z.Bytes)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
-	for za0001 := range z.Ages {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt64(o, z.Ages[za0001].Through)
-		o = msgp.AppendUint64(o, z.Ages[za0001].Entries)
-		o = msgp.AppendUint64(o, z.Ages[za0001].Bytes)
-	}
-	o = msgp.AppendInt64(o, z.EvictedAt)
-	o = msgp.AppendInt64(o, z.EvictedThrough)
 	return
 }
 
@@ -219,81 +147,6 @@ func (z *TrashSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ages")
-			return
-		}
-		if zb0002 > z432f789blimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Ages) >= int(zb0002) {
-			z.Ages = (z.Ages)[:zb0002]
-		} else {
-			z.Ages = make([]TrashAge, zb0002)
-		}
-		for za0001 := range z.Ages {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ages", za0001)
-				return
-			}
-			for zb0003 > 0 {
-				z.Ages[za0001].Through, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ages", za0001, "Through")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Ages[za0001].Entries, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ages", za0001, "Entries")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Ages[za0001].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ages", za0001, "Bytes")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.EvictedAt, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EvictedAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.EvictedThrough, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EvictedThrough")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -307,8 +160,8 @@ func (z *TrashSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *TrashSummary) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Ages) * (23 + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Int64Size
+func (z TrashSummary) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -416,15 +269,13 @@ func (z *renewalRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *trashRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 1
+	o = append(o, 0x91)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
 		return
 	}
-	o = msgp.AppendBool(o, z.Hurry)
-	o = msgp.AppendInt64(o, z.EvictThrough)
 	return
 }
 
@@ -445,22 +296,6 @@ func (z *trashRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Hurry, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hurry")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.EvictThrough, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EvictThrough")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -475,6 +310,6 @@ func (z *trashRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *trashRequest) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.BoolSize + msgp.Int64Size
+	s = 1 + z.Partition.Msgsize()
 	return
 }

@@ -1,70 +1,90 @@
 package reclaim
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
-const (
-	// A TrashAge of several entries has one part in agesPerTrash of the entries and of the bytes at most.
-	agesPerTrash = 512
-	// entriesPerMerge bounds the entries that a scale remembers singly.
-	entriesPerMerge = 1 << 17
-)
+// A trashTerm is what a partition's leader remembers of its trash. No stored counter could be wrong,
+// since each pass that looks for expired entries also weighs the others afresh.
+type trashTerm struct{ summary atomic.Pointer[TrashSummary] }
+
+func (r *reclaimer) answerTrash(_ context.Context, request *trashRequest) (*TrashSummary, error) {
+	t, leads := r.trashTerms.Load(request.Partition)
+	if !leads {
+		return nil, paddock.ErrNotLeader
+	}
+	if summary := t.(*trashTerm).summary.Load(); summary != nil {
+		return summary, nil
+	}
+	return nil, paddock.ErrBusy
+}
+
+// SumTrash adds up the trash of the partitions that answer before ctx ends. It also returns the errors of the others.
+func SumTrash(ctx context.Context, router *route.Router, partitions int) (*TrashSummary, error) {
+	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
+	defer cancel()
+	parts, errs := make([]*TrashSummary, partitions), make([]error, partitions)
+	var asking sync.WaitGroup
+	for p := range paddock.Partition(partitions) {
+		asking.Go(func() { parts[p], errs[p] = route.Call(ctx, router, p, askTrash, &trashRequest{Partition: p}) })
+	}
+	asking.Wait()
+	sum := &TrashSummary{}
+	for p, part := range parts {
+		if errs[p] == nil {
+			sum.add(part)
+		}
+	}
+	return sum, errors.Join(errs...)
+}
+
+func (s *TrashSummary) add(part *TrashSummary) {
+	s.Entries, s.Bytes = s.Entries+part.Entries, s.Bytes+part.Bytes
+}
+
+// ledTrash adds up the trash of the partitions that this server leads.
+func (r *reclaimer) ledTrash() (sum TrashSummary) {
+	for _, t := range r.trashTerms.Range {
+		if summary := t.(*trashTerm).summary.Load(); summary != nil {
+			sum.add(summary)
+		}
+	}
+	return sum
+}
+
+func (r *reclaimer) exportTrash(metrics prometheus.Registerer) {
+	gauge := func(name, help string, read func() uint64) {
+		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("paddock_trash_entries", "Trash entries in the partitions that this server leads.", func() uint64 { return r.ledTrash().Entries })
+	gauge("paddock_trash_bytes", "File data that only those entries keep, counted once.", func() uint64 { return r.ledTrash().Bytes })
+}
 
 // A scale weighs the entries of one pass over a partition's trash.
 type scale struct {
 	*reclaimer
-	view           kv.Tx
-	single, merged []TrashAge
+	view kv.Tx
+	sum  TrashSummary
 	// farReads counts the inodes that were read in other partitions. Those that are silent are not asked again.
 	farReads uint64
 	silent   []paddock.Partition
 }
 
-func (s *scale) add(entry TrashAge) {
-	if s.single = append(s.single, entry); len(s.single) == entriesPerMerge {
-		s.merged, s.single = append(s.merged, mergeAges(s.single)...), s.single[:0]
-	}
-}
-
-func (s *scale) ages() []TrashAge { return mergeAges(append(s.merged, s.single...)) }
-
-// mergeAges goes by weight and not by time, since an age is given up whole, and most of a trash may have been deleted in one minute.
-func mergeAges(ages []TrashAge) (merged []TrashAge) {
-	var all TrashAge
-	for _, age := range ages {
-		all = all.with(age)
-	}
-	sortAges(ages)
-	for _, age := range ages {
-		if last := len(merged) - 1; last >= 0 {
-			if both := merged[last].with(age); both.Entries <= all.Entries/agesPerTrash && both.Bytes <= all.Bytes/agesPerTrash {
-				merged[last] = both
-				continue
-			}
-		}
-		merged = append(merged, age)
-	}
-	return merged
-}
-
-func sortAges(ages []TrashAge) {
-	slices.SortFunc(ages, func(a, b TrashAge) int { return cmp.Compare(a.Through, b.Through) })
-}
-
-func (a TrashAge) with(b TrashAge) TrashAge {
-	return TrashAge{max(a.Through, b.Through), a.Entries + b.Entries, a.Bytes + b.Bytes}
-}
-
-// weigh finds what the entry keeps from being freed. The inode knows best, since a deleted file may still be written, or lose its other names.
-func (s *scale) weigh(ctx context.Context, link schema.TrashLink, entry *schema.TrashEntry) TrashAge {
-	age := TrashAge{Through: link.Deleted, Entries: 1}
+// add counts what the entry keeps from being freed. The inode knows best, since a deleted file may still be written, or lose its other names.
+func (s *scale) add(ctx context.Context, link schema.TrashLink, entry *schema.TrashEntry) {
+	s.sum.Entries++
 	var value []byte
 	switch {
 	case entry.Inode.Partition() == link.Dir.Partition():
@@ -72,12 +92,11 @@ func (s *scale) weigh(ctx context.Context, link schema.TrashLink, entry *schema.
 	case entry.HadOtherNames:
 		value = s.readFar(ctx, entry.Inode)
 	default:
-		age.Bytes = entry.Allocated
+		s.sum.Bytes += entry.Allocated
 	}
 	if record := schema.Decoded[schema.Inode](value); record != nil && len(record.Links) == 0 && record.InTrash() && record.LastTrashLink() == link {
-		age.Bytes = record.Allocated
+		s.sum.Bytes += record.Allocated
 	}
-	return age
 }
 
 func (s *scale) readFar(ctx context.Context, id paddock.Inode) (value []byte) {

@@ -12,30 +12,19 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
-	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// What leaves the trash is gone for good, so no single reading of a clock or a disk drops anything:
+// What leaves the trash is gone for good, so no shortage of room drops anything, and no single reading of a clock does:
 //
 //   - An entry expires by a time that most of the metadata servers have reached, and is dated by that too.
 //   - Its time begins anew after an outage, or once the clock that dated it has been set back.
 //     A deleted tree lies in many partitions and its restore needs them all, so the outage of one counts for every one.
-//   - It goes early only for a shortage that has lasted, and that dropping it would ease.
-//     Room that is pinned, on an absent server, or on its way back from compaction is no shortage.
 
-const (
-	// The block servers must be short of room in shortReadings in a row, which are trashRest apart.
-	shortReadings = 4
-	// What compaction has moved is taken to be stored twice for movedReadings.
-	movedReadings = 15
-	// A partition has been out if it has not noted that it serves for outageAfter.
-	outageAfter = 3 * schema.TrashServedEvery
-)
+// A partition has been out if it has not noted that it serves for outageAfter.
+const outageAfter = 3 * schema.TrashServedEvery
 
 // agreedTime returns a time that the clocks of a majority of the metadata servers have reached. It waits long only for a majority.
 func (r *reclaimer) agreedTime(ctx context.Context) (int64, error) {
@@ -80,74 +69,6 @@ func reachedByMost(times []int64) (int64, error) {
 	}
 	return 0, fmt.Errorf("too few metadata servers tell the time: %w", paddock.ErrBusy)
 }
-
-// isBackupOpen says so too if it cannot tell. A backup takes room on every server, which its end gives back.
-func (r *reclaimer) isBackupOpen(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
-	defer cancel()
-	var backup *schema.Backup
-	err := r.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
-		backup = schema.Decoded[schema.Backup](tx.Get(schema.BackupKey()))
-		return nil
-	})
-	return err != nil || backup != nil && backup.ID != 0
-}
-
-// isFullBesideABackup reports whether a metadata server that is short of room has a part of any backup, or may have.
-// The parts are there before a backup is open, and after it has failed or ended.
-func (r *reclaimer) isFullBesideABackup(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, trashTimeout)
-	defer cancel()
-	status, err := route.Call(ctx, r.store.Router(), paddock.Control, store.GetStatus, &wire.Empty{})
-	return err != nil || slices.ContainsFunc(status.Members, func(m store.MemberStatus) bool {
-		if !m.Full {
-			return false
-		}
-		part, err := host.DescribeBackup.Call(ctx, r.pool.To(m.Addr), &host.BackupRequest{})
-		return err != nil || len(part.Others) > 0
-	})
-}
-
-// A cramp follows the room on the metadata servers of one partition.
-type cramp struct{ since time.Time }
-
-// hasLasted takes a reading, and reports whether all of them for evictionPause have found too little room.
-func (c *cramp) hasLasted(ctx context.Context, r *reclaimer, p paddock.Partition) bool {
-	if r.store.Room(p) == nil || r.isBackupOpen(ctx) || r.isFullBesideABackup(ctx) {
-		c.since = time.Time{}
-		return false
-	}
-	if c.since.IsZero() {
-		c.since = time.Now()
-	}
-	return time.Since(c.since) >= evictionPause
-}
-
-// A shortage follows the room on the block servers.
-type shortage struct {
-	// Each has one figure for each of the latest readings.
-	excess, moved []uint64
-}
-
-// note takes a reading, with the bytes that compaction has moved so far. It returns how much file data should go.
-func (s *shortage) note(account *arena.Account, movedBytes uint64) (wanted uint64, urgent bool) {
-	s.moved = latest(append(s.moved, movedBytes), movedReadings)
-	usage, copies := account.AtBest, uint64(account.Copies)
-	if account.IsRefusing { // writers wait for an absent server until it is lost, and no longer
-		usage = account.Present
-	}
-	usage = usage.Without((movedBytes - s.moved[0]) * copies)
-	var excess uint64
-	if !account.IsPinned && usage.Above(evictAbove) > 0 {
-		excess = usage.Above(evictDownTo) / copies
-	}
-	if s.excess = latest(append(s.excess, excess), shortReadings); len(s.excess) < shortReadings {
-		return 0, false
-	}
-	return slices.Min(s.excess), usage.Above(urgentAbove) > 0
-}
-
-func latest(figures []uint64, count int) []uint64 { return figures[max(len(figures)-count, 0):] }
 
 // hasBeenOut reports whether a partition has gone unserved, and has yet to renew that.
 func hasBeenOut(tx kv.Tx, p paddock.Partition, agreed int64) bool {
