@@ -87,10 +87,14 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 }
 
 func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, out *fuse.CreateOut) error {
+	// The kernel will take a new inode's size from this reply, as from a look-up's. Unless the file's record knows that, the open
+	// has a visitor set the size. It could get there only by name, which may need the lock of the root that this caller holds.
+	attr := handle.LastAttr()
+	fs.tell(&attr)
 	if err := fs.opened(r, handle, flags, &out.OpenOut); err != nil {
 		return err
 	}
-	attr := handle.LastAttr()
+	attr = handle.LastAttr()
 	fs.tell(&attr)
 	fs.fillEntry(r, &out.EntryOut, &attr, at)
 	return nil
