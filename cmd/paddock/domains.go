@@ -7,9 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/cluster"
-	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 )
 
@@ -117,7 +115,7 @@ func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems 
 	}
 	writable, onlyStandIns := map[string]bool{}, true
 	for _, s := range fleet.Servers {
-		if s.Up && s.State == schema.Active.String() && s.CapacityBytes-s.UsedBytes >= block.MinFreeBytes {
+		if s.Writable {
 			writable[s.Domain], onlyStandIns = true, onlyStandIns && s.StandIn
 		}
 		if s.Unmounted != "" {

@@ -37,7 +37,7 @@ func TestInitRefusesOrWarnsOfALayoutThatOneFailureWouldBreak(t *testing.T) {
 
 func TestStatusNamesAFailureDomainThatIsReliedOn(t *testing.T) {
 	server := func(domain, state string, up bool) arena.ServerStatus {
-		return arena.ServerStatus{Domain: domain, State: state, Up: up, CapacityBytes: 1 << 30}
+		return arena.ServerStatus{Domain: domain, State: state, Up: up, Writable: up && state == "active"}
 	}
 	a, b := server("a", "active", true), server("b", "active", true)
 	for _, test := range []struct {

@@ -216,7 +216,7 @@ func (c *console) blockServers(ctx context.Context, s *status) (servers []server
 	for _, b := range fleet.Servers {
 		servers = append(servers, serverStatus{
 			Name: b.Name, Role: cluster.RoleBlock, Addr: b.Addr, Up: b.Up, CatchingUp: b.CatchingUp, Draining: b.State != "active",
-			Full: b.Up && b.UsedBytes > b.CapacityBytes/100*98, UsedBytes: b.UsedBytes, CapacityBytes: b.CapacityBytes,
+			Full: b.NearlyFull, UsedBytes: b.UsedBytes, CapacityBytes: b.CapacityBytes,
 		})
 	}
 	for _, listed := range c.config.Block {
@@ -393,7 +393,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 	} else if s.PendingArenas > 0 {
 		report("Healing has seen to %d of %d arenas.", s.HealedArenas, s.HealedArenas+s.PendingArenas)
 	}
-	if s.UsedBytes > s.CapacityBytes/10*9 {
+	if s.fleet != nil && s.fleet.NearlyFull {
 		report("The block servers are %d%% full. Delete files, or add a block server.", 100*s.UsedBytes/max(s.CapacityBytes, 1))
 	}
 	for _, kept := range listCredentials(c.config) {

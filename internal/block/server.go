@@ -302,7 +302,7 @@ func (s *server) open(_ context.Context, request *OpenRequest) (*Credit, error) 
 	if err := s.volume.measureFree(); err != nil {
 		return nil, err
 	}
-	if d := s.volume.describe(); d.FreeBytes+d.ReserveBytes < MinFreeBytes {
+	if !s.volume.describe().Fits(ForCompaction, MinFreeBytes) {
 		return nil, errFull
 	}
 	if err := s.gate.open(request); err != nil || !request.WithCredit {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -27,7 +28,9 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	scanned := t.healer.awaitFirstScan(impatient)
 	fleet := t.fleet()
 	status := &Status{Copies: t.Copies}
-	status.UsedBytes, status.CapacityBytes = sumSpace(fleet)
+	all := sumSpace(fleet)
+	status.UsedBytes, status.CapacityBytes = all.UsedBytes, all.CapacityBytes()
+	status.NearlyFull = !all.Fits(block.ForFiles, all.CapacityBytes()/fleetWarningShare)
 	for _, m := range fleet {
 		m.doubted = m.doubted || !scanned
 		status.Servers = append(status.Servers, m.status())
@@ -55,6 +58,7 @@ func (m member) status() ServerStatus {
 		Name: m.name, Addr: m.record.Addr, Domain: m.record.Domain, State: m.record.State.String(), Up: m.up,
 		CatchingUp: m.catchingUp(), Drained: m.drained(), StandIn: m.up && m.standsIn(),
 		UsedBytes: m.said.UsedBytes, CapacityBytes: m.capacity(), Tenures: m.said.Tenures,
+		Writable: m.takes(block.ForFiles), NearlyFull: m.up && !m.said.Fits(block.ForFiles, m.capacity()/serverWarningShare),
 	}
 	if !m.up {
 		s.DownFor = time.Since(m.upAt)
@@ -115,7 +119,7 @@ func (t *term) mayRetire(tx kv.Tx, name string) error {
 	if n := countDomains(left, func(string) bool { return true }); n < t.Copies {
 		return fmt.Errorf("%d copies need as many failure domains, and only %d would be left; add a block server first: %w", t.Copies, n, syscall.EINVAL)
 	}
-	if n := countDomains(left, func(other string) bool { return t.member(other).writable() }); inService && n < t.Copies {
+	if n := countDomains(left, func(other string) bool { return t.member(other).takes(block.ForWrites) }); inService && n < t.Copies {
 		return fmt.Errorf("%d copies need as many failure domains that are up and have room, and only %d would be left; %w", t.Copies, n, errWritesWouldStop)
 	}
 	return nil

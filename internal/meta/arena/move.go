@@ -98,7 +98,7 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 	}
 	p.mu.Lock()
 	chosen := p.rank(nil, func(m member) bool {
-		return m.roomy() && !(isOldSure && othersStandIn && m.standsIn()) &&
+		return m.takes(block.ForCopies) && !(isOldSure && othersStandIn && m.standsIn()) &&
 			!slices.Contains(record.Copies, m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
 	})
 	if othersStandIn {

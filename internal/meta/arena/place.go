@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 )
 
 // choose returns up to count servers that pass the test, in different failure domains, the best first.
@@ -71,9 +72,9 @@ func (t *term) findSite(avoid []string, mayUseReserve bool) (site, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	avoid = t.withNeighbours(avoid)
-	arena, servers := t.siteAmong(avoid, member.writable)
+	arena, servers := t.siteAmong(avoid, taking(block.ForWrites))
 	if len(servers) < t.Copies && mayUseReserve {
-		arena, servers = t.siteAmong(avoid, member.compactable)
+		arena, servers = t.siteAmong(avoid, taking(block.ForCompaction))
 	}
 	if len(servers) < t.Copies {
 		return site{}, t.whyNoSite()
@@ -120,13 +121,13 @@ func (t *term) whyNoSite() error {
 	if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
 		return fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
 	}
-	if len(t.choose(t.Copies, nil, member.writable)) == t.Copies {
+	if len(t.choose(t.Copies, nil, taking(block.ForWrites))) == t.Copies {
 		return fmt.Errorf("every block server that has room is on a new or old disk, which lacks what its last one held: %w", paddock.ErrBusy)
 	}
-	if len(t.choose(t.Copies, nil, member.soonWritable)) == t.Copies {
+	if len(t.choose(t.Copies, nil, member.mayReturnWithRoom)) == t.Copies {
 		return fmt.Errorf("a block server that has room is down: %w", paddock.ErrBusy)
 	}
-	if len(t.choose(t.Copies, nil, member.writableButForCredit)) == t.Copies {
+	if len(t.choose(t.Copies, nil, taking(block.ForFiles))) == t.Copies {
 		return errSetAside
 	}
 	return fmt.Errorf("the block servers are full: %w", syscall.ENOSPC)
@@ -150,7 +151,7 @@ func (t *term) withNeighbours(avoid []string) []string {
 		case slices.Contains(avoid, m.record.Addr):
 		case avoided[m.record.Domain] > 1:
 			wider = append(wider, m.record.Addr)
-		case m.writable():
+		case m.takes(block.ForWrites):
 			left[m.record.Domain] = true
 		}
 	}

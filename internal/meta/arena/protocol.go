@@ -50,6 +50,8 @@ type Status struct {
 	Salvaged bool `json:"salvaged,omitempty"`
 	// FruitlessPasses counts the healer's passes since the last that got any further.
 	FruitlessPasses int `json:"-"`
+	// NearlyFull says that the servers together have little room left.
+	NearlyFull bool `json:"-"`
 }
 
 // A ServerStatus describes one block server.
@@ -72,6 +74,9 @@ type ServerStatus struct {
 	StandIn bool `json:"stand_in,omitempty"`
 	// Unmounted is where its disk used to be mounted, if it now runs on the bare directory.
 	Unmounted string `json:"unmounted,omitempty"`
+	// Writable says that it is up, in service and has room. NearlyFull says that it is up, and has little or none.
+	Writable   bool `json:"-"`
+	NearlyFull bool `json:"-"`
 }
 
 // CatchingUp returns the names of the servers that may lack something that they should hold.

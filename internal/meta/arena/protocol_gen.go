@@ -59,8 +59,8 @@ func (z Reach) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ServerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
@@ -74,6 +74,8 @@ func (z *ServerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Tenures)
 	o = msgp.AppendBool(o, z.StandIn)
 	o = msgp.AppendString(o, z.Unmounted)
+	o = msgp.AppendBool(o, z.Writable)
+	o = msgp.AppendBool(o, z.NearlyFull)
 	return
 }
 
@@ -190,6 +192,22 @@ func (z *ServerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Writable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NearlyFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NearlyFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -204,7 +222,7 @@ func (z *ServerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ServerStatus) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.StringPrefixSize + len(z.State) + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Unmounted)
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.StringPrefixSize + len(z.State) + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Unmounted) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -268,8 +286,8 @@ func (z SetStateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
 	for za0001 := range z.Servers {
 		o, err = z.Servers[za0001].MarshalMsg(o)
@@ -289,6 +307,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HostsShared)
 	o = msgp.AppendBool(o, z.Salvaged)
 	o = msgp.AppendInt(o, z.FruitlessPasses)
+	o = msgp.AppendBool(o, z.NearlyFull)
 	return
 }
 
@@ -414,6 +433,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NearlyFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NearlyFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -432,6 +459,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += z.Servers[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.HeldUp) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
+	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.HeldUp) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize
 	return
 }

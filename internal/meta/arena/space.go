@@ -2,7 +2,6 @@ package arena
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,42 +20,23 @@ const (
 
 func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
 	fleet := slices.DeleteFunc(t.fleet(), member.lost)
-	usedBytes, _ := sumSpace(fleet)
+	usedBytes := sumSpace(fleet).UsedBytes
 	freeBytes := uint64(t.Copies) * usableBytes(fleet, t.Copies, member.unfilled)
 	return &api.SpaceReply{UsedBytes: usedBytes, CapacityBytes: usedBytes + freeBytes, Copies: t.Copies}, nil
 }
 
-// sumSpace counts every copy, and all room, whether or not files can use it.
-func sumSpace(fleet []member) (usedBytes, capacityBytes uint64) {
+// sumSpace describes the fleet as one server. It counts every copy, and all room, whether or not files can use it.
+func sumSpace(fleet []member) (all block.Description) {
 	for _, m := range fleet {
 		if m.lost() {
 			continue
 		}
-		usedBytes += m.said.UsedBytes
+		all.UsedBytes += m.said.UsedBytes
 		if m.record.State == schema.Active {
-			capacityBytes += m.unfilled()
+			all.FreeBytes += m.unfilled()
 		}
 	}
-	return usedBytes, usedBytes + capacityBytes
-}
-
-// usableBytes returns how much file data fits in the active servers' room, with each copy in another failure domain.
-// A domain takes one copy at most, so what it has beyond that size is of no use.
-func usableBytes(fleet []member, copies int, roomOf func(member) uint64) uint64 {
-	total, byDomain := uint64(0), map[string]uint64{}
-	for _, m := range fleet {
-		if m.record.State == schema.Active {
-			byDomain[m.record.Domain] += roomOf(m)
-			total += roomOf(m)
-		}
-	}
-	for _, room := range slices.Backward(slices.Sorted(maps.Values(byDomain))) {
-		if room <= total/uint64(copies) {
-			break
-		}
-		total, copies = total-room, copies-1
-	}
-	return total / uint64(copies)
+	return all
 }
 
 // Room goes by each block server's last answer to this leader.
@@ -76,12 +56,12 @@ func (m *Manager) Room() api.Room {
 // roomIn guesses nothing of a server that has never answered, since it may be full.
 func roomIn(fleet []member, copies int) api.Room {
 	isAmple := func(roomOf func(member) uint64) bool { return usableBytes(fleet, copies, roomOf) >= lowSpaceBytes }
-	atLeast := func(m member) uint64 { return m.said.FreeBytes }
+	atLeast := func(m member) uint64 { return m.said.Room(block.ForWrites) }
 	atMost := func(m member) uint64 {
-		if m.said.Boot == 0 {
+		if m.unheard() {
 			return lowSpaceBytes
 		}
-		return m.said.FreeBytes
+		return atLeast(m)
 	}
 	enoughHaveRegistered := isAmple(func(member) uint64 { return lowSpaceBytes })
 	switch {
