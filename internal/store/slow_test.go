@@ -69,3 +69,37 @@ func (c *cluster) loseALeaderUnderLoad(limit time.Duration) {
 		c.t.Errorf("%v more terms began", after-before)
 	}
 }
+
+func TestTheWaitForANoteCostsASlowDiskNoLead(t *testing.T) {
+	t.Parallel()
+	const each = 900 * time.Millisecond // under the second that is a stall, but not with the note's 250 ms
+	simulate(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.keepsNotes = true
+		c.boot()
+		time.Sleep(time.Minute) // for the leads to settle
+		terms := func() (sum float64) {
+			for _, s := range c.servers {
+				sum += s.count("terms")
+			}
+			return sum
+		}
+		before := terms()
+		c.slowSyncs(each)
+		c.noteTime.Store(int64(each))
+		var load sync.WaitGroup
+		for p := range paddock.Partition(c.config.Partitions) {
+			load.Go(func() {
+				for range 20 {
+					if err := c.leader(p).store().Update(within(t, time.Minute), p, put(key(p, "k"), time.Now().String())); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		load.Wait()
+		if after := terms(); after != before {
+			t.Errorf("%v more terms began", after-before)
+		}
+	})
+}

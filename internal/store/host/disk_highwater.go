@@ -20,6 +20,8 @@ type notekeeping struct {
 	// unnoted is rung when the mark has risen, and noted when the note has followed it to notedMark.
 	unnoted, noted wait.Bell
 	notedMark      atomic.Uint64
+	// awaitsOnlyNote means that the log has synced the present write. The time that its note takes says nothing against the disk.
+	awaitsOnlyNote atomic.Bool
 	// overdueMark is the last that the log's writer gave up waiting for. It warned of that at warnedAt.
 	overdueMark uint64
 	warnedAt    time.Time

@@ -116,11 +116,16 @@ func (n *node) judgePeers() {
 // disk has stalled, or it cannot hear a server that others can. Raft would let it
 // lead on, while transactions that need both servers waited for the cut to heal.
 func (n *node) isUnwell() bool {
-	return n.syncing.Load() && n.now-n.syncBeganAt > max(stallTimeout, n.patience) || n.now-n.heardAllAt > n.patience || n.now < n.unwellUntil || n.isHung()
+	return n.hasSyncedLongerThan(max(stallTimeout, n.patience)) || n.now-n.heardAllAt > n.patience || n.now < n.unwellUntil || n.isHung()
 }
 
 func (n *node) isHung() bool {
-	return n.syncing.Load() && n.now-n.syncBeganAt > tick(hangTime/tickInterval) || n.disk.LongestRead() > hangTime
+	return n.hasSyncedLongerThan(tick(hangTime/tickInterval)) || n.disk.LongestRead() > hangTime
+}
+
+// hasSyncedLongerThan reports whether the log's present sync has lasted more than the limit.
+func (n *node) hasSyncedLongerThan(limit tick) bool {
+	return n.syncing.Load() && !n.awaitsOnlyNote.Load() && n.now-n.syncBeganAt > limit
 }
 
 func (n *node) beUnwellFor(ticks tick) { n.unwellUntil = max(n.unwellUntil, n.now+ticks) }

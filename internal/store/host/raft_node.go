@@ -301,6 +301,7 @@ func (n *node) finishTurn() {
 	n.sendEnvelopes()
 	if free && len(n.logWrites) > 0 {
 		n.syncing.Store(true)
+		n.awaitsOnlyNote.Store(false)
 		n.syncs <- n.logWrites
 		n.logWrites, n.syncBeganAt = nil, n.now
 	}

@@ -52,6 +52,7 @@ func (n *node) writeLogs(ctx context.Context) {
 		if mark != 0 {
 			n.mark.Store(mark + 1)
 		}
+		n.awaitsOnlyNote.Store(true)
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		n.written.Ring()
 		n.awaitNote(ctx)
