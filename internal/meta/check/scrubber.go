@@ -87,13 +87,13 @@ func readScrub(tx kv.Tx) *schema.Scrub {
 }
 
 // giveUp marks the piece under k as lost. No proof fails over it after that, so this leaves word for "paddock status".
+// Every piece counts as a new loss, so that no pass which began earlier takes that word back.
 func giveUp(tx kv.Tx, k kv.Key, owner *schema.Owner) {
 	owner.Lost = true
 	schema.Put(tx, k, owner)
-	if state := readScrub(tx); !state.FoundLoss {
-		noteVerdict(state, true, 0)
-		schema.Put(tx, schema.ScrubKey(), state)
-	}
+	state := readScrub(tx)
+	noteVerdict(state, true, 0)
+	schema.Put(tx, schema.ScrubKey(), state)
 }
 
 func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.Scrub, error) {

@@ -304,3 +304,16 @@ func TestAPassForgetsNoLossThatWasFoundAfterItBegan(t *testing.T) {
 		}
 	})
 }
+
+func TestAPassForgetsNoSecondLossThatWasGivenUpAfterItBegan(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.unmount()
+		before := f.scrubber(check.ScrubRequest{FoundLoss: new(true)}).Losses
+		k := f.ownerKey("a/small")
+		owner := get[schema.Owner](f, k)
+		f.Tamper(k.Partition(), func(tx kv.Tx) { check.GiveUp(tx, k, owner) })
+		if !f.scrubber(check.ScrubRequest{FoundLoss: new(false), LossesBefore: before}).FoundLoss {
+			t.Error("an earlier pass cleared the second loss")
+		}
+	})
+}
