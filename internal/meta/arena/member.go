@@ -30,6 +30,8 @@ type member struct {
 	turns int
 	// firstToken is the first that this term has lent on its present run, or 0. No later one was open on an earlier run.
 	firstToken paddock.Token
+	// uncheckedBoot is a run that may be on a copy of its disk from the last second: see lastwrites.go.
+	uncheckedBoot uint64
 	// filling is how many copies it is being given now.
 	filling int
 	// empty says that no arena lists it or has missed it, and that none will while it stays as it is.

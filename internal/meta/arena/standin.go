@@ -29,7 +29,7 @@ const probation = 24 * time.Hour
 const tallyPause = time.Second
 
 func (m member) standsIn() bool {
-	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack())
+	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack() || m.isUnchecked())
 }
 
 // wentBack reports whether the server has started on an older copy of its disk.
@@ -83,7 +83,7 @@ func (m member) noteDisk(s *schema.BlockServer) {
 // tallyLoop stores how far each disk has got. Another disk is noted only once it has caught up.
 func (t *term) tallyLoop() {
 	isNoted := func(m member) bool {
-		return m.said.Boot == 0 || !m.sameDisk() || m.said.Tally == m.record.Tally && !m.wentBack()
+		return m.said.Boot == 0 || !m.sameDisk() || m.isUnchecked() || m.said.Tally == m.record.Tally && !m.wentBack()
 	}
 	for wait.For(t.ctx, tallyPause) {
 		unnoted := slices.DeleteFunc(t.fleet(), isNoted)
