@@ -27,8 +27,6 @@ const (
 	mountComparePeriod = 5 * time.Minute
 	// farewellTimeout bounds the wait, at the end, to publish what is buffered and give the epoch back.
 	farewellTimeout = 8 * time.Second
-	// predecessorTimeout bounds the wait, at the start, for the last mount's farewell.
-	predecessorTimeout = farewellTimeout + 2*time.Second
 	// File data has one part in bufferShare of the memory, since each of its copies is encoded apart.
 	bufferShare         = 4
 	minMountMemoryBytes = 128 << 20
@@ -52,8 +50,8 @@ func newMountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "mount --dir DIR MOUNTPOINT",
 		Short: "Mount the filesystem",
-		Long: `Mount runs in the foreground until SIGTERM or until it is unmounted. A mount that root makes serves
-every user. With this program linked as /sbin/mount.paddock, "mount -t paddock" and fstab
+		Long: `Mount runs in the foreground until SIGTERM or until it is unmounted. Only root can make a mount,
+and it serves every user. With this program linked as /sbin/mount.paddock, "mount -t paddock" and fstab
 work too: the source is DIR or FILE, and these flags are the options.`,
 		Example: `  paddock mount --dir /etc/paddock /mnt/farm
   mount -t paddock -o name=render042,ro /etc/paddock /mnt/farm`,
@@ -87,9 +85,6 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 	}
 	if err := m.prepare(); err != nil {
 		return err
-	}
-	if !mount.AwaitPredecessor(m.mountpoint, predecessorTimeout) {
-		m.log.Warn("the last mount at this place is still running, and will be fenced if it has this one's name")
 	}
 	c, err := m.join(ctx)
 	if err != nil {
@@ -128,20 +123,23 @@ func (m *mounter) prepare() (err error) {
 			return usagef("%q is not an option", option)
 		}
 	}
+	if err := mount.CheckMachine(false); err != nil { // before the credential, which only root may be able to read
+		return err
+	}
 	if m.config, err = m.load(); err != nil {
 		return err
 	}
 	host, _ := os.Hostname()
 	m.name = cmp.Or(m.name, host+":"+m.mountpoint)
-	if err := cluster.CheckFUSE(); err != nil {
-		return err
-	}
 	if err := m.start(cluster.MountName); err != nil {
 		return err
 	}
 	m.network.Label = m.name
 	if m.network.Credential().ReadOnly {
 		m.options = append(m.options, "ro")
+	}
+	if err := mount.CheckMachine(!slices.Contains(m.options, "ro")); err != nil {
+		return err
 	}
 	return mount.Prepare(m.mountpoint)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/lab/torture"
+	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
@@ -77,7 +78,7 @@ func runTorture(ctx context.Context, target *target, config torture.Config) (_ *
 			return nil, usagef("there is no fault called %q", name)
 		}
 	}
-	if err := cluster.CheckFUSE(); err != nil {
+	if err := mount.CheckMachine(true); err != nil {
 		return nil, err
 	}
 	if config.Program, err = os.Executable(); err != nil {

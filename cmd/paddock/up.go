@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -86,7 +87,7 @@ func (u *up) start(ctx context.Context) (*cluster.Config, error) {
 		return nil, err
 	}
 	if u.mounts > 0 {
-		if err := cluster.CheckFUSE(); err != nil {
+		if err := mount.CheckMachine(true); err != nil {
 			return nil, fmt.Errorf("%w; --mounts 0 starts only the servers", err)
 		}
 	}

@@ -4,7 +4,7 @@
 // Each request is one method of filesystem, in op_names.go, op_dirs.go or another
 // file whose name begins with op_. It begins a request (request.go), calls the client, and ends with an errno.
 // write_ordering.go publishes a file before a rename or a link gives it a name.
-// mount.go serves them, and mountpoint.go clears what an earlier mount has left. predecessor.go waits for its process.
+// mount.go serves them, and mountpoint.go clears what an earlier mount has left. needs.go refuses a mount that lacks root's powers.
 // export.go finds files by their handles, and listings.go keeps new names out of listings that are under way.
 // fence_rejoin.go carries "paddock rejoin" to the mount's process, and fence_takers.go remembers who holds locks for the next mount. fence_heirs.go finds who shares them.
 //

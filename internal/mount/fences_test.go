@@ -329,25 +329,19 @@ func mountAt(t *testing.T, c *clustertest.Cluster, place, name string, launcher 
 	return process
 }
 
-func TestALostLockBarsItsHolderOnAMountThatCannotTraceIt(t *testing.T) {
+func TestALostLockBarsItsHolderAfterARejoinAndAfterARestart(t *testing.T) {
 	t.Parallel()
-	if exec.Command(withoutTracing[0], append(withoutTracing[1:], "true")...).Run() != nil {
-		t.Skip("it needs to run", withoutTracing)
-	}
 	if ranApart(t) {
 		return
 	}
-	// After a rejoin such a mount may refuse one change of each thread, so the test keeps to one.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	c, place := smallCluster(t), t.TempDir()
-	process := mountAt(t, c, place, "blind", withoutTracing...)
+	process := mountAt(t, c, place, "node")
 	for round, lose := range []func(){
-		func() { c.Must("fence", "blind"); must(t, mount.Rejoin(place)) },
+		func() { c.Must("fence", "node"); must(t, mount.Rejoin(place)) },
 		func() {
 			process.Signal(syscall.SIGKILL)
 			clustertest.Eventually(t, "the mount has died", func() bool { return unix.Statfs(place, new(unix.Statfs_t)) == unix.ENOTCONN })
-			mountAt(t, c, place, "blind", withoutTracing...)
+			mountAt(t, c, place, "node")
 		},
 	} {
 		dir := filepath.Join(place, fmt.Sprint(round))
@@ -364,9 +358,7 @@ func TestStoppingAMountThatWasUnmountedLazilySparesTheOneInItsPlace(t *testing.T
 	c, place := smallCluster(t), t.TempDir()
 	old := mountAt(t, c, place, "old")
 	write(t, open(t, place, "unclosed", os.O_CREATE|os.O_WRONLY), []byte("old"))
-	if unix.Unmount(place, unix.MNT_DETACH) != nil {
-		shell(t, `fusermount3 -u -z "$1"`, place)
-	}
+	must(t, unix.Unmount(place, unix.MNT_DETACH))
 	mountAt(t, c, place, "new")
 	old.Signal(syscall.SIGTERM)
 	<-old.Ended()

@@ -1,11 +1,9 @@
 package mount
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 
@@ -40,12 +38,11 @@ func Prepare(mountpoint string) error {
 
 // Detach unmounts Paddock from the mount point, if it is there, however busy it is.
 func Detach(mountpoint string) error {
-	if !mounted(mountpoint) || unix.Unmount(mountpoint, unix.MNT_FORCE|unix.MNT_DETACH) == nil {
+	if !mounted(mountpoint) {
 		return nil
 	}
-	output, err := exec.Command("fusermount3", "-u", "-z", "--", mountpoint).CombinedOutput()
-	if err != nil && mounted(mountpoint) {
-		return fmt.Errorf("unmounting %s: %w: %s", mountpoint, err, bytes.TrimSpace(output))
+	if err := unix.Unmount(mountpoint, unix.MNT_FORCE|unix.MNT_DETACH); err != nil && mounted(mountpoint) {
+		return fmt.Errorf("unmounting %s: %w", mountpoint, err)
 	}
 	return nil
 }

@@ -1,9 +1,6 @@
 package mount_test
 
-import (
-	"path/filepath"
-	"testing"
-)
+import "testing"
 
 // They take turns, since a rename between directories holds a lock that a move needs.
 func TestADirectoryKeepsItsNodeWhenAnotherMountMovesIt(t *testing.T) {
@@ -24,13 +21,7 @@ func TestADirectoryKeepsItsNodeWhenAnotherMountMovesIt(t *testing.T) {
 		"and it takes its old parent": `cd job/queue; mv "$there/job/queue" "$there"; perl -e 'rename $ARGV[0], "old" or die $!' "$here/job"`,
 		"while it is entered":         `cd job; mv "$there/job" "$there/running"; exec 9<"$here/running"; flock 9; excludes .; test "$(env pwd -P)" = "$here/running"`,
 	}
-	run := func(t *testing.T, place string) {
-		for name, script := range scripts {
-			t.Run(name, func(t *testing.T) {
-				shell(t, prepare+script, filepath.Join(place, t.Name()), c.Mount(2, t.Name()))
-			})
-		}
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) { shell(t, prepare+script, c.Mount(1, t.Name()), c.Mount(2, t.Name())) })
 	}
-	t.Run("traced", func(t *testing.T) { run(t, c.Mount(1)) })
-	t.Run("untraced", func(t *testing.T) { run(t, mountThrough(t, c, withoutTracing)) })
 }

@@ -48,11 +48,11 @@ func TestALockLowersTheSizeThatTheKernelHolds(t *testing.T) {
 func TestALostLockBarsANewDescriptorOfItsHolder(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, withoutTracing)
+	place := c.Mount(2)
 	put(t, c.Mount(1), "db", []byte("AAAA"))
 	holder := open(t, place, "db", os.O_RDONLY)
 	must(t, unix.Flock(int(holder.Fd()), unix.LOCK_SH))
-	c.Must("fence", "launched")
+	c.Must("fence", "mount2")
 	must(t, mount.Rejoin(place))
 	put(t, c.Mount(1), "db", []byte("BB"))
 	if got, err := io.ReadAll(open(t, place, "db", os.O_RDONLY)); !errors.Is(err, unix.EIO) {
@@ -60,28 +60,6 @@ func TestALostLockBarsANewDescriptorOfItsHolder(t *testing.T) {
 	}
 	unix.Flock(int(holder.Fd()), unix.LOCK_UN) // gives EIO
 	expectContent(t, place, "db", []byte("BB"))
-}
-
-func TestALockThatGivesEBADFIsNotHeldOnAMountThatCannotTraceItsCaller(t *testing.T) {
-	t.Parallel()
-	c, lock := smallCluster(t), unix.Flock_t{Type: unix.F_WRLCK}
-	place := mountThrough(t, c, withoutTracing)
-	holder := open(t, c.Mount(1), "f", os.O_CREATE|os.O_RDWR)
-	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock))
-	fd, err := unix.FcntlInt(open(t, place, "f", os.O_RDWR).Fd(), unix.F_DUPFD_CLOEXEC, 1010) // a number that no other test will take
-	must(t, err)
-	_, err = unix.Write(fd, []byte("x"))
-	must(t, err)
-	var calls sync.WaitGroup
-	begin(t, &calls, unix.SYS_FCNTL, func() { err = unix.FcntlFlock(uintptr(fd), unix.F_SETLKW, &lock) })
-	clustertest.Eventually(t, "the mount has the call, which first publishes", func() bool { return stat(t, c.Mount(1), "f").Size() == 1 })
-	must(t, unix.Close(fd))
-	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
-	calls.Wait()
-	if err != unix.EBADF {
-		t.Fatalf("the call gave %v", err)
-	}
-	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock))
 }
 
 func TestALostLockBarsTheShellThatInheritedIt(t *testing.T) {

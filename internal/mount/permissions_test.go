@@ -102,10 +102,10 @@ func aLinkToAGrowingFileEnds(t *testing.T, here, there string) {
 	must(t, asStranger(func() error { return os.Link(filepath.Join(here, "growing"), filepath.Join(root, "linked")) }))
 }
 
-func TestSupplementaryGroupsCountOnAMountThatCannotTraceItsCallers(t *testing.T) {
+func TestSupplementaryGroupsCount(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, withoutTracing)
+	place := c.Mount(2)
 	shell(t, `cd "$1"; install -d -m 770 -g 77 team team/old team/sub; install -m 660 -g 77 /dev/null team/file
 		install -m 660 -g 77 /dev/null shared; install -m 604 -g 77 /dev/null barred; install -d -o 1002 own
 		member() { setpriv --reuid 1002 --regid 1002 --groups 77 "$@"; }
@@ -131,7 +131,7 @@ func TestASquashedRootIsInNoGroup(t *testing.T) {
 func TestAnOwnerCannotGiveAFileBackToItsOldGroup(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, withoutTracing)
+	place := c.Mount(2)
 	shell(t, `install -o 1002 -g 77 /dev/null "$1/file"`, c.Mount(1))
 	held := open(t, place, "file", unix.O_PATH)
 	must(t, os.Chown(c.Mount(1, "file"), -1, 78))

@@ -338,10 +338,10 @@ func TestTheLoserOfTwoRenamesThatReplaceNothingIsToldThatItsSourceIsGone(t *test
 	})
 }
 
-func TestAMountThatCannotTraceItsCallersTellsARenameFromOtherLookUps(t *testing.T) {
+func TestARenameIsToldFromOtherLookUps(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, withoutTracing)
+	place := c.Mount(2)
 	must(t, os.Mkdir(c.Mount(1, "elsewhere"), 0o755))
 	put(t, c.Mount(1), "draft", []byte("settings"))
 	stat(t, place, "draft")
@@ -384,7 +384,7 @@ func TestLinkSucceedsWhileItsSourceKeepsBeingReplaced(t *testing.T) {
 func TestAFileOpensBesideLookUpsOfItsOtherName(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, withoutTracing)
+	place := c.Mount(2)
 	put(t, c.Mount(1), "a", nil)
 	open(t, place, "a", os.O_RDONLY) // so the kernel cannot let go of it
 	var done atomic.Bool

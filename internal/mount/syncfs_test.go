@@ -41,22 +41,6 @@ func TestSyncfsPublishesOpenFilesAndReportsLostWrites(t *testing.T) {
 	}
 }
 
-func TestAMountThatCannotHearOfSyncfsLeavesItNothingToDo(t *testing.T) {
-	t.Parallel()
-	c := smallCluster(t, "--mounts", "1")
-	place := t.TempDir()
-	withoutLoopDevices := []string{"setpriv", "--bounding-set", "-mknod"} // so it cannot name one
-	if exec.Command(withoutLoopDevices[0], append(withoutLoopDevices[1:], "true")...).Run() != nil {
-		t.Skip("it needs root")
-	}
-	process := mountAt(t, c, place, "deaf", withoutLoopDevices...)
-	f, content := open(t, place, "f", os.O_CREATE|os.O_WRONLY), randomBytes(1<<20+100)
-	write(t, f, content)
-	must(t, unix.Syncfs(int(f.Fd())))
-	process.Signal(syscall.SIGKILL)
-	expectContent(t, c.Mount(1), "f", content)
-}
-
 func TestAMountThatIsKilledAsTheLastProcessOfItsMountNamespaceExits(t *testing.T) {
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1", "--mounts", "1")
 	needSyncs(t, c)

@@ -2,10 +2,8 @@ package mount_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,21 +13,6 @@ import (
 
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
-
-var (
-	withoutTracing = []string{"setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"}
-	withoutHandles = []string{"setpriv", "--bounding-set", "-dac_read_search"}
-)
-
-// mountThrough returns the place of a new mount, whose program is started by the launcher.
-func mountThrough(t *testing.T, c *clustertest.Cluster, launcher []string) string {
-	if exec.Command(launcher[0], append(launcher[1:], "true")...).Run() != nil {
-		t.Skip("it needs to run", launcher)
-	}
-	place := t.TempDir()
-	mountAt(t, c, place, "launched", launcher...)
-	return place
-}
 
 // expectToEnd forces the mount off if the call hangs, since nothing else would end it.
 func expectToEnd(t *testing.T, place string, call func() error) {
@@ -47,20 +30,15 @@ func expectToEnd(t *testing.T, place string, call func() error) {
 
 func TestVisitorsNeedNoLockOfTheRoot(t *testing.T) {
 	t.Parallel()
-	for way, launcher := range map[string][]string{
-		"by handle": withoutTracing,
-		"by name":   slices.Concat(withoutHandles, withoutTracing),
+	for name, run := range map[string]scenario{
+		"link":  linkOfAGrownFileEnds,
+		"times": timesOfAMappedFileAreSetBesideRenames,
+		"watch": watchOfTheRootGetsTrueNames,
 	} {
-		for name, run := range map[string]scenario{
-			"link":  linkOfAGrownFileEnds,
-			"times": timesOfAMappedFileAreSetBesideRenames,
-			"watch": watchOfTheRootGetsTrueNames,
-		} {
-			t.Run(name+" "+way, func(t *testing.T) {
-				c := smallCluster(t)
-				run(t, mountThrough(t, c, launcher), c.Mount(1))
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			c := smallCluster(t)
+			run(t, c.Mount(1), c.Mount(2))
+		})
 	}
 }
 
@@ -113,7 +91,7 @@ func watchOfTheRootGetsTrueNames(t *testing.T, here, _ string) {
 func TestABystandersStatNeedsNoBlockServer(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	place := mountThrough(t, c, withoutTracing)
+	place := c.Mount(1)
 	f := open(t, place, "f", os.O_CREATE|os.O_WRONLY)
 	c.Pause("block1")
 	defer c.Resume("block1")
@@ -131,7 +109,7 @@ func TestABystandersStatNeedsNoBlockServer(t *testing.T) {
 // A rename holds the root's lock, which the visitor then needs, while it waits for the file's.
 func TestTimesOfAMappedFileAreSetAfterTheKernelHasForgottenTheLobby(t *testing.T) {
 	t.Parallel()
-	here := mountThrough(t, smallCluster(t), slices.Concat(withoutHandles, withoutTracing))
+	here := smallCluster(t).Mount(1)
 	put(t, here, "f", []byte("old"))
 	f := open(t, here, "f", os.O_RDWR)
 	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

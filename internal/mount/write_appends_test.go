@@ -153,27 +153,3 @@ func TestAnAppendFromTheFilesOwnMapIsPublishedWhole(t *testing.T) {
 	}
 	t.Fatal("another node saw part of each append")
 }
-
-func TestAnUntracedWriteAtAnOldEndIsRefusedOnceUnlessItFillsAHole(t *testing.T) {
-	t.Parallel()
-	c := smallCluster(t)
-	here := mountThrough(t, c, withoutTracing)
-	log := open(t, here, "log", os.O_CREATE|os.O_WRONLY)
-	put(t, c.Mount(1), "log", []byte("first\n"))
-	for _, want := range []error{unix.ESTALE, nil} {
-		if _, err := unix.Pwritev2(int(log.Fd()), [][]byte{[]byte("second\n")}, 0, unix.RWF_APPEND); err != want {
-			t.Fatalf("the append gave %v, want %v", err, want)
-		}
-	}
-	must(t, log.Close())
-	expectContent(t, c.Mount(1), "log", []byte("first\nsecond\n"))
-
-	tiles := open(t, here, "tiles", os.O_CREATE|os.O_RDWR)
-	_, err := open(t, c.Mount(1), "tiles", os.O_WRONLY|os.O_SYNC).WriteAt([]byte("cc"), 4)
-	must(t, err)
-	write(t, tiles, []byte("aa"))
-	write(t, tiles, []byte("bb"))
-	_, err = tiles.WriteAt([]byte("A"), 0)
-	must(t, cmp.Or(err, tiles.Close()))
-	expectContent(t, c.Mount(1), "tiles", []byte("Aabbcc"))
-}

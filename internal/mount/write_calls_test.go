@@ -49,21 +49,6 @@ func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
 func TestCallsThatAreNotCounted(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	for way, launcher := range map[string][]string{
-		"by handle": withoutTracing,
-		"by name":   slices.Concat(withoutHandles, withoutTracing),
-	} {
-		t.Run("an untraced writev is whole "+way, func(t *testing.T) {
-			f := open(t, mountThrough(t, c, launcher), way, os.O_CREATE|os.O_WRONLY)
-			watchCalls(t, f, c.Mount(1, way), slices.Collect(slices.Chunk(randomBytes(3000), 3)), 0)
-		})
-	}
-	t.Run("an untraced append through the pages is whole beside a reader", func(t *testing.T) {
-		here := mountThrough(t, c, withoutTracing)
-		f := open(t, here, "followed", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
-		open(t, here, "followed", os.O_RDONLY)
-		watchCalls(t, f, c.Mount(1, "followed"), [][]byte{randomBytes(1_200_000)}, 0)
-	})
 	t.Run("an idle splice is published", func(t *testing.T) { idleSpliceIsPublished(t, c.Mount(1)) })
 	t.Run("a setxattr after a splice ends", func(t *testing.T) { setxattrAfterASpliceEnds(t, c.Mount(1)) })
 }

@@ -2,7 +2,6 @@ package fusedev
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -54,8 +53,8 @@ func mountRacer(t *testing.T) (_ *racer, dir string) {
 	served := make(chan error)
 	go func() { served <- r.device.Serve() }()
 	t.Cleanup(func() {
-		if output, err := exec.Command("fusermount3", "-u", "-z", dir).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
+		if err := syscall.Unmount(dir, syscall.MNT_DETACH); err != nil {
+			t.Fatal(err)
 		}
 		<-served
 	})

@@ -32,7 +32,7 @@ const maxLoopTries = 1000
 
 var mountAttributes = map[string]int{
 	"ro": unix.MOUNT_ATTR_RDONLY, "nosuid": unix.MOUNT_ATTR_NOSUID, "nodev": unix.MOUNT_ATTR_NODEV, "noexec": unix.MOUNT_ATTR_NOEXEC,
-	"noatime": unix.MOUNT_ATTR_NOATIME,
+	"noatime": unix.MOUNT_ATTR_NOATIME, "nosymfollow": unix.MOUNT_ATTR_NOSYMFOLLOW,
 }
 
 // asFsyncDir turns a SYNCFS or DESTROY request into the one that stands for it, which can be interrupted like any other.
@@ -52,9 +52,6 @@ func kernelPassesSyncsOn() bool {
 
 // attachWithSyncs is attachAsRoot for type fuseblk.
 func (d *Device) attachWithSyncs(mountpoint, source, name string, words []string) (int, error) {
-	if os.Geteuid() != 0 {
-		return 0, errors.New("that needs root")
-	}
 	// The end of such a filesystem waits for our answer, and no signal ends that wait. If we are killed as the last
 	// process of a mount namespace, the kernel ends its mounts before it closes our files, and would wait for ever.
 	// A descriptor of the namespace, never closed, puts that off until our files have been closed, /dev/fuse among them.
@@ -92,6 +89,15 @@ func (d *Device) attachWithSyncs(mountpoint, source, name string, words []string
 	}
 	d.tripwire = wire
 	return fd, nil
+}
+
+// CheckLoopDevices fails if this process cannot set up a loop device.
+func CheckLoopDevices() error {
+	loop, err := emptyLoopDevice()
+	if err != nil {
+		return err
+	}
+	return loop.Close()
 }
 
 // emptyLoopDevice returns a block device that lasts while it is open or mounted.

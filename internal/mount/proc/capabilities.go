@@ -14,7 +14,12 @@ import (
 
 // Has reports whether the thread is seen to have the capability over every user, and not just those of its container.
 func (t Thread) Has(capability int) bool {
-	return t.capabilities()&(1<<capability) != 0 && slices.Equal(strings.Fields(string(t.read("uid_map"))), []string{"0", "0", "4294967295"})
+	return t.capabilities()&(1<<capability) != 0 && t.ReachesAllUsers()
+}
+
+// ReachesAllUsers reports whether the thread's user namespace has every user of the machine, as the first one does.
+func (t Thread) ReachesAllUsers() bool {
+	return slices.Equal(strings.Fields(string(t.read("uid_map"))), []string{"0", "0", "4294967295"})
 }
 
 var ownUsers = sync.OnceValue(func() []byte { return Thread(os.Getpid()).read("uid_map") })

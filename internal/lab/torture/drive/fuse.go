@@ -7,7 +7,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -69,12 +68,7 @@ func refusePolling(mountpoint string) error {
 }
 
 // unlist takes a mount out of the table. It lasts while it is in use.
-func unlist(mountpoint string) error {
-	if unix.Unmount(mountpoint, unix.MNT_DETACH) == nil {
-		return nil
-	}
-	return exec.Command("fusermount3", "-u", "-z", mountpoint).Run()
-}
+func unlist(mountpoint string) error { return unix.Unmount(mountpoint, unix.MNT_DETACH) }
 
 // A node is a file or directory on a drive.
 type node struct {
