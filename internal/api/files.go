@@ -235,7 +235,7 @@ type MakeRequest struct {
 	Acquire bool
 	// Umask is taken from Mode, unless the directory has a default ACL.
 	Umask uint32
-	// ToWrite says that a regular file is opened for writing as it is made. See SetUnclosed.
+	// ToWrite says that a regular file is opened for writing as it is made. See SetIntent.
 	ToWrite bool
 }
 
@@ -305,7 +305,7 @@ type SetAttrRequest struct {
 	Atime, Mtime   int64
 	// Acquire, beside SetSize, asks for the exclusive delegation. The reply's Writer says whether it came.
 	Acquire bool
-	// Unclosed, beside SetSize, is as in a PublishRequest.
+	// Unclosed, beside SetSize, says that the epoch is writing the file from now on. See SetIntent.
 	Unclosed bool
 }
 
@@ -327,7 +327,7 @@ type PublishRequest struct {
 	OrIfNotEmptied bool
 	// Release gives back the exclusive delegation with the writes.
 	Release bool
-	// Unclosed says that their writer has not finished. See SetUnclosed.
+	// Unclosed says that their writer has not finished. See SetIntent.
 	Unclosed bool
 	// IfNoSliver asks for ErrSliver.
 	IfNoSliver bool

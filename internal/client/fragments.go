@@ -95,6 +95,6 @@ func (d *draft) storeCopy(ctx context.Context, from, end, version uint64, extent
 
 func (d *draft) commitCopy(author Caller, copied *api.PublishRequest) error {
 	defer d.life.writer.Settle(copied.Writes...)
-	copied.Unclosed = d.isMaker() // the writes that end the save have yet to follow
+	copied.Unclosed = true // the writes that end the save have yet to follow
 	return d.commit(author, copied)
 }

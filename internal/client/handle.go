@@ -26,13 +26,17 @@ const (
 // A handle that can write belongs to one epoch. If that is fenced, or a publication
 // of the file fails, every later call on the handle fails too.
 type Handle struct {
-	file   *file
-	draft  *draft // nil if the handle cannot write
-	opener Caller
-	flags  int
-	ahead  readAhead
-	heard  uint64      // of the mount's losses, whose mutex guards it
-	wrote  atomic.Bool // or truncated
+	file       *file
+	draft      *draft // nil if the handle cannot write
+	opener     Caller
+	flags      int
+	ahead      readAhead
+	heard      uint64      // of the mount's losses, whose mutex guards it
+	wrote      atomic.Bool // or truncated
+	wroteBytes atomic.Bool
+	// unfinished says that it has created, truncated or written the file since its last close or the file's last sync.
+	// That and closedBefore are guarded by file.mu.
+	unfinished, closedBefore bool
 	// writesProgram says that it is counted in draft.programWriters.
 	writesProgram atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
@@ -52,6 +56,11 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 		var err error
 		under, err = c.live(ctx)
 		if err = cmp.Or(err, c.mayChange(who)); err != nil {
+			return nil, err
+		}
+	}
+	if flags&(syscall.O_WRONLY|OpenToKeep) == 0 {
+		if err := c.checkNoCopy(who, inode); err != nil {
 			return nil, err
 		}
 	}
@@ -149,7 +158,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	f.see(&reply.Attr)
 	made = newHandle(f, under, who, flags)
 	if made.draft != nil {
-		made.draft.noteMaker(true)
+		made.noteCreated()
 	}
 	return made, 0, nil
 }
@@ -161,7 +170,7 @@ func newHandle(f *file, under *life, who Caller, flags int) *Handle {
 	f.heldUnder = under
 	if Wants(flags)&access.Write != 0 {
 		h.draft, f.written = f.draftUnder(under), true
-		h.draft.handles++
+		h.draft.handles = append(h.draft.handles, h)
 		h.writer = writer(f.client.losses.writers.Add(1))
 	}
 	if h.draft != nil && flags&syscall.O_ACCMODE == syscall.O_RDWR {
@@ -236,7 +245,8 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 	}
 	h.wrote.Store(true)
 	if !part.Mapped {
-		part.writer = h.writer
+		part.through, part.writer = h, h.writer
+		h.wroteBytes.Store(true)
 	}
 	err = h.writeUnlessRun(ctx, part)
 	if err != nil {
@@ -269,6 +279,9 @@ func (h *Handle) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	request.Inode = h.Inode()
 	request.Set |= api.ThroughOpenFile
 	request.Acquire = request.Set&api.SetSize != 0 && c.willAcquire(h.flags)
+	if request.Set&api.SetSize != 0 {
+		return h.truncate(ctx, h.draft.life, who, request)
+	}
 	return c.sendSetAttr(ctx, h.draft.life, who, request)
 }
 
@@ -283,7 +296,7 @@ func (h *Handle) Sync(ctx context.Context) error { return h.sync(ctx, false) }
 func (h *Handle) SyncWrite(ctx context.Context) error { return h.sync(ctx, true) }
 
 func (h *Handle) sync(ctx context.Context, ofWrite bool) error {
-	err := h.publish(ctx, (*file).finish, (*draft).finish)
+	err := h.publish(ctx, (*file).sync, (*draft).sync)
 	if err != nil && (ofWrite || h.flags&syscall.O_DSYNC != 0) && h.draft != nil {
 		h.draft.desert()
 		h.told(ctx)
@@ -319,6 +332,7 @@ func (h *Handle) publish(ctx context.Context, ofReader func(*file, context.Conte
 // Flush publishes if the handle can write, and otherwise does nothing. It is what close(2) does, so
 // if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
+	h.Closes(func(Closing) bool { return true })
 	return h.FlushFor(ctx, func() Closer { return Listens })
 }
 
@@ -330,11 +344,7 @@ func (h *Handle) FlushFor(ctx context.Context, closer func() Closer) error {
 	if h.file.dirty() {
 		h.draft.life.delegations.ReturnUnlent(h.Inode())
 	}
-	publish := h.draft.finish
-	if !h.wrote.Load() { // a shell closes a copy of its descriptor before it writes, so this is left to the release
-		publish = h.draft.flush
-	}
-	err := publish(ctx)
+	err := h.draft.finish(ctx)
 	if err == nil {
 		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
@@ -370,7 +380,7 @@ func (h *Handle) Release() {
 		h.draft.programWriters.Add(-1)
 	}
 	h.file.mayHaveEndedWrites()
-	if h.draft == nil || !h.draft.dropHandle() {
+	if h.draft == nil || !h.draft.dropHandle(h) {
 		c.files.release(h.file)
 		return
 	}

@@ -1,130 +1,170 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"syscall"
 	"testing"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 )
 
-// loseWrites lets the mount's patience with the block servers run out.
-func (b bench) loseWrites(write func()) {
-	defer b.cutOffBlocks()()
-	write()
-	time.Sleep(2 * b.Shape.Patience)
+// move renames a file at the top as the first mount's kernel would have it done.
+func (b bench) move(from, to string) error {
+	found, err := b.client.Lookup(b.Context(), client.Caller{}, paddock.Root, from)
+	b.Must(err)
+	if err := b.client.Settle(b.Context(), found.Inode); err != nil {
+		return err
+	}
+	return b.Mounts[0].Rename(from, to, 0)
 }
 
-func (b bench) expectErrno(what string, err error, want syscall.Errno) {
+// loseUnheard has a shell lose what it wrote to a new file, which it leaves open.
+func (b bench) loseUnheard(h *client.Handle) {
 	b.Helper()
-	if paddock.Errno(err) != want {
-		b.Errorf("%s gave %v, want %v", what, err, want)
-	}
-}
-
-func TestEveryDescriptorThatWasOpenHearsOfLostWritesOnce(t *testing.T) {
-	run(t, func(b bench) {
-		ctx, writer := b.Context(), b.create("f", os.O_WRONLY)
-		readers := []*client.Handle{b.create("f", os.O_RDONLY), b.create("f", os.O_RDONLY)}
-		b.loseWrites(func() { b.Must(writer.WriteAt(ctx, []byte("lost"), 0)) })
-		b.expectErrno("the writer's close", writer.Close(ctx), syscall.EIO)
-		for _, reader := range readers {
-			b.expectErrno("a reader's first sync", reader.Sync(ctx), syscall.EIO)
-			b.expectErrno("its second", reader.Sync(ctx), 0)
-		}
-		b.expectErrno("a sync by somebody new", b.create("f", os.O_RDONLY).Sync(ctx), 0)
+	b.loseWrites(func() {
+		b.Must(h.WriteAt(b.Context(), []byte("lost"), 0))
+		b.expectErrno("the close", h.FlushFor(b.Context(), func() client.Closer { return client.GoesOn }), syscall.EIO)
 	})
 }
 
-func TestMappedStoresThatAreLostAfterTheLastCloseFailTheNextSync(t *testing.T) {
-	run(t, func(b bench) {
-		ctx, mapper := b.Context(), b.create("f", os.O_RDWR)
-		b.Must(mapper.Flush(ctx))
-		b.loseWrites(func() {
-			b.Must(mapper.WritePart(ctx, client.Part{Data: []byte("lost"), Mapped: true}))
-			mapper.Release()
-		})
-		rerun := b.create("f", os.O_WRONLY)
-		b.Must(errors.Join(rerun.WriteAt(ctx, []byte("re"), 0), rerun.Sync(ctx), rerun.Close(ctx)))
-		b.expectErrno("the first sync of somebody who has not written", b.create("f", os.O_RDONLY).Sync(ctx), syscall.EIO)
-		b.expectErrno("the next one's", b.create("f", os.O_RDONLY).Sync(ctx), 0)
-	})
-}
-
-func TestAnUnlockReportsWritesThatWereLostUnderTheLock(t *testing.T) {
-	for _, flags := range []int{os.O_RDWR, os.O_RDONLY} {
-		run(t, func(b bench) {
-			ctx, holder := b.Context(), b.create("f", flags)
-			b.Must(holder.TryLock(ctx, exclusive))
-			b.loseWrites(func() { b.Must(b.create("f", os.O_WRONLY).WriteAt(ctx, []byte("lost"), 0)) })
-			b.expectErrno("the unlock", holder.Unlock(ctx, exclusive), syscall.EIO)
-			b.Must(b.openThere("f").TryLock(ctx, exclusive))
-		})
-	}
-}
-
-func TestACloseOfTheClientDropsOnlyTheCallThatWasCutShort(t *testing.T) {
-	for _, test := range []struct{ finished, cutShort, flags int }{
-		{0, 100, 0}, {100, 100, 0}, {100, 3 << 20, 0}, {2 << 20, 1 << 20, 0}, {3<<20 + 7, 2 << 20, os.O_APPEND},
+func TestAFileThatLostWritesUnheardIsNotWhole(t *testing.T) {
+	for name, cure := range map[string]func(b bench){
+		"until it is written again": func(b bench) { b.Must(b.Mounts[1].WriteFile("f", []byte("again"))) },
+		"once more after a sync has failed": func(b bench) {
+			b.expectErrno("the sync", b.create("f", os.O_RDONLY).Sync(b.Context()), syscall.EIO)
+			b.expectErrno("the next name", b.move("f", "g"), syscall.EIO)
+		},
+		"once, if it has grown since": func(b bench) {
+			b.Must(b.create("f", os.O_WRONLY|os.O_APPEND).WriteAt(b.Context(), []byte("more"), 0))
+			b.expectErrno("the next name", b.move("f", "g"), syscall.EIO)
+		},
 	} {
-		t.Run(fmt.Sprint(test), func(t *testing.T) {
-			run(t, func(b bench) {
-				ctx, h, always := b.Context(), b.create("f", os.O_WRONLY|test.flags), func() bool { return true }
-				b.Must(h.WriteAt(ctx, noise(test.finished), 0))
-				call := &client.Call{Thread: 7, Returned: func() bool { return true }, CutShort: always}
-				offset := test.finished
-				for data := range slices.Chunk(noise(test.cutShort), 700_000) {
-					b.Must(h.WritePart(ctx, client.Part{Data: data, Offset: uint64(offset), Append: test.flags != 0, Call: call}))
-					offset += len(data)
-				}
-				b.Must(b.Mounts[0].Unmount())
-				b.expectPublished("f", noise(test.finished))
-			})
-		})
-	}
-}
-
-func TestAFailedHandleLeavesNoStoresToBePublishedLater(t *testing.T) {
-	for name, call := range map[string]func(*client.Handle, context.Context) error{"sync": (*client.Handle).Sync, "close": (*client.Handle).Flush} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(b bench) {
-				b.Must(b.Mounts[0].WriteFile("f", []byte("....")))
-				failed := b.create("f", os.O_RDWR)
-				b.loseWrites(func() { failed.WriteBack(b.Context(), []byte("a..."), 0) })
-				b.create("f", os.O_RDWR).WriteBack(b.Context(), []byte(".b.."), 0) // the kernel writes back all maps through the latest
-				b.expectErrno("the call", call(failed, b.Context()), syscall.EIO)
-				b.Must(b.Mounts[1].WriteFile("f", []byte("next")))
-				time.Sleep(10 * time.Second)
-				b.expectPublished("f", []byte("next"))
+				ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+				b.loseUnheard(h)
+				b.expectErrno("the close of its last descriptor", h.Close(ctx), syscall.EIO)
+				for range 2 {
+					b.expectErrno("a new name", b.move("f", "g"), syscall.EIO)
+				}
+				cure(b)
+				b.Must(b.move("f", "g"))
 			})
 		})
 	}
 }
 
-func TestAWriteBackLengthensNothing(t *testing.T) {
-	run(t, func(b bench) {
-		b.Must(b.Mounts[0].WriteFile("f", []byte("....")))
-		mapper := b.create("f", os.O_RDWR)
-		mapper.WriteBack(b.Context(), []byte("a...\x00\x00"), 0)
-		b.Must(mapper.Sync(b.Context()))
-		b.expectPublished("f", []byte("a..."))
-	})
+func TestNoOtherMountGivesAnIncompleteFileANewName(t *testing.T) {
+	for name, cure := range map[string]func(b bench){
+		"until it is written again": func(b bench) { b.Must(b.Mounts[1].WriteFile("f", []byte("again"))) },
+		"until it has left":         func(b bench) { b.Must(b.Mounts[1].Unlink("shot/frames/f")) },
+		"once more after a sync has failed": func(b bench) {
+			b.expectErrno("the sync", b.create("f", os.O_RDONLY).Sync(b.Context()), syscall.EIO)
+			b.expectErrno("the next rename", b.Mounts[1].Rename("shot", "current", 0), syscall.EIO)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				h, other := b.create("f", os.O_WRONLY), b.Mounts[1]
+				b.Must(errors.Join(other.Mkdir("shot"), other.Mkdir("shot/frames"), other.Mkdir("shot/logs"), other.Link("f", "shot/frames/f")))
+				b.loseUnheard(h)
+				h.Release()
+				b.expectErrno("a link", other.Link("f", "current"), syscall.EIO)
+				for _, from := range []string{"f", "shot/frames", "shot"} {
+					b.expectErrno("the rename of "+from, other.Rename(from, "current", 0), syscall.EIO)
+				}
+				b.expectErrno("an exchange", other.Rename("shot/logs", "f", unix.RENAME_EXCHANGE), syscall.EIO)
+				b.Must(other.Rename("shot/logs", "logs", 0))
+				cure(b)
+				b.Must(other.Rename("shot", "current", 0))
+			})
+		})
+	}
 }
 
-func TestPagesThatMayShowDroppedWritesAreRecalled(t *testing.T) {
+func TestOnlyTheLastCloseOfAnOpenFileTellsOfALoss(t *testing.T) {
+	for last, want := range map[client.Closer]syscall.Errno{client.Listens: 0, client.GoesOn: syscall.EIO} {
+		run(t, func(b bench) {
+			ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+			b.loseWrites(func() { b.Must(h.WriteAt(ctx, []byte("lost"), 0)) })
+			b.expectErrno("the close of a copy", h.Flush(ctx), syscall.EIO)
+			b.expectErrno("a rename before the last", b.Mounts[1].Rename("f", "current", 0), syscall.EIO)
+			b.expectErrno("the last close", h.FlushFor(ctx, func() client.Closer { return last }), syscall.EIO)
+			h.Release()
+			b.expectErrno("the first new name", b.move("f", "g"), syscall.EIO)
+			b.expectErrno("the second", b.Mounts[1].Rename("f", "current", 0), want)
+		})
+	}
+}
+
+func TestAWritersErrorExcusesNoOtherWritersLoss(t *testing.T) {
+	for _, test := range []struct{ together, elsewhere bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			run(t, func(b bench) {
+				ctx, header := b.Context(), b.create("f", os.O_WRONLY)
+				if test.together {
+					b.Must(header.WriteAt(ctx, []byte("header"), 0))
+				} else {
+					b.loseUnheard(header)
+				}
+				body := b.create("f", os.O_WRONLY|os.O_APPEND)
+				b.loseWrites(func() { b.Must(body.WriteAt(ctx, []byte("body"), 0)) })
+				b.expectErrno("the second writer's sync", body.Sync(ctx), syscall.EIO)
+				b.expectErrno("its close", body.Close(ctx), syscall.EIO)
+				header.Release()
+				again := b.create("f", os.O_WRONLY|os.O_APPEND)
+				b.Must(errors.Join(again.WriteAt(ctx, []byte("body"), 0), again.Close(ctx)))
+				if test.elsewhere {
+					b.expectErrno("the first rename", b.Mounts[1].Rename("f", "current", 0), syscall.EIO)
+				} else {
+					b.expectErrno("the first new name", b.move("f", "current"), syscall.EIO)
+				}
+				b.Must(b.Mounts[1].Rename("f", "current", 0))
+			})
+		})
+	}
+}
+
+func TestAFencedMountsFileIsRefusedOneName(t *testing.T) {
+	for closer, want := range map[client.Closer]syscall.Errno{client.Listens: syscall.EIO, client.GoesOn: syscall.EIO} {
+		run(t, func(b bench) {
+			ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+			b.Must(h.WriteAt(ctx, []byte("lost"), 0))
+			b.Must(b.Fence(b.client.Epoch()))
+			b.expectErrno("the close", h.FlushFor(ctx, func() client.Closer { return closer }), syscall.EIO)
+			b.expectErrno("another node's link", b.Mounts[1].Link("f", "next"), want)
+			rerun := b.openThere("f")
+			b.Must(errors.Join(rerun.WriteAt(ctx, []byte("again"), 0), rerun.Close(ctx), b.Mounts[1].Rename("f", "current", 0)))
+		})
+	}
+}
+
+func TestADirectoryIsRefusedForOneIncompleteFileAmongHundreds(t *testing.T) {
 	run(t, func(b bench) {
-		recalled := make(chan paddock.Inode, 1)
-		b.Mounts[0].Client().OnDelegationRecall(func(inode paddock.Inode, _ bool) { recalled <- inode })
-		writer := b.create("f", os.O_RDWR)
-		b.loseWrites(func() { b.Must(writer.WriteAt(b.Context(), []byte("lost"), 0)) })
-		if inode := <-recalled; inode != writer.Inode() {
-			t.Errorf("inode %d was recalled", inode)
+		ctx, other := b.Context(), b.Mounts[1]
+		b.Must(other.Mkdir("shot"))
+		frames := make([]*client.Handle, 300)
+		for n := range frames {
+			frames[n] = b.create(fmt.Sprint(n), os.O_WRONLY)
+			b.Must(other.Rename(fmt.Sprint(n), fmt.Sprint("shot/", n), 0))
 		}
+		last := len(frames) - 1
+		b.loseUnheard(frames[last])
+		b.loseWrites(func() {
+			for _, h := range frames[:last] {
+				b.Must(h.WritePart(ctx, client.Part{Data: []byte("lost"), Mapped: true}))
+				b.expectErrno("giving up", h.Abandon(syscall.EIO), syscall.EIO)
+			}
+		})
+		for n := range last {
+			b.Must(other.Unlink(fmt.Sprint("shot/", n)))
+		}
+		b.expectErrno("the rename", other.Rename("shot", "current", 0), syscall.EIO)
+		b.Must(errors.Join(other.Unlink(fmt.Sprint("shot/", last)), other.Rename("shot", "current", 0)))
 	})
 }

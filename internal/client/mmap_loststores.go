@@ -90,7 +90,7 @@ func (f *file) heedLostStores(attr *api.Attr) {
 		return
 	}
 	// No writer here has to hear of it.
-	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, mark: new(mark), handedOver: attr.HandedOver})
+	f.client.losses.add(attr, f.inode, &loss{err: errLostStores, version: attr.Version, handedOver: attr.HandedOver})
 }
 
 // notePages says that the locker's turn has been shown all that the earlier ones stored.
@@ -107,7 +107,7 @@ var errLostRead = fmt.Errorf("the pages of a map were recalled during a direct r
 // LoseRead fails the next sync of each handle that is open.
 func (c *Client) LoseRead(inode paddock.Inode) {
 	if attr, open := c.OpenAttr(inode); open {
-		c.losses.add(&attr, inode, &loss{err: errLostRead, version: attr.Version, mark: new(mark)})
+		c.losses.add(&attr, inode, &loss{err: errLostRead, version: attr.Version})
 	}
 }
 

@@ -94,7 +94,7 @@ func (c *Client) Writes(inode paddock.Inode) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	d := f.draft
-	return d != nil && d.failure() == nil && (d.handles > 0 || len(d.pieces) > 0)
+	return d != nil && d.failure() == nil && (len(d.handles) > 0 || len(d.pieces) > 0)
 }
 
 // isStorable reports whether a map of the file could be stored to. It needs f.mu.

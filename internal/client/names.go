@@ -107,6 +107,11 @@ func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrReq
 	if err = cmp.Or(err, c.mayChange(who)); err != nil {
 		return api.Attr{}, err
 	}
+	if f := c.files.find(request.Inode); f != nil && request.Set&api.SetSize != 0 {
+		if h := f.openedBy(who.Thread, under); h != nil {
+			return h.truncate(ctx, under, who, request)
+		}
+	}
 	return c.sendSetAttr(ctx, under, who, request)
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -19,10 +18,13 @@ const parallelAncestries = 32
 // searchAfter is how long it waits for their partitions before it also lists the directory, which may be large.
 const searchAfter = time.Second
 
-// WrittenBeneath returns the files under dir, at any depth, that may hold writes of this mount which are not published, or are incomplete.
+// WrittenBeneath returns the files under dir, at any depth, that may hold writes of this mount which are not published, or whose intents it has yet to report.
 // The servers are asked, since any node may have moved them since they were opened.
 func (c *Client) WrittenBeneath(ctx context.Context, dir paddock.Inode) ([]paddock.Inode, error) {
-	files := c.losses.incomplete()
+	var files []paddock.Inode
+	for _, inode := range c.reports.Range {
+		files = append(files, inode.(paddock.Inode))
+	}
 	for _, f := range slices.DeleteFunc(c.files.all(), (*file).isPublished) {
 		files = append(files, f.inode)
 	}
@@ -57,12 +59,8 @@ func (c *Client) askBeneath(ctx context.Context, dir paddock.Inode, files []padd
 	for i, file := range files {
 		questions.Go(func() error {
 			reply, err := ask(ctx, c, file.Partition(), api.Beneath, &api.BeneathRequest{Inode: file, Dir: dir})
-			switch {
-			case err != nil:
-			case reply.Beneath:
+			if err == nil && reply.Beneath {
 				beneath[i] = file
-			default:
-				_, err = c.standingLoss(ctx, file, false) // or every later rename would ask about it
 			}
 			return err
 		})
@@ -71,34 +69,25 @@ func (c *Client) askBeneath(ctx context.Context, dir paddock.Inode, files []padd
 	return slices.DeleteFunc(beneath, func(inode paddock.Inode) bool { return inode == 0 }), err
 }
 
-// PublishWhole publishes what this mount has written to the inode. It also fails if the file is incomplete,
-// or a writer that has it open has yet to hear that earlier writes were dropped.
-func (c *Client) PublishWhole(ctx context.Context, inode paddock.Inode) error {
+// Settle publishes what this mount has written to the inode, and waits until the servers know of what it has lost.
+// They can then judge whether the file may take a new name.
+func (c *Client) Settle(ctx context.Context, inode paddock.Inode) error {
 	if _, err := c.live(ctx); err != nil {
 		return err
 	}
-	f := c.files.find(inode)
-	if f == nil {
-		return c.CheckComplete(ctx, inode)
+	if f := c.files.find(inode); f != nil {
+		if err := f.flush(ctx); err != nil {
+			return err
+		}
 	}
-	if err := f.flush(ctx); err != nil {
-		return err
-	}
-	return cmp.Or(f.unreportedLoss(), c.CheckComplete(ctx, inode))
+	ctx, cancel := c.patiently(ctx)
+	defer cancel()
+	return c.awaitReports(ctx, inode)
 }
 
 func (f *file) isPublished() bool {
 	f.mu.Lock()
 	mayHaveStores := f.isStorable() && f.paged
 	f.mu.Unlock()
-	return !mayHaveStores && !f.dirty() && f.unreportedLoss() == nil
-}
-
-func (f *file) unreportedLoss() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if d := f.dropped; d != nil && d.handles > 0 && f.client.losses.isUnheard(d.loss) {
-		return d.err
-	}
-	return nil
+	return !mayHaveStores && !f.dirty()
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestWhatIsWrittenBeneathADirectoryFollowsOtherMountsMoves(t *testing.T) {
 	})
 }
 
-func TestAFileIsNotWholeUntilItsWriterHasHeardOfALoss(t *testing.T) {
+func TestAFileThatLostWritesInAFenceReplacesNothingAfterARejoin(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
 		b.Must(h.WriteAt(ctx, noise(1), 0))
@@ -46,12 +47,9 @@ func TestAFileIsNotWholeUntilItsWriterHasHeardOfALoss(t *testing.T) {
 		time.Sleep(3 * b.Shape.Lease)
 		mend()
 		b.Await("the mount has rejoined", time.Minute, func() bool { return b.client.Epoch() > epoch })
-		if b.client.PublishWhole(ctx, h.Inode()) == nil {
-			b.Fatal("a file passes for whole, though its bytes were dropped")
-		}
-		if h.Close(ctx) == nil {
-			b.Fatal("its writer was not told")
-		}
-		b.Must(b.client.PublishWhole(ctx, h.Inode()))
+		b.Must(b.Mounts[1].WriteFile("current", noise(1)))
+		b.expectErrno("a replacement", b.move("f", "current"), syscall.EIO)
+		b.expectErrno("its writer's close", h.Close(ctx), syscall.EIO)
+		b.expectErrno("a replacement after that", b.move("f", "current"), syscall.EIO)
 	})
 }

@@ -43,7 +43,8 @@ type Part struct {
 	// Synced marks a part whose call returns only once it is published.
 	Synced bool
 
-	writer writer
+	through *Handle
+	writer  writer
 }
 
 // A Call is a write(2) of which more may be coming.
@@ -82,11 +83,15 @@ func (d *draft) write(ctx context.Context, part Part) error {
 		return err
 	}
 	if !part.Mapped && !part.Synced {
-		defer d.endMaking()
-		if err := d.beginMaking(ctx); err != nil && ctx.Err() != nil {
-			return d.abandon(err) // as for any interrupted write, so that none of its process's lands later
-		} else if err != nil {
-			return d.refuse(ctx, &part, err)
+		stored, end := part.through.holdIntent()
+		defer end()
+		if !stored {
+			err := d.storeIntent(ctx, func() error { return d.sendIntent(ctx, api.SetIntentRequest{Writing: true}) })
+			if err != nil && ctx.Err() != nil {
+				return d.abandon(err) // as for any interrupted write, so that none of its process's lands later
+			} else if err != nil {
+				return d.refuse(ctx, &part, err)
+			}
 		}
 	}
 	return d.accept(ctx, part)

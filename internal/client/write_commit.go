@@ -91,11 +91,11 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 		return errOvertaken
 	}
 	d.lastCommit = current
-	request.Unclosed = request.Unclosed || d.making.mayBeNamed && !d.mayStopMaking(len(d.sent.pieces))
-	current.unclosed, d.making.named = request.Unclosed, d.making.named && request.Unclosed
+	request.Unclosed = d.intent.mayBeStored && (request.Unclosed || d.needsIntent(len(d.sent.pieces)))
+	current.unclosed, d.intent.stored = request.Unclosed, d.intent.stored && request.Unclosed
 	if d.pin != nil && !request.IsConditional() {
 		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
-		request.OrIfNotEmptied = d.handles > 0 && !slices.ContainsFunc(d.pieces[:d.desertedPieces], (*piece).overwrites)
+		request.OrIfNotEmptied = len(d.handles) > 0 && !slices.ContainsFunc(d.pieces[:d.desertedPieces], (*piece).overwrites)
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (d *draft) committed(attr *api.Attr) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.file.learn(attr)
-	d.making.named, d.making.mayBeNamed = d.lastCommit.unclosed, d.lastCommit.unclosed
+	d.intent.stored, d.intent.mayBeStored = d.lastCommit.unclosed, d.lastCommit.unclosed
 	if d.sent.version+1 == attr.Version {
 		d.sent.version++
 	}
@@ -131,11 +131,12 @@ func (d *draft) desert() {
 }
 
 // dropHandle notes that one of the draft's handles has been released, and reports whether any pieces are left.
-func (d *draft) dropHandle() (dirty bool) {
-	defer d.stopMaking()
+func (d *draft) dropHandle(h *Handle) (dirty bool) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	if d.handles--; d.handles == 0 && d.pin != nil {
+	d.handles = slices.DeleteFunc(d.handles, func(other *Handle) bool { return other == h })
+	d.dropIntentIfDue()
+	if len(d.handles) == 0 && d.pin != nil {
 		d.withdrawCommit() // its condition may be the weaker one
 	}
 	return len(d.pieces) > 0

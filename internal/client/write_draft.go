@@ -64,12 +64,12 @@ type draft struct {
 
 	room data.Reservation // for the tail, and for the part that is being copied; see write_room.go
 
-	making making // see intent_unclosed.go
+	intent  intent
+	handles []*Handle // that have not been released
 
 	sent *publication // nil unless one is under way
 
 	// See write_commit.go for these.
-	handles        int // that have not been released
 	lastCommit     *commit
 	withdrawn      <-chan struct{} // commit.returned, of the last that was withdrawn
 	desertedPieces int             // nobody waits for pieces[:desertedPieces]
@@ -115,7 +115,6 @@ func (d *draft) fail(cause error) {
 	if len(d.pieces) > 0 {
 		d.file.recallPages()
 		d.file.drops.Add(1)
-		d.file.dropped = d
 		d.noteLoss()
 		c.metrics.lostDrafts.Inc()
 		c.config.Log.Warn("writes could not be published", "inode", d.file.inode, "bytes", d.length, "error", d.err)
@@ -126,6 +125,7 @@ func (d *draft) fail(cause error) {
 	d.settle(d.pieces)
 	d.forget(len(d.pieces))
 	d.trimRoom()
+	d.dropIntentIfDue()
 }
 
 // abandon is fail for a caller that does not hold file.mu.

@@ -164,18 +164,24 @@ func (t *term) revoke(e paddock.Epoch, reason string) error {
 
 // install makes every partition, and every block server that is up, refuse the epoch.
 // A change that spans partitions compares the Standing in the log that decides it,
-// so it too is either decided before the fence or refused.
+// so it too is either decided before the fence or refused. The files that the epoch was writing then become incomplete.
 func (t *term) install(e paddock.Epoch) error {
 	var group errgroup.Group
 	for p := range paddock.Partition(t.DB.Partitions()) {
 		group.Go(func() error {
-			return t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
+			wasWriting := false
+			err := t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
 				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true})
 				for _, receipt := range tx.Scan(schema.ReceiptsOf(p, e), api.MaxSlots) {
 					tx.Delete(receipt.Key)
 				}
+				wasWriting = len(tx.Scan(schema.IntentsOf(p, e), 1)) > 0
 				return nil
 			})
+			if err != nil || !wasWriting {
+				return err
+			}
+			return t.BreakIntents(t.ctx, t.DB, p, e)
 		})
 	}
 	t.FenceArenas(t.ctx, e)

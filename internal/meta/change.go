@@ -108,7 +108,7 @@ func (a *attempt[Reply]) transact(tx kv.Tx) error {
 	if standing.Fenced {
 		return paddock.ErrFenced
 	}
-	call := &namespace.Call{Tx: tx, Caller: a.caller, Squashed: a.squashed, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
+	call := &namespace.Call{Tx: tx, Caller: a.caller, Epoch: a.id.Epoch, Squashed: a.squashed, Now: time.Now().UnixNano(), SealedThrough: standing.SealedThrough}
 	key := schema.ReceiptKey(a.home, a.id.Epoch, a.id.Slot)
 	switch a.receipt = schema.Get[schema.Receipt](tx, key); {
 	case a.receipt == nil || a.receipt.Sequence < a.id.Sequence:

@@ -68,8 +68,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Rename.Handle(server, f.rename)
 	api.SetAttr.Handle(server, f.setAttrAndTell)
 	api.Publish.Handle(server, f.publish)
-	api.SetIncomplete.Handle(server, f.setIncomplete)
-	api.SetUnclosed.Handle(server, f.setUnclosed)
+	api.SetIntent.Handle(server, f.setIntent)
 	api.SetRunning.Handle(server, f.setRunning)
 	api.Allocate.Handle(server, f.allocate)
 	api.Delegate.Handle(server, f.delegate)
@@ -126,7 +125,7 @@ func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error)
 	if err := f.exists(r.Inode.Partition()); err != nil {
 		return nil, err
 	}
-	return pastMakers(ctx, f, func(heard []paddock.Epoch) (*api.Attr, error) {
+	return pastWriters(ctx, f, func(heard []paddock.Epoch) (*api.Attr, error) {
 		return grow(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
 			c.Heard = heard
 			return c.Link(r)
@@ -142,7 +141,7 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 	if err := f.exists(r.ToDir.Partition()); err != nil {
 		return nil, err
 	}
-	return pastMakers(ctx, f, func(heard []paddock.Epoch) (*api.Affected, error) {
+	return pastWriters(ctx, f, func(heard []paddock.Epoch) (*api.Affected, error) {
 		return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) {
 			c.Heard = heard
 			return c.Rename(r)
@@ -178,13 +177,6 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 		f.arbiter.Changed(r.Inode, r.ID.Epoch, api.NoDelegation)
 	}
 	return attr, err
-}
-
-func (f *files) setIncomplete(ctx context.Context, r *api.SetIncompleteRequest) (*wire.Empty, error) {
-	if r.AfterFence { // from an earlier release
-		return nil, paddock.ErrFenced
-	}
-	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetIncomplete(r) })
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {

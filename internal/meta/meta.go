@@ -143,7 +143,7 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace, Lease: cfg.Lease,
 		Pieces: check.NewRescuer(s, pool), AskToSeal: func(e paddock.Epoch, through paddock.Token) { keeper.AskToSeal(e, through) },
 		Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
-	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Router: s.Router(), Length: cfg.Lease, FenceArenas: arenas.Fence,
+	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Router: s.Router(), Length: cfg.Lease, FenceArenas: arenas.Fence, BreakIntents: breakIntents,
 		Room: arenas.Room, Log: cfg.Log, Metrics: cfg.Metrics})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {

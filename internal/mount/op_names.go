@@ -191,10 +191,11 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	if err := fs.checkNFSLink(&r, source); err != nil {
 		return r.endChange(err)
 	}
-	if err := fs.publishLocked(&r, source); err != nil {
-		return r.endChange(err)
+	attr, err := api.Attr{}, fs.publishLocked(&r, source)
+	if err == nil {
+		attr, err = fs.change(&r, source, vfs.Change{}, func() (api.Attr, error) { return fs.link(&r, source, name) })
 	}
-	attr, err := fs.change(&r, source, vfs.Change{}, func() (api.Attr, error) { return fs.link(&r, source, name) })
+	fs.client.NoteMove(r.caller, source, err)
 	if second && errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
 	}
@@ -227,16 +228,17 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
 	source, target := place{in.NodeId, from}, place{in.Newdir, to}
-	if err := fs.publishRenamed(&r, &request); err != nil {
-		return r.endChange(err)
+	moved, err := fs.publishRenamed(&r, &request)
+	if err == nil && in.Flags != 0 {
+		err = fs.rename(&r, source, target, request)
+	} else if err == nil {
+		err = fs.empty(&r, target, func(believed paddock.Inode) error {
+			request.Believed = believed
+			return fs.rename(&r, source, target, request)
+		})
 	}
-	if in.Flags != 0 {
-		return r.endChange(fs.rename(&r, source, target, request))
-	}
-	return r.endChange(fs.empty(&r, target, func(believed paddock.Inode) error {
-		request.Believed = believed
-		return fs.rename(&r, source, target, request)
-	}))
+	fs.client.NoteMove(r.caller, moved, err)
+	return r.endChange(err)
 }
 
 func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

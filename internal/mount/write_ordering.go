@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A new name must not overtake the bytes that were written before it. Otherwise a file that is renamed
@@ -18,20 +19,23 @@ import (
 // parallelPublications bounds the files that the rename of a directory publishes at once.
 const parallelPublications = 32
 
-// publishRenamed publishes whatever the rename will move.
-func (fs *filesystem) publishRenamed(r *request, request *api.RenameRequest) error {
-	err := fs.publishAt(r, schema.Link{Dir: request.FromDir, Name: request.FromName})
-	if err == nil && request.Flags&unix.RENAME_EXCHANGE != 0 {
-		err = fs.publishAt(r, schema.Link{Dir: request.ToDir, Name: request.ToName})
+// publishRenamed publishes whatever the rename will move, and returns the inode of its source.
+func (fs *filesystem) publishRenamed(r *request, request *api.RenameRequest) (paddock.Inode, error) {
+	source, isDir, err := fs.lookedUp(r, schema.Link{Dir: request.FromDir, Name: request.FromName})
+	if err == nil {
+		err = fs.publishMoved(r, source, isDir)
 	}
-	return err
+	if err != nil || request.Flags&unix.RENAME_EXCHANGE == 0 {
+		return source, err
+	}
+	target, isDir, err := fs.lookedUp(r, schema.Link{Dir: request.ToDir, Name: request.ToName})
+	if err == nil {
+		err = fs.publishMoved(r, target, isDir)
+	}
+	return source, err
 }
 
-func (fs *filesystem) publishAt(r *request, name schema.Link) error {
-	inode, isDir, err := fs.lookedUp(r, name)
-	if err != nil {
-		return err
-	}
+func (fs *filesystem) publishMoved(r *request, inode paddock.Inode, isDir bool) error {
 	if !isDir {
 		return fs.publishLocked(r, inode)
 	}
@@ -70,7 +74,7 @@ func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
 	if err := fs.takeStores(&r); err != nil {
 		return err
 	}
-	return fs.client.PublishWhole(r.ctx, file)
+	return fs.client.Settle(r.ctx, file)
 }
 
 // closer is for a close that fails. An exit, an exec and dup2(2) also close descriptors, and return no error for that.
@@ -79,4 +83,25 @@ func (r *request) closer() client.Closer {
 		return client.Listens
 	}
 	return client.GoesOn
+}
+
+// isLastClose reports whether a close ends the writing of its open file. FUSE tells that only by a RELEASE, after the close has returned.
+// A wrong no costs an error if the mount dies before that comes. After a wrong yes, the next write stores the intent again.
+func (r *request) isLastClose(closing client.Closing) bool {
+	t := r.thread()
+	process, file := proc.Process{PID: uint32(t)}, proc.File{Device: r.fs.number, Inode: uint64(r.inode)}
+	switch {
+	case uint32(t) != closing.Opener && !process.Has(proc.Thread(closing.Opener)):
+		return false // the descriptor was inherited
+	case closing.Plain:
+		return true
+	case t == 0 || t.IsExecuting():
+		return false
+	}
+	has, known := process.HasOpen(file.Device, file.Inode)
+	if has || !known {
+		return false
+	}
+	_, maps := proc.MapsOf(t, file)
+	return !maps
 }

@@ -36,7 +36,7 @@ func (c *Call) Make(r *api.MakeRequest, fresh paddock.Inode) (*api.MakeReply, er
 		n.Writer = r.ID.Epoch
 	}
 	if r.ToWrite && n.kind() == syscall.S_IFREG {
-		n.Maker = r.ID.Epoch
+		n.setWriting(c.Tx, r.ID.Epoch, true)
 	}
 	c.attach(p, n)
 	c.saveNames(n)
@@ -100,10 +100,10 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 	case !n.hasRoomForLink():
 		return nil, syscall.EMLINK
 	}
-	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p), c.checkComplete(n)); err != nil {
+	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p)); err != nil {
 		return nil, err
 	}
-	if err := c.checkClosed(n, r.ID.Epoch); err != nil {
+	if err := c.checkComplete(false, n); err != nil {
 		return nil, err
 	}
 	c.attach(p, n)

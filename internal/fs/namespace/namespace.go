@@ -52,10 +52,12 @@ var ErrUnfinished = errors.New("more steps remain")
 
 // A Call is one attempt at one request. Its methods are the rules.
 type Call struct {
-	// Heard has the makers that are known to have lived since the call came.
-	Heard  []paddock.Epoch
 	Tx     kv.Tx
 	Caller api.Caller
+	// Epoch is the caller's, in a change that a mount has asked for.
+	Epoch paddock.Epoch
+	// Heard has the writers that are known to have lived since the call came.
+	Heard []paddock.Epoch
 	// Squashed says that the call came with a credential that may not act as root.
 	Squashed bool
 	// Now is the time that changes are stamped with.

@@ -45,7 +45,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 		return nil, api.ErrSliver
 	}
 	if len(r.Writes) > 0 {
-		file.setMaker(c.Tx, r.ID.Epoch, r.Unclosed)
+		file.setWriting(c.Tx, r.ID.Epoch, r.Unclosed)
 	}
 	if r.Release {
 		file.Writer = 0
@@ -130,6 +130,7 @@ func (c *Call) markWritten(file node) (err error) {
 		return c.pauseAt(file, c.Cursor)
 	}
 	file.Version++
+	file.advanceIntent(c.Epoch)
 	file.Mtime, file.Ctime = c.Now, c.Now
 	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)
 	return err

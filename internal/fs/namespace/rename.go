@@ -40,7 +40,7 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 		}
 		return affected(), nil
 	case r.Flags == unix.RENAME_EXCHANGE:
-		return c.exchange(from, to, source, target, r.ID.Epoch)
+		return c.exchange(from, to, source, target)
 	}
 	return c.replace(from, to, source, target, r)
 }
@@ -63,12 +63,11 @@ func (c *Call) move(from, to place, source node, r *api.RenameRequest) (*api.Aff
 		c.mayVacate(from, source, source.IsDir()),
 		c.mayFill(to),
 		c.mayReparent(from, to, source),
-		c.checkComplete(source),
 		c.checkBelief(to, r.Believed),
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkClosed(source, r.ID.Epoch); err != nil {
+	if err := c.checkComplete(false, source); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)
@@ -83,12 +82,11 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 		c.mayVacate(to, target, source.IsDir()),
 		c.mayReparent(from, to, source),
 		c.checkEmpty(target),
-		c.checkComplete(source),
 		c.checkBelief(to, r.Believed),
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkClosed(source, r.ID.Epoch); err != nil {
+	if err := c.checkComplete(true, source); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)
@@ -97,7 +95,7 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 	return c.finishRename(from, to, source, target), nil
 }
 
-func (c *Call) exchange(from, to place, source, target node, caller paddock.Epoch) (*api.Affected, error) {
+func (c *Call) exchange(from, to place, source, target node) (*api.Affected, error) {
 	if err := firstOf(
 		c.checkNoLoop(from, to, source),
 		c.checkNoLoop(to, from, target),
@@ -105,12 +103,10 @@ func (c *Call) exchange(from, to place, source, target node, caller paddock.Epoc
 		c.mayVacate(to, target, target.IsDir()),
 		c.mayReparent(from, to, source),
 		c.mayReparent(to, from, target),
-		c.checkComplete(source),
-		c.checkComplete(target),
 	); err != nil {
 		return nil, err
 	}
-	if err := firstOf(c.checkClosed(source, caller), c.checkClosed(target, caller)); err != nil {
+	if err := c.checkComplete(true, source, target); err != nil {
 		return nil, err
 	}
 	c.detach(from, source)

@@ -73,9 +73,12 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 		n.Writer, n.WriterUnmapped = r.ID.Epoch, n.WriterUnmapped || n.Writer != r.ID.Epoch
 		c.Tx.Delete(schema.ReaderKey(n.id, n.Writer))
 	}
+	if r.Unclosed {
+		n.setWriting(c.Tx, r.ID.Epoch, true)
+	}
 	if r.Size == 0 {
 		n.EmptiedAt = n.Version
-		n.forgetMakersBeside(r.ID.Epoch)
+		n.forgetBrokenIntents()
 		if kept := c.truncateIntoTrash(n, &old); kept {
 			return nil
 		}

@@ -44,8 +44,8 @@ type Inode struct {
 	ACL, DefaultACL string
 	// Trash is nil unless the inode has had to do with the trash.
 	Trash *TrashState
-	// Incomplete is nil unless the file, or one beneath the directory, has lost writes that its mount had accepted.
-	Incomplete *Incomplete
+	// Intents is nil unless the file is being written, or may lack bytes.
+	Intents *Intents
 	// Mapped says that a Writer may have stores to a map that it has yet to publish. LostStores counts those that may have lost some.
 	// Torn says that nobody has started afresh since the last.
 	Mapped, Torn bool
@@ -54,8 +54,8 @@ type Inode struct {
 	HandedOver bool
 	// WriterUnmapped says that the Writer has no map, though the file is Mapped.
 	WriterUnmapped bool
-	// Maker may hold writes to the file that it has accepted and not published. Otherwise it is 0.
-	Maker paddock.Epoch
+	// OldWriter and OldLaterWriters are how formats 1 to 5 stored the intents that are Writing. They are read as such, and never set.
+	OldWriter paddock.Epoch
 	// WasLinked says that it has lost one name while it had another, so a new name need not be an old one renamed.
 	WasLinked bool
 	// Restores counts its returns from the trash. A name that it has got by one is no old one renamed either.
@@ -63,8 +63,8 @@ type Inode struct {
 	// Withheld says that an unlock has left stores for the Writer to publish, or, if the file is Torn, to lose.
 	Withheld bool
 	Turns    Turns
-	// LaterMakers are the other makers, if there are several.
-	LaterMakers []paddock.Epoch
+	// See OldWriter.
+	OldLaterWriters []paddock.Epoch
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

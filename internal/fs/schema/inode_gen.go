@@ -202,12 +202,12 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Incomplete == nil {
+	if z.Intents == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Incomplete.MarshalMsg(o)
+		o, err = z.Intents.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Incomplete")
+			err = msgp.WrapError(err, "Intents")
 			return
 		}
 	}
@@ -216,9 +216,9 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.LostStores)
 	o = msgp.AppendBool(o, z.HandedOver)
 	o = msgp.AppendBool(o, z.WriterUnmapped)
-	o, err = z.Maker.MarshalMsg(o)
+	o, err = z.OldWriter.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Maker")
+		err = msgp.WrapError(err, "OldWriter")
 		return
 	}
 	o = msgp.AppendBool(o, z.WasLinked)
@@ -229,11 +229,11 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Turns")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.LaterMakers)))
-	for za0002 := range z.LaterMakers {
-		o, err = z.LaterMakers[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OldLaterWriters)))
+	for za0002 := range z.OldLaterWriters {
+		o, err = z.OldLaterWriters[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "LaterMakers", za0002)
+			err = msgp.WrapError(err, "OldLaterWriters", za0002)
 			return
 		}
 	}
@@ -503,14 +503,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Incomplete = nil
+			z.Intents = nil
 		} else {
-			if z.Incomplete == nil {
-				z.Incomplete = new(Incomplete)
+			if z.Intents == nil {
+				z.Intents = new(Intents)
 			}
-			bts, err = z.Incomplete.UnmarshalMsg(bts)
+			bts, err = z.Intents.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Incomplete")
+				err = msgp.WrapError(err, "Intents")
 				return
 			}
 		}
@@ -557,9 +557,9 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Maker.UnmarshalMsg(bts)
+		bts, err = z.OldWriter.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Maker")
+			err = msgp.WrapError(err, "OldWriter")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -600,22 +600,22 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LaterMakers")
+			err = msgp.WrapError(err, "OldLaterWriters")
 			return
 		}
 		if zb0004 > zfac138b0limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.LaterMakers) >= int(zb0004) {
-			z.LaterMakers = (z.LaterMakers)[:zb0004]
+		if cap(z.OldLaterWriters) >= int(zb0004) {
+			z.OldLaterWriters = (z.OldLaterWriters)[:zb0004]
 		} else {
-			z.LaterMakers = make([]paddock.Epoch, zb0004)
+			z.OldLaterWriters = make([]paddock.Epoch, zb0004)
 		}
-		for za0002 := range z.LaterMakers {
-			bts, err = z.LaterMakers[za0002].UnmarshalMsg(bts)
+		for za0002 := range z.OldLaterWriters {
+			bts, err = z.OldLaterWriters[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LaterMakers", za0002)
+				err = msgp.WrapError(err, "OldLaterWriters", za0002)
 				return
 			}
 		}
@@ -652,14 +652,14 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Trash.Msgsize()
 	}
-	if z.Incomplete == nil {
+	if z.Intents == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Incomplete.Msgsize()
+		s += z.Intents.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Maker.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + z.Turns.Msgsize() + msgp.ArrayHeaderSize
-	for za0002 := range z.LaterMakers {
-		s += z.LaterMakers[za0002].Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.OldWriter.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + z.Turns.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.OldLaterWriters {
+		s += z.OldLaterWriters[za0002].Msgsize()
 	}
 	return
 }

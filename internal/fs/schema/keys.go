@@ -16,6 +16,7 @@
 //	b dir name time    TrashEntry
 //	k directory        counter   present while its trash policy has yet to be handed down
 //	m directory inode  counter   present if that file, at any depth beneath it, may have lost writes
+//	o epoch inode      counter   present while the epoch is writing the file
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
 //	s epoch            Standing  the epoch's fence and seal, as installed here
@@ -69,6 +70,7 @@ const (
 	TrashEntries    Table = 'b'
 	TrashPolicies   Table = 'k'
 	IncompleteFiles Table = 'm'
+	OpenIntents     Table = 'o'
 	Owners          Table = 'p'
 	DeadPieces      Table = 'd'
 	Standings       Table = 's'

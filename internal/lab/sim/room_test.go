@@ -155,11 +155,11 @@ func TestAFileWhoseAcceptedBytesFoundNoRoomIsIncompleteUntilItIsWrittenAgain(t *
 		f.Write(make([]byte, 8<<20), 0) // more than the disks have allocated ahead
 		f.Close()
 		makeRoom()
-		if err := a.Client().CheckComplete(c.ctx, c.inodeOf(a, "frame")); !errors.Is(err, syscall.ENOSPC) {
+		if err := a.Rename("frame", "final", 0); !errors.Is(err, syscall.ENOSPC) {
 			c.Errorf("got %v, want ENOSPC", err)
 		}
 		c.Await("the file is written again", time.Minute, func() bool { return b.WriteFile("frame", contentOf("frame")) == nil })
-		c.Must(a.Client().CheckComplete(c.ctx, c.inodeOf(a, "frame")))
+		c.Must(a.Rename("frame", "final", 0))
 	})
 }
 

@@ -185,6 +185,7 @@ var damages = []damage{
 	{name: "all copies rotten", kind: check.LostData, lost: "a/small", plant: func(f *farm) { f.rot("a/small", f.copies("a/small")...) }},
 	{name: "all copies missing", kind: check.LostData, lost: "a/b/large", plant: func(f *farm) { f.discard("a/b/large", f.copies("a/b/large")...) }},
 	{name: "fence missing from a partition", kind: check.UnfinishedFence, plant: func(f *farm) { f.remove(schema.StandingKey(2, 1)) }},
+	{name: "intent that outlasts its fence", kind: check.UnfinishedFence, plant: func(f *farm) { f.add(schema.IntentKey(1, f.inodes["a/small"]), 1) }},
 	{name: "arena that is never taken back", kind: check.UnfinishedFence, plant: func(f *farm) {
 		edit(f, schema.ArenaKey(f.piece("top").Arena), func(a *schema.Arena) { a.Owner = 1 })
 	}},

@@ -35,6 +35,7 @@ var forms = [256]form{
 	schema.TrashEntries:    {1, true, decodes[schema.TrashEntry]},
 	schema.TrashPolicies:   {1, false, kv.IsCounter},
 	schema.IncompleteFiles: {2, false, kv.IsCounter},
+	schema.OpenIntents:     {2, false, kv.IsCounter},
 	schema.Runners:         {2, false, kv.IsCounter},
 	schema.Owners:          {2, false, nil},
 	schema.DeadPieces:      {2, false, decodes[schema.Dead]},
@@ -57,7 +58,7 @@ var forms = [256]form{
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
-	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.TrashPolicies, schema.Counters,
+	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 
@@ -73,6 +74,9 @@ func wellFormed(k kv.Key) bool {
 		return false
 	}
 	switch table {
+	case schema.OpenIntents:
+		file := schema.Number[paddock.Inode](k, 1)
+		return file != 0 && file.Partition() == k.Partition()
 	case schema.TrashEntries:
 		link := schema.TrashLinkOf(k)
 		return link.Key() == k && namespace.CheckName(link.Name) == nil
@@ -102,6 +106,8 @@ func (q *inquiry) record(k kv.Key, value []byte) {
 		q.find(BadRecord, func() { q.replace(k) }, "the value of %q does not decode", k)
 	case table == schema.TrashEntries:
 		q.trashEntry(k, schema.Decoded[schema.TrashEntry](value))
+	case table == schema.OpenIntents:
+		q.intent(k)
 	case table == schema.DeadPieces:
 		if q.tx.Get(schema.OwnerKey(k.Partition(), arenaOf(k), schema.Number[uint64](k, 1))) != nil {
 			q.find(WronglyCondemned, func() { q.tx.Delete(k) }, "arena %d has a piece at %d that is both owned and dead", arenaOf(k), schema.Number[uint64](k, 1))
@@ -133,6 +139,19 @@ func (q *inquiry) fence(k kv.Key) {
 	if record := schema.Decoded[schema.Epoch](q.tx.Get(schema.EpochKey(epoch))); record != nil && record.State == schema.Fenced {
 		q.find(UnfinishedFence, func() { schema.Put(q.tx, k, &schema.Standing{Fenced: true}) },
 			"epoch %d is fenced, but partition %d does not refuse it", epoch, k.Partition())
+	}
+}
+
+// intent is the rule that no file counts as being written by an epoch whose fence is recorded.
+func (q *inquiry) intent(k kv.Key) {
+	epoch := schema.Number[paddock.Epoch](k, 0)
+	if standing := schema.Decoded[schema.Standing](q.tx.Get(schema.StandingKey(k.Partition(), epoch))); standing == nil || !standing.Fenced {
+		return
+	}
+	stored := q.tx.Get(schema.EpochKey(epoch))
+	if record := schema.Decoded[schema.Epoch](stored); stored == nil || record != nil && record.State == schema.Fenced {
+		q.find(UnfinishedFence, func() { namespace.BreakIntent(q.tx, k) },
+			"epoch %d is fenced, but still counts as writing inode %d", epoch, schema.Number[paddock.Inode](k, 1))
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,7 @@ type losses struct {
 	mu       sync.Mutex
 	numbered uint64
 	latest   *loss // of the mount's own
-	// byInode has a file's losses, oldest first, for as long as the file is open, somebody has yet to hear, or it is incomplete.
+	// byInode has a file's losses, oldest first, for as long as the file is open, or somebody has yet to hear.
 	byInode map[paddock.Inode][]*loss
 	writers atomic.Uint64 // numbers the handles
 }
@@ -35,19 +36,72 @@ type loss struct {
 	number     uint64
 	err        error
 	version    uint64 // of the file, which lacks the writes
-	mark       *mark
-	ordered    bool // a map may tell of the writes
-	handedOver bool // as the file was, if these are another node's stores
+	draft      *draft // whose writes they were, or nil
+	deserted   bool   // the writer had gone before, so a later version is a successor's
+	ordered    bool   // a map may tell of the writes
+	handedOver bool   // as the file was, if these are another node's stores
 
-	// The rest is guarded by losses.mu.
-	unheard []writer // whose writes they were, and who have had no error
-	excused bool
+	// unheard has the writers who have had no error. It is guarded by losses.mu.
+	unheard []writer
 }
 
 func (l *loss) isTold() bool { return len(l.unheard) == 0 }
 
-// stands reports whether it keeps the file from a new name; see intent_incomplete.go. On full disks it does even after an error, since so many programs go on regardless.
-func (l *loss) stands() bool { return !l.excused && (!l.isTold() || l.errno() == syscall.ENOSPC) }
+// noteLoss follows the failure of a draft that had accepted bytes. It needs file.mu.
+func (d *draft) noteLoss() {
+	version := d.file.attr.Version
+	if d.pin != nil {
+		version = *d.pin // a later one is a successor's
+	}
+	unheard := slices.Collect(maps.Keys(d.writers))
+	d.loss = &loss{err: d.err, draft: d, ordered: d.ordered, version: version, deserted: d.pin != nil, unheard: unheard}
+	d.file.client.losses.add(&d.file.attr, d.file.inode, d.loss)
+	d.reportLoss(len(unheard) == 0)
+}
+
+// told notes that the handle's program has had an error. Until the draft fails, that counts only for deserted pieces.
+func (h *Handle) told(ctx context.Context) {
+	d := h.draft
+	isOwn := func(w writer) bool {
+		return w == h.writer || w == anyMapper && h.flags&syscall.O_ACCMODE == syscall.O_RDWR
+	}
+	d.file.mu.Lock()
+	if d.failure() != nil || d.desertedPieces > 0 && d.desertedPieces == len(d.pieces) {
+		maps.DeleteFunc(d.writers, func(w writer, _ uint64) bool { return isOwn(w) })
+	}
+	own := d.loss
+	d.file.mu.Unlock()
+	d.file.client.losses.revise(ctx, d.file.inode, func(l *loss) {
+		if l == own {
+			l.unheard = slices.DeleteFunc(l.unheard, isOwn)
+		}
+	})
+}
+
+// A Closer says what becomes of the error of a close.
+type Closer int
+
+const (
+	// Listens is a caller of close(2).
+	Listens Closer = iota
+	// GoesOn gets no error, as in dup2(2), an exec or an exit.
+	GoesOn
+)
+
+// closeFailed must come before the close returns, since its caller's next step may be on another node.
+//
+// Only the last close of an open file tells anybody, and only if no earlier one went unheard. Shells close copies of a descriptor, and heed none of those.
+func (h *Handle) closeFailed(ctx context.Context, by Closer) {
+	if by == Listens {
+		h.closedAloud.Store(true)
+	} else {
+		h.closedDeaf.Store(true)
+	}
+	if fence := h.draft.life.ended(); fence != nil {
+		_ = h.draft.abandon(fence) // which is about to happen anyway
+	}
+	h.draft.awaitReport(ctx)
+}
 
 // add numbers a loss, and forgets the file's earlier ones that say no more.
 func (ls *losses) add(attr *api.Attr, inode paddock.Inode, l *loss) {
@@ -60,10 +114,9 @@ func (ls *losses) add(attr *api.Attr, inode paddock.Inode, l *loss) {
 	if l.number = ls.numbered; l.err != errLostStores {
 		ls.latest = l
 	}
-	l.share()
 	ls.byInode[inode] = append(slices.DeleteFunc(ls.byInode[inode], func(earlier *loss) bool {
 		reachesAsMany := l.err != errLostStores || earlier.err == errLostStores && (earlier.handedOver || !l.handedOver)
-		return attr.EmptiedAt > earlier.version || reachesAsMany && earlier.isTold() && (!earlier.stands() || l.errno() == syscall.ENOSPC)
+		return attr.EmptiedAt > earlier.version || reachesAsMany && earlier.isTold()
 	}), l)
 }
 
@@ -114,49 +167,30 @@ func (ls *losses) reportAny(through *uint64) error {
 	return ls.latest.err
 }
 
-// revise runs a change on each of the file's losses, and gives the servers a moment to learn of it.
+// revise runs a change on each of the file's losses, and reports those whose last writer has now heard.
 func (ls *losses) revise(ctx context.Context, inode paddock.Inode, change func(*loss)) {
-	var sendings []context.Context
+	var heard []*draft
 	ls.mu.Lock()
 	for _, l := range ls.byInode[inode] {
-		change(l)
-		if l.share(); l.mark.isSending() {
-			sendings = append(sendings, l.mark.sending)
+		wasTold := l.isTold()
+		if change(l); l.isTold() && !wasTold {
+			heard = append(heard, l.draft)
 		}
 	}
 	ls.mu.Unlock()
-	for _, sending := range sendings {
-		select {
-		case <-sending.Done():
-		case <-ctx.Done():
-		}
+	for _, d := range heard {
+		d.file.mu.Lock()
+		d.reportLoss(true)
+		d.file.mu.Unlock()
+		d.awaitReport(ctx)
 	}
-}
-
-// isUnheard reports whether a writer has yet to hear of the loss, which may be nil.
-func (ls *losses) isUnheard(l *loss) bool {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	return l != nil && !l.isTold()
-}
-
-// incomplete returns the files that are, here or as far as the servers know.
-func (ls *losses) incomplete() (files []paddock.Inode) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	for inode, its := range ls.byInode {
-		if slices.ContainsFunc(its, func(l *loss) bool { return l.stands() || l.mark.isSending() }) {
-			files = append(files, inode)
-		}
-	}
-	return files
 }
 
 // closed must be called when the file's last use ends.
 func (ls *losses) closed(inode paddock.Inode) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	kept := slices.DeleteFunc(ls.byInode[inode], func(l *loss) bool { return l.isTold() && !l.stands() })
+	kept := slices.DeleteFunc(ls.byInode[inode], func(l *loss) bool { return l.isTold() })
 	if delete(ls.byInode, inode); len(kept) > 0 {
 		ls.byInode[inode] = kept
 	}

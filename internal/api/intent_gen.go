@@ -3,14 +3,15 @@
 package api
 
 import (
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *SetIncompleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SetIntentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -21,18 +22,21 @@ func (z *SetIncompleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
-	o, err = z.Loss.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Loss")
-		return
+	o = msgp.AppendBool(o, z.Writing)
+	if z.Loss == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Loss.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Loss")
+			return
+		}
 	}
-	o = msgp.AppendBool(o, z.Incomplete)
-	o = msgp.AppendBool(o, z.AfterFence)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *SetIncompleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *SetIntentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -56,26 +60,29 @@ func (z *SetIncompleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Loss.UnmarshalMsg(bts)
+		z.Writing, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Loss")
+			err = msgp.WrapError(err, "Writing")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Incomplete, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Incomplete")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AfterFence, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AfterFence")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Loss = nil
+		} else {
+			if z.Loss == nil {
+				z.Loss = new(schema.Intent)
+			}
+			bts, err = z.Loss.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loss")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -93,7 +100,12 @@ func (z *SetIncompleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *SetIncompleteRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + z.Loss.Msgsize() + msgp.BoolSize + msgp.BoolSize
+func (z *SetIntentRequest) Msgsize() (s int) {
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.BoolSize
+	if z.Loss == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Loss.Msgsize()
+	}
 	return
 }

@@ -1,0 +1,23 @@
+package api
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple SetIntentRequest
+
+// SetIntent goes to the leader of the inode's partition.
+var SetIntent = fileMethod[SetIntentRequest, wire.Empty](439, "SetIntent")
+
+// A SetIntentRequest stores or removes an intent of the calling epoch, where no create, truncation or publication can take that along.
+type SetIntentRequest struct {
+	Change
+	Inode paddock.Inode
+	// Writing says whether the epoch is writing the file. It is ignored if there is a Loss.
+	Writing bool
+	// Loss reports writes that the mount has dropped. It replaces an earlier report with its Number.
+	Loss *schema.Intent
+}

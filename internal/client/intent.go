@@ -1,0 +1,273 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// A mount that dies cannot say which files lost writes. So it keeps one rule:
+//
+//	A write returns unpublished only while its file has an intent of this epoch.
+//
+// A create or a truncation stores the intent at no cost. Otherwise the write waits for one commit. The intent is removed
+// once all is published, and each handle that has created, truncated or written the file has been closed, or the file synced.
+// Usually the publication of that close or sync takes the removal along. A draft that drops writes first reports its loss.
+// fs/namespace/intent.go has what the servers make of it.
+
+// reportPatience is how long a close or a sync waits for the servers to hear of it. Its own outcome is known, so no outage may change that.
+const reportPatience = time.Second
+
+// An intent is what a draft knows of its epoch's intent. It is guarded by file.mu.
+type intent struct {
+	// stored says that the servers have it, and that nothing is on its way to remove it. mayBeStored is false only if they have not.
+	stored, mayBeStored bool
+	// calls counts the writes and truncations that rely on it, and have yet to end. storing counts those that are sending it.
+	calls, storing int
+	// reported closes once the draft's latest report has its answer.
+	reported chan struct{}
+}
+
+// needsIntent reports whether the intent must outlast a commit of that many pieces. It needs file.mu.
+func (d *draft) needsIntent(pieces int) bool {
+	return d.err == nil && (d.intent.calls > 0 || pieces < len(d.pieces) || slices.ContainsFunc(d.handles, func(h *Handle) bool { return h.unfinished }))
+}
+
+// holdIntent keeps the intent from being removed, until end has been called and the handle has finished.
+func (h *Handle) holdIntent() (stored bool, end func()) {
+	d := h.draft
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	d.intent.calls++
+	return d.intent.stored, func() {
+		d.file.mu.Lock()
+		defer d.file.mu.Unlock()
+		d.intent.calls--
+		h.unfinished = true
+		d.dropIntentIfDue() // the handle may have been released meanwhile
+	}
+}
+
+// inTurn runs a call that stores or removes the intent, between the draft's publications, since each of those does so too.
+func (d *draft) inTurn(ctx context.Context, call func() error) error {
+	select {
+	case d.publishing <- struct{}{}:
+		defer func() { <-d.publishing }()
+		return call()
+	case <-ctx.Done():
+		return gaveUp(ctx)
+	}
+}
+
+// storeIntent has send store it, after every removal that was under way. It needs holdIntent.
+func (d *draft) storeIntent(ctx context.Context, send func() error) error {
+	f := d.file
+	waiting, cancel := f.client.patiently(ctx)
+	defer cancel()
+	if err := f.client.awaitReports(waiting, f.inode); err != nil { // which may be an earlier draft's
+		return err
+	}
+	err := d.inTurn(waiting, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if d.failure() == nil {
+			d.intent.mayBeStored = true
+			d.intent.storing++
+		}
+		return d.failure()
+	})
+	if err != nil {
+		return err
+	}
+	err = send()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d.intent.storing--
+	d.intent.stored = d.intent.stored || err == nil
+	return err
+}
+
+func (d *draft) sendIntent(ctx context.Context, request api.SetIntentRequest) error {
+	request.Inode = d.file.inode
+	_, err := changeUnder(ctx, d.file.client, d.life, Caller{}, request.Inode.Partition(), api.SetIntent, &request)
+	return err
+}
+
+func (d *draft) noteIntent(stored bool) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	d.intent.stored, d.intent.mayBeStored = stored, stored
+}
+
+// noteCreated is for the handle of a create, which has stored the intent.
+func (h *Handle) noteCreated() {
+	_, end := h.holdIntent()
+	defer end()
+	h.draft.noteIntent(true)
+}
+
+// truncate sends a request that sets the size, and has it store the handle's intent.
+func (h *Handle) truncate(ctx context.Context, under *life, who Caller, request api.SetAttrRequest) (attr api.Attr, err error) {
+	_, end := h.holdIntent()
+	defer end()
+	request.Unclosed = true
+	err = h.draft.storeIntent(ctx, func() (err error) {
+		attr, err = h.file.client.sendSetAttr(ctx, under, who, request)
+		return err
+	})
+	return attr, err
+}
+
+// openedBy returns the thread's latest handle that can write under that life, or nil.
+// The kernel names no handle in the truncation that ends an open with O_TRUNC.
+func (f *file) openedBy(thread uint32, under *life) *Handle {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d := f.draft; d != nil && d.life == under && thread != 0 {
+		for _, h := range slices.Backward(d.handles) {
+			if h.opener.Thread == thread {
+				return h
+			}
+		}
+	}
+	return nil
+}
+
+// A Closing is what the client knows of a close, when it asks whether that is the open file's last.
+type Closing struct {
+	// Opener is the thread that opened the file.
+	Opener uint32
+	// Plain says that the handle has been written to, and that no close has left it open before.
+	Plain bool
+}
+
+// Closes must come before the FlushFor of each close. If isLast says no, the file counts as being written until Release.
+func (h *Handle) Closes(isLast func(Closing) bool) {
+	f := h.file
+	f.mu.Lock()
+	unfinished, closing := h.unfinished, Closing{h.opener.Thread, h.wroteBytes.Load() && !h.closedBefore}
+	h.closedBefore = true
+	f.mu.Unlock()
+	if unfinished && isLast(closing) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		h.unfinished = false
+	}
+}
+
+// sync is flush for fsync(2), which finishes every handle's writes so far.
+func (d *draft) sync(ctx context.Context) error {
+	d.file.mu.Lock()
+	for _, h := range d.handles {
+		h.unfinished = false
+	}
+	d.file.mu.Unlock()
+	return d.finish(ctx)
+}
+
+// finish is flush for a close or a sync. It removes the intent, if that is due and no publication has done it.
+func (d *draft) finish(ctx context.Context) error {
+	err := d.flush(ctx)
+	d.file.mu.Lock()
+	dropping := d.dropIntentIfDue()
+	d.file.mu.Unlock()
+	if dropping && err == nil {
+		d.awaitReport(ctx)
+	}
+	return err
+}
+
+// dropIntentIfDue works in the background. It needs file.mu.
+func (d *draft) dropIntentIfDue() (dropping bool) {
+	isDue := func() bool { return d.intent.mayBeStored && !d.needsIntent(0) }
+	if !isDue() {
+		return false
+	}
+	d.report(func(ctx context.Context) error {
+		return d.inTurn(ctx, func() error {
+			d.file.mu.Lock()
+			due, storing := isDue(), d.intent.storing > 0
+			d.intent.stored = d.intent.stored && !due
+			d.file.mu.Unlock()
+			if !due {
+				return nil
+			} else if storing {
+				return paddock.ErrBusy // the draft has failed meanwhile, and the removal must not come first
+			}
+			err := d.sendIntent(ctx, api.SetIntentRequest{})
+			if err == nil {
+				d.noteIntent(false)
+			}
+			return err
+		})
+	})
+	return true
+}
+
+// reportLoss tells the servers of the draft's loss, or that each of its writers has had the error. It needs file.mu.
+// On full disks an error excuses nothing, since so many programs go on regardless.
+func (d *draft) reportLoss(heard bool) {
+	noRoom := errors.Is(d.loss.err, syscall.ENOSPC)
+	loss := &schema.Intent{Number: d.loss.number, Version: d.loss.version, NoRoom: noRoom, Lasting: !heard && !d.loss.deserted}
+	if heard && !noRoom {
+		loss.State = schema.Unfinished
+	}
+	d.report(func(ctx context.Context) error { return d.sendIntent(ctx, api.SetIntentRequest{Loss: loss}) })
+}
+
+// report makes a call in the background, after the draft's earlier ones, until it has an answer or the epoch has ended. It needs file.mu.
+func (d *draft) report(call func(context.Context) error) {
+	c, ctx := d.file.client, d.life.lease.Context()
+	if ctx.Err() != nil {
+		return
+	}
+	earlier, answered := d.intent.reported, make(chan struct{})
+	d.intent.reported = answered
+	c.reports.Store(answered, d.file.inode)
+	c.spawn(func() {
+		defer c.reports.Delete(answered)
+		defer close(answered)
+		if earlier != nil {
+			<-earlier
+		}
+		for paddock.Transient(call(ctx)) && wait.For(ctx, reportPatience) {
+		}
+	})
+}
+
+// awaitReport gives the servers a moment to hear what the draft has reported, since the caller's next step may be on another node.
+func (d *draft) awaitReport(ctx context.Context) {
+	d.file.mu.Lock()
+	answered := d.intent.reported
+	d.file.mu.Unlock()
+	if answered == nil {
+		return
+	}
+	select {
+	case <-answered:
+	case <-time.After(reportPatience):
+	case <-ctx.Done():
+	}
+}
+
+// awaitReports waits for those that are under way for the file, or for every file if that is 0.
+func (c *Client) awaitReports(ctx context.Context, inode paddock.Inode) error {
+	for answered, its := range c.reports.Range {
+		if inode != 0 && its != inode {
+			continue
+		}
+		select {
+		case <-answered.(chan struct{}):
+		case <-ctx.Done():
+			return gaveUp(ctx)
+		}
+	}
+	return nil
+}

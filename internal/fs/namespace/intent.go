@@ -1,0 +1,192 @@
+package namespace
+
+import (
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+// A mount that is killed or cut off cannot say which files lost writes. So a file has an intent of each epoch that is writing it.
+// A good close or sync removes that (client/intent.go). A loss that the mount reports, or the epoch's fence, leaves a broken intent instead.
+// The file is then incomplete, and each directory above it lists it. intent_names.go has what that means for a rename or a link.
+
+const (
+	// maxBrokenIntents bounds those in one file's record. The oldest are then merged into one that no mount can revise.
+	maxBrokenIntents = 32
+	// incompletePerStep bounds the listed files that one transaction reads or forgets.
+	incompletePerStep = 64
+	// incompletePerListing is how many of those a new row looks at, since a directory may never be renamed.
+	incompletePerListing = 2
+	// unknownVersion is that of an intent from before format 6. No file has it, so the intent is refused one name.
+	unknownVersion = math.MaxUint64
+)
+
+// SetIntent begins or ends the caller's writing of a file, or records its loss.
+func (c *Call) SetIntent(r *api.SetIntentRequest) error {
+	file, err := loadFile(c.Tx, r.Inode)
+	if err != nil {
+		c.Tx.Delete(schema.IntentKey(r.ID.Epoch, r.Inode))
+		return nil // a file that has gone takes no name
+	}
+	if c.Squashed && (r.Writing || r.Loss != nil) {
+		if err := access.WriteSquashed(file.attr()); err != nil {
+			return err
+		}
+	}
+	if r.Loss == nil {
+		file.setWriting(c.Tx, r.ID.Epoch, r.Writing)
+	} else {
+		loss := *r.Loss
+		if loss.Epoch = r.ID.Epoch; loss.Number == 0 || loss.Version > file.Version || loss.State != schema.Lost && loss.State != schema.Unfinished {
+			return syscall.EINVAL
+		}
+		file.removeIntent(loss.Epoch, loss.Number)
+		c.addBroken(file, loss)
+	}
+	file.save(c.Tx)
+	return nil
+}
+
+// BreakIntent is for a row of schema.IntentsOf an epoch that has been fenced.
+func BreakIntent(tx kv.Tx, row kv.Key) {
+	tx.Delete(row)
+	if file, err := loadFile(tx, schema.Number[paddock.Inode](row, 1)); err == nil {
+		(&Call{Tx: tx}).breakIntent(file, schema.Number[paddock.Epoch](row, 0))
+	}
+}
+
+func (c *Call) breakIntent(file node, fenced paddock.Epoch) {
+	if intent, had := file.removeIntent(fenced, 0); had && file.counts(intent) {
+		intent.State, intent.Version = schema.Unfinished, max(intent.Version, file.EmptiedAt)
+		c.addBroken(file, intent)
+		file.save(c.Tx)
+	}
+}
+
+// addBroken also lists the file in the directories above it.
+func (c *Call) addBroken(file node, intent schema.Intent) {
+	if !file.counts(intent) {
+		return
+	}
+	writing, broken := file.writingIntents(), file.brokenIntents()
+	if len(broken) >= maxBrokenIntents {
+		a, b := broken[0], broken[1]
+		broken = slices.Replace(broken, 0, 2, schema.Intent{State: min(a.State, b.State), Version: max(a.Version, b.Version), NoRoom: b.NoRoom, Lasting: a.Lasting || b.Lasting})
+	}
+	file.setIntents(slices.Concat(writing, broken, []schema.Intent{intent}))
+	for dir := range c.ancestors(file.id) {
+		if dir != paddock.Root {
+			c.incompleteBeneath(dir, incompletePerListing)
+			c.Tx.Put(schema.IncompleteKey(dir, file.id), kv.CounterValue(1))
+		}
+	}
+}
+
+// incompleteBeneath looks at the first files that a directory lists. It returns those that still bar its rename, and forgets the others.
+func (c *Call) incompleteBeneath(dir paddock.Inode, limit int) (files []node, more bool) {
+	rows := kv.ScanKeys(c.Tx, schema.IncompleteFiles.Of(dir), limit)
+	for _, row := range rows {
+		id := schema.Number[paddock.Inode](row, 1)
+		if file, err := loadFile(c.Tx, id); err == nil && slices.ContainsFunc(file.brokenIntents(), isUnrefused) && c.isBeneath(id, dir) {
+			files = append(files, file)
+		} else {
+			c.Tx.Delete(row)
+		}
+	}
+	return files, len(rows) == limit
+}
+
+func isUnrefused(intent schema.Intent) bool { return intent.State != schema.Refused }
+
+// forgetIncomplete takes one step in dropping a directory's list, and reports whether that is gone.
+func (n node) forgetIncomplete(tx kv.Tx) (done bool) {
+	rows := kv.ScanKeys(tx, schema.IncompleteFiles.Of(n.id), incompletePerStep)
+	for _, row := range rows {
+		tx.Delete(row)
+	}
+	return len(rows) < incompletePerStep
+}
+
+// setWriting leaves it to the caller to save the record.
+func (n node) setWriting(tx kv.Tx, epoch paddock.Epoch, is bool) {
+	_, was := n.removeIntent(epoch, 0)
+	if is {
+		n.setIntents(append(n.intents(), schema.Intent{Epoch: epoch, State: schema.Writing, Version: n.Version, Lasting: true}))
+	}
+	if key := schema.IntentKey(epoch, n.id); is && !was {
+		tx.Put(key, kv.CounterValue(1))
+	} else if was && !is {
+		tx.Delete(key)
+	}
+}
+
+// advanceIntent follows a change that the epoch has made to the file's bytes.
+func (n node) advanceIntent(epoch paddock.Epoch) {
+	intents := n.intents()
+	for i, intent := range intents {
+		if intent.Epoch == epoch && intent.State == schema.Writing {
+			intents[i].Version = n.Version
+		}
+	}
+	n.setIntents(intents)
+}
+
+// forgetBrokenIntents is for a file that is being emptied. A mount that is writing it does not hear of that, so its intent stays.
+func (n node) forgetBrokenIntents() {
+	n.setIntents(slices.DeleteFunc(n.writingIntents(), func(intent schema.Intent) bool { return intent.Version == unknownVersion }))
+}
+
+// counts reports whether the file, as it is now, may lack bytes of the intent's.
+// One that another epoch has emptied and written afresh does not: it is whole if this epoch's writes are taken to have come first.
+func (n node) counts(intent schema.Intent) bool {
+	return intent.Version == n.Version || intent.Lasting && n.EmptiedAt <= intent.Version ||
+		intent.State == schema.Writing && n.EmptiedAt == n.Version
+}
+
+// intents returns a list that the caller may change.
+func (n node) intents() (intents []schema.Intent) {
+	if n.Intents != nil {
+		intents = slices.Clone(n.Intents.List)
+	}
+	if n.OldWriter != 0 {
+		for _, epoch := range slices.Concat([]paddock.Epoch{n.OldWriter}, n.OldLaterWriters) {
+			intents = append(intents, schema.Intent{Epoch: epoch, State: schema.Writing, Version: unknownVersion, Lasting: true})
+		}
+	}
+	return intents
+}
+
+func (n node) writingIntents() []schema.Intent {
+	return slices.DeleteFunc(n.intents(), func(intent schema.Intent) bool { return intent.State != schema.Writing })
+}
+
+// brokenIntents leaves out those that no longer count.
+func (n node) brokenIntents() []schema.Intent {
+	return slices.DeleteFunc(n.intents(), func(intent schema.Intent) bool { return intent.State == schema.Writing || !n.counts(intent) })
+}
+
+func (n node) setIntents(intents []schema.Intent) {
+	if n.Intents, n.OldWriter, n.OldLaterWriters = nil, 0, nil; len(intents) > 0 {
+		n.Intents = &schema.Intents{List: intents}
+	}
+}
+
+// removeIntent removes the epoch's loss of that number, or for 0 the intent that says it is writing.
+func (n node) removeIntent(epoch paddock.Epoch, number uint64) (_ schema.Intent, had bool) {
+	intents := n.intents()
+	at := slices.IndexFunc(intents, func(intent schema.Intent) bool {
+		return intent.Epoch == epoch && intent.Number == number && (intent.State == schema.Writing) == (number == 0)
+	})
+	if at < 0 {
+		return schema.Intent{}, false
+	}
+	intent := intents[at]
+	n.setIntents(slices.Delete(intents, at, at+1))
+	return intent, true
+}

@@ -1,0 +1,111 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// An incomplete file must not be taken for a finished one. While nobody has written it since:
+//
+//   - It never takes the place of another file.
+//   - If it is known to lack bytes, and a writer may not have heard, neither it nor a directory above it takes any new name.
+//
+// In every other case one rename or link is refused, so that somebody hears. A dead task's log can then be put away.
+
+// owesRefusal is the Cursor of a rename that has more incomplete files to go through before it fails.
+const owesRefusal = 3
+
+// A Notice is a refusal whose changes are to be committed all the same, so that it is given once.
+type Notice struct{ Errno syscall.Errno }
+
+func (n Notice) Error() string { return n.Errno.Error() }
+func (n Notice) Unwrap() error { return n.Errno }
+
+// A WritersError says that a rename or a link must wait to hear whether these writers of its file still live.
+type WritersError struct {
+	Inode   paddock.Inode
+	Writers []paddock.Epoch
+}
+
+func (WritersError) Error() string { return "the file's writers have yet to close it" }
+
+// checkComplete must be the last check before the nodes get new names. Replaces says that those are the names of others.
+func (c *Call) checkComplete(replaces bool, nodes ...node) error {
+	var refusal syscall.Errno
+	if c.Cursor == owesRefusal {
+		refusal = syscall.EIO
+	}
+	unfinished := false
+	for _, n := range nodes {
+		files, more := []node{n}, false
+		if n.IsDir() {
+			files, more = c.incompleteBeneath(n.id, incompletePerStep)
+		} else if err := c.hearWriters(n); err != nil {
+			return err
+		}
+		for _, file := range files {
+			errno, again := c.refuse(file, replaces && !n.IsDir())
+			if again {
+				return errno
+			}
+			refusal = max(refusal, errno)
+		}
+		unfinished = unfinished || more
+	}
+	switch {
+	case unfinished && refusal != 0:
+		c.Cursor = owesRefusal
+		return ErrUnfinished
+	case unfinished:
+		return ErrUnfinished
+	case refusal != 0:
+		return Notice{refusal}
+	}
+	return nil
+}
+
+// hearWriters fails unless each other epoch that is writing the file has lived since the call came, or has been fenced.
+func (c *Call) hearWriters(file node) error {
+	var unheard []paddock.Epoch
+	for _, intent := range file.writingIntents() {
+		switch epoch := intent.Epoch; {
+		case epoch == c.Epoch || !file.counts(intent):
+		case StandingOf(c.Tx, file.id.Partition(), epoch).Fenced:
+			c.breakIntent(file, epoch) // its fence has yet to, or was an earlier release's
+		case !slices.Contains(c.Heard, epoch):
+			unheard = append(unheard, epoch)
+		}
+	}
+	if len(unheard) > 0 {
+		return WritersError{file.id, unheard}
+	}
+	return nil
+}
+
+// refuse returns the error that the file's intents owe a new name, or 0. Unless a second try would get it again, it records the refusal.
+func (c *Call) refuse(file node, replaces bool) (errno syscall.Errno, again bool) {
+	intents := file.writingIntents()
+	for _, intent := range file.brokenIntents() {
+		its := syscall.EIO
+		if intent.NoRoom {
+			its = syscall.ENOSPC
+		}
+		if intent.Version == file.Version && (replaces || intent.State == schema.Lost) {
+			return its, true
+		}
+		if isUnrefused(intent) {
+			errno, intent.State, intent.Lasting = its, schema.Refused, false
+		}
+		if file.counts(intent) {
+			intents = append(intents, intent)
+		}
+	}
+	if errno != 0 {
+		file.setIntents(intents)
+		file.save(c.Tx)
+	}
+	return errno, false
+}

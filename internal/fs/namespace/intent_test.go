@@ -1,0 +1,83 @@
+package namespace
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+// rename commits what a Notice has changed, as a server does.
+func (tr *tree) rename(from, to string) (verdict error) {
+	request := tr.renaming(from, to, 0)
+	tr.must(try(tr, func(c *Call, r *api.RenameRequest) (_ struct{}, err error) {
+		_, verdict = c.Rename(r)
+		return
+	}, request))
+	return verdict
+}
+
+// oldLoss decodes a loss as formats 1 to 5 stored it.
+func (tr *tree) oldLoss(version uint64, noRoom, lasting bool) *schema.Intents {
+	stored := msgp.AppendArrayHeader(msgp.AppendArrayHeader(msgp.AppendArrayHeader(nil, 1), 1), 5)
+	stored = msgp.AppendUint64(msgp.AppendUint64(msgp.AppendUint64(stored, 5), 1), version)
+	intents := new(schema.Intents)
+	_, err := intents.UnmarshalMsg(msgp.AppendBool(msgp.AppendBool(stored, noRoom), lasting))
+	tr.must(err)
+	return intents
+}
+
+func TestTheMarksOfEarlierFormatsMeanWhatTheyDid(t *testing.T) {
+	for name, test := range map[string]struct {
+		mark          func(*tree, *schema.Inode)
+		first, second error
+	}{
+		"a fenced writer":          {func(_ *tree, n *schema.Inode) { n.OldWriter = 5 }, syscall.EIO, nil},
+		"two fenced writers":       {func(_ *tree, n *schema.Inode) { n.OldWriter, n.OldLaterWriters = 5, []paddock.Epoch{6} }, syscall.EIO, nil},
+		"a loss":                   {func(tr *tree, n *schema.Inode) { n.Intents = tr.oldLoss(0, false, false) }, syscall.EIO, syscall.EIO},
+		"a loss for want of room":  {func(tr *tree, n *schema.Inode) { n.Intents = tr.oldLoss(0, true, false) }, syscall.ENOSPC, syscall.ENOSPC},
+		"an earlier loss":          {func(tr *tree, n *schema.Inode) { n.Intents, n.Version = tr.oldLoss(0, false, false), 1 }, nil, nil},
+		"an earlier, lasting loss": {func(tr *tree, n *schema.Inode) { n.Intents, n.Version = tr.oldLoss(0, false, true), 1 }, syscall.EIO, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTree(t, "tmp", "current")
+			id := tr.resolve("tmp")
+			tr.update(func(tx kv.Tx) {
+				file, _ := load(tx, id)
+				test.mark(tr, file.Inode)
+				file.save(tx)
+				for _, epoch := range []paddock.Epoch{5, 6} {
+					schema.Put(tx, schema.StandingKey(id.Partition(), epoch), &schema.Standing{Fenced: true})
+				}
+			})
+			if tr.expect("the rename", tr.rename("tmp", "current"), test.first); test.first != nil {
+				tr.expect("its second try", tr.rename("tmp", "current"), test.second)
+			}
+		})
+	}
+}
+
+func TestAnIntentLeavesNoRowBehind(t *testing.T) {
+	tr := newTree(t)
+	change := api.Change{ID: api.CallID{Epoch: 5}}
+	for _, name := range []string{"closed", "freed"} {
+		tr.must(tr.make(api.MakeRequest{Change: change, Dir: paddock.Root, Name: name, Mode: syscall.S_IFREG, ToWrite: true}))
+	}
+	if rows := tr.table(schema.OpenIntents); len(rows) != 2 {
+		t.Fatalf("two new files have %d rows", len(rows))
+	}
+	files := []paddock.Inode{tr.resolve("closed"), tr.resolve("freed")}
+	tr.must(tr.remove("freed"))
+	tr.free(files[1])
+	for _, file := range files {
+		tr.watch(func(c *Call) error { return c.SetIntent(&api.SetIntentRequest{Change: change, Inode: file}) })
+	}
+	if rows := tr.table(schema.OpenIntents); len(rows) != 0 {
+		t.Errorf("%d rows are left", len(rows))
+	}
+}

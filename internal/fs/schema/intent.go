@@ -1,0 +1,56 @@
+package schema
+
+import (
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:vartuple Intents Intent
+
+// Intents are the reasons why a file may lack bytes. See fs/namespace/intent.go.
+type Intents struct{ List []Intent }
+
+// An Intent says that an epoch began to write the file, and has not finished with a good close or sync.
+type Intent struct {
+	Epoch paddock.Epoch
+	// Number tells apart the losses that the epoch's mount has reported. It is 0 in any other intent.
+	Number uint64
+	// Version is the file's, as the epoch left it.
+	Version uint64
+	// NoRoom says that the writes found the disks full.
+	NoRoom bool
+	// Lasting says that the intent counts for later versions too, until the file is emptied.
+	Lasting bool
+	State   IntentState
+}
+
+// An IntentState says what has become of an intent's writes.
+type IntentState uint8
+
+const (
+	// Lost says that the mount has dropped writes which it had accepted. Formats 1 to 5 stored no other state.
+	Lost IntentState = iota
+	// Writing says that the mount may hold writes which it has accepted and not published.
+	Writing
+	// Unfinished says that the mount was fenced while it was Writing, or that each writer has had the error of a loss.
+	Unfinished
+	// Refused is Unfinished, after a rename or a link has failed for it.
+	Refused
+)
+
+// IntentKey names the row by which the fence of an epoch finds a file that it is Writing.
+func IntentKey(e paddock.Epoch, file paddock.Inode) kv.Key {
+	return OpenIntents.key(file.Partition(), "", uint64(e), uint64(file))
+}
+
+// IntentsOf returns the epoch's rows in p.
+func IntentsOf(p paddock.Partition, e paddock.Epoch) kv.Range {
+	return kv.Prefix(OpenIntents.key(p, "", uint64(e)))
+}
+
+// IncompleteKey names the row which says that a file beneath dir has been incomplete. Only its own record says if it still is.
+func IncompleteKey(dir, file paddock.Inode) kv.Key {
+	return IncompleteFiles.key(dir.Partition(), "", uint64(dir), uint64(file))
+}
